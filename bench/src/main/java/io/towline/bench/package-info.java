@@ -1,0 +1,5 @@
+/** Load generators and benchmarks. */
+@NullMarked
+package io.towline.bench;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,115 @@
+package io.towline.config;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One configuration key. Each module declares its keys as public static fields of classes named
+ * {@code *Settings}.
+ *
+ * @param defaultText the value used when the key is absent, or null if there is none
+ * @param parser throws {@link IllegalArgumentException} with the expectation, such as "expected
+ *     true or false"
+ * @param <T> the parsed type
+ */
+public record Setting<T>(
+    String name,
+    Type type,
+    @Nullable String defaultText,
+    Function<String, T> parser,
+    String description) {
+  /** Value types, in the order of their DescribeConfigs codes. */
+  public enum Type {
+    UNKNOWN,
+    BOOLEAN,
+    STRING,
+    INT,
+    SHORT,
+    LONG,
+    DOUBLE,
+    LIST,
+    CLASS,
+    PASSWORD
+  }
+
+  public static Setting<Boolean> defineBoolean(
+      String name, boolean defaultValue, String description) {
+    return new Setting<>(
+        name, Type.BOOLEAN, Boolean.toString(defaultValue), Setting::parseBoolean, description);
+  }
+
+  public static Setting<Integer> defineInt(
+      String name, @Nullable Integer defaultValue, int minimum, String description) {
+    return new Setting<>(
+        name,
+        Type.INT,
+        Objects.toString(defaultValue, null),
+        text -> (int) parseLong(text, minimum, Integer.MAX_VALUE),
+        description);
+  }
+
+  public static Setting<Long> defineLong(
+      String name, @Nullable Long defaultValue, long minimum, String description) {
+    return new Setting<>(
+        name,
+        Type.LONG,
+        Objects.toString(defaultValue, null),
+        text -> parseLong(text, minimum, Long.MAX_VALUE),
+        description);
+  }
+
+  public static Setting<String> defineString(
+      String name, @Nullable String defaultValue, String description) {
+    return new Setting<>(name, Type.STRING, defaultValue, text -> text, description);
+  }
+
+  /** Defines a string that no message, log line or response may show. */
+  public static Setting<String> definePassword(String name, String description) {
+    return new Setting<>(name, Type.PASSWORD, null, text -> text, description);
+  }
+
+  /** Defines a comma-separated list. */
+  public static Setting<List<String>> defineList(
+      String name, @Nullable String defaultText, String description) {
+    return new Setting<>(name, Type.LIST, defaultText, Setting::parseList, description);
+  }
+
+  /**
+   * Returns this setting with a further conversion, which may throw {@link
+   * IllegalArgumentException}.
+   */
+  public <U> Setting<U> map(Function<T, U> converter) {
+    return new Setting<>(name, type, defaultText, parser.andThen(converter), description);
+  }
+
+  public static List<String> parseList(String text) {
+    return Arrays.stream(text.split(","))
+        .map(String::strip)
+        .filter(item -> !item.isEmpty())
+        .toList();
+  }
+
+  public static boolean parseBoolean(String text) {
+    if (!text.equalsIgnoreCase("true") && !text.equalsIgnoreCase("false")) {
+      throw new IllegalArgumentException("expected true or false");
+    }
+    return Boolean.parseBoolean(text);
+  }
+
+  public static long parseLong(String text, long minimum, long maximum) {
+    long value;
+    try {
+      value = Long.parseLong(text);
+    } catch (NumberFormatException e) {
+      throw new IllegalArgumentException("expected an integer", e);
+    }
+    if (value < minimum || value > maximum) {
+      throw new IllegalArgumentException(
+          "expected an integer from %d to %d".formatted(minimum, maximum));
+    }
+    return value;
+  }
+}

@@ -1,0 +1,5 @@
+/** Metadata image, record replay and snapshot contents. */
+@NullMarked
+package io.towline.metadata;
+
+import org.jspecify.annotations.NullMarked;

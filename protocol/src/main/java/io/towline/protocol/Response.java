@@ -1,0 +1,4 @@
+package io.towline.protocol;
+
+/** A response body. */
+public interface Response {}

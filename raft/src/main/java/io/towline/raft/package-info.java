@@ -1,0 +1,5 @@
+/** Consensus state machine and its driver. */
+@NullMarked
+package io.towline.raft;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,25 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.towline</groupId>
+    <artifactId>towline</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>towline-storage</artifactId>
+  <description>Log segments, snapshots, checkpoints and recovery</description>
+  <dependencies>
+    <dependency>
+      <groupId>io.towline</groupId>
+      <artifactId>towline-protocol</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.towline</groupId>
+      <artifactId>towline-config</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>it.unimi.dsi</groupId>
+      <artifactId>fastutil-core</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,21 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.towline</groupId>
+    <artifactId>towline</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>towline-testkit</artifactId>
+  <description>Process launcher and history checkers</description>
+  <dependencies>
+    <dependency>
+      <groupId>io.towline</groupId>
+      <artifactId>towline-protocol</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.kafka</groupId>
+      <artifactId>kafka-clients</artifactId>
+    </dependency>
+  </dependencies>
+</project>
