@@ -1,0 +1,94 @@
+package io.towline.config;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Resolves {@code ${provider:[path:]key}} references with stock's file, directory and environment
+ * providers.
+ */
+public final class ConfigProviders {
+  public static final Setting<List<String>> PROVIDERS =
+      Setting.defineList(
+          "config.providers",
+          "",
+          "Names for ${NAME:[PATH:]KEY} references. config.providers.NAME.class selects stock's FileConfigProvider, DirectoryConfigProvider or EnvVarConfigProvider.");
+
+  private static final String CLASS_PREFIX = "org.apache.kafka.common.config.provider.";
+  private static final Pattern REFERENCE = Pattern.compile("\\$\\{([^}:]*):(?:([^}:]*):)?([^}]*)}");
+
+  private ConfigProviders() {}
+
+  static Config resolveReferences(Config config) {
+    List<String> providerNames = config.get(PROVIDERS);
+    var resolved = new HashMap<String, String>();
+    config
+        .values()
+        .forEach((key, text) ->
+            resolved.put(
+                key,
+                REFERENCE
+                    .matcher(text)
+                    .replaceAll(reference ->
+                        Matcher.quoteReplacement(
+                            providerNames.contains(reference.group(1))
+                                ? resolveReference(config, key, reference)
+                                : reference.group()))));
+    return new Config(config.source(), resolved);
+  }
+
+  private static String resolveReference(Config config, String key, MatchResult reference) {
+    String prefix = PROVIDERS.name() + "." + reference.group(1) + ".";
+    var classSetting =
+        Setting.defineString(prefix + "class", null, "It selects the config provider.");
+    Path path = Path.of(Objects.toString(reference.group(2), ""));
+    String name = reference.group(3);
+    try {
+      String value =
+          switch (config.get(classSetting)) {
+            case CLASS_PREFIX + "FileConfigProvider" ->
+                ConfigFile.readProperties(requireAllowedPath(config, prefix, path)).get(name);
+            case CLASS_PREFIX + "DirectoryConfigProvider" ->
+                Files.readString(requireAllowedPath(config, prefix, path.resolve(name)));
+            case CLASS_PREFIX + "EnvVarConfigProvider" ->
+                name.matches(config.values().getOrDefault(prefix + "param.allowlist.pattern", ".*"))
+                    ? System.getenv(name)
+                    : null;
+            default ->
+                throw config.createError(
+                    classSetting,
+                    "Towline cannot load plug-in classes; use the file, directory or environment provider");
+          };
+      if (value == null) {
+        throw new ConfigException("the provider has no value for " + name);
+      }
+      return value;
+    } catch (IOException | ConfigException | IllegalArgumentException e) {
+      throw new ConfigException(
+          "%s: %s: cannot resolve %s: %s"
+              .formatted(
+                  config.source(),
+                  key,
+                  reference.group(),
+                  e instanceof IOException ? e : e.getMessage()));
+    }
+  }
+
+  private static Path requireAllowedPath(Config config, String prefix, Path path) {
+    var setting = Setting.defineList(prefix + "param.allowed.paths", "", "");
+    List<String> allowedPaths = config.get(setting);
+    if (!allowedPaths.isEmpty()
+        && allowedPaths.stream()
+            .noneMatch(allowed -> path.normalize().startsWith(Path.of(allowed).normalize()))) {
+      throw config.createError(setting, path + " is outside these paths");
+    }
+    return path;
+  }
+}
