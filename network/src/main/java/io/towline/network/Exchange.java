@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One received request and the means to answer it. Exactly one of the {@code send} methods or
  * {@link #closeConnection} must be called, from any thread. Responses leave a connection in request
- * order.
+ * order. Consecutive Produce requests are handled while earlier ones are unanswered; any other
+ * request waits for the responses before it, and the requests after it wait for its response.
  *
  * @param <Q> the request type
  * @param <R> the response type
@@ -32,16 +33,45 @@ public interface Exchange<Q extends Request<R>, R extends Response> {
   /** The header and body without the size prefix, as an Envelope carries them. */
   ByteBuffer frame();
 
-  Principal principal();
+  /** The connection's identity or, inside an Envelope, the forwarded one. */
+  Caller caller();
 
-  InetAddress clientAddress();
+  default Principal principal() {
+    return caller().principal();
+  }
 
-  String listenerName();
+  default InetAddress clientAddress() {
+    return caller().address();
+  }
+
+  /** The listener that accepted the connection. */
+  Endpoint listener();
+
+  default String listenerName() {
+    return listener().listenerName();
+  }
+
+  Connection connection();
+
+  /** Whether the request arrived inside an Envelope. */
+  boolean isForwarded();
 
   /** The thread that owns the connection and calls its handlers. */
   EventLoop eventLoop();
 
   void sendResponse(R response);
+
+  /**
+   * Sends {@code response}, which says that this node is not the active controller. Inside an
+   * Envelope it sends the envelope error NOT_CONTROLLER instead, so that the broker moves on.
+   */
+  void sendNotController(R response);
+
+  /**
+   * Sets a callback for when the kernel has taken the whole response or the connection has closed.
+   * It runs once, on the event loop. Call this before a {@code send} method.
+   */
+  void setWriteListener(Runnable listener);
 
   /** Sends a response body that is already encoded in {@link #version}, and releases it. */
   void sendEncodedResponse(ByteBuf body);

@@ -4,13 +4,22 @@ import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import java.util.concurrent.CompletableFuture;
 
-/** Sends requests to one destination, connecting and negotiating versions as needed. */
+/**
+ * Sends requests to one destination over one connection, in call order, connecting and negotiating
+ * versions as needed. Thread-safe.
+ */
 public interface RequestSender extends AutoCloseable {
   /**
-   * Sends {@code request} in the highest common version. The future completes on an event loop; it
-   * fails on timeout or disconnection.
+   * Sends {@code request} in the highest common version. The future completes on the sender's event
+   * loop, and fails only with a {@link ConnectionException}. A timeout closes the connection.
    */
-  <R extends Response> CompletableFuture<R> send(Request<R> request, int timeoutMs);
+  default <R extends Response> CompletableFuture<R> send(Request<R> request, int timeoutMs) {
+    return send(request, VersionRange.ALL, timeoutMs);
+  }
+
+  /** Sends {@code request} in the highest common version within {@code versions}. */
+  <R extends Response> CompletableFuture<R> send(
+      Request<R> request, VersionRange versions, int timeoutMs);
 
   @Override
   void close();

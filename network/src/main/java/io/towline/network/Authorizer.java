@@ -1,0 +1,43 @@
+package io.towline.network;
+
+import io.towline.protocol.Principal;
+import io.towline.protocol.acl.AclOperation;
+import io.towline.protocol.acl.ResourceType;
+import java.net.InetAddress;
+
+/** Access decisions. Handlers reach them through {@link Caller}. Thread-safe; never blocks. */
+public interface Authorizer {
+  /** The name of the only resource of type {@link ResourceType#CLUSTER}. */
+  String CLUSTER_NAME = "kafka-cluster";
+
+  /** Used when {@code authorizer.class.name} is empty. */
+  Authorizer DISABLED =
+      new Authorizer() {
+        @Override
+        public boolean isAllowed(
+            Principal principal,
+            InetAddress address,
+            AclOperation operation,
+            ResourceType type,
+            String name) {
+          return true;
+        }
+
+        @Override
+        public boolean isAllowedOnAny(
+            Principal principal, InetAddress address, AclOperation operation, ResourceType type) {
+          return true;
+        }
+      };
+
+  boolean isAllowed(
+      Principal principal,
+      InetAddress address,
+      AclOperation operation,
+      ResourceType type,
+      String name);
+
+  /** Whether {@code operation} is allowed on at least one resource of {@code type}. */
+  boolean isAllowedOnAny(
+      Principal principal, InetAddress address, AclOperation operation, ResourceType type);
+}

@@ -1,0 +1,22 @@
+package io.towline.network;
+
+import io.netty.channel.EventLoop;
+import java.util.function.Consumer;
+
+/** Creates senders that share a client id and one sequence of correlation ids. */
+public interface Client {
+  /**
+   * Returns a sender that connects on its first request, and again after each failure, resolving
+   * {@code host} every time. It has no backoff of its own.
+   *
+   * @param eventLoop the thread for its I/O and completions, from this process's {@link Network}
+   * @param disconnectListener called on {@code eventLoop} as soon as a connection fails or ends,
+   *     even with no request in flight, and before those in flight fail; not called for {@link
+   *     RequestSender#close}
+   */
+  RequestSender createSender(
+      String host, int port, EventLoop eventLoop, Consumer<ConnectionException> disconnectListener);
+
+  /** Returns a sender on one of the shared event loops. */
+  RequestSender createSender(String host, int port);
+}

@@ -1,0 +1,26 @@
+package io.towline.network;
+
+import io.netty.channel.EventLoop;
+import io.netty.util.AttributeMap;
+
+/** An accepted connection. The same object is seen by all of its requests. */
+public interface Connection {
+  /** State that handlers keep for as long as the connection lives. Thread-safe. */
+  AttributeMap attributes();
+
+  boolean isOpen();
+
+  /** Runs {@code listener} on the connection's event loop once it has closed, for any reason. */
+  void addCloseListener(Runnable listener);
+
+  /**
+   * Moves the connection to {@code eventLoop} as soon as it has no unanswered request. Does nothing
+   * if it is already there. Call it from a handler.
+   */
+  void moveTo(EventLoop eventLoop);
+
+  /** Stops reading requests for {@code durationMs}, to enforce a quota. Thread-safe. */
+  void throttle(int durationMs);
+
+  void close();
+}

@@ -1,0 +1,32 @@
+package io.towline.network;
+
+import io.netty.channel.EventLoopGroup;
+import io.towline.config.NodeSettings.Role;
+import java.util.concurrent.CompletableFuture;
+
+/** A process's event loops and security contexts, from which its servers and clients are made. */
+public interface Network extends AutoCloseable {
+  Listeners listeners();
+
+  /** The event loops that serve accepted connections and, by default, outbound ones. */
+  EventLoopGroup eventLoops();
+
+  /** Starts further event loops, named {@code name-N}, that end with this network. */
+  EventLoopGroup createEventLoops(String name, int threadCount);
+
+  /** Creates the server for the listeners of {@code role}. It binds nothing until it is started. */
+  Server createServer(Role role, Authorizer authorizer);
+
+  /** Creates a client for nodes of {@code peerRole}, with the security of that role's listener. */
+  Client createClient(Role peerRole, String clientId);
+
+  /**
+   * Opens and closes a TCP connection. Completes normally if it was accepted, otherwise with a
+   * {@link ConnectionException}.
+   */
+  CompletableFuture<Void> probe(String host, int port, int timeoutMs);
+
+  /** Closes every connection and stops every event loop. */
+  @Override
+  void close();
+}

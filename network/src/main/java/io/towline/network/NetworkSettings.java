@@ -1,0 +1,102 @@
+package io.towline.network;
+
+import io.towline.config.Setting;
+import java.util.List;
+
+/** The keys for listeners, sockets and connection limits. */
+public final class NetworkSettings {
+  public static final Setting<List<String>> LISTENERS =
+      Setting.defineList(
+          "listeners",
+          "PLAINTEXT://:9092",
+          "The addresses to bind, as NAME://host:port. An empty host binds every interface.");
+  public static final Setting<List<String>> ADVERTISED_LISTENERS =
+      Setting.defineList(
+          "advertised.listeners",
+          null,
+          "The addresses that clients and other nodes connect to. Default: listeners.");
+  public static final Setting<List<String>> CONTROLLER_LISTENER_NAMES =
+      Setting.defineList(
+          "controller.listener.names",
+          null,
+          "The names of the controllers' listeners. The first is used to connect to a controller.");
+  public static final Setting<List<String>> SECURITY_PROTOCOL_MAP =
+      Setting.defineList(
+          "listener.security.protocol.map",
+          "PLAINTEXT:PLAINTEXT,SSL:SSL,SASL_PLAINTEXT:SASL_PLAINTEXT,SASL_SSL:SASL_SSL",
+          "The security protocol of each listener, as NAME:PROTOCOL.");
+  public static final Setting<String> INTER_BROKER_LISTENER_NAME =
+      Setting.defineString(
+          "inter.broker.listener.name",
+          null,
+          "The listener that brokers use for replication. Default: security.inter.broker.protocol.");
+  public static final Setting<String> INTER_BROKER_PROTOCOL =
+      Setting.defineString(
+          "security.inter.broker.protocol",
+          "PLAINTEXT",
+          "The name of the replication listener if inter.broker.listener.name is not set.");
+  public static final Setting<Integer> EVENT_LOOP_COUNT =
+      Setting.defineInt(
+          "towline.network.threads",
+          null,
+          1,
+          "The number of event loops that serve connections. Default: half of the processors, from 1 to 8.");
+  public static final Setting<Integer> MAX_REQUEST_BYTES =
+      Setting.defineInt(
+          "socket.request.max.bytes", 100 << 20, 1, "The size of the largest request.");
+  public static final Setting<Integer> SEND_BUFFER_BYTES =
+      Setting.defineInt(
+          "socket.send.buffer.bytes",
+          -1,
+          -1,
+          "SO_SNDBUF of each socket; -1 lets the kernel tune it.");
+  public static final Setting<Integer> RECEIVE_BUFFER_BYTES =
+      Setting.defineInt(
+          "socket.receive.buffer.bytes",
+          -1,
+          -1,
+          "SO_RCVBUF of each socket; -1 lets the kernel tune it.");
+  public static final Setting<Integer> LISTEN_BACKLOG =
+      Setting.defineInt(
+          "socket.listen.backlog.size",
+          4096,
+          1,
+          "The number of connections that may wait to be accepted.");
+  public static final Setting<Long> CONNECT_TIMEOUT_MS =
+      Setting.defineLong(
+          "socket.connection.setup.timeout.ms",
+          10_000L,
+          1,
+          "The time limit for connecting and authenticating, inbound and outbound.");
+  public static final Setting<Long> MAX_IDLE_MS =
+      Setting.defineLong(
+          "connections.max.idle.ms",
+          600_000L,
+          -1,
+          "Inbound connections without traffic for this long are closed; -1 keeps them.");
+  public static final Setting<Integer> MAX_CONNECTIONS =
+      Setting.defineInt(
+          "max.connections",
+          100_000,
+          0,
+          "The number of inbound connections beyond which new ones are closed. The inter-broker listener is exempt unless the key is prefixed with its name.");
+  public static final Setting<Integer> MAX_CONNECTIONS_PER_IP =
+      Setting.defineInt(
+          "max.connections.per.ip",
+          Integer.MAX_VALUE,
+          0,
+          "The number of inbound connections from one address.");
+  public static final Setting<List<String>> MAX_CONNECTIONS_PER_IP_OVERRIDES =
+      Setting.defineList(
+          "max.connections.per.ip.overrides",
+          "",
+          "Exceptions to max.connections.per.ip, as host:count.");
+  public static final Setting<Integer> MAX_PIPELINED_REQUESTS =
+      Setting.defineInt(
+          "towline.network.max.pipelined.requests",
+          64,
+          1,
+          "The number of unanswered requests at which a connection is no longer read.");
+
+  private NetworkSettings() {}
+}

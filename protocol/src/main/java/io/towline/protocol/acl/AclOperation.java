@@ -1,0 +1,33 @@
+package io.towline.protocol.acl;
+
+/** An action on a resource. The ordinal is the wire code. */
+public enum AclOperation {
+  UNKNOWN,
+  ANY,
+  ALL,
+  READ,
+  WRITE,
+  CREATE,
+  DELETE,
+  ALTER,
+  DESCRIBE,
+  CLUSTER_ACTION,
+  DESCRIBE_CONFIGS,
+  ALTER_CONFIGS,
+  IDEMPOTENT_WRITE,
+  CREATE_TOKENS,
+  DESCRIBE_TOKENS,
+  TWO_PHASE_COMMIT;
+
+  private static final AclOperation[] BY_CODE = values();
+
+  /** Returns the constant for {@code code}, or {@link #UNKNOWN}. */
+  public static AclOperation fromCode(int code) {
+    return code >= 0 && code < BY_CODE.length ? BY_CODE[code] : UNKNOWN;
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The constants are declared in wire order.
+  public byte code() {
+    return (byte) ordinal();
+  }
+}

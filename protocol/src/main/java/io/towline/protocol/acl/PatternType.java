@@ -1,0 +1,22 @@
+package io.towline.protocol.acl;
+
+/** How an ACL's resource name is matched. The ordinal is the wire code. */
+public enum PatternType {
+  UNKNOWN,
+  ANY,
+  MATCH,
+  LITERAL,
+  PREFIXED;
+
+  private static final PatternType[] BY_CODE = values();
+
+  /** Returns the constant for {@code code}, or {@link #UNKNOWN}. */
+  public static PatternType fromCode(int code) {
+    return code >= 0 && code < BY_CODE.length ? BY_CODE[code] : UNKNOWN;
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The constants are declared in wire order.
+  public byte code() {
+    return (byte) ordinal();
+  }
+}

@@ -1,0 +1,21 @@
+package io.towline.protocol.acl;
+
+/** Whether an ACL allows or denies. The ordinal is the wire code. */
+public enum PermissionType {
+  UNKNOWN,
+  ANY,
+  DENY,
+  ALLOW;
+
+  private static final PermissionType[] BY_CODE = values();
+
+  /** Returns the constant for {@code code}, or {@link #UNKNOWN}. */
+  public static PermissionType fromCode(int code) {
+    return code >= 0 && code < BY_CODE.length ? BY_CODE[code] : UNKNOWN;
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The constants are declared in wire order.
+  public byte code() {
+    return (byte) ordinal();
+  }
+}

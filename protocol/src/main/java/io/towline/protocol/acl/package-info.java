@@ -1,0 +1,5 @@
+/** The vocabulary of access control. */
+@NullMarked
+package io.towline.protocol.acl;
+
+import org.jspecify.annotations.NullMarked;
