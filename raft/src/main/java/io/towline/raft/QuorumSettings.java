@@ -1,0 +1,150 @@
+package io.towline.raft;
+
+import io.towline.config.Setting;
+import java.net.InetSocketAddress;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The keys of the metadata quorum and its log. */
+public final class QuorumSettings {
+  public static final Setting<Map<Integer, InetSocketAddress>> VOTERS =
+      Setting.defineList(
+              "controller.quorum.voters", "", "The voters of a static quorum, as ID@HOST:PORT.")
+          .map(QuorumSettings::parseVoters);
+
+  public static final Setting<List<InetSocketAddress>> BOOTSTRAP_SERVERS =
+      Setting.defineList(
+              "controller.quorum.bootstrap.servers",
+              "",
+              "The HOST:PORT addresses at which to look for the leader. Default: the static voters.")
+          .map(addresses -> addresses.stream().map(QuorumSettings::parseAddress).toList());
+
+  public static final Setting<Integer> ELECTION_TIMEOUT_MS =
+      Setting.defineInt(
+          "controller.quorum.election.timeout.ms",
+          1000,
+          1,
+          "The minimum duration of an undecided election. Each one lasts up to twice as long.");
+
+  public static final Setting<Integer> ELECTION_BACKOFF_MAX_MS =
+      Setting.defineInt(
+          "controller.quorum.election.backoff.max.ms",
+          1000,
+          0,
+          "The longest delay before a voter campaigns after the leader resigns.");
+
+  public static final Setting<Integer> FETCH_TIMEOUT_MS =
+      Setting.defineInt(
+          "controller.quorum.fetch.timeout.ms",
+          2000,
+          1,
+          "The longest time that a follower waits for its leader. A leader that no majority fetches from for 1.5 times as long resigns.");
+
+  public static final Setting<Integer> REQUEST_TIMEOUT_MS =
+      Setting.defineInt(
+          "controller.quorum.request.timeout.ms", 2000, 1, "The timeout of a quorum request.");
+
+  public static final Setting<Integer> RETRY_BACKOFF_MS =
+      Setting.defineInt(
+          "controller.quorum.retry.backoff.ms", 20, 0, "The delay after a failed quorum request.");
+
+  public static final Setting<Integer> FETCH_MAX_BYTES =
+      Setting.defineInt(
+          "controller.quorum.fetch.max.bytes",
+          1 << 20,
+          1,
+          "The log bytes to request in one Fetch.");
+
+  public static final Setting<Integer> FETCH_SNAPSHOT_MAX_BYTES =
+      Setting.defineInt(
+          "controller.quorum.fetch.snapshot.max.bytes",
+          1 << 20,
+          1,
+          "The snapshot bytes to request in one FetchSnapshot.");
+
+  public static final Setting<Boolean> AUTO_JOIN =
+      Setting.defineBoolean(
+          "controller.quorum.auto.join.enable",
+          false,
+          "Whether a controller outside a dynamic quorum's voter set asks to be added.");
+
+  public static final Setting<Integer> SEGMENT_BYTES =
+      Setting.defineInt(
+          "metadata.log.segment.bytes",
+          1 << 30,
+          1 << 10,
+          "The maximum size of a metadata log segment.");
+
+  public static final Setting<Long> SEGMENT_MS =
+      Setting.defineLong(
+          "metadata.log.segment.ms",
+          604_800_000L,
+          1,
+          "The maximum age of the active metadata log segment.");
+
+  public static final Setting<Long> RETENTION_BYTES =
+      Setting.defineLong(
+          "metadata.max.retention.bytes",
+          100L << 20,
+          -1,
+          "The size of log and snapshots above which the oldest snapshot and the log before the next one are deleted; -1 for no limit.");
+
+  public static final Setting<Long> RETENTION_MS =
+      Setting.defineLong(
+          "metadata.max.retention.ms",
+          604_800_000L,
+          -1,
+          "The age at which a superseded snapshot and the log before the next one are deleted; -1 for no limit.");
+
+  /**
+   * Makes every reply equal to stock's.
+   *
+   * <p>Gain: byte-for-byte comparison with captured traffic. Off by default because observers then
+   * receive uncommitted records, need a second round trip for the high watermark, and replay any
+   * log that still exists. Enable it to rule out a compatibility problem. See
+   * journal/observer-fan-out.md.
+   */
+  public static final Setting<Boolean> STRICT_STOCK_REPLIES =
+      Setting.defineBoolean(
+          "towline.quorum.strict.stock.replies",
+          false,
+          "Whether to answer Fetch and FetchSnapshot exactly as stock does.");
+
+  private static final Pattern ADDRESS = Pattern.compile("(?:\\w+://)?\\[?([\\w.:%-]+)]?:(\\d+)");
+  private static final int MAX_PORT = 65_535;
+
+  private QuorumSettings() {}
+
+  /**
+   * Parses {@code HOST:PORT} without resolving the host.
+   *
+   * @throws IllegalArgumentException if {@code text} has another form
+   */
+  public static InetSocketAddress parseAddress(String text) {
+    Matcher matcher = ADDRESS.matcher(text);
+    if (!matcher.matches()) {
+      throw new IllegalArgumentException("expected HOST:PORT, found '%s'".formatted(text));
+    }
+    return InetSocketAddress.createUnresolved(
+        matcher.group(1), (int) Setting.parseLong(matcher.group(2), 0, MAX_PORT));
+  }
+
+  private static Map<Integer, InetSocketAddress> parseVoters(List<String> entries) {
+    var voters = new TreeMap<Integer, InetSocketAddress>();
+    for (String entry : entries) {
+      int separatorIndex = entry.indexOf('@');
+      if (separatorIndex < 0) {
+        throw new IllegalArgumentException("expected ID@HOST:PORT, found '%s'".formatted(entry));
+      }
+      int id = (int) Setting.parseLong(entry.substring(0, separatorIndex), 0, Integer.MAX_VALUE);
+      if (voters.put(id, parseAddress(entry.substring(separatorIndex + 1))) != null) {
+        throw new IllegalArgumentException("voter id %d is listed twice".formatted(id));
+      }
+    }
+    return Collections.unmodifiableMap(voters);
+  }
+}

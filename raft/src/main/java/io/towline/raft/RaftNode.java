@@ -1,0 +1,46 @@
+package io.towline.raft;
+
+import io.towline.network.ApiRegistry;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One voter or observer of the metadata log. Every method is thread-safe and, unless stated, does
+ * not block.
+ */
+public interface RaftNode extends ReplicatedLog, AutoCloseable {
+  /**
+   * Serves the quorum APIs on a controller listener. Call it before {@link #start}, once for each
+   * listener. A broker-only node does not call it.
+   */
+  void registerApis(ApiRegistry registry, QuorumAuthorizer authorizer);
+
+  /** Joins the quorum. {@code listener} receives the latest snapshot, then the committed log. */
+  void start(RaftListener listener);
+
+  /**
+   * Returns the unresolved address of the leader's controller listener, if known. It is current
+   * when {@link RaftListener#handleLeaderChange} is called.
+   */
+  Optional<InetSocketAddress> getLeaderAddress();
+
+  RaftStatus getStatus();
+
+  /**
+   * Returns the data batches that formatting stored, from either bootstrap layout, or an empty
+   * buffer. The first leader of a new cluster appends their records.
+   */
+  ByteBuffer getBootstrapBatches();
+
+  /**
+   * Raises {@code kraft.version} as the leader of {@code epoch}. The future fails with {@link
+   * IllegalArgumentException}, whose message is meant for the client, if the upgrade is refused.
+   */
+  CompletableFuture<Void> upgradeKraftVersion(int epoch, short version, boolean validateOnly);
+
+  /** Hands leadership over, stops and closes the files. Blocks for a few seconds at most. */
+  @Override
+  void close();
+}
