@@ -1,0 +1,11 @@
+# In the unpacked tarball: docker build -f deploy/docker/Dockerfile -t towline:0.1.0 .
+FROM eclipse-temurin:25-jre
+RUN useradd --uid 10001 --create-home --home-dir /var/lib/towline towline
+COPY bin /opt/towline/bin
+COPY lib /opt/towline/lib
+COPY libexec /opt/towline/libexec
+ENV PATH=/opt/towline/bin:$PATH
+USER 10001
+WORKDIR /var/lib/towline
+ENTRYPOINT ["towline"]
+CMD ["server", "/etc/towline/server.properties"]

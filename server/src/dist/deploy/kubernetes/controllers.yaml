@@ -1,0 +1,143 @@
+# Needs Kubernetes 1.31 or later, and once per cluster:
+#   kubectl create configmap towline-cluster --from-literal=id=$(bin/towline random-uuid)
+apiVersion: v1
+kind: ConfigMap
+metadata:
+  name: towline-controller
+data:
+  server.properties: |
+    config.providers=env
+    config.providers.env.class=org.apache.kafka.common.config.provider.EnvVarConfigProvider
+    process.roles=controller
+    node.id=${env:NODE_ID}
+    controller.quorum.voters=1@towline-controller-1.towline-controller:9093,2@towline-controller-2.towline-controller:9093,3@towline-controller-3.towline-controller:9093
+    controller.listener.names=CONTROLLER
+    listeners=CONTROLLER://0.0.0.0:9093
+    advertised.listeners=CONTROLLER://${env:POD_NAME}.towline-controller:9093
+    log.dirs=/var/lib/towline/data/log
+    towline.http.listener=0.0.0.0:9640
+    towline.witness.dir=/var/lib/towline/witness
+---
+apiVersion: v1
+kind: Service
+metadata:
+  name: towline-controller
+spec:
+  clusterIP: None
+  # Nodes need each other's addresses to become ready.
+  publishNotReadyAddresses: true
+  selector:
+    app: towline-controller
+  ports:
+    - name: kafka
+      port: 9093
+    - name: http
+      port: 9640
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: towline-controller
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels:
+      app: towline-controller
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: towline-controller
+spec:
+  serviceName: towline-controller
+  replicas: 3
+  ordinals:
+    start: 1
+  podManagementPolicy: Parallel
+  selector:
+    matchLabels:
+      app: towline-controller
+  template:
+    metadata:
+      labels:
+        app: towline-controller
+    spec:
+      terminationGracePeriodSeconds: 120
+      securityContext:
+        runAsNonRoot: true
+        runAsUser: 10001
+        fsGroup: 10001
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector:
+                matchLabels:
+                  app: towline-controller
+      initContainers:
+        - name: format
+          image: towline:0.1.0
+          args: [format, --config, /etc/towline/server.properties, --cluster-id, $(CLUSTER_ID), --ignore-formatted]
+          env: &environment
+            - name: CLUSTER_ID
+              valueFrom:
+                configMapKeyRef:
+                  name: towline-cluster
+                  key: id
+            - name: POD_NAME
+              valueFrom:
+                fieldRef:
+                  fieldPath: metadata.name
+            - name: NODE_ID
+              valueFrom:
+                fieldRef:
+                  fieldPath: metadata.labels['apps.kubernetes.io/pod-index']
+          volumeMounts: &mounts
+            - name: config
+              mountPath: /etc/towline
+            - name: data
+              mountPath: /var/lib/towline/data
+            - name: witness
+              mountPath: /var/lib/towline/witness
+      containers:
+        - name: towline
+          image: towline:0.1.0
+          env: *environment
+          volumeMounts: *mounts
+          resources:
+            limits:
+              memory: 2Gi
+          startupProbe:
+            httpGet:
+              path: /live
+              port: 9640
+            periodSeconds: 2
+            failureThreshold: 300
+          livenessProbe:
+            httpGet:
+              path: /live
+              port: 9640
+          readinessProbe:
+            httpGet:
+              path: /ready
+              port: 9640
+            periodSeconds: 2
+      volumes:
+        - name: config
+          configMap:
+            name: towline-controller
+  volumeClaimTemplates:
+    - metadata:
+        name: data
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources:
+          requests:
+            storage: 10Gi
+    - metadata:
+        name: witness
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources:
+          requests:
+            storage: 1Gi

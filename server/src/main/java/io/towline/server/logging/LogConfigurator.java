@@ -1,0 +1,50 @@
+package io.towline.server.logging;
+
+import ch.qos.logback.classic.AsyncAppender;
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.LoggerContext;
+import ch.qos.logback.classic.spi.Configurator;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.ConsoleAppender;
+import ch.qos.logback.core.encoder.LayoutWrappingEncoder;
+import ch.qos.logback.core.spi.ContextAwareBase;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sends rate-limited lines to standard error. Configuring Logback in code avoids the XML parser's
+ * start-up time.
+ */
+public final class LogConfigurator extends ContextAwareBase implements Configurator {
+  private static final int QUEUE_SIZE = 8192;
+
+  @Override
+  public ExecutionStatus configure(LoggerContext context) {
+    var encoder = new LayoutWrappingEncoder<ILoggingEvent>();
+    encoder.setLayout(new LineLayout());
+    var console = new ConsoleAppender<ILoggingEvent>();
+    console.setContext(context);
+    console.setTarget("System.err");
+    console.setEncoder(encoder);
+    console.start();
+
+    // A full pipe or a stalled log disk must not block the Raft thread or an event loop.
+    var queue = new AsyncAppender();
+    queue.setContext(context);
+    queue.setQueueSize(QUEUE_SIZE);
+    queue.setNeverBlock(true);
+    queue.addAppender(console);
+    queue.addFilter(new RateLimitFilter());
+    queue.start();
+
+    var root = context.getLogger(Logger.ROOT_LOGGER_NAME);
+    root.setLevel(Level.INFO);
+    root.addAppender(queue);
+    return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
+  }
+
+  /** Writes the queued lines and stops logging. */
+  public static void flushAndStop() {
+    ((LoggerContext) LoggerFactory.getILoggerFactory()).stop();
+  }
+}
