@@ -1,0 +1,32 @@
+package io.towline.raft.core.io;
+
+import io.towline.raft.LogPosition;
+import io.towline.raft.core.model.ElectionState;
+import io.towline.raft.core.model.VoterSet;
+import io.towline.raft.core.model.Witness;
+import java.nio.ByteBuffer;
+
+/** One step of disk work. Tasks run in the order of submission. */
+public sealed interface DiskTask {
+  record WriteElection(ElectionState election, short kraftVersion, VoterSet voterSet)
+      implements DiskTask {}
+
+  /** Appends {@code batches}, after which the log ends at {@code logEnd}. */
+  record Append(ByteBuffer batches, LogPosition logEnd) implements DiskTask {}
+
+  record Truncate(LogPosition logEnd) implements DiskTask {}
+
+  record WriteSnapshotChunk(LogPosition id, long position, ByteBuffer bytes) implements DiskTask {}
+
+  record InstallSnapshot(LogPosition id) implements DiskTask {}
+
+  record SetWitnessStatus(Witness.Status status) implements DiskTask {}
+
+  record SyncWitness() implements DiskTask {}
+
+  record ReadLog(long fromOffset, long toOffset, int maxBytes) implements DiskTask {}
+
+  record ReadSnapshot(LogPosition id, long position, int maxBytes) implements DiskTask {}
+
+  record ApplyRetention(long wallClockMs) implements DiskTask {}
+}

@@ -1,0 +1,137 @@
+package io.towline.raft.core.io;
+
+import io.towline.raft.LogPosition;
+import io.towline.raft.core.model.ElectionState;
+import io.towline.raft.core.model.Witness;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Runs disk tasks in groups that share one log sync, and keeps the witness in step with them. */
+public final class DiskWorker {
+  private final RaftStore store;
+  private final boolean canVote;
+  private Witness witness;
+  private LogPosition writtenEnd;
+  private boolean isLogDirty;
+
+  /** Creates a worker. A node that cannot vote promises nothing, so it does not sync its log. */
+  public DiskWorker(RaftStore store, StoredState stored, boolean canVote) {
+    this.store = store;
+    this.canVote = canVote;
+    writtenEnd = stored.log().end();
+    // The core's first task sets the real status.
+    witness =
+        new Witness(
+            stored.election().epoch(),
+            stored.election().getVotedId(),
+            writtenEnd,
+            Witness.Status.RECOVERING);
+  }
+
+  /**
+   * Runs {@code tasks}, which are all that were queued during the previous call.
+   *
+   * @throws IOException if the disk failed; the process must halt, because a second sync would not
+   *     prove that the bytes are durable
+   */
+  public DiskResult execute(List<DiskTask> tasks) throws IOException {
+    try {
+      return executeGroup(tasks);
+    } catch (IOException e) {
+      try {
+        setStatus(Witness.Status.WRITE_FAILED);
+      } catch (IOException witnessFailure) {
+        e.addSuppressed(witnessFailure);
+      }
+      throw e;
+    }
+  }
+
+  /** Syncs the witness. The host calls it after the last {@link #execute}. */
+  public void syncWitness() throws IOException {
+    updateWitness(witness, true);
+  }
+
+  private DiskResult executeGroup(List<DiskTask> tasks) throws IOException {
+    var reads = new ArrayList<ByteBuffer>();
+    long logStartOffset = -1;
+    for (DiskTask task : tasks) {
+      switch (task) {
+        case DiskTask.Append(ByteBuffer batches, LogPosition logEnd) -> {
+          store.append(batches);
+          writtenEnd = logEnd;
+          isLogDirty = true;
+        }
+        case DiskTask.WriteElection write -> writeElection(write);
+        case DiskTask.Truncate(LogPosition logEnd) -> truncate(logEnd);
+        case DiskTask.WriteSnapshotChunk(LogPosition id, long position, ByteBuffer bytes) ->
+            store.writeSnapshotChunk(id, position, bytes);
+        case DiskTask.InstallSnapshot(LogPosition id) -> {
+          store.installSnapshot(id);
+          writtenEnd = id;
+          setLogEnd(id, false);
+        }
+        case DiskTask.SetWitnessStatus(Witness.Status status) -> {
+          syncLog();
+          setStatus(status);
+        }
+        case DiskTask.SyncWitness() -> syncWitness();
+        case DiskTask.ReadLog(long fromOffset, long toOffset, int maxBytes) ->
+            reads.add(store.readLog(fromOffset, toOffset, maxBytes));
+        case DiskTask.ReadSnapshot(LogPosition id, long position, int maxBytes) ->
+            reads.add(store.readSnapshot(id, position, maxBytes));
+        case DiskTask.ApplyRetention(long wallClockMs) ->
+            logStartOffset = store.applyRetention(wallClockMs);
+      }
+    }
+    syncLog();
+    return new DiskResult(tasks.size(), reads, logStartOffset);
+  }
+
+  private void writeElection(DiskTask.WriteElection write) throws IOException {
+    ElectionState election = write.election();
+    store.writeElection(election, write.kraftVersion(), write.voterSet());
+    // A leader's file holds no vote, but the witness must still cover the one that it cast.
+    boolean isVote = election.votedKey() != null && election.getVotedId() != witness.votedId();
+    if (isVote || election.epoch() != witness.epoch()) {
+      updateWitness(
+          new Witness(election.epoch(), election.getVotedId(), witness.logEnd(), witness.status()),
+          election.votedKey() != null);
+    }
+  }
+
+  private void truncate(LogPosition logEnd) throws IOException {
+    // The witness goes first: a crash in between must not make the disk look rolled back.
+    if (logEnd.endOffset() < witness.logEnd().endOffset()) {
+      setLogEnd(logEnd, true);
+    }
+    store.truncate(logEnd.endOffset());
+    writtenEnd = logEnd;
+  }
+
+  private void syncLog() throws IOException {
+    if (isLogDirty && canVote) {
+      store.syncLog();
+      setLogEnd(writtenEnd, false);
+    }
+    isLogDirty = false;
+  }
+
+  private void setLogEnd(LogPosition logEnd, boolean isSynced) throws IOException {
+    updateWitness(
+        new Witness(witness.epoch(), witness.votedId(), logEnd, witness.status()), isSynced);
+  }
+
+  private void setStatus(Witness.Status status) throws IOException {
+    updateWitness(new Witness(witness.epoch(), witness.votedId(), witness.logEnd(), status), true);
+  }
+
+  private void updateWitness(Witness updated, boolean isSynced) throws IOException {
+    witness = updated;
+    if (canVote) {
+      store.writeWitness(updated, isSynced);
+    }
+  }
+}

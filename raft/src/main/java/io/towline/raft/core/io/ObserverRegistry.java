@@ -1,0 +1,44 @@
+package io.towline.raft.core.io;
+
+import io.towline.raft.core.model.ReplicaKey;
+import io.towline.raft.core.model.ReplicaProgress;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The progress of observers. Thread-safe: fan-out threads write it and the core reads it. */
+public final class ObserverRegistry {
+  private static final long IDLE_TIMEOUT_MS = 300_000;
+  private static final int MAX_OBSERVER_COUNT = 100_000;
+
+  private record Entry(int epoch, ReplicaProgress progress) {}
+
+  private final Map<ReplicaKey, Entry> entries = new ConcurrentHashMap<>();
+
+  /** Records a valid Fetch. A negative node id is not tracked. */
+  public void recordFetch(
+      int epoch, ReplicaKey key, long fetchOffset, long targetOffset, long wallClockMs) {
+    Entry entry = entries.get(key);
+    if (key.nodeId() < 0 || (entry == null && entries.size() >= MAX_OBSERVER_COUNT)) {
+      return;
+    }
+    ReplicaProgress previous =
+        entry != null && entry.epoch == epoch ? entry.progress : ReplicaProgress.createUnknown(key);
+    entries.put(key, new Entry(epoch, previous.withFetch(fetchOffset, targetOffset, wallClockMs)));
+  }
+
+  public @Nullable ReplicaProgress find(int epoch, ReplicaKey key) {
+    Entry entry = entries.get(key);
+    return entry != null && entry.epoch == epoch ? entry.progress : null;
+  }
+
+  /** Returns the observers of {@code epoch} in no particular order, and removes idle ones. */
+  public List<ReplicaProgress> listObservers(int epoch, long wallClockMs) {
+    entries
+        .values()
+        .removeIf(entry ->
+            entry.epoch < epoch || wallClockMs - entry.progress.lastFetchMs() >= IDLE_TIMEOUT_MS);
+    return entries.values().stream().map(Entry::progress).toList();
+  }
+}

@@ -1,0 +1,32 @@
+package io.towline.raft.core.io;
+
+import io.towline.protocol.Request;
+import io.towline.raft.core.model.Endpoint;
+
+/**
+ * A request for the host to send. The host passes it back exactly once, to {@link
+ * QuorumReplica#handleResponse} or {@link QuorumReplica#handleFailure}.
+ *
+ * @param nodeId the destination; below -1 for a bootstrap server
+ * @param lane the host keeps one connection for each node id, endpoint and lane
+ */
+public record OutboundRequest(
+    long id, int nodeId, Endpoint endpoint, Lane lane, Request<?> request, int timeoutMs) {
+  /** A held Fetch blocks its connection, so elections use another one. */
+  public enum Lane {
+    FETCH,
+    CONTROL
+  }
+
+  /** Why a request has no response. */
+  public enum Failure {
+    /** The connection attempt was refused: no process listens on the port. */
+    REFUSED,
+    /** An established connection was closed or reset by the peer. */
+    DISCONNECTED,
+    /** The peer lacks the API, or the version that a pre-vote or an auto-join needs. */
+    UNSUPPORTED_VERSION,
+    /** A timeout or any other failure. */
+    UNREACHABLE
+  }
+}

@@ -1,0 +1,19 @@
+package io.towline.raft.core.io;
+
+import io.towline.raft.core.model.QuorumView;
+
+/**
+ * What the core asks of its host. No method may block or call back into the core.
+ *
+ * <p>The host sends requests and responses at once: the core itself withholds every message until
+ * the state that the message promises is durable.
+ */
+public interface RaftEffects {
+  void sendRequest(OutboundRequest request);
+
+  /** Queues {@code task} for {@link DiskWorker#execute}, in call order. */
+  void submitDiskTask(DiskTask task);
+
+  /** Publishes a changed state, at most once in each {@link QuorumReplica#poll}. */
+  void publishView(QuorumView view);
+}

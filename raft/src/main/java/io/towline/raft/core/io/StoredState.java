@@ -1,0 +1,25 @@
+package io.towline.raft.core.io;
+
+import io.towline.raft.core.model.ElectionState;
+import io.towline.raft.core.model.LogView;
+import io.towline.raft.core.model.Witness;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the metadata directory holds at start-up. All of it must be durable.
+ *
+ * @param log with an empty tail; it continues the latest snapshot without a gap
+ * @param snapshotControlBatches the first batch of the latest snapshot, which may be the bootstrap
+ *     snapshot; empty if there is none
+ * @param logControlBatches the control batches after that snapshot, in order
+ * @param witness null if it is missing or invalid, if stock has run on the directory since it was
+ *     written, or if the log or a snapshot was damaged
+ */
+public record StoredState(
+    ElectionState election,
+    LogView log,
+    List<ByteBuffer> snapshotControlBatches,
+    List<ByteBuffer> logControlBatches,
+    @Nullable Witness witness) {}

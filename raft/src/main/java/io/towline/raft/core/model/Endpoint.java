@@ -1,0 +1,17 @@
+package io.towline.raft.core.model;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The address of one named listener. */
+public record Endpoint(String listenerName, String host, int port) {
+  /** Returns the element of {@code endpoints} that is named {@code listenerName}, or null. */
+  public static @Nullable Endpoint find(List<Endpoint> endpoints, String listenerName) {
+    for (Endpoint endpoint : endpoints) {
+      if (endpoint.listenerName.equalsIgnoreCase(listenerName)) {
+        return endpoint;
+      }
+    }
+    return null;
+  }
+}

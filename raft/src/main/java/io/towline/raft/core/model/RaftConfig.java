@@ -1,0 +1,53 @@
+package io.towline.raft.core.model;
+
+import java.util.List;
+
+/**
+ * The fixed inputs of one replica.
+ *
+ * @param localEndpoints the advertised controller listeners; empty on a broker
+ * @param listenerName the listener to which this node connects on its peers
+ * @param bootstrapServers {@code controller.quorum.bootstrap.servers}; if empty, the static voters
+ * @param canVote whether the node has the controller role
+ * @param isStrict {@code towline.quorum.strict.stock.replies}
+ * @param tailMaxBytes the size of durable batches that is kept in memory
+ */
+public record RaftConfig(
+    String clusterId,
+    ReplicaKey localKey,
+    List<Endpoint> localEndpoints,
+    String listenerName,
+    VoterSet staticVoters,
+    List<Endpoint> bootstrapServers,
+    boolean canVote,
+    boolean isAutoJoinEnabled,
+    boolean isStrict,
+    int fetchMaxBytes,
+    int fetchSnapshotMaxBytes,
+    long tailMaxBytes,
+    Timeouts timeouts) {
+
+  /**
+   * Timer lengths. The first five are stock's {@code controller.quorum.*} settings.
+   *
+   * @param idleResponseMs the longest time for which a leader holds a voter's Fetch
+   * @param suspicionMs replaces {@code fetchMs} once the leader has shown that cadence
+   * @param diskStallMs how long a leader's write may take before it hands over
+   */
+  public record Timeouts(
+      int electionMs,
+      int fetchMs,
+      int electionBackoffMaxMs,
+      int requestMs,
+      int retryBackoffMs,
+      int idleResponseMs,
+      int suspicionMs,
+      int diskStallMs) {
+    public static final Timeouts DEFAULTS =
+        new Timeouts(1000, 2000, 1000, 2000, 20, 100, 500, 2000);
+  }
+
+  public int localId() {
+    return localKey.nodeId();
+  }
+}

@@ -1,0 +1,12 @@
+package io.towline.raft.core.model;
+
+import io.towline.protocol.Uuid;
+
+/** A node id and the id of its metadata directory, which is zero where it is not known. */
+public record ReplicaKey(int nodeId, Uuid directoryId) {
+  /** Returns whether this key identifies {@code replica}. A zero directory id matches any. */
+  public boolean matches(ReplicaKey replica) {
+    return nodeId == replica.nodeId
+        && (directoryId.equals(Uuid.ZERO) || directoryId.equals(replica.directoryId));
+  }
+}

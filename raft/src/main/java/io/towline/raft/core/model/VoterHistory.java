@@ -1,0 +1,27 @@
+package io.towline.raft.core.model;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The voter sets of a log, newest first. A set applies as soon as its record is appended.
+ *
+ * @param offset the offset of the record; {@link #BOOTSTRAP_OFFSET} for the static configuration
+ *     and the bootstrap snapshot; the last offset that it covers for any other snapshot
+ */
+public record VoterHistory(
+    long offset, short kraftVersion, VoterSet voterSet, @Nullable VoterHistory previous) {
+  public static final long BOOTSTRAP_OFFSET = -1;
+
+  public static VoterHistory createStatic(VoterSet voterSet) {
+    return new VoterHistory(BOOTSTRAP_OFFSET, (short) 0, voterSet, null);
+  }
+
+  /** Returns the history of the records below {@code endOffset}. */
+  public VoterHistory truncateTo(long endOffset) {
+    VoterHistory history = this;
+    while (history.offset >= endOffset && history.previous != null) {
+      history = history.previous;
+    }
+    return history;
+  }
+}
