@@ -11,11 +11,8 @@ import java.util.concurrent.CompletableFuture;
  * not block.
  */
 public interface RaftNode extends ReplicatedLog, AutoCloseable {
-  /**
-   * Serves the quorum APIs on a controller listener. Call it before {@link #start}, once for each
-   * listener. A broker-only node does not call it.
-   */
-  void registerApis(ApiRegistry registry, QuorumAuthorizer authorizer);
+  /** Serves the quorum APIs. Call it before {@link #start}. A broker-only node does not. */
+  void registerApis(ApiRegistry registry);
 
   /** Joins the quorum. {@code listener} receives the latest snapshot, then the committed log. */
   void start(RaftListener listener);
@@ -25,6 +22,9 @@ public interface RaftNode extends ReplicatedLog, AutoCloseable {
    * when {@link RaftListener#handleLeaderChange} is called.
    */
   Optional<InetSocketAddress> getLeaderAddress();
+
+  /** Runs {@code listener}, which must not block, whenever the leader or its address changes. */
+  void addLeaderListener(Runnable listener);
 
   RaftStatus getStatus();
 
