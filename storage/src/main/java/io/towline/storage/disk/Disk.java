@@ -1,0 +1,81 @@
+package io.towline.storage.disk;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * A file system with POSIX durability: file content is durable after {@link DiskFile#sync}, and a
+ * creation, rename or deletion after {@link #syncDirectory} on the parent. Thread-safe.
+ */
+public interface Disk {
+  /** The suffix of the file that {@link #replace} renames, which a crash can leave behind. */
+  String TEMPORARY_SUFFIX = ".tmp";
+
+  /** Opens an existing file, or throws {@link java.nio.file.NoSuchFileException}. */
+  DiskFile openForRead(Path path) throws IOException;
+
+  /** Opens a file for reading and writing, and creates it if it is absent. */
+  DiskFile openForWrite(Path path) throws IOException;
+
+  boolean exists(Path path);
+
+  boolean isDirectory(Path path);
+
+  /** Returns the entries of {@code directory}, sorted by name. */
+  List<Path> list(Path directory) throws IOException;
+
+  /** Creates one directory whose parent exists. */
+  void createDirectory(Path directory) throws IOException;
+
+  /** Renames atomically, replacing a file at {@code target}. */
+  void rename(Path source, Path target) throws IOException;
+
+  /** Deletes a file or an empty directory, if it exists. */
+  void delete(Path path) throws IOException;
+
+  void syncDirectory(Path directory) throws IOException;
+
+  /** Takes the {@code .lock} file of {@code directory}, and throws if it is already held. */
+  Closeable lockDirectory(Path directory) throws IOException;
+
+  /** Durably creates {@code directory} and any missing ancestors. */
+  default void createDirectories(Path directory) throws IOException {
+    if (!exists(directory)) {
+      Path parent = getParent(directory);
+      createDirectories(parent);
+      createDirectory(directory);
+      syncDirectory(parent);
+    }
+  }
+
+  /** Returns the whole content of a file. */
+  default byte[] readAll(Path path) throws IOException {
+    try (DiskFile file = openForRead(path)) {
+      return file.read(0, Math.toIntExact(file.getSize())).array();
+    }
+  }
+
+  /** Durably replaces a file: after a crash it has either its old content or {@code content}. */
+  default void replace(Path path, byte[] content) throws IOException {
+    Path temporary = path.resolveSibling(path.getFileName() + TEMPORARY_SUFFIX);
+    delete(temporary);
+    try (DiskFile file = openForWrite(temporary)) {
+      file.write(ByteBuffer.wrap(content), 0);
+      file.sync();
+    }
+    rename(temporary, path);
+    syncDirectory(getParent(path));
+  }
+
+  /** Returns the directory that holds {@code path}, which may be relative. */
+  static Path getParent(Path path) {
+    Path parent = path.toAbsolutePath().getParent();
+    if (parent == null) {
+      throw new IllegalArgumentException("path=%s has no parent".formatted(path));
+    }
+    return parent;
+  }
+}

@@ -1,0 +1,36 @@
+package io.towline.storage.disk;
+
+import io.towline.protocol.Records;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+
+/** An open file with positional access. Thread-safe, but an interrupt closes it. */
+public interface DiskFile extends Closeable {
+  long getSize() throws IOException;
+
+  /** Fills the remainder of {@code target}, or throws {@link java.io.EOFException}. */
+  void read(ByteBuffer target, long position) throws IOException;
+
+  /** Returns exactly {@code sizeBytes} bytes in a new heap buffer. */
+  default ByteBuffer read(long position, int sizeBytes) throws IOException {
+    var buffer = ByteBuffer.allocate(sizeBytes);
+    read(buffer, position);
+    return buffer.flip();
+  }
+
+  /** Returns a range for the network layer to send. It is valid while this file is open. */
+  Records getRegion(long position, int sizeBytes) throws IOException;
+
+  /** Writes the remainder of {@code source}, without changing its position. */
+  void write(ByteBuffer source, long position) throws IOException;
+
+  /** Shortens the file, if it is longer than {@code sizeBytes}. */
+  void truncate(long sizeBytes) throws IOException;
+
+  /**
+   * Makes the content and size durable, as {@code fdatasync} does. After a failure the unsynced
+   * bytes may be lost although reads return them and a second call succeeds.
+   */
+  void sync() throws IOException;
+}

@@ -1,0 +1,163 @@
+package io.towline.storage.disk;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.towline.protocol.Records;
+import java.io.Closeable;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** The operating system's file system. */
+public final class LocalDisk implements Disk {
+  public static final LocalDisk INSTANCE = new LocalDisk();
+
+  /** The JDK copies a heap buffer through a per-thread direct buffer of the transfer's size. */
+  private static final int MAX_TRANSFER_BYTES = 1 << 20;
+
+  /** Closing any descriptor of a file releases the process's lock, so never open one twice. */
+  private final Set<Path> lockedDirectories = ConcurrentHashMap.newKeySet();
+
+  private LocalDisk() {}
+
+  @Override
+  public DiskFile openForRead(Path path) throws IOException {
+    return new LocalFile(path, FileChannel.open(path, READ));
+  }
+
+  @Override
+  public DiskFile openForWrite(Path path) throws IOException {
+    return new LocalFile(path, FileChannel.open(path, READ, WRITE, CREATE));
+  }
+
+  @Override
+  public boolean exists(Path path) {
+    return Files.exists(path);
+  }
+
+  @Override
+  public boolean isDirectory(Path path) {
+    return Files.isDirectory(path);
+  }
+
+  @Override
+  public List<Path> list(Path directory) throws IOException {
+    try (var entries = Files.list(directory)) {
+      return entries.sorted().toList();
+    }
+  }
+
+  @Override
+  public void createDirectory(Path directory) throws IOException {
+    Files.createDirectories(directory);
+  }
+
+  @Override
+  public void rename(Path source, Path target) throws IOException {
+    Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  @Override
+  public void delete(Path path) throws IOException {
+    Files.deleteIfExists(path);
+  }
+
+  @Override
+  public void syncDirectory(Path directory) throws IOException {
+    try (var channel = FileChannel.open(directory, READ)) {
+      channel.force(true);
+    }
+  }
+
+  @Override
+  public Closeable lockDirectory(Path directory) throws IOException {
+    Path realPath = directory.toRealPath();
+    if (!lockedDirectories.add(realPath)) {
+      throw new IOException("%s is already locked by this process".formatted(directory));
+    }
+    try {
+      FileChannel channel = acquireLock(realPath);
+      return () -> {
+        channel.close();
+        lockedDirectories.remove(realPath);
+      };
+    } catch (IOException e) {
+      lockedDirectories.remove(realPath);
+      throw e;
+    }
+  }
+
+  private static FileChannel acquireLock(Path directory) throws IOException {
+    var channel = FileChannel.open(directory.resolve(".lock"), WRITE, CREATE);
+    if (channel.tryLock() == null) {
+      channel.close();
+      throw new IOException(
+          "%s is locked by another process. Stop that node or choose another directory."
+              .formatted(directory));
+    }
+    return channel;
+  }
+
+  private record LocalFile(Path path, FileChannel channel) implements DiskFile {
+    @Override
+    public long getSize() throws IOException {
+      return channel.size();
+    }
+
+    @Override
+    public void read(ByteBuffer target, long position) throws IOException {
+      long next = position;
+      while (target.hasRemaining()) {
+        int count = channel.read(sliceTransfer(target, target.position()), next);
+        if (count < 0) {
+          throw new EOFException(
+              "%s ends at position=%d, %d bytes early".formatted(path, next, target.remaining()));
+        }
+        target.position(target.position() + count);
+        next += count;
+      }
+    }
+
+    @Override
+    public Records getRegion(long position, int sizeBytes) {
+      return new Records.File(channel, position, sizeBytes);
+    }
+
+    @Override
+    public void write(ByteBuffer source, long position) throws IOException {
+      int written = 0;
+      while (written < source.remaining()) {
+        written +=
+            channel.write(sliceTransfer(source, source.position() + written), position + written);
+      }
+    }
+
+    @Override
+    public void truncate(long sizeBytes) throws IOException {
+      channel.truncate(sizeBytes);
+    }
+
+    @Override
+    public void sync() throws IOException {
+      channel.force(false);
+    }
+
+    @Override
+    public void close() throws IOException {
+      channel.close();
+    }
+
+    private static ByteBuffer sliceTransfer(ByteBuffer buffer, int index) {
+      return buffer.slice(index, Math.min(buffer.limit() - index, MAX_TRANSFER_BYTES));
+    }
+  }
+}
