@@ -1,5 +1,7 @@
 package io.towline.protocol;
 
+import org.jspecify.annotations.Nullable;
+
 /** The APIs that Towline sends or serves. Their version ranges are in their {@link Schema}s. */
 public enum ApiKey {
   PRODUCE(0),
@@ -69,10 +71,27 @@ public enum ApiKey {
   REMOVE_RAFT_VOTER(81),
   UPDATE_RAFT_VOTER(82),
   UNREGISTER_CONTROLLER(94);
+
+  /** A number above every id, for sizing tables that are indexed by id. */
+  public static final int ID_LIMIT = 128;
+
+  private static final @Nullable ApiKey[] KEYS_BY_ID = new ApiKey[ID_LIMIT];
+
+  static {
+    for (ApiKey key : values()) {
+      KEYS_BY_ID[key.id] = key;
+    }
+  }
+
   private final short id;
 
   ApiKey(int id) {
     this.id = (short) id;
+  }
+
+  /** Returns the key with the wire id {@code id}, or null if there is none. */
+  public static @Nullable ApiKey findById(int id) {
+    return id >= 0 && id < ID_LIMIT ? KEYS_BY_ID[id] : null;
   }
 
   public short id() {

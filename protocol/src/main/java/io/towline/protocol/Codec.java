@@ -3,23 +3,91 @@ package io.towline.protocol;
 import java.nio.ByteBuffer;
 
 /**
- * Reads and writes one {@link Schema} record. Implementations are generated and stateless.
+ * Reads and writes one {@link Schema} record. Subclasses are generated and stateless.
  *
  * @param <T> the record type
  */
-public interface Codec<T> {
-  short minVersion();
+public abstract class Codec<T> {
+  private final Class<T> type;
+  private final short minVersion;
+  private final short maxVersion;
+  private final int flexibleSince;
 
-  short maxVersion();
+  protected Codec(Class<T> type, int minVersion, int maxVersion, int flexibleSince) {
+    this.type = type;
+    this.minVersion = (short) minVersion;
+    this.maxVersion = (short) maxVersion;
+    this.flexibleSince = flexibleSince;
+  }
 
-  boolean isFlexible(short version);
+  public final Class<T> type() {
+    return type;
+  }
+
+  public final short minVersion() {
+    return minVersion;
+  }
+
+  public final short maxVersion() {
+    return maxVersion;
+  }
+
+  public final boolean supportsVersion(int version) {
+    return version >= minVersion && version <= maxVersion;
+  }
+
+  public final boolean isFlexible(short version) {
+    return version >= flexibleSince;
+  }
 
   /**
-   * Decodes one value from the remaining bytes of {@code buffer}. A {@link Records} field shares
-   * its memory.
+   * Decodes one value from the start of the remaining bytes of {@code buffer}, whose position does
+   * not change. A {@link Records} field shares its memory.
+   *
+   * @throws MalformedInputException if the bytes or {@code version} are invalid
    */
-  T decode(ByteBuffer buffer, short version);
+  public final T decode(ByteBuffer buffer, short version) {
+    return read(new WireReader(buffer), version);
+  }
 
   /** Encodes {@code value} into a new heap buffer. */
-  ByteBuffer encode(T value, short version);
+  public final ByteBuffer encode(T value, short version) {
+    var writer = new WireWriter();
+    write(writer, value, version);
+    return writer.toBuffer();
+  }
+
+  /**
+   * Consumes one value from {@code reader}.
+   *
+   * @throws MalformedInputException if the bytes or {@code version} are invalid
+   */
+  public final T read(WireReader reader, short version) {
+    if (!supportsVersion(version)) {
+      throw new MalformedInputException(describeUnsupportedVersion(version));
+    }
+    return readFields(reader, version);
+  }
+
+  /** Appends {@code value} to {@code writer}, dropping the fields that {@code version} lacks. */
+  public final void write(WireWriter writer, T value, short version) {
+    if (!supportsVersion(version)) {
+      throw new IllegalArgumentException(describeUnsupportedVersion(version));
+    }
+    writeFields(writer, value, version);
+  }
+
+  /** Calls {@link #write} for a caller that knows the value's type only at run time. */
+  public final void writeObject(WireWriter writer, Object value, short version) {
+    write(writer, type.cast(value), version);
+  }
+
+  protected abstract T readFields(WireReader reader, short version);
+
+  protected abstract void writeFields(WireWriter writer, T value, short version);
+
+  private String describeUnsupportedVersion(short version) {
+    return "%s has versions %d to %d, not version=%d"
+        .formatted(type.getSimpleName(), minVersion, maxVersion, version);
+  }
 }

@@ -27,7 +27,10 @@ public @interface Field {
    */
   String defaultValue() default "";
 
-  /** The first version in which a nullable field may be null. */
+  /**
+   * The first version in which a nullable field may be null. Other versions write null as an empty
+   * value.
+   */
   int nullableSince() default 0;
 
   /** The last version in which a nullable field may be null. */

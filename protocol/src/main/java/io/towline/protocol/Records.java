@@ -1,5 +1,8 @@
 package io.towline.protocol;
 
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 
@@ -12,6 +15,12 @@ public sealed interface Records {
 
   int sizeBytes();
 
+  /** Appends the bytes to {@code target}. */
+  void copyTo(ByteBuffer target);
+
+  /** Returns the bytes in a buffer with its own position. A file region is read into the heap. */
+  ByteBuffer toBuffer();
+
   /**
    * The remaining bytes of {@code buffer}. Readers must not change its position. Decoding yields
    * this kind.
@@ -21,8 +30,42 @@ public sealed interface Records {
     public int sizeBytes() {
       return buffer.remaining();
     }
+
+    @Override
+    public void copyTo(ByteBuffer target) {
+      target.put(toBuffer());
+    }
+
+    @Override
+    public ByteBuffer toBuffer() {
+      return buffer.slice();
+    }
   }
 
   /** A file region, which the network layer sends without copying where it can. */
-  record File(FileChannel channel, long position, int sizeBytes) implements Records {}
+  record File(FileChannel channel, long position, int sizeBytes) implements Records {
+    @Override
+    public void copyTo(ByteBuffer target) {
+      ByteBuffer region = target.slice(target.position(), sizeBytes);
+      try {
+        while (region.hasRemaining()) {
+          if (channel.read(region, position + region.position()) < 0) {
+            throw new EOFException(
+                "File ends inside the region position=%d sizeBytes=%d"
+                    .formatted(position, sizeBytes));
+          }
+        }
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      target.position(target.position() + sizeBytes);
+    }
+
+    @Override
+    public ByteBuffer toBuffer() {
+      ByteBuffer buffer = ByteBuffer.allocate(sizeBytes);
+      copyTo(buffer);
+      return buffer.flip();
+    }
+  }
 }

@@ -10,7 +10,7 @@ import java.lang.annotation.Target;
  *
  * <p>For a record {@code X} the build generates {@code XCodec.INSTANCE}, a {@link Codec}, and
  * {@code XBuilder}, whose setters start from the field defaults. A nested record {@code X.Y} gets
- * {@code XBuilder.Y}.
+ * {@code XBuilder.Y}. Schemas may share a top-level record; annotate it to give it a builder.
  *
  * <p>Component types: {@code boolean}, {@code byte}, {@code short}, {@code int}, {@code long},
  * {@code double}, {@code String}, {@link Uuid}, {@code byte[]} (bytes), {@link Records}, {@code

@@ -1,0 +1,26 @@
+package io.towline.protocol;
+
+/** A refusal that is reported to a client as an error code. It has no stack trace. */
+public class ApiException extends RuntimeException {
+  private final ErrorCode error;
+  private final String message;
+
+  public ApiException(ErrorCode error, String message) {
+    super(message, null, false, false);
+    this.error = error;
+    this.message = message;
+  }
+
+  public ApiException(ErrorCode error) {
+    this(error, error.defaultMessage());
+  }
+
+  public ErrorCode error() {
+    return error;
+  }
+
+  @Override
+  public String getMessage() {
+    return message;
+  }
+}
