@@ -1,0 +1,10 @@
+package io.towline.protocol.message.cluster;
+
+import io.towline.protocol.ApiKey;
+import io.towline.protocol.Request;
+import io.towline.protocol.Schema;
+
+/** Removes a retired controller's registration. */
+@Schema(api = ApiKey.UNREGISTER_CONTROLLER, flexibleSince = 0)
+public record UnregisterControllerRequest(int controllerId)
+    implements Request<UnregisterControllerResponse> {}

@@ -1,0 +1,11 @@
+package io.towline.protocol.message.cluster;
+
+import io.towline.protocol.ApiKey;
+import io.towline.protocol.Response;
+import io.towline.protocol.Schema;
+import org.jspecify.annotations.Nullable;
+
+/** The result of an {@link UnregisterControllerRequest}. */
+@Schema(api = ApiKey.UNREGISTER_CONTROLLER, flexibleSince = 0)
+public record UnregisterControllerResponse(
+    int throttleTimeMs, short errorCode, @Nullable String errorMessage) implements Response {}
