@@ -1,0 +1,178 @@
+package io.towline.protocol.record;
+
+import io.towline.protocol.WireWriter;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds record batches. Records get consecutive offsets unless they are appended with an offset
+ * delta. After {@link #build} the builder is empty and can be reused; its settings stay.
+ */
+public final class RecordBatchBuilder {
+  /** The most bytes that a record without headers adds to the sizes of its key and value. */
+  public static final int MAX_RECORD_OVERHEAD_BYTES = 32;
+
+  private final WireWriter records = new WireWriter();
+  private Compression compression = Compression.NONE;
+  private int flags;
+  private long producerId = RecordBatch.NO_PRODUCER_ID;
+  private short producerEpoch = RecordBatch.NO_PRODUCER_EPOCH;
+  private int baseSequence = RecordBatch.NO_SEQUENCE;
+  private int recordCount;
+  private int lastOffsetDelta = -1;
+  private long baseTimestamp;
+  private long maxTimestamp;
+
+  public RecordBatchBuilder setCompression(Compression compression) {
+    this.compression = compression;
+    return this;
+  }
+
+  public RecordBatchBuilder setControl(boolean control) {
+    return setFlag(RecordBatch.CONTROL_FLAG, control);
+  }
+
+  public RecordBatchBuilder setTransactional(boolean transactional) {
+    return setFlag(RecordBatch.TRANSACTIONAL_FLAG, transactional);
+  }
+
+  public RecordBatchBuilder setProducer(long producerId, short producerEpoch, int baseSequence) {
+    this.producerId = producerId;
+    this.producerEpoch = producerEpoch;
+    this.baseSequence = baseSequence;
+    return this;
+  }
+
+  public int recordCount() {
+    return recordCount;
+  }
+
+  /** Returns the size that the batch has without compression. */
+  public int sizeBytes() {
+    return RecordBatch.HEADER_BYTES + records.sizeBytes();
+  }
+
+  /** Appends a record. The positions of {@code key} and {@code value} do not change. */
+  public RecordBatchBuilder append(
+      long timestamp, @Nullable ByteBuffer key, @Nullable ByteBuffer value) {
+    return append(lastOffsetDelta + 1, timestamp, key, value, List.of());
+  }
+
+  /** Appends a record whose {@code offsetDelta} exceeds that of the previous record. */
+  public RecordBatchBuilder append(
+      int offsetDelta,
+      long timestamp,
+      @Nullable ByteBuffer key,
+      @Nullable ByteBuffer value,
+      List<RecordHeader> headers) {
+    int size = measureBytes(key) + measureBytes(value) + WireWriter.measureVarlong(headers.size());
+    for (RecordHeader header : headers) {
+      size += measureBytes(encodeKey(header)) + measureBytes(header.value());
+    }
+    beginRecord(offsetDelta, timestamp, size);
+    writeBytes(key);
+    writeBytes(value);
+    records.writeVarint(headers.size());
+    for (RecordHeader header : headers) {
+      writeBytes(encodeKey(header));
+      writeBytes(header.value());
+    }
+    return this;
+  }
+
+  /** Appends a keyless record whose value is the content of {@code value}, without allocating. */
+  public RecordBatchBuilder appendValue(long timestamp, WireWriter value) {
+    int valueSize = value.sizeBytes();
+    // The null key and the header count take one byte each.
+    beginRecord(
+        lastOffsetDelta + 1, timestamp, 2 + WireWriter.measureVarlong(valueSize) + valueSize);
+    records.writeVarint(-1);
+    records.writeVarint(valueSize);
+    records.writeRaw(value);
+    records.writeVarint(0);
+    return this;
+  }
+
+  /** Returns the batch in a new heap buffer of its exact size, and empties the builder. */
+  public ByteBuffer build(long baseOffset, int leaderEpoch) {
+    if (recordCount == 0) {
+      throw new IllegalStateException("Cannot build a batch with recordCount=0");
+    }
+    ByteBuffer payload = compression.compress(records.toBuffer());
+    int sizeBytes = RecordBatch.HEADER_BYTES + payload.remaining();
+    ByteBuffer batch =
+        ByteBuffer.allocate(sizeBytes)
+            .putLong(baseOffset)
+            .putInt(sizeBytes - RecordBatch.PREFIX_BYTES)
+            .putInt(leaderEpoch)
+            .put(RecordBatch.MAGIC)
+            .putInt(0)
+            .putShort((short) (flags | compression.id()))
+            .putInt(lastOffsetDelta)
+            .putLong(baseTimestamp)
+            .putLong(maxTimestamp)
+            .putLong(producerId)
+            .putShort(producerEpoch)
+            .putInt(baseSequence)
+            .putInt(recordCount)
+            .put(payload)
+            .flip();
+    RecordBatch.wrap(batch).updateChecksum();
+    clear();
+    return batch;
+  }
+
+  /** Discards the appended records. */
+  public void clear() {
+    records.reset();
+    recordCount = 0;
+    lastOffsetDelta = -1;
+  }
+
+  /** Writes the fields before the key; {@code contentSize} is the size of all that follows them. */
+  private void beginRecord(int offsetDelta, long timestamp, int contentSize) {
+    if (offsetDelta <= lastOffsetDelta) {
+      throw new IllegalArgumentException(
+          "offsetDelta=%d <= lastOffsetDelta=%d".formatted(offsetDelta, lastOffsetDelta));
+    }
+    if (recordCount++ == 0) {
+      baseTimestamp = timestamp;
+      maxTimestamp = timestamp;
+    }
+    maxTimestamp = Math.max(maxTimestamp, timestamp);
+    lastOffsetDelta = offsetDelta;
+    long timestampDelta = timestamp - baseTimestamp;
+    records.writeVarint(
+        1
+            + WireWriter.measureVarlong(timestampDelta)
+            + WireWriter.measureVarlong(offsetDelta)
+            + contentSize);
+    records.writeByte(0);
+    records.writeVarlong(timestampDelta);
+    records.writeVarint(offsetDelta);
+  }
+
+  private void writeBytes(@Nullable ByteBuffer bytes) {
+    if (bytes == null) {
+      records.writeVarint(-1);
+    } else {
+      records.writeVarint(bytes.remaining());
+      records.writeRaw(bytes);
+    }
+  }
+
+  private static int measureBytes(@Nullable ByteBuffer bytes) {
+    return bytes == null ? 1 : WireWriter.measureVarlong(bytes.remaining()) + bytes.remaining();
+  }
+
+  private static ByteBuffer encodeKey(RecordHeader header) {
+    return StandardCharsets.UTF_8.encode(header.key());
+  }
+
+  private RecordBatchBuilder setFlag(int flag, boolean enabled) {
+    flags = enabled ? flags | flag : flags & ~flag;
+    return this;
+  }
+}
