@@ -1,0 +1,29 @@
+package io.towline.node;
+
+import io.towline.protocol.Uuid;
+import java.util.random.RandomGenerator;
+
+/**
+ * Incarnation ids that let {@code towline status} tell Towline processes from stock ones. Stock
+ * chooses all 128 bits at random; here the last 40 are a function of the first 64. No protocol rule
+ * depends on this.
+ */
+public final class IncarnationIds {
+  private static final long CHECKSUM_MASK = (1L << 40) - 1;
+  private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+  private IncarnationIds() {}
+
+  public static Uuid generate(RandomGenerator random) {
+    long high = random.nextLong();
+    return new Uuid(high, (random.nextLong() & ~CHECKSUM_MASK) | computeChecksum(high));
+  }
+
+  public static boolean isFromTowline(Uuid incarnationId) {
+    return (incarnationId.low() & CHECKSUM_MASK) == computeChecksum(incarnationId.high());
+  }
+
+  private static long computeChecksum(long high) {
+    return ((high + 1) * MULTIPLIER) >>> Long.numberOfLeadingZeros(CHECKSUM_MASK);
+  }
+}
