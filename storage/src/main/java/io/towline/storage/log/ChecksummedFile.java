@@ -1,0 +1,49 @@
+package io.towline.storage.log;
+
+import io.towline.protocol.WireReader;
+import io.towline.protocol.WireWriter;
+import io.towline.storage.disk.Disk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+
+/** The envelope of Towline's own small files: CRC-32C of the rest, int16 version, body. */
+final class ChecksummedFile {
+  private static final short VERSION = 0;
+  private static final int HEADER_BYTES = Integer.BYTES + Short.BYTES;
+
+  private ChecksummedFile() {}
+
+  static byte[] encode(Consumer<WireWriter> bodyWriter) {
+    var writer = new WireWriter();
+    bodyWriter.accept(writer);
+    ByteBuffer body = writer.toBuffer();
+    var bytes = ByteBuffer.allocate(HEADER_BYTES + body.remaining());
+    bytes.putInt(0).putShort(VERSION).put(body);
+    return bytes.putInt(0, computeChecksum(bytes.array())).array();
+  }
+
+  /** Returns the body, or nothing if the checksum is wrong. */
+  static Optional<WireReader> read(Disk disk, Path path) throws IOException {
+    var bytes = ByteBuffer.wrap(disk.readAll(path));
+    if (bytes.remaining() < HEADER_BYTES || bytes.getInt() != computeChecksum(bytes.array())) {
+      return Optional.empty();
+    }
+    short version = bytes.getShort();
+    if (version != VERSION) {
+      throw new IOException(
+          "%s has version=%d, expected %d. A newer release wrote it."
+              .formatted(path, version, VERSION));
+    }
+    return Optional.of(new WireReader(bytes.slice()));
+  }
+
+  private static int computeChecksum(byte[] bytes) {
+    var checksum = new CRC32C();
+    checksum.update(bytes, Integer.BYTES, bytes.length - Integer.BYTES);
+    return (int) checksum.getValue();
+  }
+}

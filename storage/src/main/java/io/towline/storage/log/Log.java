@@ -1,0 +1,423 @@
+package io.towline.storage.log;
+
+import io.towline.protocol.Uuid;
+import io.towline.storage.EpochCache;
+import io.towline.storage.disk.Disk;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A log of record batches in stock Kafka's segment layout. Thread-safe.
+ *
+ * <p>Every change takes effect in memory at once and reaches the disk, in order, at the next {@link
+ * #flush}, which may run concurrently with changes and reads.
+ *
+ * <p>Lock order: {@code writeLock}, {@code fileLock}, the monitor. Only {@link #truncate} performs
+ * I/O inside the monitor.
+ */
+public class Log implements Closeable {
+  private static final int MAX_OPEN_FILE_COUNT = 16;
+  private static final int SEEK_WINDOW_BYTES = 16 << 10;
+  static final int SCAN_BYTES = 256 << 10;
+
+  /**
+   * The state of a log after a number of changes.
+   *
+   * @param version the number of changes
+   */
+  record Revision(long version, long startOffset, long endOffset) {}
+
+  /** The changes that one call of {@link #write} applies to the files. */
+  private record Changes(
+      Revision revision, List<Segment> deletions, List<SegmentWriter.Write> writes) {}
+
+  final FileCache files;
+  final Path directory;
+
+  /** Held while files change. */
+  final Lock writeLock = new ReentrantLock();
+
+  /** Readers of files share it, and whoever removes bytes from a file excludes them. */
+  final ReadWriteLock fileLock = new ReentrantReadWriteLock();
+
+  final SegmentWriter writer;
+  final SegmentList segments;
+  private final LogConfig config;
+  private final @Nullable String damage;
+  private @Nullable IOException failure;
+
+  /** The lowest end offset since the running flush collected its changes. */
+  private long flushingEndOffset;
+
+  volatile long durableEndOffset;
+  long version;
+
+  Log(FileCache files, Path directory, Uuid topicId, LogConfig config, LogLoader loaded) {
+    this.files = files;
+    this.directory = directory;
+    this.config = config;
+    damage = loaded.damage;
+    segments = new SegmentList(directory, loaded.segments, loaded.epochs);
+    writer =
+        new SegmentWriter(
+            files,
+            directory,
+            topicId,
+            config.preallocateBytes(),
+            fileLock.writeLock(),
+            loaded.obsoleteFiles);
+  }
+
+  /**
+   * Loads the longest valid prefix of the log in {@code directory}, checking every batch. No file
+   * changes before the first {@link #flush}, so the caller can record {@link #getDamage} first, or
+   * only read.
+   *
+   * @param durableOffset an end offset that is known to have been flushed, or 0. The first flush
+   *     writes the last segment again from there, since an earlier sync may have failed.
+   */
+  public static Log open(
+      Disk disk, Path directory, Uuid topicId, LogConfig config, long durableOffset)
+      throws IOException {
+    var loader = new LogLoader(disk, directory, false, durableOffset);
+    if (disk.exists(directory)) {
+      loader.load();
+    }
+    var log = new Log(new FileCache(disk, MAX_OPEN_FILE_COUNT), directory, topicId, config, loader);
+    log.segments.getLast().needsSync = true;
+    log.durableEndOffset = Math.min(durableOffset, log.getEndOffset());
+    log.truncate(loader.suspectOffset);
+    return log;
+  }
+
+  /**
+   * Returns why the loaded log may lack flushed records. A torn tail is not damage, and a log that
+   * was cut short looks like one: compare {@link #getEndOffset} with a record kept elsewhere.
+   */
+  public final Optional<String> getDamage() {
+    return Optional.ofNullable(damage);
+  }
+
+  public final long getStartOffset() {
+    return segments.startOffset;
+  }
+
+  public final long getEndOffset() {
+    return segments.endOffset;
+  }
+
+  /** Returns the offset below which all records survive a power loss. Truncation lowers it. */
+  public final long getDurableEndOffset() {
+    return durableEndOffset;
+  }
+
+  public final EpochCache getEpochs() {
+    return segments.epochs;
+  }
+
+  public final synchronized long getSizeBytes() {
+    return segments.getSizeBytes();
+  }
+
+  /**
+   * Appends whole batches whose offsets and epochs are set and whose checksums the caller has
+   * checked. The log may keep {@code batches}, so its bytes must not change afterwards.
+   *
+   * @throws IllegalArgumentException if a batch is incomplete or its offset or epoch is below the
+   *     log's; nothing is appended then
+   */
+  public final synchronized void append(ByteBuffer batches) {
+    if (batches.hasRemaining()) {
+      segments.append(batches, getSegmentBytes(), getSegmentMs());
+      version++;
+      onAppend(batches);
+    }
+  }
+
+  /** Starts a leader's epoch at the end offset, before it has a batch. This is not persisted. */
+  public final synchronized void assignEpoch(int epoch) {
+    segments.epochs = segments.epochs.assign(epoch, segments.endOffset);
+  }
+
+  /**
+   * Removes every batch that has a record at or after {@code offset}, and returns the new end
+   * offset. Reads the disk if that batch is no longer cached.
+   */
+  public final long truncate(long offset) throws IOException {
+    fileLock.readLock().lock();
+    try {
+      synchronized (this) {
+        if (offset >= segments.endOffset) {
+          return segments.endOffset;
+        }
+        Segment segment = segments.find(offset);
+        Boundary end = offset < segments.startOffset ? null : findBoundary(segment, offset);
+        if (end == null || end.offset() < segments.startOffset) {
+          restartAt(end == null ? offset : end.offset());
+        } else {
+          segments.truncate(segment, end);
+          recordRemoval(false);
+        }
+        return segments.endOffset;
+      }
+    } finally {
+      fileLock.readLock().unlock();
+    }
+  }
+
+  /** Discards all records and continues as an empty log at {@code offset}. */
+  public final synchronized void restartAt(long offset) {
+    segments.restartAt(offset);
+    recordRemoval(true);
+  }
+
+  /**
+   * Raises the start offset to {@code offset}, at most to the end offset, and deletes the segments
+   * below it. A standalone log reopens at the base offset of its first remaining segment.
+   */
+  public final synchronized void deletePrefix(long offset) {
+    if (Math.min(offset, segments.endOffset) > segments.startOffset) {
+      segments.deletePrefix(Math.min(offset, segments.endOffset));
+      recordRemoval(false);
+    }
+  }
+
+  /** Starts a new segment, unless the last one is empty. */
+  public final synchronized void roll() {
+    segments.roll();
+  }
+
+  /**
+   * Returns whole batches, from the one that holds {@code offset} up to those that end at {@code
+   * maxOffset}, within {@code maxBytes}. The result may be shorter than those limits allow, and is
+   * empty if {@code offset} is outside the log. Its bytes never change and must not be modified.
+   *
+   * @param minOneBatch whether to return the first batch even if it exceeds {@code maxBytes}
+   * @throws CorruptLogException if the first batch on disk is invalid
+   */
+  public final ByteBuffer read(long offset, long maxOffset, int maxBytes, boolean minOneBatch)
+      throws IOException {
+    ByteBuffer cached = readCached(offset, maxOffset, maxBytes, minOneBatch);
+    if (cached != null) {
+      return cached;
+    }
+    fileLock.readLock().lock();
+    try {
+      return readFile(offset, maxOffset, maxBytes, minOneBatch);
+    } finally {
+      fileLock.readLock().unlock();
+    }
+  }
+
+  /** Returns what {@link #read} would, or null if that needs the disk. */
+  public final synchronized @Nullable ByteBuffer readCached(
+      long offset, long maxOffset, int maxBytes, boolean minOneBatch) {
+    if (offset < segments.startOffset || offset >= Math.min(maxOffset, segments.endOffset)) {
+      return ByteBuffer.allocate(0);
+    }
+    TailCache cache = segments.find(offset).cache;
+    return cache.contains(offset) ? cache.read(offset, maxOffset, maxBytes, minOneBatch) : null;
+  }
+
+  /** Passes each batch from the one that holds {@code offset} to the current end. */
+  public final void forEachBatch(long offset, Consumer<ByteBuffer> action) throws IOException {
+    var cursor = new BatchCursor(this, offset, getEndOffset());
+    for (ByteBuffer batch = cursor.next(); batch != null; batch = cursor.next()) {
+      action.accept(batch);
+    }
+  }
+
+  /** Returns the first record below {@code maxOffset} with at least {@code timestamp}. */
+  public final Optional<TimestampedOffset> findByTimestamp(long timestamp, long maxOffset)
+      throws IOException {
+    return TimestampSearch.findFirst(this, timestamp, maxOffset);
+  }
+
+  /** Returns the first record below {@code maxOffset} that has the greatest timestamp. */
+  public final Optional<TimestampedOffset> findMaxTimestamp(long maxOffset) throws IOException {
+    return TimestampSearch.findMax(this, maxOffset);
+  }
+
+  /**
+   * Makes all earlier changes durable and returns {@link #getDurableEndOffset}. After one failure
+   * every call fails, because a later sync proves nothing about the bytes of a failed one.
+   */
+  public long flush() throws IOException {
+    write(true);
+    synchronized (this) {
+      segments.evict(config.cacheBytes());
+    }
+    return durableEndOffset;
+  }
+
+  /** Releases the files and removes preallocated space. Changes that were not flushed are lost. */
+  @Override
+  public void close() throws IOException {
+    writeLock.lock();
+    try (files) {
+      Segment last;
+      int writtenBytes;
+      synchronized (this) {
+        last = segments.getLast();
+        writtenBytes = last.pendingTruncation == Segment.NO_TRUNCATION ? last.writtenBytes : -1;
+      }
+      if (failure == null && writtenBytes >= 0) {
+        writer.trim(last, writtenBytes);
+      }
+    } finally {
+      failure = new IOException("%s is closed".formatted(directory));
+      writeLock.unlock();
+    }
+  }
+
+  /** Applies all earlier changes to the files. */
+  final void write(boolean syncs) throws IOException {
+    writeLock.lock();
+    try {
+      if (failure != null) {
+        throw new IOException("Cannot write: " + failure.getMessage(), failure);
+      }
+      Changes changes = collectChanges(syncs);
+      try {
+        applyChanges(changes, syncs);
+      } catch (IOException e) {
+        failure = e;
+        throw e;
+      }
+      completeChanges(changes, syncs);
+    } finally {
+      writeLock.unlock();
+    }
+  }
+
+  int getSegmentBytes() {
+    return config.segmentBytes();
+  }
+
+  long getSegmentMs() {
+    return config.segmentMs();
+  }
+
+  /** Called inside the monitor after an append. */
+  void onAppend(ByteBuffer batches) {}
+
+  /** Called inside the monitor after records were removed from either end. */
+  void onRemoval(boolean isRestart) {}
+
+  /** Called before files change; {@code removes} tells whether they will lose bytes. */
+  void beforeWrite(boolean removes) throws IOException {}
+
+  /** Called inside the monitor once the files durably hold {@code revision}. */
+  void onFlush(Revision revision) {
+    durableEndOffset = flushingEndOffset;
+  }
+
+  /** Returns the segment's changes, or null if its file need not be touched. Inside the monitor. */
+  SegmentWriter.@Nullable Write collectWrite(Segment segment, boolean syncs) {
+    return segments.collectWrite(segment, null);
+  }
+
+  final Revision getRevision() {
+    return new Revision(version, segments.startOffset, segments.endOffset);
+  }
+
+  private synchronized Changes collectChanges(boolean syncs) {
+    var writes = new ArrayList<SegmentWriter.Write>(1);
+    for (Segment segment : segments.getUnsynced()) {
+      SegmentWriter.Write write = collectWrite(segment, syncs);
+      if (write != null) {
+        writes.add(write);
+      }
+      segment.needsSync = !syncs;
+    }
+    flushingEndOffset = segments.endOffset;
+    return new Changes(getRevision(), segments.takeDeletions(), writes);
+  }
+
+  private void applyChanges(Changes changes, boolean syncs) throws IOException {
+    boolean removes = !changes.deletions.isEmpty();
+    for (SegmentWriter.Write write : changes.writes) {
+      removes |= write.truncation() < write.segment().fileBytes;
+    }
+    beforeWrite(removes);
+    writer.deleteObsoleteFiles();
+    for (Segment segment : changes.deletions) {
+      writer.delete(segment);
+    }
+    for (SegmentWriter.Write write : changes.writes) {
+      writer.write(write, syncs);
+    }
+  }
+
+  private synchronized void completeChanges(Changes changes, boolean syncs) {
+    for (SegmentWriter.Write write : changes.writes) {
+      // A concurrent truncation invalidates what was written beyond it.
+      Segment segment = write.segment();
+      segment.writtenBytes = Math.min(write.endPosition(), segment.pendingTruncation);
+    }
+    if (syncs) {
+      onFlush(changes.revision);
+    }
+  }
+
+  private void recordRemoval(boolean isRestart) {
+    version++;
+    flushingEndOffset = Math.min(flushingEndOffset, segments.endOffset);
+    durableEndOffset = Math.min(durableEndOffset, segments.endOffset);
+    onRemoval(isRestart);
+  }
+
+  private Boundary findBoundary(Segment segment, long offset) throws IOException {
+    if (segment.cache.contains(offset)) {
+      return segment.cache.findBoundary(offset);
+    }
+    Boundary floor = segment.findFloor(offset);
+    try (FileCache.Lease lease = files.openForRead(segment.path)) {
+      var scanner =
+          new SegmentScanner(
+              lease.file, segment.path, floor, segment.writtenBytes, SEEK_WINDOW_BYTES);
+      scanner.seek(offset);
+      return scanner.getBoundary();
+    }
+  }
+
+  private ByteBuffer readFile(long offset, long maxOffset, int maxBytes, boolean minOneBatch)
+      throws IOException {
+    Segment segment;
+    Boundary floor;
+    int limit;
+    long truncationCount;
+    synchronized (this) {
+      ByteBuffer cached = readCached(offset, maxOffset, maxBytes, minOneBatch);
+      if (cached != null) {
+        return cached;
+      }
+      segment = segments.find(offset);
+      floor = segment.findFloor(offset);
+      limit = segment.writtenBytes;
+      truncationCount = segments.truncationCount;
+    }
+    try (FileCache.Lease lease = files.openForRead(segment.path)) {
+      var scanner = new SegmentScanner(lease.file, segment.path, floor, limit, SEEK_WINDOW_BYTES);
+      scanner.seek(offset);
+      ByteBuffer batches = scanner.read(maxOffset, maxBytes, minOneBatch);
+      synchronized (this) {
+        if (truncationCount == segments.truncationCount) {
+          segment.addReadHint(scanner.getBoundary());
+        }
+      }
+      return batches;
+    }
+  }
+}

@@ -1,0 +1,101 @@
+package io.towline.storage.log;
+
+import io.towline.storage.disk.DiskFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+
+/** A cursor over the batches in a segment file, which reads ahead through a window. */
+final class SegmentScanner {
+  private final DiskFile file;
+  private final Path path;
+  private final long limit;
+  private final int windowBytes;
+  private ByteBuffer window = Batches.NONE;
+  private int windowPosition;
+  private long offset;
+  private int position;
+
+  /** Starts at {@code start} and never reads past the byte position {@code limit}. */
+  SegmentScanner(DiskFile file, Path path, Boundary start, long limit, int windowBytes) {
+    this.file = file;
+    this.path = path;
+    this.limit = limit;
+    this.windowBytes = windowBytes;
+    offset = start.offset();
+    position = start.position();
+    windowPosition = position;
+  }
+
+  Boundary getBoundary() {
+    return new Boundary(offset, position);
+  }
+
+  /** Returns whether a plausible header is at the cursor, whose batch ends within the limit. */
+  boolean hasHeader() throws IOException {
+    ByteBuffer header = peek(Batches.HEADER_BYTES);
+    return Batches.hasHeader(header, 0, limit - position)
+        && Batches.getBaseOffset(header, 0) >= offset;
+  }
+
+  /** Returns the whole batch at the cursor. Call {@link #hasHeader} first. */
+  ByteBuffer peekBatch() throws IOException {
+    return peek(Batches.getSize(window, position - windowPosition));
+  }
+
+  /** Moves past the batch at the cursor. Call {@link #hasHeader} first. */
+  void advance() {
+    offset = Batches.getEndOffset(window, position - windowPosition);
+    position += Batches.getSize(window, position - windowPosition);
+  }
+
+  /**
+   * Moves to the batch that holds {@code targetOffset}, or the first after it, which must exist.
+   */
+  void seek(long targetOffset) throws IOException {
+    while (true) {
+      if (!hasHeader()) {
+        throw createCorruptionError();
+      }
+      if (Batches.getEndOffset(window, position - windowPosition) > targetOffset) {
+        return;
+      }
+      advance();
+    }
+  }
+
+  /**
+   * Reads as {@link Log#read} does from the batch that {@link #seek} found, and moves past them.
+   */
+  ByteBuffer read(long maxOffset, int maxBytes, boolean minOneBatch) throws IOException {
+    int firstSize = Batches.getSize(window, position - windowPosition);
+    ByteBuffer bytes = peek(minOneBatch ? Math.max(maxBytes, firstSize) : Math.max(maxBytes, 0));
+    int end = Batches.skipBatches(bytes, 0, maxOffset, Integer.MAX_VALUE);
+    int index = 0;
+    while (index < end
+        && Batches.getBaseOffset(bytes, index) >= offset
+        && Batches.hasValidChecksum(bytes, index)) {
+      index += Batches.getSize(bytes, index);
+      advance();
+    }
+    if (index == 0 && end > 0) {
+      throw createCorruptionError();
+    }
+    return bytes.slice(0, index);
+  }
+
+  /** Returns {@code sizeBytes} bytes at the cursor, or fewer at the limit. */
+  private ByteBuffer peek(int sizeBytes) throws IOException {
+    int size = (int) Math.min(sizeBytes, limit - position);
+    if (position - windowPosition + size > window.limit()) {
+      windowPosition = position;
+      window = file.read(position, (int) Math.min(Math.max(size, windowBytes), limit - position));
+    }
+    return window.slice(position - windowPosition, size);
+  }
+
+  private CorruptLogException createCorruptionError() {
+    return new CorruptLogException(
+        "%s has an invalid batch at position=%d, offset=%d".formatted(path, position, offset));
+  }
+}

@@ -1,0 +1,208 @@
+package io.towline.storage.log;
+
+import io.towline.protocol.Uuid;
+import io.towline.storage.disk.Disk;
+import io.towline.storage.disk.DiskFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.locks.Lock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies a log's changes to its files, in an order that leaves a valid log after a crash at any
+ * point. One thread uses it at a time.
+ */
+final class SegmentWriter {
+  /**
+   * Preallocated bytes. As a batch length they exceed the file, which stock's reader and dump tool
+   * take for an incomplete last batch; on zeros they would fail.
+   */
+  static final byte FILL = 0x7f;
+
+  private static final int COPY_BYTES = 1 << 20;
+
+  /** A write of this share of the preallocation step or more gains less than the fill costs. */
+  private static final int LARGE_WRITE_DIVISOR = 16;
+
+  /**
+   * The changes to one segment.
+   *
+   * @param truncation the size to cut the file to first, or {@link Segment#NO_TRUNCATION}
+   * @param indexContent a new index file for the segment as of {@code endPosition}
+   */
+  record Write(
+      Segment segment,
+      int truncation,
+      int position,
+      List<ByteBuffer> buffers,
+      int endPosition,
+      boolean isLast,
+      byte @Nullable [] indexContent) {}
+
+  private final FileCache files;
+  private final Disk disk;
+  private final Path directory;
+  private final Uuid topicId;
+  private final int preallocateBytes;
+  private final Lock readerExclusion;
+  private final List<Path> obsoleteFiles;
+  private boolean isDirectoryPrepared;
+  private boolean needsDirectorySync = true;
+
+  /**
+   * Creates a writer that has not touched the directory yet.
+   *
+   * @param readerExclusion held while bytes that a reader may have located are removed
+   * @param obsoleteFiles deleted in order before the first change
+   */
+  SegmentWriter(
+      FileCache files,
+      Path directory,
+      Uuid topicId,
+      int preallocateBytes,
+      Lock readerExclusion,
+      List<Path> obsoleteFiles) {
+    this.files = files;
+    this.disk = files.disk;
+    this.directory = directory;
+    this.topicId = topicId;
+    this.preallocateBytes = preallocateBytes;
+    this.readerExclusion = readerExclusion;
+    this.obsoleteFiles = new ArrayList<>(obsoleteFiles);
+  }
+
+  /** Durably deletes the files that the loader rejected. */
+  void deleteObsoleteFiles() throws IOException {
+    for (Path path : obsoleteFiles) {
+      disk.delete(path);
+      disk.syncDirectory(directory);
+    }
+    obsoleteFiles.clear();
+  }
+
+  /** Durably deletes a segment, so that deletions in order never leave a gap in the log. */
+  void delete(Segment segment) throws IOException {
+    if (segment.fileBytes >= 0) {
+      IndexFile.delete(disk, segment);
+      readerExclusion.lock();
+      try {
+        files.evict(segment.path);
+      } finally {
+        readerExclusion.unlock();
+      }
+      disk.delete(segment.path);
+      disk.syncDirectory(directory);
+    }
+  }
+
+  void write(Write write, boolean syncs) throws IOException {
+    Segment segment = write.segment;
+    prepareDirectory();
+    try (FileCache.Lease lease = files.openForWrite(segment.path)) {
+      DiskFile file = lease.file;
+      if (segment.fileBytes < 0) {
+        segment.fileBytes = 0;
+        needsDirectorySync = true;
+      }
+      if (write.truncation < segment.fileBytes) {
+        truncate(segment, file, write.truncation);
+      }
+      rewriteUnverified(segment, file, write.position);
+      writeBuffers(file, write);
+      adjustFileSize(segment, file, write);
+      if (syncs) {
+        file.sync();
+      }
+    }
+    if (syncs && needsDirectorySync) {
+      disk.syncDirectory(directory);
+      needsDirectorySync = false;
+    }
+    if (write.indexContent != null) {
+      segment.indexedBytes = write.endPosition;
+      IndexFile.write(disk, segment, write.indexContent);
+    }
+  }
+
+  /** Cuts preallocated space off a segment that this writer has flushed. */
+  void trim(Segment segment, int sizeBytes) throws IOException {
+    if (isDirectoryPrepared && segment.fileBytes > sizeBytes) {
+      try (FileCache.Lease lease = files.openForWrite(segment.path)) {
+        truncate(segment, lease.file, sizeBytes);
+      }
+    }
+  }
+
+  private void prepareDirectory() throws IOException {
+    if (!isDirectoryPrepared) {
+      disk.createDirectories(directory);
+      if (!PartitionMetadataFile.read(disk, directory).equals(Optional.of(topicId))) {
+        // The directory may come from a process that was killed before it synced the parent.
+        disk.syncDirectory(Disk.getParent(directory));
+        PartitionMetadataFile.write(disk, directory, topicId);
+      }
+      isDirectoryPrepared = true;
+    }
+  }
+
+  private void truncate(Segment segment, DiskFile file, int sizeBytes) throws IOException {
+    if (sizeBytes < segment.indexedBytes) {
+      IndexFile.delete(disk, segment);
+    }
+    readerExclusion.lock();
+    try {
+      file.truncate(sizeBytes);
+    } finally {
+      readerExclusion.unlock();
+    }
+    // Without this sync a crash could leave new batches followed by the removed ones.
+    file.sync();
+    segment.fileBytes = sizeBytes;
+  }
+
+  /**
+   * Writes recovered bytes again. If their sync failed before the restart, the page cache holds
+   * them as clean pages, and a sync alone would succeed without storing them.
+   */
+  private static void rewriteUnverified(Segment segment, DiskFile file, int endPosition)
+      throws IOException {
+    for (long position = segment.unverifiedPosition;
+        position < endPosition;
+        position += COPY_BYTES) {
+      file.write(file.read(position, (int) Math.min(COPY_BYTES, endPosition - position)), position);
+    }
+    segment.unverifiedPosition = Segment.NO_TRUNCATION;
+  }
+
+  private static void writeBuffers(DiskFile file, Write write) throws IOException {
+    long position = write.position;
+    for (ByteBuffer buffer : write.buffers) {
+      file.write(buffer, position);
+      position += buffer.remaining();
+    }
+  }
+
+  private void adjustFileSize(Segment segment, DiskFile file, Write write) throws IOException {
+    int writtenBytes = write.endPosition - write.position;
+    if (!write.isLast) {
+      // Stock drops every segment after one that ends in anything but a batch.
+      if (segment.fileBytes > write.endPosition) {
+        file.truncate(write.endPosition);
+      }
+      segment.fileBytes = write.endPosition;
+    } else if (write.endPosition > segment.fileBytes) {
+      segment.fileBytes = write.endPosition;
+      if (writtenBytes < preallocateBytes / LARGE_WRITE_DIVISOR) {
+        var fill = new byte[preallocateBytes];
+        Arrays.fill(fill, FILL);
+        file.write(ByteBuffer.wrap(fill), write.endPosition);
+        segment.fileBytes += preallocateBytes;
+      }
+    }
+  }
+}

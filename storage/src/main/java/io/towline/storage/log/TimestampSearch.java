@@ -1,0 +1,71 @@
+package io.towline.storage.log;
+
+import io.towline.protocol.record.RecordBatch;
+import io.towline.protocol.record.RecordCursor;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+
+/** Finds records by timestamp: the segment indexes narrow the range, and a scan decides. */
+final class TimestampSearch {
+  private TimestampSearch() {}
+
+  static Optional<TimestampedOffset> findFirst(Log log, long timestamp, long maxOffset)
+      throws IOException {
+    for (Segment segment : copySegments(log)) {
+      BatchCursor batches;
+      synchronized (log) {
+        if (segment.maxTimestamp < timestamp) {
+          continue;
+        }
+        long firstOffset = segment.index.findOffsetBefore(timestamp);
+        batches = new BatchCursor(log, firstOffset, Math.min(segment.endOffset, maxOffset));
+      }
+      for (ByteBuffer bytes = batches.next(); bytes != null; bytes = batches.next()) {
+        if (Batches.getMaxTimestamp(bytes, 0) < timestamp) {
+          continue;
+        }
+        RecordBatch batch = RecordBatch.wrap(bytes);
+        for (RecordCursor record = batch.openCursor(); record.next(); ) {
+          if (record.timestamp() >= timestamp && record.offset() >= log.getStartOffset()) {
+            return Optional.of(
+                new TimestampedOffset(record.timestamp(), record.offset(), batch.leaderEpoch()));
+          }
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  static Optional<TimestampedOffset> findMax(Log log, long maxOffset) throws IOException {
+    long maxTimestamp = SegmentIndex.NO_TIMESTAMP;
+    for (Segment segment : copySegments(log).reversed()) {
+      BatchCursor batches;
+      synchronized (log) {
+        if (segment.maxTimestamp <= maxTimestamp || segment.baseOffset >= maxOffset) {
+          continue;
+        }
+        long firstOffset = segment.baseOffset;
+        // The index also counts records below the start offset, so that segment is scanned whole.
+        if (firstOffset >= log.getStartOffset()) {
+          firstOffset = segment.index.findFloor(maxOffset).offset();
+          maxTimestamp = Math.max(maxTimestamp, segment.index.getTimestampBeforeFloor(maxOffset));
+        }
+        batches = new BatchCursor(log, firstOffset, Math.min(segment.endOffset, maxOffset));
+      }
+      for (ByteBuffer bytes = batches.next(); bytes != null; bytes = batches.next()) {
+        if (RecordBatch.wrap(bytes).recordCount() > 0) {
+          maxTimestamp = Math.max(maxTimestamp, Batches.getMaxTimestamp(bytes, 0));
+        }
+      }
+    }
+    return maxTimestamp < 0 ? Optional.empty() : findFirst(log, maxTimestamp, maxOffset);
+  }
+
+  private static List<Segment> copySegments(Log log) {
+    synchronized (log) {
+      return log.segments.copySegments();
+    }
+  }
+}
