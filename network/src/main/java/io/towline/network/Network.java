@@ -1,6 +1,7 @@
 package io.towline.network;
 
 import io.netty.channel.EventLoopGroup;
+import io.towline.config.Config;
 import io.towline.config.NodeSettings.Role;
 import java.util.concurrent.CompletableFuture;
 
@@ -25,6 +26,14 @@ public interface Network extends AutoCloseable {
    * {@link ConnectionException}.
    */
   CompletableFuture<Void> probe(String host, int port, int timeoutMs);
+
+  /**
+   * Applies the connection limits and TLS stores of {@code config}, in the background. What cannot
+   * be loaded is logged and stays as it was.
+   */
+  void reconfigure(Config config);
+
+  NetworkStatus getStatus();
 
   /** Closes every connection and stops every event loop. */
   @Override

@@ -1,7 +1,9 @@
 package io.towline.network;
 
 import io.towline.config.Setting;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** The keys for listeners, sockets and connection limits. */
 public final class NetworkSettings {
@@ -79,18 +81,19 @@ public final class NetworkSettings {
           "max.connections",
           100_000,
           0,
-          "The number of inbound connections beyond which new ones are closed. The inter-broker listener is exempt unless the key is prefixed with its name.");
+          "The number of inbound connections beyond which new ones are closed. The inter-broker listener has a separate allowance of the same size.");
   public static final Setting<Integer> MAX_CONNECTIONS_PER_IP =
       Setting.defineInt(
           "max.connections.per.ip",
           Integer.MAX_VALUE,
           0,
           "The number of inbound connections from one address.");
-  public static final Setting<List<String>> MAX_CONNECTIONS_PER_IP_OVERRIDES =
+  public static final Setting<Map<String, Integer>> MAX_CONNECTIONS_PER_IP_OVERRIDES =
       Setting.defineList(
-          "max.connections.per.ip.overrides",
-          "",
-          "Exceptions to max.connections.per.ip, as host:count.");
+              "max.connections.per.ip.overrides",
+              "",
+              "Exceptions to max.connections.per.ip, as host:count.")
+          .map(NetworkSettings::parseHostCounts);
   public static final Setting<Integer> MAX_PIPELINED_REQUESTS =
       Setting.defineInt(
           "towline.network.max.pipelined.requests",
@@ -98,5 +101,26 @@ public final class NetworkSettings {
           1,
           "The number of unanswered requests at which a connection is no longer read.");
 
+  public static final Setting<Long> MAX_INCOMPLETE_BYTES =
+      Setting.defineLong(
+          "towline.network.max.incomplete.request.bytes",
+          null,
+          1,
+          "The memory that partly received requests may hold together; a connection that needs more is closed. Default: a quarter of the heap.");
+
   private NetworkSettings() {}
+
+  private static Map<String, Integer> parseHostCounts(List<String> entries) {
+    var counts = new HashMap<String, Integer>();
+    for (String entry : entries) {
+      int separator = entry.lastIndexOf(':');
+      if (separator < 1) {
+        throw new IllegalArgumentException("expected host:count, found " + entry);
+      }
+      counts.put(
+          entry.substring(0, separator).strip(),
+          (int) Setting.parseLong(entry.substring(separator + 1).strip(), 0, Integer.MAX_VALUE));
+    }
+    return counts;
+  }
 }

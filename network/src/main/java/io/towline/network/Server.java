@@ -1,7 +1,9 @@
 package io.towline.network;
 
 import io.towline.protocol.ApiKey;
+import java.net.InetAddress;
 import java.util.Map;
+import java.util.function.ToIntFunction;
 
 /** The listeners of one role, which share their handlers. Register all handlers, then start it. */
 public interface Server extends ApiRegistry, AutoCloseable {
@@ -10,6 +12,12 @@ public interface Server extends ApiRegistry, AutoCloseable {
    * Exchange} with the forwarded principal.
    */
   void serveEnvelopes();
+
+  /**
+   * Sets the function that charges a new connection to its address. It returns the milliseconds to
+   * wait before the connection is served, or -1 to close it.
+   */
+  void setConnectionThrottle(ToIntFunction<InetAddress> throttle);
 
   /** The version ranges of the registered APIs. */
   Map<ApiKey, VersionRange> getApiVersions();

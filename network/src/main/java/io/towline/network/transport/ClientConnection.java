@@ -1,0 +1,333 @@
+package io.towline.network.transport;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoop;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.handler.ssl.SslHandshakeTimeoutException;
+import io.towline.network.ConnectionException;
+import io.towline.network.ConnectionException.Reason;
+import io.towline.network.VersionRange;
+import io.towline.network.sasl.SaslClientConfig;
+import io.towline.network.sasl.SaslClientExchange;
+import io.towline.network.sasl.SaslFailure;
+import io.towline.network.tls.TlsContext;
+import io.towline.protocol.ApiKey;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.MalformedInputException;
+import io.towline.protocol.Request;
+import io.towline.protocol.Response;
+import io.towline.protocol.WireWriter;
+import io.towline.protocol.message.common.SaslAuthenticateRequest;
+import io.towline.protocol.message.common.SaslHandshakeRequest;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLHandshakeException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One outbound connection, from its first request until it fails. It connects, negotiates versions
+ * and authenticates, and holds requests back until then. All state belongs to its event loop.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Every failure ends in fail().
+final class ClientConnection extends ChannelInboundHandlerAdapter {
+  private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
+
+  /** A response is bounded by what its request asks for, so it has no budget of its own. */
+  private static final MemoryBudget UNLIMITED = new MemoryBudget(Long.MAX_VALUE);
+
+  private static final int MAX_HANDSHAKE_FRAME_BYTES = 1 << 20;
+  private static final int MAX_FRAME_BYTES = 1 << 30;
+  private static final double REAUTHENTICATION_FRACTION = 0.85;
+
+  private final NettyClient client;
+  private final String host;
+  private final int port;
+  private final EventLoop eventLoop;
+  private final Consumer<ConnectionException> failureListener;
+  private final FrameReader input = new FrameReader(UNLIMITED);
+  private final ArrayDeque<Call<?>> heldCalls = new ArrayDeque<>(2);
+  private final ArrayDeque<Call<?>> sentCalls = new ArrayDeque<>(2);
+  private @Nullable Channel channel;
+  private @Nullable FrameWriter output;
+  private Map<ApiKey, VersionRange> peerVersions = Map.of(ApiKey.API_VERSIONS, VersionRange.ALL);
+  private boolean isReady;
+  private boolean hasFailed;
+  private boolean hasSessionDeadline;
+  private long reauthenticationTimeNanos;
+
+  ClientConnection(
+      NettyClient client,
+      String host,
+      int port,
+      EventLoop eventLoop,
+      Consumer<ConnectionException> failureListener) {
+    this.client = client;
+    this.host = host;
+    this.port = port;
+    this.eventLoop = eventLoop;
+    this.failureListener = failureListener;
+  }
+
+  void open() {
+    client
+        .dialer()
+        .connect(eventLoop, host, port, client.options().setupTimeoutMs())
+        .whenComplete((socket, failure) -> {
+          if (failure instanceof ConnectionException e) {
+            fail(e);
+          } else if (hasFailed) {
+            socket.close();
+          } else {
+            start(socket);
+          }
+        });
+  }
+
+  void submit(Call<?> call) {
+    if (isReady && hasSessionDeadline && System.nanoTime() - reauthenticationTimeNanos > 0) {
+      isReady = false;
+      authenticate();
+    }
+    if (isReady) {
+      write(call);
+    } else {
+      heldCalls.add(call);
+    }
+  }
+
+  int getOutstandingCount() {
+    return heldCalls.size() + sentCalls.size();
+  }
+
+  @Nullable Call<?> findEarliestDeadline() {
+    return Stream.concat(sentCalls.stream(), heldCalls.stream())
+        .min((first, second) -> Long.signum(first.deadlineNanos() - second.deadlineNanos()))
+        .orElse(null);
+  }
+
+  /** Closes the connection and fails its requests. Only the first failure counts. */
+  void fail(ConnectionException failure) {
+    if (hasFailed) {
+      return;
+    }
+    hasFailed = true;
+    if (failure.reason() == Reason.AUTHENTICATION_FAILED
+        || failure.reason() == Reason.MALFORMED_RESPONSE) {
+      LOG.warn("{}", failure.getMessage());
+    }
+    if (channel != null) {
+      channel.close();
+    }
+    failureListener.accept(failure);
+    sentCalls.addAll(heldCalls);
+    heldCalls.clear();
+    while (!sentCalls.isEmpty()) {
+      sentCalls.removeFirst().fail(failure);
+    }
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    var bytes = (ByteBuf) message;
+    try {
+      while (bytes.isReadable() && !hasFailed) {
+        ByteBuffer frame =
+            input.readFrame(
+                bytes, peerVersions.size() > 1 ? MAX_FRAME_BYTES : MAX_HANDSHAKE_FRAME_BYTES);
+        if (frame != null && sentCalls.isEmpty()) {
+          throw new MalformedInputException("a response to no request");
+        } else if (frame != null) {
+          complete(sentCalls.getFirst(), frame);
+        }
+      }
+    } finally {
+      bytes.release();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    fail(Reason.RESET, "closed by the peer");
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof SslHandshakeCompletionEvent completion && !completion.isSuccess()) {
+      exceptionCaught(context, completion.cause());
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable thrown) {
+    Throwable cause =
+        thrown instanceof DecoderException && thrown.getCause() != null
+            ? thrown.getCause()
+            : thrown;
+    switch (cause) {
+      case MalformedInputException e ->
+          fail(Reason.MALFORMED_RESPONSE, "malformed response: " + e.getMessage());
+      case SslHandshakeTimeoutException e -> fail(Reason.TIMED_OUT, "TLS " + e.getMessage());
+      case SSLHandshakeException e ->
+          fail(Reason.AUTHENTICATION_FAILED, "the TLS handshake failed: " + e.getMessage());
+      case Error e ->
+          Thread.currentThread()
+              .getUncaughtExceptionHandler()
+              .uncaughtException(Thread.currentThread(), e);
+      default -> fail(Reason.RESET, cause.toString());
+    }
+  }
+
+  private <R extends Response> void complete(Call<R> call, ByteBuffer frame) {
+    R response = call.decode(frame);
+    sentCalls.removeFirst();
+    call.future().complete(response);
+  }
+
+  private void start(EpollSocketChannel socket) {
+    TlsContext tls = client.tls();
+    channel = socket;
+    output = new FrameWriter(socket, tls != null);
+    client
+        .options()
+        .configure(
+            socket,
+            tls == null
+                ? null
+                : tls.createClientHandler(
+                    socket.alloc(), host, port, client.dialer().blockingExecutor()));
+    socket.pipeline().addLast(this);
+    socket.config().setAutoRead(true);
+    negotiateVersions(VersionRange.ALL);
+  }
+
+  private void negotiateVersions(VersionRange versions) {
+    sendHandshake(
+        VersionNegotiation.REQUEST,
+        versions,
+        response -> {
+          Map<ApiKey, VersionRange> ranges = VersionNegotiation.getRanges(response);
+          if (response.errorCode() == ErrorCode.NONE.code()) {
+            peerVersions = ranges;
+            authenticate();
+          } else if (response.errorCode() == ErrorCode.UNSUPPORTED_VERSION.code()
+              && versions.equals(VersionRange.ALL)) {
+            negotiateVersions(ranges.getOrDefault(ApiKey.API_VERSIONS, new VersionRange(0, 0)));
+          } else {
+            fail(
+                Reason.MALFORMED_RESPONSE,
+                "ApiVersions returned " + ErrorCode.forCode(response.errorCode()));
+          }
+        });
+  }
+
+  private void authenticate() {
+    SaslClientConfig sasl = client.sasl();
+    if (sasl == null) {
+      releaseHeldCalls();
+      return;
+    }
+    String mechanism = sasl.mechanism().saslName();
+    sendHandshake(
+        new SaslHandshakeRequest(mechanism),
+        VersionRange.atLeast(1),
+        response -> {
+          if (response.errorCode() == ErrorCode.NONE.code()) {
+            SaslClientExchange exchange = sasl.startExchange();
+            sendToken(exchange, exchange.createFirstToken());
+          } else {
+            fail(
+                Reason.AUTHENTICATION_FAILED,
+                "SaslHandshake for %s returned %s; the peer offers %s"
+                    .formatted(
+                        mechanism, ErrorCode.forCode(response.errorCode()), response.mechanisms()));
+          }
+        });
+  }
+
+  private void sendToken(SaslClientExchange exchange, byte[] token) {
+    sendHandshake(
+        new SaslAuthenticateRequest(token),
+        VersionRange.ALL,
+        response -> {
+          if (response.errorCode() != ErrorCode.NONE.code()) {
+            throw new SaslFailure(
+                ErrorCode.forCode(response.errorCode()) + ": " + response.errorMessage());
+          }
+          Optional<byte[]> nextToken = exchange.evaluate(response.authBytes());
+          if (nextToken.isPresent()) {
+            sendToken(exchange, nextToken.get());
+            return;
+          }
+          hasSessionDeadline = response.sessionLifetimeMs() > 0;
+          reauthenticationTimeNanos =
+              System.nanoTime()
+                  + (long)
+                      (MILLISECONDS.toNanos(response.sessionLifetimeMs())
+                          * REAUTHENTICATION_FRACTION);
+          releaseHeldCalls();
+        });
+  }
+
+  private <R extends Response> void sendHandshake(
+      Request<R> request, VersionRange versions, Consumer<R> handler) {
+    var call = new Call<>(request, versions, client.options().setupTimeoutMs());
+    call.future()
+        .thenAccept(handler)
+        .exceptionally(failure -> {
+          fail(
+              Reason.AUTHENTICATION_FAILED,
+              "%s failed: %s"
+                  .formatted(call.api(), requireNonNull(failure.getCause()).getMessage()));
+          return null;
+        });
+    write(call);
+  }
+
+  private void releaseHeldCalls() {
+    // A call that a completion submits meanwhile queues behind these, which keeps the order.
+    while (!heldCalls.isEmpty()) {
+      write(heldCalls.removeFirst());
+    }
+    isReady = true;
+  }
+
+  private void write(Call<?> call) {
+    VersionRange offered = peerVersions.get(call.api());
+    VersionRange common = offered == null ? null : offered.intersect(call.acceptedVersions());
+    if (common == null || common.isEmpty()) {
+      call.fail(
+          new ConnectionException(
+              Reason.UNSUPPORTED_VERSION,
+              "%s:%d has no version of %s in %s"
+                  .formatted(host, port, call.api(), call.acceptedVersions())));
+      return;
+    }
+    WireWriter writer = FrameWriter.beginFrame();
+    call.write(
+        writer,
+        (short) common.max(),
+        client.nextCorrelationId().getAndIncrement() & Integer.MAX_VALUE,
+        client.clientId());
+    sentCalls.add(call);
+    requireNonNull(output).endFrame(writer);
+    requireNonNull(channel).flush();
+  }
+
+  private void fail(Reason reason, String problem) {
+    fail(new ConnectionException(reason, "Connection to %s:%d: %s".formatted(host, port, problem)));
+  }
+}

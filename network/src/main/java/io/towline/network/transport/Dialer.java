@@ -1,0 +1,87 @@
+package io.towline.network.transport;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ConnectTimeoutException;
+import io.netty.channel.EventLoop;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.util.NetUtil;
+import io.towline.network.ConnectionException;
+import io.towline.network.ConnectionException.Reason;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** Opens outbound TCP connections. Host names are resolved each time, off the event loop. */
+record Dialer(Executor blockingExecutor) {
+  /**
+   * Connects to the first address of {@code host} that accepts. The future completes on {@code
+   * eventLoop}, and fails with a {@link ConnectionException}.
+   */
+  CompletableFuture<EpollSocketChannel> connect(
+      EventLoop eventLoop, String host, int port, long timeoutMs) {
+    var result = new CompletableFuture<EpollSocketChannel>();
+    Bootstrap bootstrap =
+        new Bootstrap()
+            .group(eventLoop)
+            .channel(EpollSocketChannel.class)
+            .disableResolver()
+            .option(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT)
+            .option(ChannelOption.AUTO_READ, false)
+            .option(
+                ChannelOption.CONNECT_TIMEOUT_MILLIS, Math.clamp(timeoutMs, 1, Integer.MAX_VALUE))
+            .handler(new ChannelInboundHandlerAdapter());
+    InetAddress literal = NetUtil.createInetAddressFromIpAddressString(host);
+    if (literal != null) {
+      connect(bootstrap, List.of(literal), port, result);
+    } else {
+      blockingExecutor.execute(() -> eventLoop.execute(resolve(bootstrap, host, port, result)));
+    }
+    return result;
+  }
+
+  /** Resolves {@code host} and returns the step that follows on the event loop. */
+  private static Runnable resolve(
+      Bootstrap bootstrap, String host, int port, CompletableFuture<EpollSocketChannel> result) {
+    try {
+      List<InetAddress> addresses = List.of(InetAddress.getAllByName(host));
+      return () -> connect(bootstrap, addresses, port, result);
+    } catch (UnknownHostException e) {
+      return () ->
+          result.completeExceptionally(
+              new ConnectionException(Reason.UNREACHABLE, "Cannot resolve " + e.getMessage()));
+    }
+  }
+
+  private static void connect(
+      Bootstrap bootstrap,
+      List<InetAddress> addresses,
+      int port,
+      CompletableFuture<EpollSocketChannel> result) {
+    ChannelFuture attempt = bootstrap.connect(addresses.getFirst(), port);
+    attempt.addListener(_ -> {
+      if (attempt.isSuccess()) {
+        result.complete((EpollSocketChannel) attempt.channel());
+      } else if (addresses.size() > 1) {
+        connect(bootstrap, addresses.subList(1, addresses.size()), port, result);
+      } else {
+        result.completeExceptionally(classify(attempt.cause()));
+      }
+    });
+  }
+
+  private static ConnectionException classify(Throwable cause) {
+    String message = String.valueOf(cause.getMessage());
+    if (cause instanceof ConnectTimeoutException) {
+      return new ConnectionException(Reason.TIMED_OUT, message);
+    }
+    // Netty reports most errno values as ConnectException, and only the text tells them apart.
+    return new ConnectionException(
+        message.contains("refused") ? Reason.REFUSED : Reason.UNREACHABLE, message);
+  }
+}

@@ -1,0 +1,157 @@
+package io.towline.network.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.EventLoop;
+import io.towline.network.Caller;
+import io.towline.network.Connection;
+import io.towline.network.Endpoint;
+import io.towline.network.Envelopes;
+import io.towline.network.Exchange;
+import io.towline.protocol.Api;
+import io.towline.protocol.ApiException;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.MalformedInputException;
+import io.towline.protocol.Request;
+import io.towline.protocol.RequestHeader;
+import io.towline.protocol.Response;
+import io.towline.protocol.WireReader;
+import io.towline.protocol.WireWriter;
+import io.towline.protocol.acl.AclOperation;
+import io.towline.protocol.message.common.EnvelopeRequest;
+import io.towline.protocol.message.common.EnvelopeResponse;
+import java.nio.ByteBuffer;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The request inside an Envelope. Its response goes back inside the Envelope's. */
+final class ForwardedExchange<Q extends Request<R>, R extends Response>
+    extends ReceivedRequest<Q, R> {
+  private static final Logger LOG = LoggerFactory.getLogger(ForwardedExchange.class);
+
+  private final Exchange<EnvelopeRequest, EnvelopeResponse> envelope;
+
+  private ForwardedExchange(
+      Exchange<EnvelopeRequest, EnvelopeResponse> envelope,
+      Api<Q, R> api,
+      RequestHeader header,
+      Q request,
+      Caller caller) {
+    super(api, header, request, ByteBuffer.wrap(envelope.request().requestData()), caller);
+    this.envelope = envelope;
+  }
+
+  /** Passes the request inside {@code envelope} to its handler, or answers with the error. */
+  static void handleEnvelope(
+      Exchange<EnvelopeRequest, EnvelopeResponse> envelope,
+      IntFunction<@Nullable Route<?, ?>> routes) {
+    if (!envelope.caller().authorizeCluster(AclOperation.CLUSTER_ACTION)) {
+      sendError(envelope, ErrorCode.CLUSTER_AUTHORIZATION_FAILED);
+      return;
+    }
+    Runnable dispatch;
+    try {
+      Caller caller = Envelopes.readCaller(envelope.request(), envelope.caller().authorizer());
+      var reader = new WireReader(ByteBuffer.wrap(envelope.request().requestData()));
+      RequestHeader header = RequestHeader.read(reader);
+      Route<?, ?> route = routes.apply(header.apiKey());
+      if (route == null || !Envelopes.isForwardable(route.api().key())) {
+        throw new ApiException(
+            ErrorCode.INVALID_REQUEST, "apiKey=%d cannot be forwarded".formatted(header.apiKey()));
+      }
+      dispatch = decode(envelope, route, header, reader, caller);
+    } catch (ApiException | MalformedInputException e) {
+      LOG.info(
+          "Refused an Envelope from {}: {}",
+          envelope.clientAddress().getHostAddress(),
+          e.getMessage());
+      sendError(
+          envelope,
+          e instanceof ApiException refusal ? refusal.error() : ErrorCode.UNSUPPORTED_VERSION);
+      return;
+    }
+    dispatch.run();
+  }
+
+  private static <Q extends Request<R>, R extends Response> Runnable decode(
+      Exchange<EnvelopeRequest, EnvelopeResponse> envelope,
+      Route<Q, R> route,
+      RequestHeader header,
+      WireReader reader,
+      Caller caller) {
+    Q request = route.api().requestCodec().read(reader, header.apiVersion());
+    route.requestCount().increment();
+    return () ->
+        route
+            .handler()
+            .accept(new ForwardedExchange<>(envelope, route.api(), header, request, caller));
+  }
+
+  private static void sendError(
+      Exchange<EnvelopeRequest, EnvelopeResponse> envelope, ErrorCode error) {
+    envelope.sendResponse(new EnvelopeResponse(null, error.code()));
+  }
+
+  @Override
+  public Endpoint listener() {
+    return envelope.listener();
+  }
+
+  @Override
+  public Connection connection() {
+    return envelope.connection();
+  }
+
+  @Override
+  public boolean isForwarded() {
+    return true;
+  }
+
+  @Override
+  public EventLoop eventLoop() {
+    return envelope.eventLoop();
+  }
+
+  @Override
+  public void setWriteListener(Runnable listener) {
+    envelope.setWriteListener(listener);
+  }
+
+  @Override
+  public void sendResponse(R response) {
+    var writer = new WireWriter();
+    writeResponse(writer, response);
+    sendContent(writer);
+  }
+
+  @Override
+  public void sendNotController(R response) {
+    sendError(envelope, ErrorCode.NOT_CONTROLLER);
+  }
+
+  @Override
+  public void sendEncodedResponse(ByteBuf body) {
+    var writer = new WireWriter();
+    writeResponse(writer, null);
+    writer.writeRaw(body.nioBuffer());
+    body.release();
+    sendContent(writer);
+  }
+
+  @Override
+  public void sendNoResponse() {
+    throw new IllegalStateException("Forwarded " + api() + " needs a response");
+  }
+
+  @Override
+  public void closeConnection() {
+    envelope.closeConnection();
+  }
+
+  private void sendContent(WireWriter writer) {
+    byte[] content = new byte[writer.sizeBytes()];
+    writer.toBuffer().get(content);
+    envelope.sendResponse(new EnvelopeResponse(content, ErrorCode.NONE.code()));
+  }
+}

@@ -1,0 +1,95 @@
+package io.towline.network.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.towline.network.NetworkSettings;
+import io.towline.protocol.MalformedInputException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Splits a byte stream into size-prefixed frames, each in a heap array of its own. The declared
+ * size allocates nothing: an incomplete frame holds a bounded multiple of the bytes received.
+ */
+final class FrameReader {
+  private static final int GROWTH_FACTOR = 4;
+  private static final byte[] EMPTY = {};
+
+  /** Frames up to this size bypass the budget, so that large ones cannot starve votes. */
+  private static final int UNBUDGETED_BYTES = 8192;
+
+  private final MemoryBudget budget;
+  private int prefixByteCount;
+  private int frameSize;
+  private byte[] frame = EMPTY;
+  private int receivedBytes;
+  private int reservedBytes;
+
+  FrameReader(MemoryBudget budget) {
+    this.budget = budget;
+  }
+
+  /**
+   * Consumes {@code input} up to the end of the next frame.
+   *
+   * @return the frame without its prefix, or null if {@code input} ended first
+   * @throws MalformedInputException if the frame exceeds {@code maxSizeBytes} or the budget
+   */
+  @Nullable ByteBuffer readFrame(ByteBuf input, int maxSizeBytes) {
+    if (!readPrefix(input)) {
+      return null;
+    }
+    if (frameSize < 0 || frameSize > maxSizeBytes) {
+      throw new MalformedInputException(
+          "frame size=%d is outside 0 to %d".formatted(frameSize, maxSizeBytes));
+    }
+    int length = Math.min(input.readableBytes(), frameSize - receivedBytes);
+    if (receivedBytes + length > frame.length) {
+      grow(receivedBytes + length);
+    }
+    input.readBytes(frame, receivedBytes, length);
+    receivedBytes += length;
+    if (receivedBytes < frameSize) {
+      return null;
+    }
+    ByteBuffer complete = ByteBuffer.wrap(frame);
+    reset();
+    return complete;
+  }
+
+  /** Discards any incomplete frame. */
+  void reset() {
+    if (reservedBytes > 0) {
+      budget.release(reservedBytes);
+      reservedBytes = 0;
+    }
+    frame = EMPTY;
+    prefixByteCount = 0;
+    frameSize = 0;
+    receivedBytes = 0;
+  }
+
+  private boolean readPrefix(ByteBuf input) {
+    if (prefixByteCount == 0 && input.readableBytes() >= Integer.BYTES) {
+      frameSize = input.readInt();
+      prefixByteCount = Integer.BYTES;
+    }
+    for (; prefixByteCount < Integer.BYTES && input.isReadable(); prefixByteCount++) {
+      frameSize = frameSize << Byte.SIZE | input.readUnsignedByte();
+    }
+    return prefixByteCount == Integer.BYTES;
+  }
+
+  private void grow(int requiredBytes) {
+    int capacity = (int) Math.min(frameSize, (long) GROWTH_FACTOR * requiredBytes);
+    if (requiredBytes < frameSize && capacity > UNBUDGETED_BYTES) {
+      if (!budget.tryReserve(capacity - reservedBytes)) {
+        throw new MalformedInputException(
+            "no memory for a frame of size=%d within %s"
+                .formatted(frameSize, NetworkSettings.MAX_INCOMPLETE_BYTES.name()));
+      }
+      reservedBytes = capacity;
+    }
+    frame = Arrays.copyOf(frame, capacity);
+  }
+}

@@ -1,0 +1,178 @@
+package io.towline.network.transport;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import io.towline.config.Config;
+import io.towline.config.ConfigException;
+import io.towline.config.NodeSettings.Role;
+import io.towline.network.Authorizer;
+import io.towline.network.Client;
+import io.towline.network.Listeners;
+import io.towline.network.Network;
+import io.towline.network.NetworkSettings;
+import io.towline.network.NetworkStatus;
+import io.towline.network.Server;
+import io.towline.network.sasl.CredentialStore;
+import io.towline.network.tls.TlsSettings;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The {@link Network} of a running node. */
+public final class NettyNetwork implements Network {
+  private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
+  private static final int MAX_DEFAULT_EVENT_LOOPS = 8;
+  private static final int SHUTDOWN_TIMEOUT_SECONDS = 5;
+
+  private final Config config;
+  private final Listeners listeners;
+  private final SocketOptions options;
+  private final NetworkSecurity security;
+  private final EventLoopGroup eventLoops;
+  private final NetworkCounters counters = new NetworkCounters();
+  private final List<EventLoopGroup> groups = new CopyOnWriteArrayList<>();
+  private final List<NettyServer> servers = new CopyOnWriteArrayList<>();
+
+  /** Runs name resolution, TLS handshakes and key store reloads. */
+  private final ExecutorService blockingExecutor = Executors.newVirtualThreadPerTaskExecutor();
+
+  /** Creates a network on which no SCRAM user or delegation token exists. */
+  public NettyNetwork(Config config) {
+    this(config, CredentialStore.EMPTY);
+  }
+
+  /** Loads every key store and login, and throws {@code ConfigException} if one is unusable. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The periodic task ends with its event loop.
+  public NettyNetwork(Config config, CredentialStore credentials) {
+    this.config = config;
+    listeners = new Listeners(config);
+    options = SocketOptions.read(config);
+    security = new NetworkSecurity(config, listeners, credentials);
+    int defaultCount =
+        Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_DEFAULT_EVENT_LOOPS);
+    eventLoops =
+        createEventLoops(
+            "network", config.find(NetworkSettings.EVENT_LOOP_COUNT).orElse(defaultCount));
+    if (security.usesTls()) {
+      long periodMs = config.get(TlsSettings.RELOAD_CHECK_INTERVAL_MS);
+      eventLoops.scheduleWithFixedDelay(
+          () -> blockingExecutor.execute(security::reloadChangedStores),
+          periodMs,
+          periodMs,
+          MILLISECONDS);
+    }
+  }
+
+  @Override
+  public Listeners listeners() {
+    return listeners;
+  }
+
+  @Override
+  public EventLoopGroup eventLoops() {
+    return eventLoops;
+  }
+
+  @Override
+  public EventLoopGroup createEventLoops(String name, int threadCount) {
+    var index = new AtomicInteger();
+    ThreadFactory threads =
+        task -> new FastThreadLocalThread(task, name + "-" + index.getAndIncrement());
+    var group = new MultiThreadIoEventLoopGroup(threadCount, threads, EpollIoHandler.newFactory());
+    groups.add(group);
+    return group;
+  }
+
+  @Override
+  public Server createServer(Role role, Authorizer authorizer) {
+    var server = new NettyServer(this, config, role, authorizer);
+    servers.add(server);
+    return server;
+  }
+
+  @Override
+  public Client createClient(Role peerRole, String clientId) {
+    return new NettyClient(
+        clientId,
+        new AtomicInteger(),
+        eventLoops,
+        new Dialer(blockingExecutor),
+        options,
+        security.findOutboundTls(peerRole),
+        security.findOutboundSasl(peerRole));
+  }
+
+  @Override
+  @SuppressWarnings("FutureReturnValueIgnored") // The outcome of closing is of no interest.
+  public CompletableFuture<Void> probe(String host, int port, int timeoutMs) {
+    var result = new CompletableFuture<Void>();
+    new Dialer(blockingExecutor)
+        .connect(eventLoops.next(), host, port, timeoutMs)
+        .whenComplete((channel, failure) -> {
+          if (failure == null) {
+            channel.close();
+            result.complete(null);
+          } else {
+            result.completeExceptionally(failure);
+          }
+        });
+    return result;
+  }
+
+  @Override
+  public void reconfigure(Config next) {
+    blockingExecutor.execute(() -> {
+      try {
+        servers.forEach(server -> server.reconfigure(next));
+      } catch (ConfigException e) {
+        LOG.error("Kept the previous connection limits: {}", e.getMessage());
+      }
+    });
+    security.setConfig(next);
+    blockingExecutor.execute(security::reloadChangedStores);
+  }
+
+  @Override
+  public NetworkStatus getStatus() {
+    return counters.getStatus(security.getCertificateExpiries());
+  }
+
+  @Override
+  public void close() {
+    servers.forEach(NettyServer::close);
+    groups.stream()
+        .map(group -> group.shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, SECONDS))
+        .toList()
+        .forEach(
+            termination -> termination.awaitUninterruptibly(SHUTDOWN_TIMEOUT_SECONDS, SECONDS));
+    blockingExecutor.shutdownNow();
+  }
+
+  SocketOptions options() {
+    return options;
+  }
+
+  NetworkCounters counters() {
+    return counters;
+  }
+
+  Executor blockingExecutor() {
+    return blockingExecutor;
+  }
+
+  ListenerSecurity getSecurity(String listenerName) {
+    return security.getInbound(listenerName);
+  }
+}

@@ -1,0 +1,107 @@
+package io.towline.network.transport;
+
+import static java.util.Objects.requireNonNull;
+
+import io.towline.config.Config;
+import io.towline.config.NodeSettings.Role;
+import io.towline.config.Setting;
+import io.towline.network.Endpoint;
+import io.towline.network.Listeners;
+import io.towline.network.SecurityProtocol;
+import io.towline.network.sasl.CredentialStore;
+import io.towline.network.sasl.SaslClientConfig;
+import io.towline.network.sasl.SaslMechanism;
+import io.towline.network.sasl.SaslServerConfig;
+import io.towline.network.sasl.SaslSettings;
+import io.towline.network.tls.TlsContext;
+import java.time.Instant;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The key stores and logins of all listeners, inbound and outbound, loaded at start-up. */
+final class NetworkSecurity {
+  private final Listeners listeners;
+  private final Map<String, TlsContext> tlsContexts = new HashMap<>();
+  private final Map<String, ListenerSecurity> inbound = new HashMap<>();
+  private final Map<Role, SaslClientConfig> logins = new EnumMap<>(Role.class);
+  private volatile Config config;
+
+  NetworkSecurity(Config config, Listeners listeners, CredentialStore credentials) {
+    this.config = config;
+    this.listeners = listeners;
+    SecurityPlugins.checkBuiltInOnly(config);
+    for (Role role : Role.values()) {
+      for (Endpoint endpoint : listeners.getBound(role)) {
+        String name = endpoint.listenerName();
+        TlsContext tls =
+            endpoint.protocol().usesTls()
+                ? new TlsContext(config, name, endpoint.protocol(), true)
+                : null;
+        if (tls != null) {
+          tlsContexts.put(name, tls);
+        }
+        inbound.put(
+            name,
+            new ListenerSecurity(
+                tls,
+                endpoint.protocol().usesSasl()
+                    ? new SaslServerConfig(config, name, credentials)
+                    : null));
+      }
+    }
+    loadOutbound(Role.CONTROLLER, SaslSettings.CONTROLLER_MECHANISM);
+    if (!listeners.getBound(Role.BROKER).isEmpty()) {
+      loadOutbound(Role.BROKER, SaslSettings.INTER_BROKER_MECHANISM);
+    }
+  }
+
+  ListenerSecurity getInbound(String listenerName) {
+    return requireNonNull(inbound.get(listenerName));
+  }
+
+  @Nullable TlsContext findOutboundTls(Role peerRole) {
+    return listeners.getOutboundProtocol(peerRole).usesTls()
+        ? requireNonNull(tlsContexts.get(listeners.getOutboundName(peerRole)))
+        : null;
+  }
+
+  @Nullable SaslClientConfig findOutboundSasl(Role peerRole) {
+    return listeners.getOutboundProtocol(peerRole).usesSasl()
+        ? requireNonNull(logins.get(peerRole))
+        : null;
+  }
+
+  Map<String, Instant> getCertificateExpiries() {
+    var expiries = new TreeMap<String, Instant>();
+    tlsContexts.forEach(
+        (name, tls) -> tls.findCertificateExpiry().ifPresent(expiry -> expiries.put(name, expiry)));
+    return expiries;
+  }
+
+  boolean usesTls() {
+    return !tlsContexts.isEmpty();
+  }
+
+  void setConfig(Config next) {
+    config = next;
+  }
+
+  /** Reloads each key store and trust store whose settings or file have changed. */
+  synchronized void reloadChangedStores() {
+    tlsContexts.values().forEach(tls -> tls.reloadIfChanged(config));
+  }
+
+  private void loadOutbound(Role peerRole, Setting<SaslMechanism> mechanism) {
+    String name = listeners.getOutboundName(peerRole);
+    SecurityProtocol protocol = listeners.getOutboundProtocol(peerRole);
+    if (protocol.usesTls()) {
+      tlsContexts.computeIfAbsent(name, _ -> new TlsContext(config, name, protocol, false));
+    }
+    if (protocol.usesSasl()) {
+      logins.put(peerRole, new SaslClientConfig(config, name, config.get(mechanism)));
+    }
+  }
+}

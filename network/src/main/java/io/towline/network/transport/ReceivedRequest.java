@@ -1,0 +1,72 @@
+package io.towline.network.transport;
+
+import io.towline.network.Caller;
+import io.towline.network.Exchange;
+import io.towline.protocol.Api;
+import io.towline.protocol.ApiKey;
+import io.towline.protocol.Request;
+import io.towline.protocol.RequestHeader;
+import io.towline.protocol.Response;
+import io.towline.protocol.WireWriter;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** The decoded request that direct and forwarded exchanges have in common. */
+abstract class ReceivedRequest<Q extends Request<R>, R extends Response> implements Exchange<Q, R> {
+  private final Api<Q, R> api;
+  private final RequestHeader header;
+  private final Q request;
+  private final ByteBuffer frame;
+  private final Caller caller;
+
+  ReceivedRequest(Api<Q, R> api, RequestHeader header, Q request, ByteBuffer frame, Caller caller) {
+    this.api = api;
+    this.header = header;
+    this.request = request;
+    this.frame = frame;
+    this.caller = caller;
+  }
+
+  /** Writes the response header and, unless it is null, {@code response}. */
+  final void writeResponse(WireWriter writer, @Nullable R response) {
+    api.writeResponseHeader(writer, version(), correlationId());
+    if (response != null) {
+      api.responseCodec().write(writer, response, version());
+    }
+  }
+
+  @Override
+  public final Q request() {
+    return request;
+  }
+
+  @Override
+  public final ApiKey api() {
+    return api.key();
+  }
+
+  @Override
+  public final short version() {
+    return header.apiVersion();
+  }
+
+  @Override
+  public final int correlationId() {
+    return header.correlationId();
+  }
+
+  @Override
+  public final @Nullable String clientId() {
+    return header.clientId();
+  }
+
+  @Override
+  public final ByteBuffer frame() {
+    return frame;
+  }
+
+  @Override
+  public final Caller caller() {
+    return caller;
+  }
+}

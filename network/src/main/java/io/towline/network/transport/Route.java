@@ -1,0 +1,12 @@
+package io.towline.network.transport;
+
+import io.towline.network.Exchange;
+import io.towline.protocol.Api;
+import io.towline.protocol.Request;
+import io.towline.protocol.Response;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+
+/** An API and its handler. */
+record Route<Q extends Request<R>, R extends Response>(
+    Api<Q, R> api, Consumer<Exchange<Q, R>> handler, LongAdder requestCount) {}

@@ -1,0 +1,62 @@
+package io.towline.network.transport;
+
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.stream.ChunkedWriteHandler;
+import io.towline.config.Config;
+import io.towline.network.NetworkSettings;
+import io.towline.network.sasl.SaslSettings;
+import org.jspecify.annotations.Nullable;
+
+/** The settings that every connection of a process shares. */
+record SocketOptions(
+    int maxRequestBytes,
+    int maxUnauthenticatedBytes,
+    int maxPipelinedRequests,
+    long setupTimeoutMs,
+    long maxIdleMs,
+    int sendBufferBytes,
+    int receiveBufferBytes,
+    MemoryBudget requestBudget) {
+  /** A connection with more unsent bytes than the high mark gets no further request handled. */
+  private static final WriteBufferWaterMark WATER_MARK =
+      new WriteBufferWaterMark(128 << 10, 256 << 10);
+
+  private static final SharedReceiveBuffer SHARED_RECEIVE_BUFFER = new SharedReceiveBuffer();
+
+  static SocketOptions read(Config config) {
+    int maxRequestBytes = config.get(NetworkSettings.MAX_REQUEST_BYTES);
+    return new SocketOptions(
+        maxRequestBytes,
+        Math.min(maxRequestBytes, config.get(SaslSettings.MAX_RECEIVE_BYTES)),
+        config.get(NetworkSettings.MAX_PIPELINED_REQUESTS),
+        config.get(NetworkSettings.CONNECT_TIMEOUT_MS),
+        config.get(NetworkSettings.MAX_IDLE_MS),
+        config.get(NetworkSettings.SEND_BUFFER_BYTES),
+        config.get(NetworkSettings.RECEIVE_BUFFER_BYTES),
+        new MemoryBudget(
+            config
+                .find(NetworkSettings.MAX_INCOMPLETE_BYTES)
+                .orElse(Runtime.getRuntime().maxMemory() / 4)));
+  }
+
+  /** Sets the socket options and, if {@code tlsHandler} is not null, installs it. */
+  void configure(EpollSocketChannel channel, @Nullable SslHandler tlsHandler) {
+    channel.config().setTcpNoDelay(true).setKeepAlive(true).setWriteBufferWaterMark(WATER_MARK);
+    if (sendBufferBytes > 0) {
+      channel.config().setSendBufferSize(sendBufferBytes);
+    }
+    if (receiveBufferBytes > 0) {
+      channel.config().setReceiveBufferSize(receiveBufferBytes);
+    }
+    if (tlsHandler == null) {
+      channel.config().setRecvByteBufAllocator(SHARED_RECEIVE_BUFFER);
+    } else {
+      tlsHandler.setHandshakeTimeoutMillis(setupTimeoutMs);
+      // Closing must not wait for a peer that has stopped reading.
+      tlsHandler.setCloseNotifyFlushTimeoutMillis(1);
+      channel.pipeline().addLast(tlsHandler, new ChunkedWriteHandler());
+    }
+  }
+}
