@@ -1,0 +1,148 @@
+package io.towline.metadata;
+
+import io.towline.metadata.collection.HashTrie;
+import io.towline.metadata.feature.MetadataVersion;
+import io.towline.protocol.Uuid;
+import java.util.List;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Read access to the cluster's metadata, from an image or from a builder that is being changed.
+ *
+ * <p>Everything returned is immutable, with one exception: a {@link Topic} that {@code getTopic}
+ * returns from a builder must be looked up again after a record has changed that topic.
+ */
+public abstract sealed class MetadataView permits MetadataImage, MetadataImageBuilder {
+  // Only a builder assigns these after construction.
+  long endOffset;
+  TopicTable topicTable;
+  Features features = Features.EMPTY;
+  Cluster cluster = Cluster.EMPTY;
+  Configs configs = Configs.EMPTY;
+  Acls acls = Acls.EMPTY;
+  Credentials credentials = Credentials.EMPTY;
+  HashTrie<QuotaEntity, SortedMap<String, Double>> quotas = HashTrie.createEmpty();
+  long nextProducerId;
+
+  /** The state before the open transaction, or null if none is open. */
+  @Nullable MetadataImage transactionStart;
+
+  MetadataView(TopicTable topicTable) {
+    this.topicTable = topicTable;
+  }
+
+  /** Takes everything except the topics and the offset from {@code source}. */
+  final void copyComponents(MetadataView source) {
+    features = source.features;
+    cluster = source.cluster;
+    configs = source.configs;
+    acls = source.acls;
+    credentials = source.credentials;
+    quotas = source.quotas;
+    nextProducerId = source.nextProducerId;
+    transactionStart = source.transactionStart;
+  }
+
+  /** Returns the topics in a form that no later record affects. */
+  abstract TopicTable freezeTopics();
+
+  /** Returns the offset after the last record that this state includes. */
+  public final long endOffset() {
+    return endOffset;
+  }
+
+  public final boolean isInTransaction() {
+    return transactionStart != null;
+  }
+
+  public final Features features() {
+    return features;
+  }
+
+  public final MetadataVersion metadataVersion() {
+    return features.metadataVersion();
+  }
+
+  public final Cluster cluster() {
+    return cluster;
+  }
+
+  public final Configs configs() {
+    return configs;
+  }
+
+  public final Acls acls() {
+    return acls;
+  }
+
+  public final Credentials credentials() {
+    return credentials;
+  }
+
+  /** Returns each entity's quota values by key. */
+  public final HashTrie<QuotaEntity, SortedMap<String, Double>> quotas() {
+    return quotas;
+  }
+
+  /** Returns the first producer id that has not been allocated. */
+  public final long nextProducerId() {
+    return nextProducerId;
+  }
+
+  public final @Nullable Broker getBroker(int brokerId) {
+    return cluster.brokers().get(brokerId);
+  }
+
+  /** Returns the registered brokers in order of id. */
+  public final List<Broker> getBrokers() {
+    return cluster.brokers().streamValues().toList();
+  }
+
+  public final @Nullable Topic getTopic(String name) {
+    return topicTable.getTopic(name);
+  }
+
+  public final @Nullable Topic getTopic(Uuid topicId) {
+    return topicTable.getTopic(topicId);
+  }
+
+  public final @Nullable Partition getPartition(Uuid topicId, int index) {
+    Topic topic = topicTable.getTopic(topicId);
+    return topic == null ? null : topic.getPartition(index);
+  }
+
+  /** Returns all topics in order of creation. */
+  public final Iterable<Topic> getTopics() {
+    return freezeTopics().topicsBySlot();
+  }
+
+  public final int topicCount() {
+    return topicTable.topicsBySlot().size();
+  }
+
+  public final int partitionCount() {
+    return topicTable.partitionCount();
+  }
+
+  /** Returns another topic's name that equals {@code name} if periods count as underscores. */
+  public final @Nullable String findCollidingTopicName(String name) {
+    return topicTable.findCollidingName(name);
+  }
+
+  /** Returns the partitions that have a replica on {@code brokerId}, by topic and then index. */
+  public final List<PartitionEntry> getPartitionsOfBroker(int brokerId) {
+    TopicTable topics = freezeTopics();
+    return topics.listPartitions(topics.getKeys(brokerId));
+  }
+
+  /** Returns the partitions that match {@code condition}, by topic and then index. */
+  public final List<PartitionEntry> getPartitions(PartitionCondition condition) {
+    TopicTable topics = freezeTopics();
+    return topics.listPartitions(topics.getKeys(condition));
+  }
+
+  public final int countPartitions(PartitionCondition condition) {
+    return topicTable.getKeys(condition).size();
+  }
+}

@@ -1,0 +1,209 @@
+package io.towline.metadata;
+
+import io.towline.protocol.Uuid;
+import io.towline.protocol.metadata.PartitionChangeRecord;
+import io.towline.protocol.metadata.PartitionRecord;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of one partition. Its arrays are shared and must not be modified.
+ *
+ * @param directories the log directory of each element of {@code replicas}
+ * @param elr the eligible leader replicas
+ * @param leader a broker id, or {@link #NO_LEADER}
+ */
+public record Partition(
+    int[] replicas,
+    List<Uuid> directories,
+    int[] isr,
+    int[] removingReplicas,
+    int[] addingReplicas,
+    int[] elr,
+    int[] lastKnownElr,
+    int leader,
+    byte leaderRecoveryState,
+    int leaderEpoch,
+    int partitionEpoch) {
+  public static final int NO_LEADER = -1;
+  public static final byte RECOVERED = 0;
+  public static final byte RECOVERING = 1;
+
+  public Partition {
+    if (directories.size() != replicas.length) {
+      throw new ReplayException(
+          "%d directories for replicas %s"
+              .formatted(directories.size(), Arrays.toString(replicas)));
+    }
+    if (leaderRecoveryState != RECOVERED && leaderRecoveryState != RECOVERING) {
+      throw new ReplayException("Undefined leaderRecoveryState " + leaderRecoveryState);
+    }
+  }
+
+  static Partition fromRecord(PartitionRecord record, Cluster cluster) {
+    int[] replicas = record.replicas();
+    return new Partition(
+        replicas,
+        resolveDirectories(record.directories(), replicas, cluster),
+        shareIfEqual(record.isr(), replicas),
+        select(record.removingReplicas(), BrokerIds.NONE),
+        select(record.addingReplicas(), BrokerIds.NONE),
+        select(record.eligibleLeaderReplicas(), BrokerIds.NONE),
+        select(record.lastKnownElr(), BrokerIds.NONE),
+        record.leader(),
+        record.leaderRecoveryState(),
+        record.leaderEpoch(),
+        record.partitionEpoch());
+  }
+
+  /** Returns the record that recreates this partition. Empty ELR lists are absent. */
+  public PartitionRecord toRecord(Uuid topicId, int index) {
+    return new PartitionRecord(
+        index,
+        topicId,
+        replicas,
+        isr,
+        removingReplicas,
+        addingReplicas,
+        leader,
+        leaderRecoveryState,
+        leaderEpoch,
+        partitionEpoch,
+        directories,
+        elr.length == 0 ? null : elr,
+        lastKnownElr.length == 0 ? null : lastKnownElr);
+  }
+
+  public boolean hasLeader() {
+    return leader != NO_LEADER;
+  }
+
+  public boolean hasPreferredLeader() {
+    return replicas.length > 0 && leader == replicas[0];
+  }
+
+  public boolean hasReplica(int brokerId) {
+    return BrokerIds.contains(replicas, brokerId);
+  }
+
+  public boolean isInIsr(int brokerId) {
+    return BrokerIds.contains(isr, brokerId);
+  }
+
+  public boolean isReassigning() {
+    return addingReplicas.length > 0 || removingReplicas.length > 0;
+  }
+
+  /** Returns whether {@code elr} or {@code lastKnownElr} has a member. */
+  public boolean hasElr() {
+    return elr.length > 0 || lastKnownElr.length > 0;
+  }
+
+  /** Returns the directory of the replica on {@code brokerId}, which must have one. */
+  public Uuid getDirectory(int brokerId) {
+    return directories.get(BrokerIds.indexOf(replicas, brokerId));
+  }
+
+  Partition merge(PartitionChangeRecord change, Cluster cluster) {
+    int[] nextReplicas = select(change.replicas(), replicas);
+    boolean changesLeader = change.leader() != PartitionChangeRecord.NO_LEADER_CHANGE;
+    return new Partition(
+        nextReplicas,
+        change.directories() == null && nextReplicas.length == replicas.length
+            ? directories
+            : resolveDirectories(
+                Objects.requireNonNullElse(change.directories(), directories),
+                nextReplicas,
+                cluster),
+        shareIfEqual(select(change.isr(), isr), nextReplicas),
+        select(change.removingReplicas(), removingReplicas),
+        select(change.addingReplicas(), addingReplicas),
+        select(change.eligibleLeaderReplicas(), elr),
+        select(change.lastKnownElr(), lastKnownElr),
+        changesLeader ? change.leader() : leader,
+        change.leaderRecoveryState() == PartitionChangeRecord.NO_RECOVERY_STATE_CHANGE
+            ? leaderRecoveryState
+            : change.leaderRecoveryState(),
+        changesLeader ? leaderEpoch + 1 : leaderEpoch,
+        partitionEpoch + 1);
+  }
+
+  Partition clearElr() {
+    return new Partition(
+        replicas,
+        directories,
+        isr,
+        removingReplicas,
+        addingReplicas,
+        BrokerIds.NONE,
+        BrokerIds.NONE,
+        leader,
+        leaderRecoveryState,
+        leaderEpoch,
+        partitionEpoch + 1);
+  }
+
+  private static int[] select(int @Nullable [] value, int[] fallback) {
+    return value == null ? fallback : value.length == 0 ? BrokerIds.NONE : value;
+  }
+
+  private static int[] shareIfEqual(int[] isr, int[] replicas) {
+    return Arrays.equals(isr, replicas) ? replicas : isr;
+  }
+
+  private static List<Uuid> resolveDirectories(
+      List<Uuid> directories, int[] replicas, Cluster cluster) {
+    if (directories.size() != replicas.length) {
+      // Records from before directory assignment carry none, however the replica count changes.
+      return directories.stream().allMatch(DirectoryIds.MIGRATING::equals)
+          ? Collections.nCopies(replicas.length, DirectoryIds.MIGRATING)
+          : directories;
+    }
+    var interned = new Uuid[replicas.length];
+    for (int index = 0; index < interned.length; index++) {
+      interned[index] = cluster.internDirectory(replicas[index], directories.get(index));
+    }
+    return List.of(interned);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object object) {
+    return object instanceof Partition other
+        && partitionEpoch == other.partitionEpoch
+        && leaderEpoch == other.leaderEpoch
+        && leader == other.leader
+        && leaderRecoveryState == other.leaderRecoveryState
+        && Arrays.equals(replicas, other.replicas)
+        && Arrays.equals(isr, other.isr)
+        && Arrays.equals(removingReplicas, other.removingReplicas)
+        && Arrays.equals(addingReplicas, other.addingReplicas)
+        && Arrays.equals(elr, other.elr)
+        && Arrays.equals(lastKnownElr, other.lastKnownElr)
+        && directories.equals(other.directories);
+  }
+
+  @Override
+  public int hashCode() {
+    return Objects.hash(partitionEpoch, leaderEpoch, leader, Arrays.hashCode(replicas));
+  }
+
+  @Override
+  public String toString() {
+    return "Partition[replicas=%s, isr=%s, removing=%s, adding=%s, elr=%s, lastKnownElr=%s, leader=%d, leaderRecoveryState=%d, leaderEpoch=%d, partitionEpoch=%d, directories=%s]"
+        .formatted(
+            Arrays.toString(replicas),
+            Arrays.toString(isr),
+            Arrays.toString(removingReplicas),
+            Arrays.toString(addingReplicas),
+            Arrays.toString(elr),
+            Arrays.toString(lastKnownElr),
+            leader,
+            leaderRecoveryState,
+            leaderEpoch,
+            partitionEpoch,
+            directories);
+  }
+}

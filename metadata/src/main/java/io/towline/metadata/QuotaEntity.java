@@ -1,0 +1,16 @@
+package io.towline.metadata;
+
+import io.towline.protocol.metadata.QuotaEntityPart;
+import java.util.Comparator;
+import java.util.List;
+
+/** The clients that a quota applies to. {@code parts} is sorted by entity type. */
+public record QuotaEntity(List<QuotaEntityPart> parts) {
+  public static final String USER = "user";
+  public static final String CLIENT_ID = "client-id";
+  public static final String IP = "ip";
+
+  public QuotaEntity {
+    parts = parts.stream().sorted(Comparator.comparing(QuotaEntityPart::entityType)).toList();
+  }
+}

@@ -1,0 +1,31 @@
+package io.towline.protocol.metadata;
+
+/** One change to the cluster's metadata, stored as the value of one record in the metadata log. */
+public sealed interface MetadataRecord
+    permits AbortTransactionRecord,
+        AccessControlEntryRecord,
+        BeginTransactionRecord,
+        BrokerRegistrationChangeRecord,
+        ClearElrRecord,
+        ClientQuotaRecord,
+        ConfigRecord,
+        DelegationTokenRecord,
+        EndTransactionRecord,
+        FeatureLevelRecord,
+        FenceBrokerRecord,
+        NoOpRecord,
+        PartitionChangeRecord,
+        PartitionRecord,
+        ProducerIdsRecord,
+        RegisterBrokerRecord,
+        RegisterControllerRecord,
+        RemoveAccessControlEntryRecord,
+        RemoveDelegationTokenRecord,
+        RemoveTopicRecord,
+        RemoveUserScramCredentialRecord,
+        TopicRecord,
+        UnfenceBrokerRecord,
+        UnregisterBrokerRecord,
+        UnregisterControllerRecord,
+        UserScramCredentialRecord,
+        ZkMigrationStateRecord {}
