@@ -5,4 +5,8 @@ public final class ReplayException extends IllegalStateException {
   public ReplayException(String message) {
     super(message);
   }
+
+  public ReplayException(String message, Throwable cause) {
+    super(message, cause);
+  }
 }

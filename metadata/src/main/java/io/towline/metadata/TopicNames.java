@@ -1,0 +1,25 @@
+package io.towline.metadata;
+
+import io.towline.protocol.ApiException;
+import io.towline.protocol.ErrorCode;
+import java.util.regex.Pattern;
+
+/** The rules for topic names. */
+public final class TopicNames {
+  private static final Pattern LEGAL_NAME = Pattern.compile("[A-Za-z0-9._-]{1,249}");
+
+  private TopicNames() {}
+
+  public static boolean isValid(String name) {
+    return LEGAL_NAME.matcher(name).matches() && !name.equals(".") && !name.equals("..");
+  }
+
+  /** Throws {@link ApiException} unless {@code name} is valid. */
+  public static void validate(String name) {
+    if (!isValid(name)) {
+      throw new ApiException(
+          ErrorCode.INVALID_TOPIC_EXCEPTION,
+          "A topic name must have 1 to 249 ASCII letters, digits, '.', '_' or '-', and must not be '.' or '..'.");
+    }
+  }
+}

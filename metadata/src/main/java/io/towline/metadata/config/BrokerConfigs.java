@@ -1,0 +1,165 @@
+package io.towline.metadata.config;
+
+import io.towline.config.Setting;
+import io.towline.protocol.ApiException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The broker keys that can be set at run time, whether or not a Towline broker uses them. */
+public final class BrokerConfigs {
+  public static final String CORDONED_LOG_DIRS = "cordoned.log.dirs";
+
+  private static final String LISTENER_PREFIX = "listener.name.";
+  private static final Set<String> STATIC_SYNONYMS =
+      Set.of(
+          "log.roll.hours",
+          "log.roll.jitter.hours",
+          "log.retention.minutes",
+          "log.retention.hours",
+          "log.flush.scheduler.interval.ms");
+  private static final SortedMap<String, Setting<?>> DEFAULT_SETTINGS = new TreeMap<>();
+  private static final Map<String, Setting.Type> DYNAMIC_TYPES = new HashMap<>();
+
+  static {
+    for (ConfigKey<?> key : TopicConfigs.KEYS.list()) {
+      for (ConfigKey.Synonym synonym : key.synonyms()) {
+        DEFAULT_SETTINGS.put(synonym.name(), defineDefault(key, synonym));
+        if (!STATIC_SYNONYMS.contains(synonym.name())) {
+          DYNAMIC_TYPES.put(synonym.name(), key.setting().type());
+        }
+      }
+    }
+    addKeys(
+        Setting.Type.INT,
+        """
+        background.threads group.consumer.assignment.interval.ms
+        group.coordinator.cached.buffer.max.bytes group.share.assignment.interval.ms
+        group.streams.assignment.interval.ms log.cleaner.io.buffer.size log.cleaner.threads
+        max.connection.creation.rate max.connections max.connections.per.ip num.io.threads
+        num.network.threads num.recovery.threads.per.data.dir num.replica.fetchers
+        producer.id.expiration.ms remote.fetch.max.wait.ms remote.log.reader.threads
+        remote.log.manager.copier.thread.pool.size remote.log.manager.expiration.thread.pool.size
+        remote.log.manager.follower.thread.pool.size share.coordinator.cached.buffer.max.bytes
+        """);
+    addKeys(
+        Setting.Type.SHORT,
+        "sasl.login.refresh.buffer.seconds sasl.login.refresh.min.period.seconds");
+    addKeys(
+        Setting.Type.LONG,
+        """
+        follower.replication.throttled.rate leader.replication.throttled.rate log.cleaner.backoff.ms
+        log.cleaner.dedupe.buffer.size remote.list.offsets.request.timeout.ms
+        remote.log.index.file.cache.total.size.bytes remote.log.manager.copy.max.bytes.per.second
+        remote.log.manager.fetch.max.bytes.per.second replica.alter.log.dirs.io.max.bytes.per.second
+        sasl.kerberos.min.time.before.relogin
+        """);
+    addKeys(
+        Setting.Type.DOUBLE,
+        """
+        log.cleaner.io.buffer.load.factor log.cleaner.io.max.bytes.per.second
+        sasl.kerberos.ticket.renew.jitter sasl.kerberos.ticket.renew.window.factor
+        sasl.login.refresh.window.factor sasl.login.refresh.window.jitter
+        """);
+    addKeys(
+        Setting.Type.BOOLEAN,
+        """
+        errors.deadletterqueue.auto.create.topics.enable follower.fetch.last.tiered.offset.enable
+        group.consumer.assignor.offload.enable group.share.assignor.offload.enable
+        group.streams.assignor.offload.enable transaction.partition.verification.enable
+        """);
+    addKeys(
+        Setting.Type.LIST,
+        """
+        config.providers cordoned.log.dirs listeners metric.reporters sasl.enabled.mechanisms
+        sasl.kerberos.principal.to.local.rules ssl.cipher.suites ssl.enabled.protocols
+        """);
+    addKeys(Setting.Type.CLASS, "principal.builder.class ssl.engine.factory.class");
+    addKeys(
+        Setting.Type.STRING,
+        """
+        errors.deadletterqueue.topic.name.prefix listener.security.protocol.map
+        max.connections.per.ip.overrides sasl.kerberos.kinit.cmd sasl.kerberos.service.name
+        sasl.mechanism.inter.broker.protocol ssl.client.auth ssl.endpoint.identification.algorithm
+        ssl.keymanager.algorithm ssl.keystore.location ssl.keystore.type ssl.protocol ssl.provider
+        ssl.secure.random.implementation ssl.trustmanager.algorithm ssl.truststore.location
+        ssl.truststore.type
+        """);
+    addKeys(
+        Setting.Type.PASSWORD,
+        """
+        sasl.jaas.config ssl.key.password ssl.keystore.certificate.chain ssl.keystore.key
+        ssl.keystore.password ssl.truststore.certificates ssl.truststore.password
+        """);
+  }
+
+  private BrokerConfigs() {}
+
+  /** Returns the broker keys that supply the defaults of topic configs. */
+  public static List<Setting<?>> getDefaultSettings() {
+    return List.copyOf(DEFAULT_SETTINGS.values());
+  }
+
+  /** Returns {@code name} without a {@code listener.name.NAME.} prefix. */
+  public static String removeListenerPrefix(String name) {
+    return name.startsWith(LISTENER_PREFIX)
+        ? name.substring(name.indexOf('.', LISTENER_PREFIX.length()) + 1)
+        : name;
+  }
+
+  /** Returns the type of a key that can be set at run time, or null for any other key. */
+  public static Setting.@Nullable Type findDynamicType(String name) {
+    return DYNAMIC_TYPES.get(
+        name.endsWith(".sasl.jaas.config") ? "sasl.jaas.config" : removeListenerPrefix(name));
+  }
+
+  /** Throws {@link ApiException} if a known key has a value that no broker could use. */
+  public static void validateValue(String name, String text) {
+    // Each broker resolves config providers itself.
+    if (text.contains("${")) {
+      return;
+    }
+    Setting<?> setting = DEFAULT_SETTINGS.get(name);
+    try {
+      var _ =
+          setting != null
+              ? setting.parser().apply(text.strip())
+              : parseByType(findDynamicType(name), text.strip());
+    } catch (IllegalArgumentException e) {
+      throw ValueRules.createValueError(name, text, e);
+    }
+  }
+
+  private static Object parseByType(Setting.@Nullable Type type, String text) {
+    return switch (type) {
+      case BOOLEAN -> Setting.parseBoolean(text);
+      case SHORT -> Setting.parseLong(text, Short.MIN_VALUE, Short.MAX_VALUE);
+      case INT -> Setting.parseLong(text, Integer.MIN_VALUE, Integer.MAX_VALUE);
+      case LONG -> Setting.parseLong(text, Long.MIN_VALUE, Long.MAX_VALUE);
+      case DOUBLE -> Double.valueOf(text);
+      case null, default -> text;
+    };
+  }
+
+  private static <T> Setting<T> defineDefault(ConfigKey<T> key, ConfigKey.Synonym synonym) {
+    Setting<T> setting = key.setting();
+    boolean isPrimary = synonym.equals(key.synonyms().getFirst());
+    return new Setting<>(
+        synonym.name(),
+        synonym.unitFactor() == 1 ? setting.type() : Setting.Type.INT,
+        isPrimary ? setting.defaultText() : null,
+        text -> key.parse(synonym.convert(text)),
+        isPrimary
+            ? "%s The default of the topic config %s.".formatted(setting.description(), key.name())
+            : "Used if %s is not set.".formatted(key.synonyms().getFirst().name()));
+  }
+
+  private static void addKeys(Setting.Type type, String names) {
+    Pattern.compile("\\s+").splitAsStream(names).forEach(name -> DYNAMIC_TYPES.put(name, type));
+  }
+}

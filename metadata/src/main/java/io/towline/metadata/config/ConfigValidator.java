@@ -1,0 +1,103 @@
+package io.towline.metadata.config;
+
+import static io.towline.metadata.config.ValueRules.check;
+
+import io.towline.config.Config;
+import io.towline.config.Setting;
+import io.towline.metadata.MetadataView;
+import io.towline.protocol.ApiException;
+import java.util.Map;
+
+/**
+ * Checks the whole set of overrides that a resource would have. Brokers apply whatever is logged,
+ * so this is the only check. Every method throws {@link ApiException}. Thread-safe.
+ */
+public final class ConfigValidator {
+  public static final Setting<Boolean> REMOTE_STORAGE_SYSTEM_ENABLE =
+      Setting.defineBoolean(
+          "remote.log.storage.system.enable",
+          false,
+          "Whether the controller lets topics use the tiered storage of stock brokers.");
+
+  private static final long NO_LIMIT = -1;
+  private static final long SAME_AS_TOTAL = -2;
+
+  private final Config config;
+  private final EffectiveConfigs defaults;
+  private final boolean isRemoteStorageAllowed;
+
+  public ConfigValidator(Config config) {
+    this.config = config;
+    this.defaults = new EffectiveConfigs(config);
+    this.isRemoteStorageAllowed = config.get(REMOTE_STORAGE_SYSTEM_ENABLE);
+    GroupConfigs.getLimitSettings().forEach(config::get);
+  }
+
+  /** Checks the change of a topic's overrides; {@code previous} is empty for a new topic. */
+  public void validateTopic(
+      MetadataView metadata, Map<String, String> previous, Map<String, String> values) {
+    TopicConfigs.KEYS.validateEach(values);
+    var topic = new TopicValues(defaults, metadata, values);
+    check(
+        topic.get(TopicConfigs.MIN_COMPACTION_LAG_MS)
+            <= topic.get(TopicConfigs.MAX_COMPACTION_LAG_MS),
+        "min.compaction.lag.ms must not exceed max.compaction.lag.ms.");
+    if (topic.get(TopicConfigs.REMOTE_STORAGE_ENABLE)) {
+      check(
+          isRemoteStorageAllowed,
+          "remote.storage.enable=true needs remote.log.storage.system.enable=true on the controllers.");
+      check(
+          !topic.get(TopicConfigs.CLEANUP_POLICY).contains("compact"),
+          "remote.storage.enable=true cannot be combined with compaction.");
+      validateLocalRetention(
+          topic,
+          TopicConfigs.RETENTION_BYTES,
+          TopicConfigs.LOCAL_RETENTION_BYTES,
+          TopicConfigs.REMOTE_COPY_LAG_BYTES);
+      validateLocalRetention(
+          topic,
+          TopicConfigs.RETENTION_MS,
+          TopicConfigs.LOCAL_RETENTION_MS,
+          TopicConfigs.REMOTE_COPY_LAG_MS);
+    } else {
+      check(
+          !defaults.getValue(metadata, previous, TopicConfigs.REMOTE_STORAGE_ENABLE)
+              || topic.get(TopicConfigs.REMOTE_LOG_DELETE_ON_DISABLE),
+          "Turning remote.storage.enable off needs remote.log.delete.on.disable=true. To keep the remote data, set remote.log.copy.disable=true instead.");
+    }
+  }
+
+  public void validateGroup(Map<String, String> values) {
+    GroupConfigs.validate(values, config, defaults);
+  }
+
+  public void validateClientMetrics(Map<String, String> values) {
+    ClientMetricsConfigs.validate(values);
+  }
+
+  private static void validateLocalRetention(
+      TopicValues topic,
+      ConfigKey<Long> totalKey,
+      ConfigKey<Long> localKey,
+      ConfigKey<Long> lagKey) {
+    long total = topic.get(totalKey);
+    long local = topic.get(localKey) == SAME_AS_TOTAL ? total : topic.get(localKey);
+    check(
+        total < 0 || (local != NO_LIMIT && local <= total),
+        "%s=%d must not exceed %s=%d.".formatted(localKey.name(), local, totalKey.name(), total));
+    check(
+        local < 0 || topic.get(lagKey) <= local,
+        "%s must not exceed the local retention of %d.".formatted(lagKey.name(), local));
+    check(
+        local == total || !topic.get(TopicConfigs.REMOTE_LOG_COPY_DISABLE),
+        "With remote.log.copy.disable=true, %s must equal %s."
+            .formatted(localKey.name(), totalKey.name()));
+  }
+
+  private record TopicValues(
+      EffectiveConfigs defaults, MetadataView metadata, Map<String, String> overrides) {
+    <T> T get(ConfigKey<T> key) {
+      return defaults.getValue(metadata, overrides, key);
+    }
+  }
+}

@@ -1,0 +1,145 @@
+package io.towline.metadata.config;
+
+import io.towline.config.Config;
+import io.towline.config.ConfigException;
+import io.towline.config.NodeSettings;
+import io.towline.config.Setting;
+import io.towline.metadata.ConfigResource;
+import io.towline.metadata.MetadataImage;
+import io.towline.metadata.MetadataView;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Resolves config values for one node. The first valid value wins: the resource's own, this node's
+ * dynamic value, the cluster default, this node's file, the built-in default. Thread-safe.
+ */
+public final class EffectiveConfigs {
+  private static final Logger LOG = LoggerFactory.getLogger(EffectiveConfigs.class);
+
+  private final Config config;
+  private final ConfigResource nodeResource;
+
+  /**
+   * Checks the defaults that {@code config} sets, and throws {@link ConfigException} if invalid.
+   */
+  public EffectiveConfigs(Config config) {
+    this.config = config;
+    this.nodeResource = ConfigResource.ofBroker(config.get(NodeSettings.NODE_ID));
+    BrokerConfigs.getDefaultSettings().forEach(config::find);
+  }
+
+  /** Returns the value of a key that has a default, for the topic {@code topicName}. */
+  public <T> T getTopicValue(MetadataView metadata, String topicName, ConfigKey<T> key) {
+    return getValue(metadata, metadata.configs().get(ConfigResource.ofTopic(topicName)), key);
+  }
+
+  /** Returns the value of a key that has a default, for a resource with {@code overrides}. */
+  public <T> T getValue(MetadataView metadata, Map<String, String> overrides, ConfigKey<T> key) {
+    return key.parse(
+        Objects.requireNonNull(
+            resolve(metadata, overrides, key, ConfigSource.TOPIC).value(), key.name()));
+  }
+
+  /** Returns the value that this node's file or the built-in default gives {@code key}. */
+  public <T> T getStaticValue(ConfigKey<T> key) {
+    return getValue(MetadataImage.EMPTY, Map.of(), key);
+  }
+
+  /** Returns the entries of a resource with {@code overrides}, in order of name. */
+  public List<ConfigEntry> describe(
+      MetadataView metadata, ConfigKeys keys, Map<String, String> overrides) {
+    return keys.list().stream()
+        .filter(key -> !key.isInternal() || overrides.containsKey(key.name()))
+        .map(key -> resolve(metadata, overrides, key, keys.overrideSource()))
+        .toList();
+  }
+
+  /** Returns the entry of one of this node's own keys. */
+  public ConfigEntry describeNodeKey(MetadataView metadata, Setting<?> setting) {
+    List<ConfigEntry.Candidate> candidates = new ArrayList<>();
+    visitNodeValues(
+        metadata,
+        List.of(new ConfigKey.Synonym(setting.name(), 1)),
+        (synonym, candidate) -> candidates.add(candidate));
+    addDefault(setting, setting.name(), candidates);
+    return candidates.isEmpty()
+        ? new ConfigEntry(setting, null, ConfigSource.DEFAULT, candidates)
+        : new ConfigEntry(
+            setting, candidates.getFirst().value(), candidates.getFirst().source(), candidates);
+  }
+
+  private ConfigEntry resolve(
+      MetadataView metadata,
+      Map<String, String> overrides,
+      ConfigKey<?> key,
+      ConfigSource overrideSource) {
+    List<ConfigEntry.Candidate> candidates = new ArrayList<>();
+    List<String> values = new ArrayList<>();
+    // A stock controller logs broker values unchecked; stock brokers then ignore invalid ones too.
+    BiConsumer<ConfigKey.Synonym, ConfigEntry.Candidate> addIfValid =
+        (synonym, candidate) -> {
+          try {
+            String value = synonym.convert(candidate.value());
+            key.parse(value);
+            values.add(value);
+            candidates.add(candidate);
+          } catch (IllegalArgumentException e) {
+            LOG.debug(
+                "Ignoring {} from {}: {}", candidate.name(), candidate.source(), e.getMessage());
+          }
+        };
+    visitValues(
+        overrides, overrideSource, List.of(new ConfigKey.Synonym(key.name(), 1)), addIfValid);
+    visitNodeValues(metadata, key.synonyms(), addIfValid);
+    ConfigSource source =
+        candidates.isEmpty() ? ConfigSource.DEFAULT : candidates.getFirst().source();
+    if (!key.synonyms().isEmpty()) {
+      addDefault(key.setting(), key.synonyms().getFirst().name(), candidates);
+    }
+    return new ConfigEntry(
+        key.setting(),
+        values.isEmpty() ? key.setting().defaultText() : values.getFirst(),
+        source,
+        candidates);
+  }
+
+  private void visitNodeValues(
+      MetadataView metadata,
+      List<ConfigKey.Synonym> synonyms,
+      BiConsumer<ConfigKey.Synonym, ConfigEntry.Candidate> visitor) {
+    visitValues(
+        metadata.configs().get(nodeResource), ConfigSource.DYNAMIC_BROKER, synonyms, visitor);
+    visitValues(
+        metadata.configs().get(ConfigResource.CLUSTER_DEFAULT),
+        ConfigSource.DYNAMIC_CLUSTER_DEFAULT,
+        synonyms,
+        visitor);
+    visitValues(config.values(), ConfigSource.STATIC_FILE, synonyms, visitor);
+  }
+
+  private static void visitValues(
+      Map<String, String> values,
+      ConfigSource source,
+      List<ConfigKey.Synonym> synonyms,
+      BiConsumer<ConfigKey.Synonym, ConfigEntry.Candidate> visitor) {
+    for (ConfigKey.Synonym synonym : synonyms) {
+      String text = values.get(synonym.name());
+      if (text != null) {
+        visitor.accept(synonym, new ConfigEntry.Candidate(synonym.name(), text, source));
+      }
+    }
+  }
+
+  private static void addDefault(
+      Setting<?> setting, String name, List<ConfigEntry.Candidate> candidates) {
+    if (setting.defaultText() != null) {
+      candidates.add(new ConfigEntry.Candidate(name, setting.defaultText(), ConfigSource.DEFAULT));
+    }
+  }
+}

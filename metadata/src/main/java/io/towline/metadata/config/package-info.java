@@ -1,0 +1,5 @@
+/** The keys of dynamic configs, their validation, and their effective values. */
+@NullMarked
+package io.towline.metadata.config;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,134 @@
+package io.towline.node.follower;
+
+import io.towline.metadata.MetadataImage;
+import io.towline.metadata.MetadataImageBuilder;
+import io.towline.metadata.ReplayException;
+import io.towline.metadata.log.BatchReplay;
+import io.towline.protocol.control.ControlRecords;
+import io.towline.protocol.control.SnapshotHeaderRecord;
+import io.towline.protocol.record.RecordBatch;
+import io.towline.raft.LogPosition;
+import io.towline.raft.RaftListener;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Turns the committed log into images. It has no thread or clock: it does its work in the calling
+ * thread, and lets a {@link ReplayException} propagate so that the process halts.
+ */
+public final class LogFollower implements RaftListener {
+  private record PendingImage(int epoch, MetadataImage image) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(LogFollower.class);
+
+  private final MetadataListener listener;
+  private final SnapshotScheduler snapshots;
+  private final Queue<PendingImage> pendingImages = new ConcurrentLinkedQueue<>();
+  private MetadataImage image = MetadataImage.EMPTY;
+  private @Nullable MetadataImageBuilder loadingSnapshot;
+  private long snapshotTimestampMs;
+  private int loadedSnapshotEpoch = -1;
+  private boolean isCaughtUp;
+
+  public LogFollower(MetadataListener listener, SnapshotScheduler snapshots) {
+    this.listener = listener;
+    this.snapshots = snapshots;
+  }
+
+  /**
+   * Spares the leader a second replay: {@code nextImage} is used when the batch commits. A leader
+   * calls this, from any thread, just before each append of {@code epoch}, or for none of them.
+   */
+  public void addPendingImage(int epoch, MetadataImage nextImage) {
+    pendingImages.add(new PendingImage(epoch, nextImage));
+  }
+
+  @Override
+  public void handleCommit(ByteBuffer batches, long highWatermark) {
+    List<RecordBatch> committed = RecordBatch.split(batches);
+    if (committed.isEmpty()) {
+      return;
+    }
+    MetadataImageBuilder builder = image.toBuilder();
+    for (RecordBatch batch : committed) {
+      MetadataImage pendingImage = takePendingImage(batch);
+      if (pendingImage == null) {
+        BatchReplay.replayLogBatch(builder, batch);
+      } else {
+        builder = pendingImage.toBuilder();
+        builder.setEndOffset(batch.endOffset());
+      }
+      snapshots.countBatch(batch);
+    }
+    image = builder.build();
+    isCaughtUp |= image.endOffset() >= highWatermark;
+    listener.handleUpdate(
+        new MetadataUpdate(image.getStableImage(), committed.getLast().maxTimestamp(), isCaughtUp));
+    // During start-up a snapshot would be out of date at once, and would slow the replay.
+    if (isCaughtUp) {
+      snapshots.startSnapshotIfDue(image, committed.getLast());
+    }
+  }
+
+  @Override
+  public void handleSnapshotChunk(
+      LogPosition snapshotId, ByteBuffer batches, boolean isFirst, boolean isLast) {
+    // The snapshot that formatting writes holds input for the first leader, not state.
+    if (snapshotId.endOffset() == 0) {
+      return;
+    }
+    if (isFirst) {
+      loadingSnapshot = MetadataImage.EMPTY.toBuilder();
+      snapshotTimestampMs = readLastLogTimestamp(batches);
+    }
+    MetadataImageBuilder builder =
+        Objects.requireNonNull(loadingSnapshot, "A snapshot must begin with isFirst=true");
+    BatchReplay.replaySnapshotBatches(builder, batches, snapshotId.endOffset());
+    if (isLast) {
+      image = builder.build();
+      loadingSnapshot = null;
+      loadedSnapshotEpoch = snapshotId.epoch();
+      snapshots.handleSnapshotLoad();
+      LOG.info(
+          "Loaded snapshot {} with {} topics and {} partitions",
+          snapshotId,
+          image.topicCount(),
+          image.partitionCount());
+      listener.handleUpdate(new MetadataUpdate(image, snapshotTimestampMs, isCaughtUp));
+    }
+  }
+
+  @Override
+  public void handleLeaderChange(int leaderId, int epoch) {
+    listener.handleLeaderChange(leaderId, epoch, image);
+  }
+
+  private @Nullable MetadataImage takePendingImage(RecordBatch batch) {
+    // A snapshot may have covered some of its epoch's batches, so their images no longer pair up.
+    int minEpoch = Math.max(batch.leaderEpoch(), loadedSnapshotEpoch + 1);
+    PendingImage head = pendingImages.peek();
+    while (head != null && head.epoch() < minEpoch) {
+      pendingImages.remove();
+      head = pendingImages.peek();
+    }
+    return head == null || head.epoch() != batch.leaderEpoch() || batch.isControl()
+        ? null
+        : pendingImages.remove().image();
+  }
+
+  private static long readLastLogTimestamp(ByteBuffer firstBatches) {
+    return RecordBatch.split(firstBatches).stream()
+        .filter(RecordBatch::isControl)
+        .flatMap(batch -> ControlRecords.readBatch(batch).stream())
+        .mapToLong(record ->
+            record instanceof SnapshotHeaderRecord header ? header.lastContainedLogTimestamp() : 0)
+        .findFirst()
+        .orElse(0);
+  }
+}

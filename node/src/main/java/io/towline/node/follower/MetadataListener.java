@@ -1,0 +1,21 @@
+package io.towline.node.follower;
+
+import io.towline.metadata.MetadataChanges;
+import io.towline.metadata.MetadataImage;
+
+/** Receives committed metadata, in order, from one thread. A slow call delays every listener. */
+public interface MetadataListener {
+  /**
+   * Delivers newer metadata. {@link MetadataChanges} finds what differs from any earlier image.
+   * Nothing is delivered before the first commit or snapshot.
+   */
+  void handleUpdate(MetadataUpdate update);
+
+  /**
+   * Reports the leader, or -1. The local node is reported once its epoch's first record has been
+   * replayed.
+   *
+   * @param latestImage everything replayed, including the records of an open transaction
+   */
+  default void handleLeaderChange(int leaderId, int epoch, MetadataImage latestImage) {}
+}

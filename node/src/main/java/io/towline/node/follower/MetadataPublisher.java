@@ -1,0 +1,141 @@
+package io.towline.node.follower;
+
+import io.towline.config.Config;
+import io.towline.metadata.MetadataImage;
+import io.towline.raft.LogPosition;
+import io.towline.raft.RaftListener;
+import io.towline.raft.ReplicatedLog;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Runs a {@link LogFollower} on its own thread and publishes its images. A process has one, which
+ * is the listener of its Raft node. Every method is thread-safe.
+ */
+public final class MetadataPublisher implements RaftListener, AutoCloseable {
+  private final ExecutorService replayThread = createThread("metadata-replay");
+  private final ExecutorService snapshotThread = createThread("metadata-snapshot");
+  private final List<MetadataListener> listeners = new ArrayList<>();
+  private final AtomicLong queuedBytes = new AtomicLong();
+  private final AtomicLong snapshotLoadCount = new AtomicLong();
+  private final SnapshotScheduler snapshots;
+  private final LogFollower follower;
+  private volatile MetadataUpdate latestUpdate = MetadataUpdate.NONE;
+
+  public MetadataPublisher(Config config, ReplicatedLog log) {
+    snapshots = new SnapshotScheduler(config, log, snapshotThread);
+    follower = new LogFollower(new Broadcaster(), snapshots);
+  }
+
+  /** Returns the latest committed image. It is set before the listeners are called. */
+  public MetadataImage getImage() {
+    return latestUpdate.image();
+  }
+
+  public MetadataUpdate getLatestUpdate() {
+    return latestUpdate;
+  }
+
+  public Optional<SnapshotScheduler.WrittenSnapshot> getLatestSnapshot() {
+    return snapshots.getLatestSnapshot();
+  }
+
+  public long getSnapshotLoadCount() {
+    return snapshotLoadCount.get();
+  }
+
+  /** Returns the size of the batches that wait for replay, for the sender to bound. */
+  public long getQueuedBytes() {
+    return queuedBytes.get();
+  }
+
+  /**
+   * Adds a listener, which first receives the latest update if there is one. Listeners are called
+   * in the order of their addition. One that needs leader changes must be added before the Raft
+   * node starts.
+   */
+  public void addListener(MetadataListener listener) {
+    replayThread.execute(() -> {
+      listeners.add(listener);
+      if (!latestUpdate.equals(MetadataUpdate.NONE)) {
+        listener.handleUpdate(latestUpdate);
+      }
+    });
+  }
+
+  /** See {@link LogFollower#addPendingImage}. */
+  public void addPendingImage(int epoch, MetadataImage image) {
+    follower.addPendingImage(epoch, image);
+  }
+
+  @Override
+  public void handleCommit(ByteBuffer batches, long highWatermark) {
+    enqueue(batches.remaining(), () -> follower.handleCommit(batches, highWatermark));
+  }
+
+  @Override
+  public void handleSnapshotChunk(
+      LogPosition snapshotId, ByteBuffer batches, boolean isFirst, boolean isLast) {
+    snapshotLoadCount.addAndGet(isLast ? 1 : 0);
+    enqueue(
+        batches.remaining(),
+        () -> follower.handleSnapshotChunk(snapshotId, batches, isFirst, isLast));
+  }
+
+  @Override
+  public void handleLeaderChange(int leaderId, int epoch) {
+    enqueue(0, () -> follower.handleLeaderChange(leaderId, epoch));
+  }
+
+  /** Waits for queued replay and for a snapshot in progress. Later deliveries are ignored. */
+  @Override
+  public void close() {
+    replayThread.close();
+    snapshotThread.close();
+  }
+
+  private void enqueue(int sizeBytes, Runnable task) {
+    queuedBytes.addAndGet(sizeBytes);
+    replayThread.execute(() -> {
+      try {
+        task.run();
+      } catch (RuntimeException | Error e) {
+        // Until the uncaught-exception handler halts the process, nothing more may be published.
+        replayThread.shutdownNow();
+        throw e;
+      }
+      queuedBytes.addAndGet(-sizeBytes);
+    });
+  }
+
+  private static ExecutorService createThread(String name) {
+    return new ThreadPoolExecutor(
+        1,
+        1,
+        0,
+        TimeUnit.SECONDS,
+        new LinkedBlockingQueue<>(),
+        Thread.ofPlatform().name(name).daemon().factory(),
+        new ThreadPoolExecutor.DiscardPolicy());
+  }
+
+  private final class Broadcaster implements MetadataListener {
+    @Override
+    public void handleUpdate(MetadataUpdate update) {
+      latestUpdate = update;
+      listeners.forEach(listener -> listener.handleUpdate(update));
+    }
+
+    @Override
+    public void handleLeaderChange(int leaderId, int epoch, MetadataImage latestImage) {
+      listeners.forEach(listener -> listener.handleLeaderChange(leaderId, epoch, latestImage));
+    }
+  }
+}

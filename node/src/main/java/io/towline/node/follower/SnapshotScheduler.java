@@ -1,0 +1,91 @@
+package io.towline.node.follower;
+
+import io.towline.config.Config;
+import io.towline.metadata.MetadataImage;
+import io.towline.metadata.log.SnapshotBatches;
+import io.towline.protocol.record.RecordBatch;
+import io.towline.raft.LogPosition;
+import io.towline.raft.ReplicatedLog;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides when a snapshot is due and writes it on an executor. Time is read from the batches'
+ * timestamps, so the decision depends only on the log.
+ */
+public final class SnapshotScheduler {
+  /**
+   * The latest snapshot that this process wrote.
+   *
+   * @param timestampMs the timestamp of the last batch that it covers
+   * @param sizeBytes the size of its data batches
+   */
+  public record WrittenSnapshot(LogPosition id, long timestampMs, long sizeBytes) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(SnapshotScheduler.class);
+
+  private final ReplicatedLog log;
+  private final Executor executor;
+  private final long maxBytes;
+  private final long maxIntervalMs;
+  private volatile boolean isWriting;
+  private volatile @Nullable WrittenSnapshot latestSnapshot;
+  private long uncoveredBytes;
+  private long firstUncoveredTimestampMs;
+
+  public SnapshotScheduler(Config config, ReplicatedLog log, Executor executor) {
+    this.log = log;
+    this.executor = executor;
+    this.maxBytes = config.get(SnapshotSettings.MAX_BYTES_BETWEEN_SNAPSHOTS);
+    this.maxIntervalMs = config.get(SnapshotSettings.MAX_SNAPSHOT_INTERVAL_MS);
+  }
+
+  Optional<WrittenSnapshot> getLatestSnapshot() {
+    return Optional.ofNullable(latestSnapshot);
+  }
+
+  void countBatch(RecordBatch batch) {
+    if (uncoveredBytes == 0) {
+      firstUncoveredTimestampMs = batch.maxTimestamp();
+    }
+    uncoveredBytes += batch.sizeBytes();
+  }
+
+  void handleSnapshotLoad() {
+    uncoveredBytes = 0;
+  }
+
+  /** Starts a snapshot of {@code image}, which ends with {@code lastBatch}, if one is due. */
+  void startSnapshotIfDue(MetadataImage image, RecordBatch lastBatch) {
+    long timestampMs = lastBatch.maxTimestamp();
+    boolean isDue =
+        uncoveredBytes >= maxBytes
+            || (maxIntervalMs > 0 && timestampMs - firstUncoveredTimestampMs >= maxIntervalMs);
+    // The stable image of an open transaction may end inside a batch, where no fetch can resume.
+    if (!isDue || isWriting || image.isInTransaction() || !image.features().isBootstrapped()) {
+      return;
+    }
+    uncoveredBytes = 0;
+    isWriting = true;
+    var id = new LogPosition(image.endOffset(), lastBatch.leaderEpoch());
+    executor.execute(() -> writeSnapshot(image, id, timestampMs));
+  }
+
+  private void writeSnapshot(MetadataImage image, LogPosition id, long timestampMs) {
+    var batches = new SnapshotBatches(image, timestampMs);
+    try {
+      log.writeSnapshot(id, timestampMs, batches);
+      latestSnapshot = new WrittenSnapshot(id, timestampMs, batches.encodedBytes());
+      LOG.info("Wrote snapshot {} with {} bytes of records", id, batches.encodedBytes());
+    } catch (IOException e) {
+      // The log still holds every record, so nothing is lost.
+      LOG.error("Cannot write snapshot {}; trying again when the next one is due", id, e);
+    } finally {
+      isWriting = false;
+    }
+  }
+}
