@@ -14,7 +14,6 @@ import io.towline.config.Setting;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -101,20 +100,7 @@ public final class Listeners {
   }
 
   private Map<String, SecurityProtocol> parseProtocols() {
-    var result = new HashMap<String, SecurityProtocol>();
-    for (String entry : config.get(SECURITY_PROTOCOL_MAP)) {
-      String[] parts = entry.split("\\s*:\\s*", -1);
-      SecurityProtocol protocol =
-          Arrays.stream(SecurityProtocol.values())
-              .filter(value -> parts.length == 2 && value.name().equalsIgnoreCase(parts[1]))
-              .findFirst()
-              .orElseThrow(() ->
-                  config.createError(
-                      SECURITY_PROTOCOL_MAP,
-                      "expected NAME:PROTOCOL with a protocol from "
-                          + Arrays.toString(SecurityProtocol.values())));
-      result.put(normalize(parts[0]), protocol);
-    }
+    var result = new HashMap<>(config.get(SECURITY_PROTOCOL_MAP));
     // Controller listeners default to plaintext only if nothing in the file suggests security.
     boolean mentionsSecurity =
         controllerNames.stream().anyMatch(Listeners::isSecureName)

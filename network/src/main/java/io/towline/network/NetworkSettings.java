@@ -3,7 +3,10 @@ package io.towline.network;
 import io.towline.config.Setting;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /** The keys for listeners, sockets and connection limits. */
 public final class NetworkSettings {
@@ -22,11 +25,13 @@ public final class NetworkSettings {
           "controller.listener.names",
           null,
           "The names of the controllers' listeners. The first is used to connect to a controller.");
-  public static final Setting<List<String>> SECURITY_PROTOCOL_MAP =
+  public static final Setting<Map<String, SecurityProtocol>> SECURITY_PROTOCOL_MAP =
       Setting.defineList(
-          "listener.security.protocol.map",
-          "PLAINTEXT:PLAINTEXT,SSL:SSL,SASL_PLAINTEXT:SASL_PLAINTEXT,SASL_SSL:SASL_SSL",
-          "The security protocol of each listener, as NAME:PROTOCOL.");
+              "listener.security.protocol.map",
+              "PLAINTEXT:PLAINTEXT,SSL:SSL,SASL_PLAINTEXT:SASL_PLAINTEXT,SASL_SSL:SASL_SSL",
+              "The security protocol of each listener, as NAME:PROTOCOL.")
+          .map(entries ->
+              parsePairs(entries, name -> name.toUpperCase(Locale.ROOT), SecurityProtocol::parse));
   public static final Setting<String> INTER_BROKER_LISTENER_NAME =
       Setting.defineString(
           "inter.broker.listener.name",
@@ -93,7 +98,11 @@ public final class NetworkSettings {
               "max.connections.per.ip.overrides",
               "",
               "Exceptions to max.connections.per.ip, as host:count.")
-          .map(NetworkSettings::parseHostCounts);
+          .map(entries ->
+              parsePairs(
+                  entries,
+                  host -> host,
+                  count -> (int) Setting.parseLong(count, 0, Integer.MAX_VALUE)));
   public static final Setting<Integer> MAX_PIPELINED_REQUESTS =
       Setting.defineInt(
           "towline.network.max.pipelined.requests",
@@ -110,17 +119,18 @@ public final class NetworkSettings {
 
   private NetworkSettings() {}
 
-  private static Map<String, Integer> parseHostCounts(List<String> entries) {
-    var counts = new HashMap<String, Integer>();
+  private static <V> Map<String, V> parsePairs(
+      List<String> entries, UnaryOperator<String> keyParser, Function<String, V> valueParser) {
+    var pairs = new HashMap<String, V>();
     for (String entry : entries) {
       int separator = entry.lastIndexOf(':');
       if (separator < 1) {
-        throw new IllegalArgumentException("expected host:count, found " + entry);
+        throw new IllegalArgumentException("expected a colon in " + entry);
       }
-      counts.put(
-          entry.substring(0, separator).strip(),
-          (int) Setting.parseLong(entry.substring(separator + 1).strip(), 0, Integer.MAX_VALUE));
+      pairs.put(
+          keyParser.apply(entry.substring(0, separator).strip()),
+          valueParser.apply(entry.substring(separator + 1).strip()));
     }
-    return counts;
+    return pairs;
   }
 }

@@ -1,5 +1,7 @@
 package io.towline.network;
 
+import java.util.Arrays;
+
 /** How a listener encrypts and authenticates. */
 public enum SecurityProtocol {
   PLAINTEXT(0, false, false),
@@ -15,6 +17,15 @@ public enum SecurityProtocol {
     this.id = (short) id;
     this.usesTls = usesTls;
     this.usesSasl = usesSasl;
+  }
+
+  /** Returns the protocol, or throws {@link IllegalArgumentException}. */
+  public static SecurityProtocol parse(String name) {
+    return Arrays.stream(values())
+        .filter(protocol -> protocol.name().equalsIgnoreCase(name))
+        .findFirst()
+        .orElseThrow(() ->
+            new IllegalArgumentException("expected a protocol from " + Arrays.toString(values())));
   }
 
   /** The code in registrations. */

@@ -5,6 +5,7 @@ import io.towline.config.ConfigException;
 import io.towline.network.Listeners;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -12,7 +13,6 @@ import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import javax.security.auth.login.Configuration;
 
 /** Finds the options of a listener's login module, in the properties file or the JAAS file. */
@@ -33,10 +33,25 @@ final class JaasOptions {
         listenerConfig.prefixes().getFirst() + mechanism.saslName().toLowerCase(Locale.ROOT) + ".");
   }
 
-  /** Returns the options, or throws {@link ConfigException} if there is no built-in module. */
-  static Map<String, String> load(Config nodeConfig, String listenerName, SaslMechanism mechanism) {
+  /** Returns a listener's options, or throws {@link ConfigException}. */
+  static Map<String, String> loadForListener(
+      Config nodeConfig, String listenerName, SaslMechanism mechanism) {
     Config config = getMechanismConfig(nodeConfig, listenerName, mechanism);
-    String key = config.prefixes().getFirst() + SaslSettings.JAAS_CONFIG.name();
+    return load(
+        config,
+        config.prefixes().getFirst(),
+        mechanism,
+        List.of(listenerName.toLowerCase(Locale.ROOT) + "." + SERVER_SECTION, SERVER_SECTION));
+  }
+
+  /** Returns a client's options, or throws {@link ConfigException}. */
+  static Map<String, String> loadForClient(Config config, SaslMechanism mechanism) {
+    return load(config, "", mechanism, List.of("KafkaClient"));
+  }
+
+  private static Map<String, String> load(
+      Config config, String prefix, SaslMechanism mechanism, List<String> sections) {
+    String key = prefix + SaslSettings.JAAS_CONFIG.name();
     if (config.values().containsKey(key)) {
       try {
         return parse(config.get(SaslSettings.JAAS_CONFIG), mechanism);
@@ -45,11 +60,12 @@ final class JaasOptions {
       }
     }
     try {
-      return readFile(listenerName, mechanism)
+      return readFile(sections, mechanism)
           .orElseThrow(() ->
               new ConfigException(
                   "%s: %s is required, or a section %s with %s in the file named by -Djava.security.auth.login.config"
-                      .formatted(config.source(), key, SERVER_SECTION, mechanism.loginModule())));
+                      .formatted(
+                          config.source(), key, sections.getLast(), mechanism.loginModule())));
     } catch (SecurityException e) {
       throw new ConfigException("Cannot read the JAAS file: " + e.getMessage());
     }
@@ -78,9 +94,9 @@ final class JaasOptions {
   }
 
   private static Optional<Map<String, String>> readFile(
-      String listenerName, SaslMechanism mechanism) {
+      List<String> sections, SaslMechanism mechanism) {
     Configuration file = Configuration.getConfiguration();
-    return Stream.of(listenerName.toLowerCase(Locale.ROOT) + "." + SERVER_SECTION, SERVER_SECTION)
+    return sections.stream()
         .map(file::getAppConfigurationEntry)
         .filter(Objects::nonNull)
         .limit(1)

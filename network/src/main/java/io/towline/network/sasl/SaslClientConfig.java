@@ -7,23 +7,35 @@ import io.towline.config.ConfigException;
 import java.util.Map;
 import java.util.Optional;
 
-/** The login with which this node authenticates to its peers on one listener. */
+/** The login with which a node or a tool authenticates to a listener. */
 public final class SaslClientConfig {
   private final SaslMechanism mechanism;
   private final String userName;
   private final String password;
+  private final boolean isToken;
 
-  /** Reads the listener's JAAS entry, or throws {@link ConfigException}. */
-  public SaslClientConfig(Config config, String listenerName, SaslMechanism mechanism) {
-    Map<String, String> options = JaasOptions.load(config, listenerName, mechanism);
+  private SaslClientConfig(Config config, SaslMechanism mechanism, Map<String, String> options) {
     this.mechanism = mechanism;
     userName = options.getOrDefault("username", "");
     password = options.getOrDefault("password", "");
+    isToken = Boolean.parseBoolean(options.get("tokenauth"));
     if (userName.isEmpty() || password.isEmpty()) {
       throw new ConfigException(
-          "%s: the %s login of listener %s needs the options username and password, with which this node connects to its peers"
-              .formatted(config.source(), mechanism.saslName(), listenerName));
+          "%s: the %s login for outbound connections needs the JAAS options username and password"
+              .formatted(config.source(), mechanism.saslName()));
     }
+  }
+
+  /** Reads a node's login for {@code listenerName}, or throws {@link ConfigException}. */
+  public static SaslClientConfig forListener(
+      Config config, String listenerName, SaslMechanism mechanism) {
+    return new SaslClientConfig(
+        config, mechanism, JaasOptions.loadForListener(config, listenerName, mechanism));
+  }
+
+  /** Reads the login in a client's properties, or throws {@link ConfigException}. */
+  public static SaslClientConfig forClient(Config config, SaslMechanism mechanism) {
+    return new SaslClientConfig(config, mechanism, JaasOptions.loadForClient(config, mechanism));
   }
 
   public SaslMechanism mechanism() {
@@ -32,7 +44,7 @@ public final class SaslClientConfig {
 
   public SaslClientExchange startExchange() {
     if (mechanism != SaslMechanism.PLAIN) {
-      return new ScramClient(mechanism, userName, password);
+      return new ScramClient(mechanism, userName, password, isToken);
     }
     return new SaslClientExchange() {
       @Override

@@ -26,7 +26,8 @@ public enum SaslMechanism {
     return loginModule;
   }
 
-  static SaslMechanism parse(String name) {
+  /** Returns the mechanism, or throws {@link IllegalArgumentException}. */
+  public static SaslMechanism parse(String name) {
     return Arrays.stream(values())
         .filter(mechanism -> mechanism.saslName.equals(name))
         .findFirst()

@@ -37,7 +37,7 @@ public final class SaslServerConfig {
     }
     plainOptions =
         maxSessionMs.containsKey(SaslMechanism.PLAIN)
-            ? JaasOptions.load(config, listenerName, SaslMechanism.PLAIN)
+            ? JaasOptions.loadForListener(config, listenerName, SaslMechanism.PLAIN)
             : Map.of();
     failureDelayMs = listenerConfig.get(SaslSettings.FAILURE_DELAY_MS);
   }

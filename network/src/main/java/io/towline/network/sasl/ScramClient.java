@@ -21,10 +21,15 @@ final class ScramClient implements SaslClientExchange {
   private final String firstMessage;
   private byte @Nullable [] expectedSignature;
 
-  ScramClient(SaslMechanism mechanism, String userName, String password) {
+  ScramClient(SaslMechanism mechanism, String userName, String password, boolean isToken) {
     this.password = password;
     scram = Scram.forMechanism(mechanism);
-    firstMessage = "n=%s,r=%s".formatted(userName.replace("=", "=3D").replace(",", "=2C"), nonce);
+    firstMessage =
+        "n=%s,r=%s%s"
+            .formatted(
+                userName.replace("=", "=3D").replace(",", "=2C"),
+                nonce,
+                isToken ? ",tokenauth=true" : "");
   }
 
   @Override

@@ -317,11 +317,20 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       return;
     }
     WireWriter writer = FrameWriter.beginFrame();
-    call.write(
-        writer,
-        (short) common.max(),
-        client.nextCorrelationId().getAndIncrement() & Integer.MAX_VALUE,
-        client.clientId());
+    try {
+      call.write(
+          writer,
+          (short) common.max(),
+          client.nextCorrelationId().getAndIncrement() & Integer.MAX_VALUE,
+          client.clientId());
+    } catch (IllegalArgumentException e) {
+      call.fail(
+          new ConnectionException(
+              Reason.UNSUPPORTED_VERSION,
+              "Cannot encode %s in version=%d: %s"
+                  .formatted(call.api(), common.max(), e.getMessage())));
+      return;
+    }
     sentCalls.add(call);
     requireNonNull(output).endFrame(writer);
     requireNonNull(channel).flush();

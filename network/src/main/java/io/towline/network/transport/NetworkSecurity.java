@@ -101,7 +101,7 @@ final class NetworkSecurity {
       tlsContexts.computeIfAbsent(name, _ -> new TlsContext(config, name, protocol, false));
     }
     if (protocol.usesSasl()) {
-      logins.put(peerRole, new SaslClientConfig(config, name, config.get(mechanism)));
+      logins.put(peerRole, SaslClientConfig.forListener(config, name, config.get(mechanism)));
     }
   }
 }

@@ -1,0 +1,68 @@
+package io.towline.node.security;
+
+import io.towline.config.Config;
+import io.towline.metadata.Credentials;
+import io.towline.metadata.MetadataImage;
+import io.towline.network.Authorizer;
+import io.towline.network.sasl.CredentialStore;
+import io.towline.network.sasl.SaslMechanism;
+import io.towline.node.follower.MetadataListener;
+import io.towline.node.follower.MetadataUpdate;
+import io.towline.protocol.metadata.DelegationTokenRecord;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's authorizer and credential store. Both follow the committed metadata, once this is added
+ * to the publisher as its first listener.
+ */
+public final class ClusterSecurity implements MetadataListener, CredentialStore {
+  private static final byte SHA_256_CODE = 1;
+  private static final byte SHA_512_CODE = 2;
+
+  private final @Nullable StandardAuthorizer authorizer;
+  private final Optional<TokenSigner> tokenSigner;
+  private volatile Credentials credentials = MetadataImage.EMPTY.credentials();
+
+  /** Throws {@code ConfigException} if {@code config} names an authorizer that is not built in. */
+  public ClusterSecurity(Config config) {
+    authorizer =
+        config.get(SecuritySettings.AUTHORIZER_ENABLED) ? new StandardAuthorizer(config) : null;
+    tokenSigner = TokenSigner.fromConfig(config);
+  }
+
+  public Authorizer getAuthorizer() {
+    return authorizer == null ? Authorizer.DISABLED : authorizer;
+  }
+
+  @Override
+  public void handleUpdate(MetadataUpdate update) {
+    // Credentials apply during replay too, since peers may need them to log in at start-up.
+    credentials = update.image().credentials();
+    if (authorizer != null && update.isCaughtUp()) {
+      authorizer.setAcls(update.image().acls());
+    }
+  }
+
+  @Override
+  public Optional<ScramKeys> findScramKeys(String userName, SaslMechanism mechanism) {
+    return Optional.ofNullable(
+            credentials.getScramCredential(
+                userName, mechanism == SaslMechanism.SCRAM_SHA_256 ? SHA_256_CODE : SHA_512_CODE))
+        .map(record ->
+            new ScramKeys(
+                record.salt(), record.storedKey(), record.serverKey(), record.iterations()));
+  }
+
+  @Override
+  public Optional<Token> findToken(String tokenId) {
+    DelegationTokenRecord record = credentials.tokens().get(tokenId);
+    return record == null
+        ? Optional.empty()
+        : tokenSigner.map(signer ->
+            new Token(
+                record.owner().substring(record.owner().indexOf(':') + 1),
+                signer.computeHmac(tokenId),
+                record.expirationTimestamp()));
+  }
+}
