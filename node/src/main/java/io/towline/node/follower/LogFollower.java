@@ -10,6 +10,7 @@ import io.towline.protocol.record.RecordBatch;
 import io.towline.raft.LogPosition;
 import io.towline.raft.RaftListener;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
@@ -23,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * thread, and lets a {@link ReplayException} propagate so that the process halts.
  */
 public final class LogFollower implements RaftListener {
-  private record PendingImage(int epoch, MetadataImage image) {}
+  private record PendingImage(int epoch, @Nullable MetadataImage image) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(LogFollower.class);
 
@@ -42,10 +43,12 @@ public final class LogFollower implements RaftListener {
   }
 
   /**
-   * Spares the leader a second replay: {@code nextImage} is used when the batch commits. A leader
-   * calls this, from any thread, just before each append of {@code epoch}, or for none of them.
+   * Announces a leader's batch, so that {@link MetadataListener#handleBatchCommit} reports it. A
+   * leader calls this, from any thread, just before each append.
+   *
+   * @param nextImage the state after the batch, which spares a second replay; null to replay it
    */
-  public void addPendingImage(int epoch, MetadataImage nextImage) {
+  public void addPendingImage(int epoch, @Nullable MetadataImage nextImage) {
     pendingImages.add(new PendingImage(epoch, nextImage));
   }
 
@@ -56,8 +59,13 @@ public final class LogFollower implements RaftListener {
       return;
     }
     MetadataImageBuilder builder = image.toBuilder();
+    List<RecordBatch> ownBatches = new ArrayList<>();
     for (RecordBatch batch : committed) {
-      MetadataImage pendingImage = takePendingImage(batch);
+      PendingImage pending = takePendingImage(batch);
+      if (pending != null) {
+        ownBatches.add(batch);
+      }
+      MetadataImage pendingImage = pending == null ? null : pending.image();
       if (pendingImage == null) {
         BatchReplay.replayLogBatch(builder, batch);
       } else {
@@ -70,6 +78,7 @@ public final class LogFollower implements RaftListener {
     isCaughtUp |= image.endOffset() >= highWatermark;
     listener.handleUpdate(
         new MetadataUpdate(image.getStableImage(), committed.getLast().maxTimestamp(), isCaughtUp));
+    ownBatches.forEach(batch -> listener.handleBatchCommit(batch.leaderEpoch(), batch.endOffset()));
     // During start-up a snapshot would be out of date at once, and would slow the replay.
     if (isCaughtUp) {
       snapshots.startSnapshotIfDue(image, committed.getLast());
@@ -109,7 +118,7 @@ public final class LogFollower implements RaftListener {
     listener.handleLeaderChange(leaderId, epoch, image);
   }
 
-  private @Nullable MetadataImage takePendingImage(RecordBatch batch) {
+  private @Nullable PendingImage takePendingImage(RecordBatch batch) {
     // A snapshot may have covered some of its epoch's batches, so their images no longer pair up.
     int minEpoch = Math.max(batch.leaderEpoch(), loadedSnapshotEpoch + 1);
     PendingImage head = pendingImages.peek();
@@ -119,7 +128,7 @@ public final class LogFollower implements RaftListener {
     }
     return head == null || head.epoch() != batch.leaderEpoch() || batch.isControl()
         ? null
-        : pendingImages.remove().image();
+        : pendingImages.remove();
   }
 
   private static long readLastLogTimestamp(ByteBuffer firstBatches) {

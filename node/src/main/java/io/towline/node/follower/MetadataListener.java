@@ -12,6 +12,12 @@ public interface MetadataListener {
   void handleUpdate(MetadataUpdate update);
 
   /**
+   * Reports that the oldest unreported batch of {@link LogFollower#addPendingImage} has committed.
+   * Every listener has already received an update that includes it.
+   */
+  default void handleBatchCommit(int epoch, long endOffset) {}
+
+  /**
    * Reports the leader, or -1. The local node is reported once its epoch's first record has been
    * replayed.
    *

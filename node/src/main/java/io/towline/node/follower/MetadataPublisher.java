@@ -14,6 +14,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a {@link LogFollower} on its own thread and publishes its images. A process has one, which
@@ -71,7 +72,7 @@ public final class MetadataPublisher implements RaftListener, AutoCloseable {
   }
 
   /** See {@link LogFollower#addPendingImage}. */
-  public void addPendingImage(int epoch, MetadataImage image) {
+  public void addPendingImage(int epoch, @Nullable MetadataImage image) {
     follower.addPendingImage(epoch, image);
   }
 
@@ -131,6 +132,11 @@ public final class MetadataPublisher implements RaftListener, AutoCloseable {
     public void handleUpdate(MetadataUpdate update) {
       latestUpdate = update;
       listeners.forEach(listener -> listener.handleUpdate(update));
+    }
+
+    @Override
+    public void handleBatchCommit(int epoch, long endOffset) {
+      listeners.forEach(listener -> listener.handleBatchCommit(epoch, endOffset));
     }
 
     @Override
