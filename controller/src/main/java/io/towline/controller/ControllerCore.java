@@ -1,0 +1,157 @@
+package io.towline.controller;
+
+import io.towline.config.Config;
+import io.towline.config.NodeSettings;
+import io.towline.controller.cluster.AllocateProducerIdsHandler;
+import io.towline.controller.cluster.BrokerFencing;
+import io.towline.controller.cluster.BrokerHeartbeatHandler;
+import io.towline.controller.cluster.BrokerRegistrationHandler;
+import io.towline.controller.cluster.BrokerSessions;
+import io.towline.controller.cluster.ControllerRegistrationHandler;
+import io.towline.controller.cluster.UnregisterBrokerHandler;
+import io.towline.controller.cluster.UnregisterControllerHandler;
+import io.towline.controller.engine.ControllerEngine;
+import io.towline.controller.engine.Task;
+import io.towline.controller.operation.Instants;
+import io.towline.controller.operation.Priority;
+import io.towline.controller.operation.RequestHandler;
+import io.towline.controller.partition.AlterPartitionHandler;
+import io.towline.controller.partition.AlterReassignmentsHandler;
+import io.towline.controller.partition.AssignReplicasToDirsHandler;
+import io.towline.controller.partition.ElectLeadersHandler;
+import io.towline.controller.partition.ElectionRules;
+import io.towline.controller.partition.LeaderElections;
+import io.towline.controller.partition.ListReassignmentsHandler;
+import io.towline.controller.partition.PartitionSettings;
+import io.towline.controller.topic.CreatePartitionsHandler;
+import io.towline.controller.topic.CreateTopicsHandler;
+import io.towline.controller.topic.DeleteTopicsHandler;
+import io.towline.controller.topic.MutationQuotas;
+import io.towline.metadata.MetadataImage;
+import io.towline.metadata.config.EffectiveConfigs;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The engine with the handlers and periodic tasks of brokers, topics and partitions. Like the
+ * engine it is deterministic and belongs to one thread, so the simulator runs it unchanged.
+ */
+public final class ControllerCore {
+  private static final Logger LOG = LoggerFactory.getLogger(ControllerCore.class);
+
+  private final int nodeId;
+  private final QuorumAccess quorum;
+  private final EffectiveConfigs configs;
+  private final ControllerEngine engine;
+  private final BrokerSessions sessions;
+  private final ElectionRules electionRules;
+  private final BrokerFencing fencing;
+  private final Task missingLeaderTask;
+  private final List<RequestHandler<?, ?>> handlers;
+
+  public ControllerCore(
+      Config config, String clusterId, QuorumAccess quorum, RandomGenerator random) {
+    this.quorum = quorum;
+    nodeId = config.get(NodeSettings.NODE_ID);
+    configs = new EffectiveConfigs(config);
+    engine = new ControllerEngine(config, quorum.log(), quorum.pendingImages(), random);
+    sessions = new BrokerSessions(config);
+    electionRules = new ElectionRules(config, configs);
+    var elections = new LeaderElections(electionRules);
+    var quotas = new MutationQuotas(config);
+    fencing = new BrokerFencing(sessions, elections);
+    handlers =
+        List.of(
+            new BrokerRegistrationHandler(clusterId, quorum.kraftVersion(), sessions, elections),
+            new BrokerHeartbeatHandler(sessions, fencing, elections),
+            new UnregisterBrokerHandler(sessions, elections),
+            new AllocateProducerIdsHandler(),
+            new ControllerRegistrationHandler(),
+            new UnregisterControllerHandler(nodeId),
+            new CreateTopicsHandler(config, configs, quotas),
+            new CreatePartitionsHandler(quotas),
+            new DeleteTopicsHandler(config, quotas),
+            new AlterPartitionHandler(electionRules),
+            new AlterReassignmentsHandler(electionRules),
+            new ListReassignmentsHandler(),
+            new ElectLeadersHandler(electionRules),
+            new AssignReplicasToDirsHandler(electionRules));
+
+    missingLeaderTask =
+        new Task("elect missing leaders", Priority.NORMAL, elections::electMissingLeaders);
+    engine.scheduleTask(
+        missingLeaderTask, config.get(PartitionSettings.UNCLEAN_ELECTION_INTERVAL_MS));
+    engine.scheduleTask(
+        Task.ofSingleStep("fence expired brokers", Priority.URGENT, fencing::fenceExpiredBrokers),
+        BrokerFencing.CHECK_INTERVAL_MS);
+    if (config.get(PartitionSettings.AUTO_LEADER_REBALANCE)) {
+      engine.scheduleTask(
+          new Task("elect preferred leaders", Priority.BULK, elections::electPreferredLeaders),
+          TimeUnit.SECONDS.toMillis(
+              config.get(PartitionSettings.IMBALANCE_CHECK_INTERVAL_SECONDS)));
+    }
+  }
+
+  public ControllerEngine getEngine() {
+    return engine;
+  }
+
+  public List<RequestHandler<?, ?>> getHandlers() {
+    return handlers;
+  }
+
+  BrokerSessions getSessions() {
+    return sessions;
+  }
+
+  ElectionRules getElectionRules() {
+    return electionRules;
+  }
+
+  /** Activates or deactivates; {@code latestImage} includes the records of an open transaction. */
+  public void handleLeaderChange(
+      int leaderId, int epoch, MetadataImage latestImage, Instants time) {
+    int activeEpoch = engine.getActiveEpoch();
+    if (leaderId == nodeId && activeEpoch == epoch) {
+      return;
+    }
+    if (activeEpoch >= 0) {
+      LOG.info(
+          "No longer the active controller of epoch {}: the leader of epoch {} is {}",
+          activeEpoch,
+          epoch,
+          leaderId < 0 ? "unknown" : leaderId);
+      engine.deactivate();
+      sessions.deactivate();
+    }
+    if (leaderId == nodeId) {
+      LOG.info(
+          "Becoming the active controller of epoch {} at offset {}",
+          epoch,
+          latestImage.endOffset());
+      engine.activate(
+          epoch,
+          latestImage,
+          time,
+          changes -> {
+            Activation.appendRecords(changes, quorum.bootstrapBatches(), configs);
+            sessions.activate(changes.getImage(), time.monotonicMs());
+            fencing.restartChecks(time.monotonicMs());
+          });
+      // The predecessor may have committed an unfencing without the elections that follow it.
+      engine.submit(missingLeaderTask);
+    }
+  }
+
+  /** Fences a broker whose process is known to have ended. */
+  public void handleBrokerExit(int brokerId, long brokerEpoch) {
+    engine.submit(
+        Task.ofSingleStep(
+            "fence stopped broker",
+            Priority.URGENT,
+            changes -> fencing.fenceStoppedBroker(changes, brokerId, brokerEpoch)));
+  }
+}

@@ -1,0 +1,235 @@
+package io.towline.controller;
+
+import io.towline.config.Config;
+import io.towline.config.ConfigException;
+import io.towline.config.NodeSettings;
+import io.towline.controller.cluster.BrokerExitDetector;
+import io.towline.controller.cluster.ClusterSettings;
+import io.towline.controller.cluster.ControllerRegistrar;
+import io.towline.controller.cluster.DescribeControllersHandler;
+import io.towline.controller.engine.EngineStatistics;
+import io.towline.controller.engine.RequestOperation;
+import io.towline.controller.operation.RequestContext;
+import io.towline.controller.operation.RequestHandler;
+import io.towline.metadata.Broker;
+import io.towline.metadata.MetadataImage;
+import io.towline.network.Authorizer;
+import io.towline.network.Exchange;
+import io.towline.network.Network;
+import io.towline.network.Server;
+import io.towline.node.ActiveControllerChannel;
+import io.towline.node.ApiVersionsHandler;
+import io.towline.node.ControllerChannel;
+import io.towline.node.IncarnationIds;
+import io.towline.node.follower.MetadataListener;
+import io.towline.node.follower.MetadataPublisher;
+import io.towline.node.follower.MetadataUpdate;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Request;
+import io.towline.protocol.Response;
+import io.towline.protocol.message.client.DescribeClusterRequest;
+import io.towline.protocol.message.cluster.BrokerHeartbeatRequest;
+import io.towline.protocol.message.cluster.BrokerHeartbeatResponse;
+import io.towline.raft.RaftNode;
+import io.towline.storage.MetaProperties;
+import java.security.SecureRandom;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.LongAdder;
+import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The controller role of a process: its listeners, its thread and its registration. The caller owns
+ * the collaborators, which a broker in the same process shares. It creates this server, calls
+ * {@link #start}, and then starts the Raft node with the publisher as its listener.
+ */
+public final class ControllerServer implements AutoCloseable {
+  private static final long HISTOGRAM_INTERVAL_MS = 10_000;
+
+  private final MetadataPublisher publisher;
+  private final ControllerCore core;
+  private final ControllerThread thread;
+  private final Server server;
+  private final ControllerChannel registrationChannel;
+  private final @Nullable BrokerExitDetector exitDetector;
+  private final LongAdder leaderChangeCount = new LongAdder();
+  private volatile boolean isActive;
+  private long histogramTimeMs;
+  private Histogram queueTimeMs;
+  private Histogram processingTimeMicros;
+
+  public ControllerServer(
+      Config config,
+      MetaProperties identity,
+      Network network,
+      RaftNode raft,
+      MetadataPublisher publisher,
+      Authorizer authorizer) {
+    this.publisher = publisher;
+    var random = new SplittableRandom(new SecureRandom().nextLong());
+    core =
+        new ControllerCore(
+            config,
+            identity.clusterId(),
+            new QuorumAccess(
+                raft,
+                publisher::addPendingImage,
+                raft::getBootstrapBatches,
+                () -> raft.getStatus().kraftVersion()),
+            random);
+    thread = new ControllerThread(core.getEngine());
+    queueTimeMs = core.getEngine().getStatistics().queueTimeMs.getIntervalHistogram();
+    processingTimeMicros = thread.getProcessingTimeMicros().getIntervalHistogram();
+    histogramTimeMs = ControllerThread.getMonotonicMs() - HISTOGRAM_INTERVAL_MS;
+    exitDetector =
+        config.get(ClusterSettings.FAST_FENCING)
+            ? new BrokerExitDetector(
+                network::probe,
+                network.eventLoops(),
+                (brokerId, brokerEpoch) ->
+                    thread.execute(() -> core.handleBrokerExit(brokerId, brokerEpoch)))
+            : null;
+
+    server = network.createServer(NodeSettings.Role.CONTROLLER, authorizer);
+    server.serveEnvelopes();
+    raft.registerApis(server);
+    core.getHandlers().forEach(this::registerHandler);
+    var describeHandler =
+        new DescribeControllersHandler(
+            identity.clusterId(), publisher::getImage, () -> raft.getStatus().leaderId());
+    server.register(
+        DescribeClusterRequest.class,
+        exchange ->
+            exchange.sendResponse(
+                describeHandler.describeCluster(exchange.request(), createContext(exchange))));
+    new ApiVersionsHandler(publisher::getImage, raft).register(server);
+
+    registrationChannel =
+        new ActiveControllerChannel(network, raft, Integer.toString(identity.nodeId()));
+    publisher.addListener(new LogListener());
+    publisher.addListener(
+        new ControllerRegistrar(
+            identity.nodeId(),
+            IncarnationIds.generate(random),
+            network.listeners().getAdvertised(NodeSettings.Role.CONTROLLER),
+            registrationChannel));
+  }
+
+  /** Binds the listeners, and throws {@link ConfigException} if it cannot. */
+  public void start() {
+    thread.start();
+    server.start();
+  }
+
+  public synchronized ControllerStatus getStatus() {
+    EngineStatistics statistics = core.getEngine().getStatistics();
+    long nowMs = ControllerThread.getMonotonicMs();
+    if (nowMs - histogramTimeMs >= HISTOGRAM_INTERVAL_MS) {
+      histogramTimeMs = nowMs;
+      queueTimeMs = statistics.queueTimeMs.getIntervalHistogram();
+      processingTimeMicros = thread.getProcessingTimeMicros().getIntervalHistogram();
+    }
+    return new ControllerStatus(
+        isActive,
+        leaderChangeCount.sum(),
+        statistics.startedCount.sum(),
+        statistics.timedOutCount.sum(),
+        statistics.timedOutUrgentCount.sum(),
+        statistics.errorCount.sum(),
+        core.getElectionRules().getUncleanElectionCount(),
+        core.getElectionRules().getElrElectionCount(),
+        thread.getBusyNanos(),
+        queueTimeMs.copy(),
+        processingTimeMicros.copy(),
+        core.getSessions().getSilencesMs(nowMs));
+  }
+
+  /** Closes the listeners. Close the Raft node first, which needs them to hand leadership over. */
+  @Override
+  public void close() {
+    registrationChannel.close();
+    thread.close();
+    server.close();
+  }
+
+  private <Q extends Request<R>, R extends Response> void registerHandler(
+      RequestHandler<Q, R> handler) {
+    server.register(
+        handler.getRequestType(),
+        exchange -> {
+          long nowMs = ControllerThread.getMonotonicMs();
+          RequestContext context = createContext(exchange);
+          handler.handleArrival(exchange.request(), context, nowMs);
+          // Responses are encoded on the connection's event loop, not on the controller thread.
+          var operation =
+              new RequestOperation<>(
+                  handler,
+                  exchange.request(),
+                  context,
+                  (response, error) ->
+                      exchange
+                          .eventLoop()
+                          .execute(() -> sendResponse(handler, exchange, response, error)));
+          thread.execute(() -> core.getEngine().submit(operation, nowMs));
+        });
+  }
+
+  private <Q extends Request<R>, R extends Response> void sendResponse(
+      RequestHandler<Q, R> handler, Exchange<Q, R> exchange, R response, ErrorCode error) {
+    if (error == ErrorCode.NOT_CONTROLLER) {
+      exchange.sendNotController(response);
+      return;
+    }
+    int throttleTimeMs = handler.getThrottleTimeMs(response);
+    // A forwarded request shares its connection with other clients; its broker delays the client.
+    if (throttleTimeMs > 0 && !exchange.isForwarded()) {
+      exchange.connection().throttle(throttleTimeMs);
+    }
+    if (exitDetector != null
+        && exchange.request() instanceof BrokerHeartbeatRequest heartbeat
+        && response instanceof BrokerHeartbeatResponse result
+        && !result.isFenced()) {
+      Broker broker = publisher.getImage().getBroker(heartbeat.brokerId());
+      if (broker != null && broker.epoch() == heartbeat.brokerEpoch()) {
+        exitDetector.watchBroker(broker, exchange.connection());
+      }
+    }
+    exchange.sendResponse(response);
+  }
+
+  private static RequestContext createContext(Exchange<?, ?> exchange) {
+    return new RequestContext(
+        exchange.caller(),
+        exchange.version(),
+        exchange.clientId(),
+        exchange.listener(),
+        exchange.isForwarded());
+  }
+
+  /** Hands the log's events to the controller thread, in order. */
+  private final class LogListener implements MetadataListener {
+    private int lastLeaderEpoch = -1;
+
+    @Override
+    public void handleUpdate(MetadataUpdate update) {
+      // A standby keeps no state of its own: it takes the publisher's image when it is elected.
+    }
+
+    @Override
+    public void handleBatchCommit(int epoch, long endOffset) {
+      thread.execute(() -> core.getEngine().handleBatchCommit(epoch, endOffset));
+    }
+
+    @Override
+    public void handleLeaderChange(int leaderId, int epoch, MetadataImage latestImage) {
+      if (leaderId >= 0 && epoch > lastLeaderEpoch) {
+        lastLeaderEpoch = epoch;
+        leaderChangeCount.increment();
+      }
+      thread.execute(() -> {
+        core.handleLeaderChange(leaderId, epoch, latestImage, ControllerThread.readClocks());
+        isActive = core.getEngine().getActiveEpoch() >= 0;
+      });
+    }
+  }
+}

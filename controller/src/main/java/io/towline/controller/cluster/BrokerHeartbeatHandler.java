@@ -1,0 +1,178 @@
+package io.towline.controller.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import io.towline.controller.operation.ChangeSet;
+import io.towline.controller.operation.Lookups;
+import io.towline.controller.operation.Priority;
+import io.towline.controller.operation.RequestContext;
+import io.towline.controller.operation.RequestHandler;
+import io.towline.controller.partition.LeaderElections;
+import io.towline.metadata.Broker;
+import io.towline.metadata.MetadataView;
+import io.towline.network.Authorizer;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Uuid;
+import io.towline.protocol.acl.AclOperation;
+import io.towline.protocol.acl.ResourceType;
+import io.towline.protocol.message.cluster.BrokerHeartbeatRequest;
+import io.towline.protocol.message.cluster.BrokerHeartbeatResponse;
+import io.towline.protocol.message.cluster.BrokerHeartbeatResponseBuilder;
+import io.towline.protocol.metadata.BrokerRegistrationChangeRecord;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Moves a broker between fenced, unfenced, controlled shutdown and shut down. */
+public final class BrokerHeartbeatHandler
+    implements RequestHandler<BrokerHeartbeatRequest, BrokerHeartbeatResponse> {
+  private static final Logger LOG = LoggerFactory.getLogger(BrokerHeartbeatHandler.class);
+
+  private final BrokerSessions sessions;
+  private final BrokerFencing fencing;
+  private final LeaderElections elections;
+
+  public BrokerHeartbeatHandler(
+      BrokerSessions sessions, BrokerFencing fencing, LeaderElections elections) {
+    this.sessions = sessions;
+    this.fencing = fencing;
+    this.elections = elections;
+  }
+
+  @Override
+  public Class<BrokerHeartbeatRequest> getRequestType() {
+    return BrokerHeartbeatRequest.class;
+  }
+
+  @Override
+  public Priority getPriority(BrokerHeartbeatRequest request) {
+    return Priority.URGENT;
+  }
+
+  /** A heartbeat older than a lease no longer says what the broker wants. */
+  @Override
+  public int getTimeoutMs(BrokerHeartbeatRequest request) {
+    return (int) sessions.getSessionTimeoutMs();
+  }
+
+  @Override
+  public void handleArrival(BrokerHeartbeatRequest request, RequestContext context, long nowMs) {
+    if (context
+        .caller()
+        .isAllowed(AclOperation.CLUSTER_ACTION, ResourceType.CLUSTER, Authorizer.CLUSTER_NAME)) {
+      sessions.renewLease(request.brokerId(), request.brokerEpoch(), nowMs);
+    }
+  }
+
+  @Override
+  public BrokerHeartbeatResponse handle(
+      BrokerHeartbeatRequest request, RequestContext context, ChangeSet changes) {
+    context.requireClusterAccess(AclOperation.CLUSTER_ACTION);
+    changes.allowSplit();
+    Broker broker =
+        Lookups.requireBroker(changes.getImage(), request.brokerId(), request.brokerEpoch());
+    BrokerSession session = sessions.getSession(broker);
+    session.renewLease(changes.getMonotonicMs());
+    session.appliedOffset = request.currentMetadataOffset();
+    boolean isCaughtUp = request.currentMetadataOffset() >= broker.registrationOffset();
+    boolean shouldShutDown = advanceState(request, changes, broker, isCaughtUp);
+    if (shouldShutDown) {
+      session.releaseLease();
+    }
+    updateDirectories(request, changes, broker);
+    Broker result = requireNonNull(changes.getImage().getBroker(broker.id()));
+    if (!shouldShutDown && result.equals(changes.getCommittedImage().getBroker(broker.id()))) {
+      // The answer repeats committed state and grants nothing, so it needs no record.
+      changes.skipConfirmation();
+    }
+    return new BrokerHeartbeatResponse(
+        0, ErrorCode.NONE.code(), isCaughtUp, result.isFenced(), shouldShutDown);
+  }
+
+  @Override
+  public BrokerHeartbeatResponse createErrorResponse(
+      BrokerHeartbeatRequest request, ErrorCode error, @Nullable String message) {
+    return new BrokerHeartbeatResponseBuilder().setErrorCode(error.code()).build();
+  }
+
+  /** Returns whether the broker may shut down now. */
+  private boolean advanceState(
+      BrokerHeartbeatRequest request, ChangeSet changes, Broker broker, boolean isCaughtUp) {
+    if (broker.isFenced()) {
+      if (isCaughtUp && !request.wantFence() && !request.wantShutDown()) {
+        LOG.info("Unfencing broker {} (epoch {}): it has caught up", broker.id(), broker.epoch());
+        changes.append(
+            BrokerFencing.beginChange(broker)
+                .setFenced(BrokerRegistrationChangeRecord.UNFENCE)
+                .build());
+        elections.electAfterUnfencing(changes, broker.id());
+      }
+      return request.wantShutDown();
+    }
+    if (broker.isInControlledShutdown() || (request.wantShutDown() && !request.wantFence())) {
+      return advanceShutdown(changes, broker);
+    }
+    if (request.wantFence()) {
+      fencing.fenceBroker(changes, broker, "it asked to be fenced");
+    }
+    return request.wantShutDown();
+  }
+
+  private boolean advanceShutdown(ChangeSet changes, Broker broker) {
+    MetadataView image = changes.getImage();
+    BrokerSession session = sessions.getSession(broker);
+    if (LeaderElections.leadsAnyPartition(image, broker.id())) {
+      if (!broker.isInControlledShutdown()) {
+        LOG.info("Broker {} (epoch {}) begins a controlled shutdown", broker.id(), broker.epoch());
+        changes.append(
+            BrokerFencing.beginChange(broker)
+                .setInControlledShutdown(BrokerRegistrationChangeRecord.ENTER_CONTROLLED_SHUTDOWN)
+                .build());
+      }
+      elections.removeFromIsrs(changes, broker.id(), new int[] {broker.id()});
+      session.shutdownOffset = image.endOffset() - 1;
+      return false;
+    }
+    if (broker.isInControlledShutdown()
+        && !isAppliedByActiveBrokers(image, session.shutdownOffset)) {
+      return false;
+    }
+    fencing.fenceBroker(changes, broker, "its controlled shutdown is complete");
+    return true;
+  }
+
+  private boolean isAppliedByActiveBrokers(MetadataView image, long offset) {
+    return image
+        .cluster()
+        .brokers()
+        .streamValues()
+        .filter(Broker::isActive)
+        .allMatch(broker -> sessions.getSession(broker).appliedOffset >= offset);
+  }
+
+  private void updateDirectories(BrokerHeartbeatRequest request, ChangeSet changes, Broker broker) {
+    if (!Collections.disjoint(broker.logDirs(), request.offlineLogDirs())) {
+      LOG.warn(
+          "Broker {} reports offline log directories {}", broker.id(), request.offlineLogDirs());
+      elections.removeOfflineReplicas(changes, broker.id(), request.offlineLogDirs());
+      List<Uuid> remaining =
+          broker.logDirs().stream()
+              .filter(directoryId -> !request.offlineLogDirs().contains(directoryId))
+              .toList();
+      // An empty list would mean "unchanged". A broker without any directory exits by itself.
+      if (!remaining.isEmpty()) {
+        changes.append(BrokerFencing.beginChange(broker).setLogDirs(remaining).build());
+      }
+    }
+    List<Uuid> cordoned = request.cordonedLogDirs();
+    List<Uuid> stored = broker.cordonedLogDirs();
+    if (cordoned != null
+        && changes.getImage().metadataVersion().supportsCordonedDirectories()
+        && (stored == null || !Set.copyOf(stored).equals(Set.copyOf(cordoned)))) {
+      changes.append(BrokerFencing.beginChange(broker).setCordonedLogDirs(cordoned).build());
+    }
+  }
+}

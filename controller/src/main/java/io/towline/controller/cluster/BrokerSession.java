@@ -1,0 +1,47 @@
+package io.towline.controller.cluster;
+
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * What the active controller keeps in memory about one broker registration. The lease is renewed on
+ * any thread; the other fields belong to the controller thread.
+ */
+final class BrokerSession {
+  private static final long NO_LEASE = Long.MIN_VALUE;
+
+  final long brokerEpoch;
+
+  /** The last offset that the broker has reported as applied. */
+  long appliedOffset = -1;
+
+  /** The offset that the other brokers must have applied before this one may shut down. */
+  long shutdownOffset = -1;
+
+  private final AtomicLong lastContactMs = new AtomicLong(NO_LEASE);
+
+  BrokerSession(long brokerEpoch) {
+    this.brokerEpoch = brokerEpoch;
+  }
+
+  void renewLease(long nowMs) {
+    lastContactMs.accumulateAndGet(nowMs, Math::max);
+  }
+
+  /** Discounts {@code durationMs} of silence, during which the controller itself did not run. */
+  void extendLease(long durationMs, long nowMs) {
+    lastContactMs.updateAndGet(contactMs ->
+        contactMs == NO_LEASE
+            ? NO_LEASE
+            : Math.max(contactMs, Math.min(nowMs, contactMs + durationMs)));
+  }
+
+  void releaseLease() {
+    lastContactMs.set(NO_LEASE);
+  }
+
+  /** Returns the time since the last renewal, or {@link Long#MAX_VALUE} if there is no lease. */
+  long getSilenceMs(long nowMs) {
+    long contactMs = lastContactMs.get();
+    return contactMs == NO_LEASE ? Long.MAX_VALUE : nowMs - contactMs;
+  }
+}

@@ -1,0 +1,81 @@
+package io.towline.controller.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import io.towline.config.Config;
+import io.towline.metadata.Broker;
+import io.towline.metadata.MetadataView;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** The leases and progress of the brokers, which exist only while this node is active. */
+public final class BrokerSessions {
+  private final long sessionTimeoutMs;
+  private final Map<Integer, BrokerSession> sessions = new ConcurrentHashMap<>();
+
+  public BrokerSessions(Config config) {
+    sessionTimeoutMs = config.get(ClusterSettings.SESSION_TIMEOUT_MS);
+  }
+
+  /** Gives every unfenced broker a full lease, since its last heartbeat went to another node. */
+  public void activate(MetadataView image, long nowMs) {
+    sessions.clear();
+    for (Broker broker : image.cluster().brokers()) {
+      BrokerSession session = open(broker.id(), broker.epoch());
+      // The offset that a shutdown waited for is lost; the end of the log is a safe upper bound.
+      session.shutdownOffset = image.endOffset() - 1;
+      if (!broker.isFenced()) {
+        session.renewLease(nowMs);
+      }
+    }
+  }
+
+  public void deactivate() {
+    sessions.clear();
+  }
+
+  /** Renews a lease as its heartbeat arrives, however long that then waits. Thread-safe. */
+  public void renewLease(int brokerId, long brokerEpoch, long nowMs) {
+    BrokerSession session = sessions.get(brokerId);
+    if (session != null && session.brokerEpoch == brokerEpoch) {
+      session.renewLease(nowMs);
+    }
+  }
+
+  /** Returns the time since each leased broker's last heartbeat, by broker id. Thread-safe. */
+  public Map<Integer, Long> getSilencesMs(long nowMs) {
+    var silences = new TreeMap<Integer, Long>();
+    sessions.forEach(
+        (brokerId, session) -> silences.put(brokerId, Math.max(0, session.getSilenceMs(nowMs))));
+    silences.values().removeIf(silenceMs -> silenceMs == Long.MAX_VALUE);
+    return silences;
+  }
+
+  long getSessionTimeoutMs() {
+    return sessionTimeoutMs;
+  }
+
+  /** Starts the session of a new registration, without a lease. */
+  BrokerSession open(int brokerId, long brokerEpoch) {
+    var session = new BrokerSession(brokerEpoch);
+    sessions.put(brokerId, session);
+    return session;
+  }
+
+  void close(int brokerId) {
+    sessions.remove(brokerId);
+  }
+
+  BrokerSession getSession(Broker broker) {
+    return requireNonNull(sessions.get(broker.id()));
+  }
+
+  boolean hasLease(Broker broker, long nowMs) {
+    return getSession(broker).getSilenceMs(nowMs) <= sessionTimeoutMs;
+  }
+
+  void extendLeases(long durationMs, long nowMs) {
+    sessions.values().forEach(session -> session.extendLease(durationMs, nowMs));
+  }
+}

@@ -1,0 +1,20 @@
+package io.towline.controller.cluster;
+
+import io.towline.config.Setting;
+
+/** The keys of broker failure detection. */
+public final class ClusterSettings {
+  public static final Setting<Integer> SESSION_TIMEOUT_MS =
+      Setting.defineInt(
+          "broker.session.timeout.ms",
+          9_000,
+          1,
+          "The lease that a heartbeat grants. A broker whose lease ends is fenced.");
+  public static final Setting<Boolean> FAST_FENCING =
+      Setting.defineBoolean(
+          "towline.controller.fast.fencing.enable",
+          true,
+          "Whether a broker is fenced before its lease ends once its heartbeat connection has closed and its listener refuses connections.");
+
+  private ClusterSettings() {}
+}

@@ -1,0 +1,87 @@
+package io.towline.controller.cluster;
+
+import io.towline.metadata.feature.Feature;
+import io.towline.network.Endpoint;
+import io.towline.node.ControllerChannel;
+import io.towline.node.follower.MetadataListener;
+import io.towline.node.follower.MetadataUpdate;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Uuid;
+import io.towline.protocol.message.cluster.ControllerRegistrationRequest;
+import io.towline.protocol.message.cluster.ControllerRegistrationResponse;
+import io.towline.protocol.metadata.RegisterControllerRecord;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps this controller's own registration in the log, whichever node leads. */
+public final class ControllerRegistrar implements MetadataListener {
+  private static final Logger LOG = LoggerFactory.getLogger(ControllerRegistrar.class);
+  private static final int REQUEST_TIMEOUT_MS = 30_000;
+  private static final long RETRY_DELAY_MS = 1_000;
+
+  private final ControllerRegistrationRequest request;
+  private final ControllerChannel channel;
+  private final AtomicBoolean isAttemptRunning = new AtomicBoolean();
+
+  public ControllerRegistrar(
+      int nodeId, Uuid incarnationId, List<Endpoint> endpoints, ControllerChannel channel) {
+    this.channel = channel;
+    request =
+        new ControllerRegistrationRequest(
+            nodeId,
+            incarnationId,
+            false,
+            endpoints.stream()
+                .map(endpoint ->
+                    new ControllerRegistrationRequest.Listener(
+                        endpoint.listenerName(),
+                        endpoint.host(),
+                        endpoint.port(),
+                        endpoint.protocol().id()))
+                .toList(),
+            Feature.getSupportedRanges().stream()
+                .map(range ->
+                    new ControllerRegistrationRequest.Feature(
+                        range.name(), range.minSupportedVersion(), range.maxSupportedVersion()))
+                .toList());
+  }
+
+  /** Registers whenever the log shows no incarnation, or another. The next update is the retry. */
+  @Override
+  public void handleUpdate(MetadataUpdate update) {
+    RegisterControllerRecord registered =
+        update.image().cluster().controllers().get(request.controllerId());
+    boolean isCurrent =
+        registered != null && registered.incarnationId().equals(request.incarnationId());
+    if (!isCurrent
+        && update.isCaughtUp()
+        && update.image().metadataVersion().supportsControllerRegistration()
+        && isAttemptRunning.compareAndSet(false, true)) {
+      var _ =
+          channel
+              .send(
+                  request,
+                  response -> response.errorCode() == ErrorCode.NOT_CONTROLLER.code(),
+                  REQUEST_TIMEOUT_MS)
+              .whenComplete(this::handleResult);
+    }
+  }
+
+  private void handleResult(
+      @Nullable ControllerRegistrationResponse response, @Nullable Throwable error) {
+    if (response == null || response.errorCode() != ErrorCode.NONE.code()) {
+      LOG.warn(
+          "Could not register controller {}, will retry: {}",
+          request.controllerId(),
+          response == null ? String.valueOf(error) : ErrorCode.forCode(response.errorCode()));
+    }
+    // After a success the delay lets the record reach this node's own image.
+    CompletableFuture.delayedExecutor(RETRY_DELAY_MS, TimeUnit.MILLISECONDS)
+        .execute(() -> isAttemptRunning.set(false));
+  }
+}

@@ -1,0 +1,54 @@
+package io.towline.controller.cluster;
+
+import io.towline.controller.operation.ChangeSet;
+import io.towline.controller.operation.RequestContext;
+import io.towline.controller.operation.RequestHandler;
+import io.towline.controller.partition.LeaderElections;
+import io.towline.metadata.Broker;
+import io.towline.protocol.ApiException;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.acl.AclOperation;
+import io.towline.protocol.message.cluster.UnregisterBrokerRequest;
+import io.towline.protocol.message.cluster.UnregisterBrokerResponse;
+import io.towline.protocol.metadata.UnregisterBrokerRecord;
+import org.jspecify.annotations.Nullable;
+
+/** Removes a broker's registration, whether or not it still runs. */
+public final class UnregisterBrokerHandler
+    implements RequestHandler<UnregisterBrokerRequest, UnregisterBrokerResponse> {
+  private final BrokerSessions sessions;
+  private final LeaderElections elections;
+
+  public UnregisterBrokerHandler(BrokerSessions sessions, LeaderElections elections) {
+    this.sessions = sessions;
+    this.elections = elections;
+  }
+
+  @Override
+  public Class<UnregisterBrokerRequest> getRequestType() {
+    return UnregisterBrokerRequest.class;
+  }
+
+  @Override
+  public UnregisterBrokerResponse handle(
+      UnregisterBrokerRequest request, RequestContext context, ChangeSet changes) {
+    context.requireClusterAccess(AclOperation.ALTER);
+    Broker broker = changes.getImage().getBroker(request.brokerId());
+    if (broker == null) {
+      throw new ApiException(
+          ErrorCode.BROKER_ID_NOT_REGISTERED,
+          "Broker %d is not registered.".formatted(request.brokerId()));
+    }
+    changes.allowSplit();
+    elections.removeFromIsrsAndElrs(changes, broker.id());
+    changes.append(new UnregisterBrokerRecord(broker.id(), broker.epoch()));
+    sessions.close(broker.id());
+    return new UnregisterBrokerResponse(0, ErrorCode.NONE.code(), "");
+  }
+
+  @Override
+  public UnregisterBrokerResponse createErrorResponse(
+      UnregisterBrokerRequest request, ErrorCode error, @Nullable String message) {
+    return new UnregisterBrokerResponse(0, error.code(), message);
+  }
+}

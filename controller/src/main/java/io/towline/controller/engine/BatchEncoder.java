@@ -1,0 +1,63 @@
+package io.towline.controller.engine;
+
+import io.towline.metadata.feature.MetadataVersion;
+import io.towline.metadata.log.RecordFraming;
+import io.towline.protocol.WireWriter;
+import io.towline.protocol.metadata.MetadataRecord;
+import io.towline.protocol.record.Compression;
+import io.towline.protocol.record.RecordBatchBuilder;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * Encodes metadata records into batches. An operation's records are staged first, because their
+ * size decides which batch takes them, or whether they are refused.
+ */
+final class BatchEncoder {
+  /** Smaller batches gain too few bytes to pay for 300 decompressions. */
+  private static final int MIN_COMPRESSED_BYTES = 4_096;
+
+  private final boolean isCompressionEnabled;
+  private final RecordBatchBuilder batch = new RecordBatchBuilder();
+  private final WireWriter stagedValues = new WireWriter();
+  private final IntArrayList stagedEnds = new IntArrayList();
+  private ByteBuffer stagedBuffer = ByteBuffer.allocate(0);
+
+  BatchEncoder(boolean isCompressionEnabled) {
+    this.isCompressionEnabled = isCompressionEnabled;
+  }
+
+  /** Replaces the staged records, and returns the size of their values. */
+  int stageRecords(List<MetadataRecord> records, MetadataVersion version) {
+    stagedValues.reset();
+    stagedEnds.clear();
+    for (MetadataRecord record : records) {
+      RecordFraming.write(stagedValues, record, version);
+      stagedEnds.add(stagedValues.sizeBytes());
+    }
+    stagedBuffer = stagedValues.toBuffer();
+    return stagedValues.sizeBytes();
+  }
+
+  void addStagedRecord(int index, long timestampMs) {
+    stagedBuffer
+        .limit(stagedEnds.getInt(index))
+        .position(index == 0 ? 0 : stagedEnds.getInt(index - 1));
+    batch.append(timestampMs, null, stagedBuffer);
+  }
+
+  int getBatchRecordCount() {
+    return batch.recordCount();
+  }
+
+  int getBatchBytes() {
+    return batch.recordCount() == 0 ? 0 : batch.sizeBytes();
+  }
+
+  /** Returns the open batch, whose offset and epoch the log will set, and starts another. */
+  ByteBuffer finishBatch() {
+    boolean compresses = isCompressionEnabled && batch.sizeBytes() >= MIN_COMPRESSED_BYTES;
+    return batch.setCompression(compresses ? Compression.ZSTD : Compression.NONE).build(0, 0);
+  }
+}

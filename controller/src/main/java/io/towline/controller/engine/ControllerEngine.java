@@ -1,0 +1,279 @@
+package io.towline.controller.engine;
+
+import io.towline.config.Config;
+import io.towline.controller.operation.ChangeSet;
+import io.towline.controller.operation.Instants;
+import io.towline.controller.operation.Priority;
+import io.towline.metadata.MetadataImage;
+import io.towline.protocol.ApiException;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.metadata.NoOpRecord;
+import io.towline.raft.ReplicatedLog;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Executes operations against the newest state while this node leads, and completes them when their
+ * records commit. It has no thread, clock or I/O: one thread calls it, with the time as an input.
+ */
+public final class ControllerEngine {
+  /** The most operations that wait in one queue; further ones are refused. */
+  static final int MAX_QUEUE_LENGTH = 20_000;
+
+  private static final Logger LOG = LoggerFactory.getLogger(ControllerEngine.class);
+
+  /** Above this, only urgent operations execute until the quorum has caught up. */
+  private static final long MAX_UNCOMMITTED_BYTES = 64 << 20;
+
+  /** Bounds the time that a finished operation waits for its batch to be appended. */
+  private static final int MAX_OPERATIONS_PER_POLL = 256;
+
+  /** Bulk work proceeds at least this often, even if the brokers never catch up. */
+  private static final long MAX_BULK_PAUSE_MS = 2_000;
+
+  private static final String NOT_CONTROLLER_MESSAGE = "This node is not the active controller.";
+
+  private record QueuedOperation(Operation operation, long arrivalMs) {}
+
+  private final ReplicatedLog log;
+  private final PendingImageListener pendingImages;
+  private final RandomGenerator random;
+  private final long maxIdleMs;
+  private final long maxBulkBacklogBytes;
+  private final boolean isCompressionEnabled;
+  private final ArrayDeque<QueuedOperation> urgentQueue = new ArrayDeque<>();
+  private final ArrayDeque<QueuedOperation> normalQueue = new ArrayDeque<>();
+  private final ArrayDeque<QueuedOperation> bulkQueue = new ArrayDeque<>();
+  private final TaskSchedule schedule = new TaskSchedule();
+  private final EngineStatistics statistics = new EngineStatistics();
+  private @Nullable WritePipeline pipeline;
+  private long lastPollMs;
+  private long lastBulkMs;
+
+  public ControllerEngine(
+      Config config,
+      ReplicatedLog log,
+      PendingImageListener pendingImages,
+      RandomGenerator random) {
+    this.log = log;
+    this.pendingImages = pendingImages;
+    this.random = random;
+    maxIdleMs = config.get(EngineSettings.MAX_IDLE_INTERVAL_MS);
+    maxBulkBacklogBytes = config.get(EngineSettings.BULK_BACKLOG_BYTES);
+    isCompressionEnabled = config.get(EngineSettings.COMPRESSION);
+  }
+
+  public EngineStatistics getStatistics() {
+    return statistics;
+  }
+
+  /** Returns the epoch in which this node is the active controller, or -1. */
+  public int getActiveEpoch() {
+    return pipeline == null ? -1 : pipeline.getEpoch();
+  }
+
+  /** Runs {@code task} every {@code periodMs} while this node is active. */
+  public void scheduleTask(Task task, long periodMs) {
+    schedule.add(task, periodMs);
+  }
+
+  /**
+   * Starts to lead {@code epoch} from {@code image}, which includes the epoch's first record.
+   *
+   * @param activation appends the records that precede every request
+   */
+  public void activate(
+      int epoch, MetadataImage image, Instants time, Consumer<ChangeSet> activation) {
+    deactivate();
+    var started =
+        new WritePipeline(
+            epoch,
+            log,
+            pendingImages,
+            image,
+            new BatchEncoder(isCompressionEnabled),
+            time.monotonicMs());
+    ChangeSet changes = started.beginChanges(time, random);
+    activation.accept(changes);
+    started.write(changes, time);
+    started.flush(time);
+    schedule.restart(time.monotonicMs());
+    lastPollMs = time.monotonicMs();
+    pipeline = started;
+  }
+
+  /** Drops the uncommitted state, and fails every unfinished operation with NOT_CONTROLLER. */
+  public void deactivate() {
+    if (pipeline == null) {
+      return;
+    }
+    var operations = new ArrayList<>(pipeline.getWaitingOperations());
+    pipeline = null;
+    for (Priority priority : Priority.values()) {
+      getQueue(priority).forEach(queued -> operations.add(queued.operation()));
+      getQueue(priority).clear();
+    }
+    operations.forEach(
+        operation -> operation.fail(ErrorCode.NOT_CONTROLLER, NOT_CONTROLLER_MESSAGE));
+  }
+
+  /** Queues {@code operation}, which arrived at {@code arrivalMs}, for a later {@link #poll}. */
+  public void submit(Operation operation, long arrivalMs) {
+    ArrayDeque<QueuedOperation> queue = getQueue(operation.getPriority());
+    if (pipeline == null) {
+      operation.fail(ErrorCode.NOT_CONTROLLER, NOT_CONTROLLER_MESSAGE);
+    } else if (queue.size() >= MAX_QUEUE_LENGTH) {
+      failWithTimeout(
+          operation, "The controller already has %d queued requests.".formatted(queue.size()));
+    } else {
+      queue.add(new QueuedOperation(operation, arrivalMs));
+    }
+  }
+
+  /** Queues {@code task}, unless this node is not active. */
+  public void submit(Task task) {
+    submit(new TaskOperation(task, this, () -> {}));
+  }
+
+  void submit(TaskOperation operation) {
+    submit(operation, lastPollMs);
+  }
+
+  /** Handles the commit of a data batch of {@code epoch} that ends at {@code endOffset}. */
+  public void handleBatchCommit(int epoch, long endOffset) {
+    if (pipeline != null && pipeline.getEpoch() == epoch) {
+      pipeline.handleBatchCommit(endOffset);
+    }
+  }
+
+  /**
+   * Executes a bounded amount of queued work and appends its records.
+   *
+   * @return the monotonic time of the next call, unless an operation or a commit arrives earlier
+   */
+  public long poll(Instants time) {
+    WritePipeline active = pipeline;
+    if (active == null) {
+      return Long.MAX_VALUE;
+    }
+    long nowMs = time.monotonicMs();
+    lastPollMs = nowMs;
+    long nextTaskMs = schedule.submitDueTasks(this, nowMs);
+    boolean hasSmallWork = executeSmallOperations(active, time);
+    if (active.needsNoOp() || nowMs >= getIdleDeadlineMs(active)) {
+      ChangeSet changes = active.beginChanges(time, random);
+      changes.append(new NoOpRecord());
+      active.write(changes, time);
+    }
+    active.flush(time);
+    if (!bulkQueue.isEmpty() && canAdmitBulkWork(active, nowMs)) {
+      lastBulkMs = nowMs;
+      execute(active, bulkQueue.remove(), time);
+      active.flush(time);
+      return nowMs;
+    }
+    if (hasSmallWork) {
+      return nowMs;
+    }
+    // Nothing signals the observers' progress, so waiting bulk work polls for it.
+    return bulkQueue.isEmpty() ? Math.min(nextTaskMs, getIdleDeadlineMs(active)) : nowMs + 1;
+  }
+
+  /** Returns whether it stopped at the limit for one poll. */
+  private boolean executeSmallOperations(WritePipeline active, Instants time) {
+    for (int count = 0; count < MAX_OPERATIONS_PER_POLL; count++) {
+      QueuedOperation next = urgentQueue.poll();
+      if (next == null && active.getUncommittedBytes() < MAX_UNCOMMITTED_BYTES) {
+        next = normalQueue.poll();
+      }
+      if (next == null) {
+        return false;
+      }
+      execute(active, next, time);
+    }
+    return true;
+  }
+
+  /** The log is one queue, so every admitted byte delays the small changes that follow it. */
+  private boolean canAdmitBulkWork(WritePipeline active, long nowMs) {
+    long uncommittedBytes = active.getUncommittedBytes();
+    long waitMs = nowMs - Math.max(lastBulkMs, bulkQueue.element().arrivalMs());
+    return uncommittedBytes < MAX_UNCOMMITTED_BYTES
+        && (uncommittedBytes + log.getObserverBacklogBytes() <= maxBulkBacklogBytes
+            || waitMs >= MAX_BULK_PAUSE_MS);
+  }
+
+  private void execute(WritePipeline active, QueuedOperation queued, Instants time) {
+    Operation operation = queued.operation();
+    long waitMs = Math.max(0, time.monotonicMs() - queued.arrivalMs());
+    statistics.queueTimeMs.recordValue(waitMs);
+    if (operation.getTimeoutMs() > 0 && waitMs > operation.getTimeoutMs()) {
+      failWithTimeout(
+          operation,
+          "The request was queued for %d ms, longer than its timeout.".formatted(waitMs));
+      return;
+    }
+    statistics.startedCount.increment();
+    ChangeSet changes = active.beginChanges(time, random);
+    try {
+      operation.execute(changes);
+    } catch (ApiException e) {
+      refuse(active, operation, e);
+      return;
+    } catch (RuntimeException e) {
+      // The changes are discarded whole, so no state is damaged. Halting would let one request
+      // stop each controller in turn.
+      LOG.error("Discarded the records of {}", operation, e);
+      statistics.errorCount.increment();
+      operation.fail(ErrorCode.UNKNOWN_SERVER_ERROR, "Internal error; see the controller's log.");
+      return;
+    }
+    if (changes.getRecordCount() > 0) {
+      try {
+        active.write(changes, time);
+      } catch (ApiException e) {
+        refuse(active, operation, e);
+        return;
+      }
+    } else if (!changes.needsConfirmation()) {
+      operation.complete(active.getEpoch());
+      return;
+    }
+    active.addWaiter(new WritePipeline.Waiter(operation, null));
+  }
+
+  /** A refusal depends on state like any other answer, so a deposed leader must not give it. */
+  private static void refuse(WritePipeline active, Operation operation, ApiException error) {
+    if (error.error() == ErrorCode.CLUSTER_AUTHORIZATION_FAILED) {
+      // An unauthorized client must not be able to make the controller write.
+      operation.fail(error.error(), error.getMessage());
+    } else {
+      active.addWaiter(new WritePipeline.Waiter(operation, error));
+    }
+  }
+
+  private void failWithTimeout(Operation operation, String message) {
+    statistics.timedOutCount.increment();
+    if (operation.getPriority() == Priority.URGENT) {
+      statistics.timedOutUrgentCount.increment();
+    }
+    operation.fail(ErrorCode.REQUEST_TIMED_OUT, message);
+  }
+
+  private long getIdleDeadlineMs(WritePipeline active) {
+    return maxIdleMs == 0 ? Long.MAX_VALUE : active.getLastAppendMs() + maxIdleMs;
+  }
+
+  private ArrayDeque<QueuedOperation> getQueue(Priority priority) {
+    return switch (priority) {
+      case URGENT -> urgentQueue;
+      case NORMAL -> normalQueue;
+      case BULK -> bulkQueue;
+    };
+  }
+}

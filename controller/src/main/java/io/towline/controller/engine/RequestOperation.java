@@ -1,0 +1,69 @@
+package io.towline.controller.engine;
+
+import static java.util.Objects.requireNonNull;
+
+import io.towline.controller.operation.ChangeSet;
+import io.towline.controller.operation.Priority;
+import io.towline.controller.operation.RequestContext;
+import io.towline.controller.operation.RequestHandler;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Request;
+import io.towline.protocol.Response;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request on its way through the engine.
+ *
+ * @param <Q> the request type
+ * @param <R> the response type
+ */
+public final class RequestOperation<Q extends Request<R>, R extends Response> implements Operation {
+  private final RequestHandler<Q, R> handler;
+  private final Q request;
+  private final RequestContext context;
+  private final Responder<R> responder;
+  private final Priority priority;
+  private @Nullable R response;
+
+  public RequestOperation(
+      RequestHandler<Q, R> handler, Q request, RequestContext context, Responder<R> responder) {
+    this.handler = handler;
+    this.request = request;
+    this.context = context;
+    this.responder = responder;
+    priority = handler.getPriority(request);
+  }
+
+  @Override
+  public Priority getPriority() {
+    return priority;
+  }
+
+  @Override
+  public int getTimeoutMs() {
+    return handler.getTimeoutMs(request);
+  }
+
+  @Override
+  public void execute(ChangeSet changes) {
+    response = handler.handle(request, context, changes);
+  }
+
+  @Override
+  public void complete(int epoch) {
+    var _ =
+        handler
+            .finishRequest(request, requireNonNull(response), epoch)
+            .thenAccept(result -> responder.sendResponse(result, ErrorCode.NONE));
+  }
+
+  @Override
+  public void fail(ErrorCode error, String message) {
+    responder.sendResponse(handler.createErrorResponse(request, error, message), error);
+  }
+
+  @Override
+  public String toString() {
+    return "%s from %s".formatted(request.getClass().getSimpleName(), context.caller().principal());
+  }
+}

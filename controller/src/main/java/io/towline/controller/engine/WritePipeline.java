@@ -1,0 +1,182 @@
+package io.towline.controller.engine;
+
+import io.towline.controller.operation.ChangeSet;
+import io.towline.controller.operation.Instants;
+import io.towline.metadata.MetadataImage;
+import io.towline.protocol.ApiException;
+import io.towline.protocol.ErrorCode;
+import io.towline.raft.ReplicatedLog;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The uncommitted writes of one leader epoch. It packs operations' records into batches, appends
+ * them, and runs each operation's completion when its last batch has committed.
+ */
+final class WritePipeline {
+  /** Stock peers refuse batches above 8 MiB; the rest is room for the framing of each record. */
+  private static final int MAX_ATOMIC_BYTES = (8 << 20) - (256 << 10);
+
+  /** The size at which a batch takes no further operation. */
+  private static final int TARGET_BATCH_BYTES = 256 << 10;
+
+  /** An operation that waits for a batch; with {@code error} if it is to be refused. */
+  record Waiter(Operation operation, @Nullable ApiException error) {}
+
+  private record Batch(
+      int sizeBytes, long expectedEndOffset, @Nullable MetadataImage image, List<Waiter> waiters) {}
+
+  private final int epoch;
+  private final ReplicatedLog log;
+  private final PendingImageListener pendingImages;
+  private final BatchEncoder encoder;
+  private final ArrayDeque<Batch> uncommittedBatches = new ArrayDeque<>();
+  private List<Waiter> openWaiters = new ArrayList<>();
+  private MetadataImage committedImage;
+  private MetadataImage pendingImage;
+  private long appendedEndOffset;
+  private long uncommittedBytes;
+  private long lastAppendMs;
+
+  /** The offsets taken by control batches that the uncommitted batches did not expect. */
+  private long offsetCorrection;
+
+  WritePipeline(
+      int epoch,
+      ReplicatedLog log,
+      PendingImageListener pendingImages,
+      MetadataImage image,
+      BatchEncoder encoder,
+      long nowMs) {
+    this.epoch = epoch;
+    this.log = log;
+    this.pendingImages = pendingImages;
+    this.encoder = encoder;
+    committedImage = image.getStableImage();
+    pendingImage = image;
+    appendedEndOffset = image.endOffset();
+    lastAppendMs = nowMs;
+  }
+
+  int getEpoch() {
+    return epoch;
+  }
+
+  long getUncommittedBytes() {
+    return uncommittedBytes + encoder.getBatchBytes();
+  }
+
+  long getLastAppendMs() {
+    return lastAppendMs;
+  }
+
+  ChangeSet beginChanges(Instants time, RandomGenerator random) {
+    return new ChangeSet(pendingImage, committedImage, time, random);
+  }
+
+  /**
+   * Adds the records of {@code changes} to the open batch, or to several if they may be split.
+   *
+   * @throws ApiException if they are atomic and do not fit one batch; nothing is written then
+   */
+  void write(ChangeSet changes, Instants time) {
+    int recordCount = changes.getRecordCount();
+    if (changes.isAtomic() && recordCount > ChangeSet.MAX_ATOMIC_RECORD_COUNT) {
+      throw createSizeError(recordCount + " records", ChangeSet.MAX_ATOMIC_RECORD_COUNT);
+    }
+    int sizeBytes =
+        encoder.stageRecords(changes.getRecords(), changes.getImage().metadataVersion());
+    if (changes.isAtomic() && sizeBytes > MAX_ATOMIC_BYTES) {
+      throw createSizeError(sizeBytes + " bytes", MAX_ATOMIC_BYTES);
+    }
+    if (encoder.getBatchRecordCount() > 0 && isBatchFull(recordCount, sizeBytes)) {
+      appendBatch(pendingImage, time);
+    }
+    for (int index = 0; index < recordCount; index++) {
+      if (!changes.isAtomic() && index > 0 && isBatchFull(1, 0)) {
+        appendBatch(null, time);
+      }
+      encoder.addStagedRecord(index, time.wallClockMs());
+    }
+    pendingImage = changes.buildImage();
+  }
+
+  /** Makes {@code waiter} wait for the open batch, which is appended after its request arrived. */
+  void addWaiter(Waiter waiter) {
+    openWaiters.add(waiter);
+  }
+
+  /**
+   * Returns whether operations wait for a confirmation of leadership that no record provides. One
+   * such NoOp is in flight at most, so reads cannot flood the log.
+   */
+  boolean needsNoOp() {
+    return !openWaiters.isEmpty()
+        && encoder.getBatchRecordCount() == 0
+        && uncommittedBatches.isEmpty();
+  }
+
+  /** Appends the open batch if it has records. */
+  void flush(Instants time) {
+    if (encoder.getBatchRecordCount() > 0) {
+      appendBatch(pendingImage, time);
+    }
+  }
+
+  /** Handles the commit of the oldest uncommitted batch, which ends at {@code endOffset}. */
+  void handleBatchCommit(long endOffset) {
+    Batch batch = uncommittedBatches.removeFirst();
+    uncommittedBytes -= batch.sizeBytes();
+    long drift = endOffset - batch.expectedEndOffset() - offsetCorrection;
+    offsetCorrection += drift;
+    pendingImage = pendingImage.withEndOffset(pendingImage.endOffset() + drift);
+    if (batch.image() != null) {
+      committedImage = batch.image().withEndOffset(endOffset);
+    }
+    for (Waiter waiter : batch.waiters()) {
+      if (waiter.error() == null) {
+        waiter.operation().complete(epoch);
+      } else {
+        waiter.operation().fail(waiter.error().error(), waiter.error().getMessage());
+      }
+    }
+  }
+
+  /** Returns every operation that still waits for a commit. */
+  List<Operation> getWaitingOperations() {
+    return Stream.concat(
+            uncommittedBatches.stream().flatMap(batch -> batch.waiters().stream()),
+            openWaiters.stream())
+        .map(Waiter::operation)
+        .toList();
+  }
+
+  private boolean isBatchFull(int addedRecordCount, int addedBytes) {
+    return encoder.getBatchRecordCount() + addedRecordCount > ChangeSet.MAX_ATOMIC_RECORD_COUNT
+        || encoder.getBatchBytes() + addedBytes > TARGET_BATCH_BYTES;
+  }
+
+  /** Appends the open batch; {@code image} is null if the batch ends inside an operation. */
+  private void appendBatch(@Nullable MetadataImage image, Instants time) {
+    appendedEndOffset += encoder.getBatchRecordCount();
+    ByteBuffer bytes = encoder.finishBatch();
+    uncommittedBatches.add(new Batch(bytes.remaining(), appendedEndOffset, image, openWaiters));
+    openWaiters = new ArrayList<>();
+    uncommittedBytes += bytes.remaining();
+    lastAppendMs = time.monotonicMs();
+    pendingImages.addPendingImage(epoch, image);
+    log.append(epoch, bytes);
+  }
+
+  private static ApiException createSizeError(String size, int limit) {
+    return new ApiException(
+        ErrorCode.POLICY_VIOLATION,
+        "The request needs %s in one atomic batch, but the limit is %d. Split it."
+            .formatted(size, limit));
+  }
+}

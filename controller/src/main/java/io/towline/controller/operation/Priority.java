@@ -1,0 +1,18 @@
+package io.towline.controller.operation;
+
+/** The engine's queues, in the order in which it serves them. */
+public enum Priority {
+  /** Heartbeats and registrations, on which brokers' liveness depends. */
+  URGENT,
+  /** Small changes. */
+  NORMAL,
+  /** Large changes, admitted at the rate at which the brokers fetch the log. */
+  BULK;
+
+  private static final int MIN_BULK_RECORD_COUNT = 100;
+
+  /** Classifies a request that may write {@code recordCount} records. */
+  public static Priority forRecordCount(long recordCount) {
+    return recordCount < MIN_BULK_RECORD_COUNT ? NORMAL : BULK;
+  }
+}

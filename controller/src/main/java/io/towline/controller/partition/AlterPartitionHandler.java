@@ -1,0 +1,172 @@
+package io.towline.controller.partition;
+
+import static java.util.Objects.requireNonNull;
+
+import io.towline.controller.operation.ChangeSet;
+import io.towline.controller.operation.Lookups;
+import io.towline.controller.operation.Priority;
+import io.towline.controller.operation.RequestContext;
+import io.towline.controller.operation.RequestHandler;
+import io.towline.metadata.Broker;
+import io.towline.metadata.BrokerIds;
+import io.towline.metadata.MetadataView;
+import io.towline.metadata.Partition;
+import io.towline.metadata.Topic;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Uuid;
+import io.towline.protocol.acl.AclOperation;
+import io.towline.protocol.message.cluster.AlterPartitionRequest;
+import io.towline.protocol.message.cluster.AlterPartitionResponse;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Applies the ISR changes that partition leaders propose. */
+public final class AlterPartitionHandler
+    implements RequestHandler<AlterPartitionRequest, AlterPartitionResponse> {
+  private static final int MIN_BULK_PARTITION_COUNT = 1_000;
+
+  private final ElectionRules rules;
+
+  public AlterPartitionHandler(ElectionRules rules) {
+    this.rules = rules;
+  }
+
+  @Override
+  public Class<AlterPartitionRequest> getRequestType() {
+    return AlterPartitionRequest.class;
+  }
+
+  /** A broker's next ISR change waits for this response, so only very large requests are paced. */
+  @Override
+  public Priority getPriority(AlterPartitionRequest request) {
+    int partitionCount = 0;
+    for (AlterPartitionRequest.Topic topic : request.topics()) {
+      partitionCount += topic.partitions().size();
+    }
+    return partitionCount < MIN_BULK_PARTITION_COUNT ? Priority.NORMAL : Priority.BULK;
+  }
+
+  @Override
+  public AlterPartitionResponse handle(
+      AlterPartitionRequest request, RequestContext context, ChangeSet changes) {
+    context.requireClusterAccess(AclOperation.CLUSTER_ACTION);
+    Lookups.requireBroker(changes.getImage(), request.brokerId(), request.brokerEpoch());
+    changes.allowSplit();
+    var topics = new ArrayList<AlterPartitionResponse.Topic>(request.topics().size());
+    for (AlterPartitionRequest.Topic topic : request.topics()) {
+      var results = new ArrayList<AlterPartitionResponse.Partition>(topic.partitions().size());
+      for (AlterPartitionRequest.Partition proposal : topic.partitions()) {
+        results.add(alterPartition(changes, request.brokerId(), topic.topicId(), proposal));
+      }
+      topics.add(new AlterPartitionResponse.Topic(topic.topicId(), results));
+    }
+    return new AlterPartitionResponse(0, ErrorCode.NONE.code(), topics);
+  }
+
+  @Override
+  public AlterPartitionResponse createErrorResponse(
+      AlterPartitionRequest request, ErrorCode error, @Nullable String message) {
+    return new AlterPartitionResponse(0, error.code(), List.of());
+  }
+
+  private AlterPartitionResponse.Partition alterPartition(
+      ChangeSet changes, int senderId, Uuid topicId, AlterPartitionRequest.Partition proposal) {
+    MetadataView image = changes.getImage();
+    int index = proposal.partitionIndex();
+    Topic topic = image.getTopic(topicId);
+    if (topic == null) {
+      return createError(index, ErrorCode.UNKNOWN_TOPIC_ID);
+    }
+    Partition partition = topic.getPartition(index);
+    if (partition == null) {
+      return createError(index, ErrorCode.UNKNOWN_TOPIC_OR_PARTITION);
+    }
+    int[] isr = getProposedIsr(proposal);
+    ErrorCode error = validateProposal(image, senderId, partition, proposal, isr);
+    if (error != ErrorCode.NONE) {
+      return createError(index, error);
+    }
+    new PartitionChange(rules, changes, topic, index, partition)
+        .setIsr(isr)
+        .setRecoveryState(proposal.leaderRecoveryState())
+        .append(Election.CONFIGURED);
+    Partition result = requireNonNull(image.getPartition(topicId, index));
+    if (result.leader() != senderId) {
+      return createError(index, ErrorCode.NEW_LEADER_ELECTED);
+    }
+    return new AlterPartitionResponse.Partition(
+        index,
+        ErrorCode.NONE.code(),
+        result.leader(),
+        result.leaderEpoch(),
+        result.isr(),
+        result.leaderRecoveryState(),
+        result.partitionEpoch());
+  }
+
+  /**
+   * The order matters: INELIGIBLE_REPLICA makes the leader revert its proposal, so a retry that has
+   * already been applied must fail on its epochs first.
+   */
+  private static ErrorCode validateProposal(
+      MetadataView image,
+      int senderId,
+      Partition partition,
+      AlterPartitionRequest.Partition proposal,
+      int[] isr) {
+    if (proposal.leaderEpoch() > partition.leaderEpoch()
+        || proposal.partitionEpoch() > partition.partitionEpoch()) {
+      // The broker has seen newer metadata, so another controller has taken over.
+      return ErrorCode.NOT_CONTROLLER;
+    }
+    if (proposal.leaderEpoch() < partition.leaderEpoch()) {
+      return ErrorCode.FENCED_LEADER_EPOCH;
+    }
+    if (senderId != partition.leader()) {
+      return ErrorCode.INVALID_REQUEST;
+    }
+    if (proposal.partitionEpoch() < partition.partitionEpoch()) {
+      return ErrorCode.INVALID_UPDATE_VERSION;
+    }
+    boolean isValidIsr =
+        isr.length <= partition.replicas().length
+            && BrokerIds.containsAll(partition.replicas(), isr)
+            && !BrokerIds.hasDuplicates(isr)
+            && BrokerIds.contains(isr, senderId);
+    boolean isValidRecoveryState =
+        proposal.leaderRecoveryState() == Partition.RECOVERED
+            || (proposal.leaderRecoveryState() == partition.leaderRecoveryState()
+                && isr.length == 1);
+    if (!isValidIsr || !isValidRecoveryState) {
+      return ErrorCode.INVALID_REQUEST;
+    }
+    for (int position = 0; position < isr.length; position++) {
+      Broker broker = image.getBroker(isr[position]);
+      long epoch =
+          proposal.newIsrWithEpochs().isEmpty()
+              ? -1
+              : proposal.newIsrWithEpochs().get(position).brokerEpoch();
+      if (broker == null || !broker.isActive() || (epoch != -1 && epoch != broker.epoch())) {
+        return ErrorCode.INELIGIBLE_REPLICA;
+      }
+    }
+    return ErrorCode.NONE;
+  }
+
+  private static int[] getProposedIsr(AlterPartitionRequest.Partition proposal) {
+    List<AlterPartitionRequest.BrokerState> members = proposal.newIsrWithEpochs();
+    if (members.isEmpty()) {
+      return proposal.newIsr();
+    }
+    var isr = new int[members.size()];
+    Arrays.setAll(isr, position -> members.get(position).brokerId());
+    return isr;
+  }
+
+  private static AlterPartitionResponse.Partition createError(int index, ErrorCode error) {
+    return new AlterPartitionResponse.Partition(
+        index, error.code(), 0, 0, BrokerIds.NONE, Partition.RECOVERED, 0);
+  }
+}

@@ -1,0 +1,135 @@
+package io.towline.controller.partition;
+
+import io.towline.controller.operation.ChangeSet;
+import io.towline.controller.operation.Lookups;
+import io.towline.controller.operation.Priority;
+import io.towline.controller.operation.RequestContext;
+import io.towline.controller.operation.RequestHandler;
+import io.towline.metadata.BrokerIds;
+import io.towline.metadata.Partition;
+import io.towline.metadata.PartitionEntry;
+import io.towline.protocol.ApiException;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.acl.AclOperation;
+import io.towline.protocol.message.topic.AlterPartitionReassignmentsRequest;
+import io.towline.protocol.message.topic.AlterPartitionReassignmentsResponse;
+import java.util.ArrayList;
+import org.jspecify.annotations.Nullable;
+
+/** Starts, changes and cancels partition reassignments. */
+public final class AlterReassignmentsHandler
+    implements RequestHandler<
+        AlterPartitionReassignmentsRequest, AlterPartitionReassignmentsResponse> {
+  private final ElectionRules rules;
+
+  public AlterReassignmentsHandler(ElectionRules rules) {
+    this.rules = rules;
+  }
+
+  @Override
+  public Class<AlterPartitionReassignmentsRequest> getRequestType() {
+    return AlterPartitionReassignmentsRequest.class;
+  }
+
+  @Override
+  public Priority getPriority(AlterPartitionReassignmentsRequest request) {
+    return Priority.forRecordCount(
+        request.topics().stream().mapToLong(topic -> topic.partitions().size()).sum());
+  }
+
+  @Override
+  public int getTimeoutMs(AlterPartitionReassignmentsRequest request) {
+    return request.timeoutMs();
+  }
+
+  @Override
+  public AlterPartitionReassignmentsResponse handle(
+      AlterPartitionReassignmentsRequest request, RequestContext context, ChangeSet changes) {
+    context.requireClusterAccess(AclOperation.ALTER);
+    var topics = new ArrayList<AlterPartitionReassignmentsResponse.Topic>(request.topics().size());
+    for (AlterPartitionReassignmentsRequest.Topic topic : request.topics()) {
+      var results =
+          new ArrayList<AlterPartitionReassignmentsResponse.Partition>(topic.partitions().size());
+      for (AlterPartitionReassignmentsRequest.Partition partition : topic.partitions()) {
+        int index = partition.partitionIndex();
+        try {
+          PartitionEntry entry = Lookups.requirePartition(changes.getImage(), topic.name(), index);
+          if (partition.replicas() == null) {
+            cancelReassignment(changes, entry);
+          } else {
+            startReassignment(
+                changes, entry, partition.replicas(), request.allowReplicationFactorChange());
+          }
+          results.add(
+              new AlterPartitionReassignmentsResponse.Partition(
+                  index, ErrorCode.NONE.code(), null));
+        } catch (ApiException e) {
+          results.add(
+              new AlterPartitionReassignmentsResponse.Partition(
+                  index, e.error().code(), e.getMessage()));
+        }
+      }
+      topics.add(new AlterPartitionReassignmentsResponse.Topic(topic.name(), results));
+    }
+    return new AlterPartitionReassignmentsResponse(
+        0, request.allowReplicationFactorChange(), ErrorCode.NONE.code(), null, topics);
+  }
+
+  @Override
+  public AlterPartitionReassignmentsResponse createErrorResponse(
+      AlterPartitionReassignmentsRequest request, ErrorCode error, @Nullable String message) {
+    var topics =
+        request.topics().stream()
+            .map(topic ->
+                new AlterPartitionReassignmentsResponse.Topic(
+                    topic.name(),
+                    topic.partitions().stream()
+                        .map(partition ->
+                            new AlterPartitionReassignmentsResponse.Partition(
+                                partition.partitionIndex(), error.code(), message))
+                        .toList()))
+            .toList();
+    return new AlterPartitionReassignmentsResponse(
+        0, request.allowReplicationFactorChange(), error.code(), message, topics);
+  }
+
+  private void startReassignment(
+      ChangeSet changes, PartitionEntry entry, int[] target, boolean allowsFactorChange) {
+    Partition partition = entry.partition();
+    ReplicaTargets.checkManualAssignment(changes.getImage(), target);
+    int factor = partition.replicas().length - partition.removingReplicas().length;
+    if (!allowsFactorChange && target.length != factor) {
+      throw new ApiException(
+          ErrorCode.INVALID_REPLICATION_FACTOR,
+          "The request disallows changing the replication factor from %d to %d."
+              .formatted(factor, target.length));
+    }
+    // A replica that an earlier reassignment is still adding remains one to wait for.
+    int[] established = ReplicaLists.subtract(partition.replicas(), partition.addingReplicas());
+    int[] adding = ReplicaLists.sort(ReplicaLists.subtract(target, established));
+    int[] removing = ReplicaLists.sort(ReplicaLists.subtract(partition.replicas(), target));
+    new PartitionChange(rules, changes, entry)
+        .setAssignment(ReplicaLists.unite(target, removing), adding, removing)
+        .append(Election.CLEAN);
+  }
+
+  private void cancelReassignment(ChangeSet changes, PartitionEntry entry) {
+    Partition partition = entry.partition();
+    if (!partition.isReassigning()) {
+      throw new ApiException(ErrorCode.NO_REASSIGNMENT_IN_PROGRESS);
+    }
+    int[] replicas = ReplicaLists.subtract(partition.replicas(), partition.addingReplicas());
+    int[] isr = ReplicaLists.subtract(partition.isr(), partition.addingReplicas());
+    if (isr.length == 0) {
+      if (replicas.length == 0 || !rules.allowsUncleanElection(changes.getImage(), entry.topic())) {
+        throw ReplicaTargets.createError(
+            "cannot be reverted without an unclean leader election: no original replica is in the ISR");
+      }
+      isr = new int[] {replicas[0]};
+    }
+    new PartitionChange(rules, changes, entry)
+        .setAssignment(replicas, BrokerIds.NONE, BrokerIds.NONE)
+        .setIsr(isr)
+        .append(Election.CONFIGURED);
+  }
+}

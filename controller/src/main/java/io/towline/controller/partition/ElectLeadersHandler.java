@@ -1,0 +1,145 @@
+package io.towline.controller.partition;
+
+import static java.util.Objects.requireNonNull;
+
+import io.towline.controller.operation.ChangeSet;
+import io.towline.controller.operation.Lookups;
+import io.towline.controller.operation.Priority;
+import io.towline.controller.operation.RequestContext;
+import io.towline.controller.operation.RequestHandler;
+import io.towline.metadata.MetadataView;
+import io.towline.metadata.Partition;
+import io.towline.metadata.PartitionCondition;
+import io.towline.metadata.PartitionEntry;
+import io.towline.protocol.ApiException;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.acl.AclOperation;
+import io.towline.protocol.message.topic.ElectLeadersRequest;
+import io.towline.protocol.message.topic.ElectLeadersResponse;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the preferred or unclean elections that an operator asks for. */
+public final class ElectLeadersHandler
+    implements RequestHandler<ElectLeadersRequest, ElectLeadersResponse> {
+  private final ElectionRules rules;
+
+  public ElectLeadersHandler(ElectionRules rules) {
+    this.rules = rules;
+  }
+
+  @Override
+  public Class<ElectLeadersRequest> getRequestType() {
+    return ElectLeadersRequest.class;
+  }
+
+  @Override
+  public Priority getPriority(ElectLeadersRequest request) {
+    return request.topicPartitions() == null
+        ? Priority.BULK
+        : Priority.forRecordCount(
+            request.topicPartitions().stream().mapToLong(topic -> topic.partitions().length).sum());
+  }
+
+  @Override
+  public int getTimeoutMs(ElectLeadersRequest request) {
+    return request.timeoutMs();
+  }
+
+  @Override
+  public ElectLeadersResponse handle(
+      ElectLeadersRequest request, RequestContext context, ChangeSet changes) {
+    context.requireClusterAccess(AclOperation.ALTER);
+    Election election =
+        switch (request.electionType()) {
+          case 0 -> Election.PREFERRED;
+          case 1 -> Election.UNCLEAN;
+          default ->
+              throw new ApiException(
+                  ErrorCode.INVALID_REQUEST,
+                  "Unknown election type %d; expected 0 or 1.".formatted(request.electionType()));
+        };
+    changes.allowSplit();
+    List<ElectLeadersRequest.Topic> selection =
+        request.topicPartitions() == null
+            ? selectAll(changes.getImage(), election)
+            : request.topicPartitions();
+    return createResponse(
+        selection,
+        ErrorCode.NONE,
+        (topicName, index) -> {
+          try {
+            electLeader(
+                changes, Lookups.requirePartition(changes.getImage(), topicName, index), election);
+            return new ElectLeadersResponse.Partition(index, ErrorCode.NONE.code(), null);
+          } catch (ApiException e) {
+            return new ElectLeadersResponse.Partition(index, e.error().code(), e.getMessage());
+          }
+        });
+  }
+
+  @Override
+  public ElectLeadersResponse createErrorResponse(
+      ElectLeadersRequest request, ErrorCode error, @Nullable String message) {
+    return createResponse(
+        Objects.requireNonNullElse(request.topicPartitions(), List.of()),
+        error,
+        (_, index) -> new ElectLeadersResponse.Partition(index, error.code(), message));
+  }
+
+  private void electLeader(ChangeSet changes, PartitionEntry entry, Election election) {
+    if (isSatisfied(entry.partition(), election)) {
+      throw new ApiException(ErrorCode.ELECTION_NOT_NEEDED);
+    }
+    new PartitionChange(rules, changes, entry).append(election);
+    if (!isSatisfied(
+        requireNonNull(changes.getImage().getPartition(entry.topic().id(), entry.index())),
+        election)) {
+      throw new ApiException(
+          election == Election.PREFERRED
+              ? ErrorCode.PREFERRED_LEADER_NOT_AVAILABLE
+              : ErrorCode.ELIGIBLE_LEADERS_NOT_AVAILABLE);
+    }
+  }
+
+  private static boolean isSatisfied(Partition partition, Election election) {
+    return election == Election.PREFERRED ? partition.hasPreferredLeader() : partition.hasLeader();
+  }
+
+  /** Selects the partitions that need an election; the others are left out of the response. */
+  private static List<ElectLeadersRequest.Topic> selectAll(MetadataView image, Election election) {
+    var indexesByTopic = new LinkedHashMap<String, IntArrayList>();
+    for (PartitionEntry entry :
+        image.getPartitions(
+            election == Election.PREFERRED
+                ? PartitionCondition.NOT_ON_PREFERRED_LEADER
+                : PartitionCondition.LEADERLESS)) {
+      indexesByTopic
+          .computeIfAbsent(entry.topic().name(), _ -> new IntArrayList())
+          .add(entry.index());
+    }
+    return indexesByTopic.entrySet().stream()
+        .map(topic -> new ElectLeadersRequest.Topic(topic.getKey(), topic.getValue().toIntArray()))
+        .toList();
+  }
+
+  private static ElectLeadersResponse createResponse(
+      List<ElectLeadersRequest.Topic> selection,
+      ErrorCode error,
+      BiFunction<String, Integer, ElectLeadersResponse.Partition> resultFunction) {
+    var topics = new ArrayList<ElectLeadersResponse.Topic>();
+    for (ElectLeadersRequest.Topic topic : selection) {
+      var results = new ArrayList<ElectLeadersResponse.Partition>();
+      for (int index : topic.partitions()) {
+        results.add(resultFunction.apply(topic.topic(), index));
+      }
+      topics.add(new ElectLeadersResponse.Topic(topic.topic(), results));
+    }
+    return new ElectLeadersResponse(0, error.code(), topics);
+  }
+}

@@ -1,0 +1,63 @@
+package io.towline.controller.partition;
+
+import io.towline.config.Config;
+import io.towline.metadata.Configs;
+import io.towline.metadata.MetadataView;
+import io.towline.metadata.Topic;
+import io.towline.metadata.config.EffectiveConfigs;
+import io.towline.metadata.config.TopicConfigs;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/** The configuration that elections depend on, and counters of the exceptional ones. */
+public final class ElectionRules {
+  private final EffectiveConfigs topicConfigs;
+  private final boolean electsLastKnownLeader;
+  private final LongAdder uncleanElectionCount = new LongAdder();
+  private final LongAdder elrElectionCount = new LongAdder();
+  private @Nullable Configs cachedConfigs;
+  private String cachedTopicName = "";
+  private int cachedMinIsr;
+
+  public ElectionRules(Config config, EffectiveConfigs topicConfigs) {
+    this.topicConfigs = topicConfigs;
+    electsLastKnownLeader = config.get(PartitionSettings.ELECT_LAST_KNOWN_LEADER);
+  }
+
+  public long getUncleanElectionCount() {
+    return uncleanElectionCount.sum();
+  }
+
+  /** Returns how many leaders came from the eligible leader replicas. */
+  public long getElrElectionCount() {
+    return elrElectionCount.sum();
+  }
+
+  void countUncleanElection() {
+    uncleanElectionCount.increment();
+  }
+
+  void countElrElection() {
+    elrElectionCount.increment();
+  }
+
+  boolean electsLastKnownLeader() {
+    return electsLastKnownLeader;
+  }
+
+  /** Consecutive changes mostly concern one topic, so the last answer is kept. */
+  int getMinIsr(MetadataView image, Topic topic) {
+    if (!image.configs().equals(cachedConfigs) || !topic.name().equals(cachedTopicName)) {
+      cachedConfigs = image.configs();
+      cachedTopicName = topic.name();
+      cachedMinIsr =
+          topicConfigs.getTopicValue(image, topic.name(), TopicConfigs.MIN_INSYNC_REPLICAS);
+    }
+    return cachedMinIsr;
+  }
+
+  boolean allowsUncleanElection(MetadataView image, Topic topic) {
+    return topicConfigs.getTopicValue(
+        image, topic.name(), TopicConfigs.UNCLEAN_LEADER_ELECTION_ENABLE);
+  }
+}

@@ -1,0 +1,40 @@
+package io.towline.controller.partition;
+
+import io.towline.config.Setting;
+
+/** The keys of automatic leader elections. */
+public final class PartitionSettings {
+  public static final Setting<Boolean> AUTO_LEADER_REBALANCE =
+      Setting.defineBoolean(
+          "auto.leader.rebalance.enable",
+          true,
+          "Whether leadership returns to each partition's first replica periodically.");
+  public static final Setting<Integer> IMBALANCE_CHECK_INTERVAL_SECONDS =
+      Setting.defineInt(
+          "leader.imbalance.check.interval.seconds",
+          300,
+          1,
+          "The period of auto.leader.rebalance.enable.");
+  public static final Setting<Integer> UNCLEAN_ELECTION_INTERVAL_MS =
+      Setting.defineInt(
+          "unclean.leader.election.interval.ms",
+          300_000,
+          1,
+          "How often leaderless partitions are checked for a leader that their topic's settings allow.");
+
+  /**
+   * Elects the last leader of a partition when no replica is known to hold every acknowledged
+   * record, as stock controllers always do.
+   *
+   * <p>Gain: the partition returns without an operator after all of its in-sync brokers have
+   * crashed. Off by default because that replica may have lost acknowledged records. Enable it with
+   * stock brokers if availability matters more. See journal/controller-elections.md.
+   */
+  public static final Setting<Boolean> ELECT_LAST_KNOWN_LEADER =
+      Setting.defineBoolean(
+          "towline.controller.elect.last.known.leader",
+          false,
+          "Whether a partition without any in-sync or eligible replica elects its last leader, which may lack acknowledged records.");
+
+  private PartitionSettings() {}
+}

@@ -1,0 +1,251 @@
+package io.towline.controller.topic;
+
+import io.towline.config.Config;
+import io.towline.controller.operation.ChangeSet;
+import io.towline.controller.operation.Priority;
+import io.towline.controller.operation.RequestContext;
+import io.towline.controller.operation.RequestHandler;
+import io.towline.controller.partition.ReplicaTargets;
+import io.towline.metadata.ConfigResource;
+import io.towline.metadata.MetadataView;
+import io.towline.metadata.TopicNames;
+import io.towline.metadata.config.ConfigValidator;
+import io.towline.metadata.config.EffectiveConfigs;
+import io.towline.metadata.config.TopicConfigs;
+import io.towline.protocol.ApiException;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Uuid;
+import io.towline.protocol.acl.AclOperation;
+import io.towline.protocol.acl.ResourceType;
+import io.towline.protocol.message.topic.CreateTopicsRequest;
+import io.towline.protocol.message.topic.CreateTopicsResponse;
+import io.towline.protocol.message.topic.CreateTopicsResponseBuilder;
+import io.towline.protocol.metadata.ConfigRecord;
+import io.towline.protocol.metadata.TopicRecord;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Creates topics. All of a request's topics commit in one batch. */
+public final class CreateTopicsHandler
+    implements RequestHandler<CreateTopicsRequest, CreateTopicsResponse> {
+  private static final String METADATA_TOPIC_NAME = "__cluster_metadata";
+  private static final int USE_DEFAULT = -1;
+  private static final int STRICT_QUOTA_VERSION = 6;
+
+  private final EffectiveConfigs configs;
+  private final ConfigValidator validator;
+  private final MutationQuotas quotas;
+  private final int defaultPartitionCount;
+  private final Optional<Integer> defaultReplicationFactor;
+
+  public CreateTopicsHandler(Config config, EffectiveConfigs configs, MutationQuotas quotas) {
+    this.configs = configs;
+    validator = new ConfigValidator(config);
+    this.quotas = quotas;
+    defaultPartitionCount = config.get(TopicSettings.NUM_PARTITIONS);
+    defaultReplicationFactor = config.find(TopicSettings.DEFAULT_REPLICATION_FACTOR);
+  }
+
+  @Override
+  public Class<CreateTopicsRequest> getRequestType() {
+    return CreateTopicsRequest.class;
+  }
+
+  @Override
+  public Priority getPriority(CreateTopicsRequest request) {
+    return Priority.forRecordCount(countPartitions(request) + request.topics().size());
+  }
+
+  @Override
+  public int getTimeoutMs(CreateTopicsRequest request) {
+    return request.timeoutMs();
+  }
+
+  @Override
+  public int getThrottleTimeMs(CreateTopicsResponse response) {
+    return response.throttleTimeMs();
+  }
+
+  @Override
+  public CreateTopicsResponse handle(
+      CreateTopicsRequest request, RequestContext context, ChangeSet changes) {
+    NewPartitions.checkRequestSize(countPartitions(request));
+    var partitions = new NewPartitions(changes);
+    MutationQuotas.Account account = quotas.openAccount(context, changes, STRICT_QUOTA_VERSION);
+    var results = new ArrayList<CreateTopicsResponse.Topic>();
+    for (List<CreateTopicsRequest.Topic> group :
+        RequestItems.groupByKey(request.topics(), CreateTopicsRequest.Topic::name)) {
+      CreateTopicsRequest.Topic topic = group.getFirst();
+      try {
+        RequestItems.checkUnique(group);
+        if (topic.name().equals(METADATA_TOPIC_NAME)) {
+          throw new ApiException(
+              ErrorCode.INVALID_REQUEST, "This name is reserved for the metadata log.");
+        }
+        context.requireClusterOrTopicAccess(AclOperation.CREATE, topic.name());
+        results.add(createTopic(topic, context, changes, partitions, account));
+      } catch (ApiException e) {
+        results.add(createError(topic.name(), e.error(), e.getMessage()));
+      }
+    }
+    if (request.validateOnly()) {
+      changes.discardRecords();
+    }
+    return new CreateTopicsResponse(account.getThrottleTimeMs(), results);
+  }
+
+  @Override
+  public CreateTopicsResponse createErrorResponse(
+      CreateTopicsRequest request, ErrorCode error, @Nullable String message) {
+    return new CreateTopicsResponse(
+        0,
+        request.topics().stream().map(topic -> createError(topic.name(), error, message)).toList());
+  }
+
+  /** Every check precedes the first record, since a failure must leave the other topics intact. */
+  private CreateTopicsResponse.Topic createTopic(
+      CreateTopicsRequest.Topic topic,
+      RequestContext context,
+      ChangeSet changes,
+      NewPartitions partitions,
+      MutationQuotas.Account account) {
+    MetadataView image = changes.getImage();
+    String name = topic.name();
+    checkNameAvailable(image, name);
+    Map<String, String> overrides = readOverrides(topic);
+    validator.validateTopic(image, Map.of(), overrides);
+    List<int[]> assignments =
+        topic.assignments().isEmpty()
+            ? placeReplicas(topic, partitions)
+            : readAssignments(topic, partitions);
+    account.charge(assignments.size());
+
+    Uuid topicId = Uuid.generate(changes.getRandom());
+    changes.append(new TopicRecord(name, topicId));
+    // A new topic has no ELR, so a min.insync.replicas override needs no ClearElrRecord.
+    overrides.forEach(
+        (key, value) -> changes.append(new ConfigRecord(ConfigResource.TOPIC, name, key, value)));
+    partitions.appendPartitions(topicId, 0, assignments);
+
+    var result =
+        new CreateTopicsResponseBuilder.Topic()
+            .setName(name)
+            .setTopicId(topicId)
+            .setErrorMessage(null);
+    if (!context.caller().isAllowed(AclOperation.DESCRIBE_CONFIGS, ResourceType.TOPIC, name)) {
+      return result.setTopicConfigErrorCode(ErrorCode.TOPIC_AUTHORIZATION_FAILED.code()).build();
+    }
+    return result
+        .setNumPartitions(assignments.size())
+        .setReplicationFactor((short) assignments.getFirst().length)
+        .setConfigs(describeConfigs(image, overrides))
+        .build();
+  }
+
+  private List<CreateTopicsResponse.ConfigEntry> describeConfigs(
+      MetadataView image, Map<String, String> overrides) {
+    return configs.describe(image, TopicConfigs.KEYS, overrides).stream()
+        .map(entry ->
+            new CreateTopicsResponse.ConfigEntry(
+                entry.name(), entry.value(), false, entry.source().code(), false))
+        .toList();
+  }
+
+  private static void checkNameAvailable(MetadataView image, String name) {
+    if (image.getTopic(name) != null) {
+      throw new ApiException(
+          ErrorCode.TOPIC_ALREADY_EXISTS, "Topic '%s' already exists.".formatted(name));
+    }
+    TopicNames.validate(name);
+    String collidingName = image.findCollidingTopicName(name);
+    if (collidingName != null) {
+      throw new ApiException(
+          ErrorCode.INVALID_TOPIC_EXCEPTION,
+          "Topic '%s' collides with topic '%s': metric names do not distinguish '.' from '_'."
+              .formatted(name, collidingName));
+    }
+  }
+
+  private List<int[]> placeReplicas(CreateTopicsRequest.Topic topic, NewPartitions partitions) {
+    int factor = topic.replicationFactor();
+    if (factor < 1 && factor != USE_DEFAULT) {
+      throw new ApiException(
+          ErrorCode.INVALID_REPLICATION_FACTOR,
+          "The replication factor is %d; expected a positive number, or -1 for the default."
+              .formatted(factor));
+    }
+    if (topic.numPartitions() < 1 && topic.numPartitions() != USE_DEFAULT) {
+      throw new ApiException(
+          ErrorCode.INVALID_PARTITIONS,
+          "The partition count is %d; expected a positive number, or -1 for the default."
+              .formatted(topic.numPartitions()));
+    }
+    return partitions.placeReplicas(
+        countPartitions(topic),
+        factor == USE_DEFAULT
+            ? defaultReplicationFactor.orElseGet(partitions::getSafeReplicationFactor)
+            : factor);
+  }
+
+  private static List<int[]> readAssignments(
+      CreateTopicsRequest.Topic topic, NewPartitions partitions) {
+    if (topic.replicationFactor() != USE_DEFAULT || topic.numPartitions() != USE_DEFAULT) {
+      throw new ApiException(
+          ErrorCode.INVALID_REQUEST,
+          "With a manual assignment, the partition count and the replication factor must be -1.");
+    }
+    var assignments = new ArrayList<int[]>();
+    for (CreateTopicsRequest.Assignment assignment :
+        topic.assignments().stream()
+            .sorted(Comparator.comparingInt(CreateTopicsRequest.Assignment::partitionIndex))
+            .toList()) {
+      if (assignment.partitionIndex() != assignments.size()) {
+        throw ReplicaTargets.createError(
+            "must list each partition from 0 to %d once".formatted(topic.assignments().size() - 1));
+      }
+      assignments.add(assignment.brokerIds());
+    }
+    partitions.checkManualAssignments(assignments, assignments.getFirst().length);
+    return assignments;
+  }
+
+  private static Map<String, String> readOverrides(CreateTopicsRequest.Topic topic) {
+    var overrides = new LinkedHashMap<String, String>();
+    for (CreateTopicsRequest.ConfigEntry entry : topic.configs()) {
+      if (entry.value() == null) {
+        throw new ApiException(
+            ErrorCode.INVALID_CONFIG,
+            "Topic config %.300s has a null value.".formatted(entry.name()));
+      }
+      overrides.put(entry.name(), entry.value());
+    }
+    return overrides;
+  }
+
+  private long countPartitions(CreateTopicsRequest request) {
+    return request.topics().stream().mapToLong(this::countPartitions).sum();
+  }
+
+  private int countPartitions(CreateTopicsRequest.Topic topic) {
+    if (!topic.assignments().isEmpty()) {
+      return topic.assignments().size();
+    }
+    return topic.numPartitions() == USE_DEFAULT
+        ? defaultPartitionCount
+        : Math.max(0, topic.numPartitions());
+  }
+
+  private static CreateTopicsResponse.Topic createError(
+      String name, ErrorCode error, @Nullable String message) {
+    return new CreateTopicsResponseBuilder.Topic()
+        .setName(name)
+        .setErrorCode(error.code())
+        .setErrorMessage(message)
+        .build();
+  }
+}

@@ -1,0 +1,107 @@
+package io.towline.controller.topic;
+
+import io.towline.controller.operation.ChangeSet;
+import io.towline.controller.partition.ReplicaLists;
+import io.towline.controller.partition.ReplicaTargets;
+import io.towline.metadata.Broker;
+import io.towline.metadata.BrokerIds;
+import io.towline.metadata.MetadataView;
+import io.towline.metadata.Partition;
+import io.towline.protocol.ApiException;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Uuid;
+import io.towline.protocol.metadata.PartitionRecord;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Chooses, checks and writes the partitions that one request adds. */
+final class NewPartitions {
+  private static final int SAFE_REPLICATION_FACTOR = 3;
+
+  private final ChangeSet changes;
+  private final MetadataView image;
+  private final ReplicaPlacer placer;
+
+  NewPartitions(ChangeSet changes) {
+    this.changes = changes;
+    image = changes.getImage();
+    var candidates = new ArrayList<ReplicaPlacer.Candidate>();
+    for (Broker broker : image.cluster().brokers()) {
+      if (!broker.isInControlledShutdown() && !ReplicaTargets.isFullyCordoned(broker)) {
+        candidates.add(new ReplicaPlacer.Candidate(broker.id(), broker.rack(), broker.isFenced()));
+      }
+    }
+    placer = new ReplicaPlacer(candidates, changes.getRandom());
+  }
+
+  /** Refuses a request before its partitions are allocated, if they cannot fit one batch. */
+  static void checkRequestSize(long partitionCount) {
+    if (partitionCount > ChangeSet.MAX_ATOMIC_RECORD_COUNT) {
+      throw new ApiException(
+          ErrorCode.POLICY_VIOLATION,
+          "The request adds %d partitions, but the limit is %d. Split it."
+              .formatted(partitionCount, ChangeSet.MAX_ATOMIC_RECORD_COUNT));
+    }
+  }
+
+  /**
+   * Returns 3, or the broker count if that is lower. Brokers that are shutting down count, so that
+   * a rolling restart refuses a topic instead of weakening it.
+   */
+  int getSafeReplicationFactor() {
+    return Math.clamp(image.cluster().brokers().size(), 1, SAFE_REPLICATION_FACTOR);
+  }
+
+  List<int[]> placeReplicas(int partitionCount, int replicationFactor) {
+    var assignments = new ArrayList<int[]>(partitionCount);
+    for (int index = 0; index < partitionCount; index++) {
+      assignments.add(placer.placePartition(replicationFactor));
+    }
+    return assignments;
+  }
+
+  void checkManualAssignments(List<int[]> assignments, int replicationFactor) {
+    for (int[] replicas : assignments) {
+      ReplicaTargets.checkManualAssignment(image, replicas);
+      if (replicas.length != replicationFactor) {
+        throw ReplicaTargets.createError(
+            "has a partition with %d replica(s), but the others have %d"
+                .formatted(replicas.length, replicationFactor));
+      }
+      if (getActiveReplicas(replicas).length == 0) {
+        throw ReplicaTargets.createError(
+            "has a partition whose brokers are all fenced or shutting down");
+      }
+    }
+  }
+
+  void appendPartitions(Uuid topicId, int firstIndex, List<int[]> assignments) {
+    int index = firstIndex;
+    for (int[] replicas : assignments) {
+      int[] isr = getActiveReplicas(replicas);
+      var directories = new ArrayList<Uuid>(replicas.length);
+      for (int brokerId : replicas) {
+        directories.add(ReplicaTargets.getInitialDirectory(image, brokerId));
+      }
+      changes.append(
+          new PartitionRecord(
+              index++,
+              topicId,
+              replicas,
+              isr,
+              BrokerIds.NONE,
+              BrokerIds.NONE,
+              isr[0],
+              Partition.RECOVERED,
+              0,
+              0,
+              directories,
+              null,
+              null));
+    }
+  }
+
+  private int[] getActiveReplicas(int[] replicas) {
+    return ReplicaLists.filter(replicas, brokerId -> ReplicaTargets.isActive(image, brokerId));
+  }
+}

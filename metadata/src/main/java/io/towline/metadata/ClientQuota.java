@@ -1,0 +1,56 @@
+package io.towline.metadata;
+
+import io.towline.protocol.metadata.QuotaEntityPart;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The quota that applies to a client. Clients with equal {@code user} and {@code clientId} share
+ * it.
+ *
+ * @param user null if the quota does not distinguish users
+ * @param clientId null if the quota does not distinguish client ids
+ */
+public record ClientQuota(@Nullable String user, @Nullable String clientId, double value) {
+  /** How an entity selects one attribute of a client, from most to least specific. */
+  private enum Match {
+    EXACT,
+    DEFAULT,
+    ABSENT
+  }
+
+  /** Returns the most specific quota for {@code key}, where the user outranks the client id. */
+  public static @Nullable ClientQuota find(
+      MetadataView metadata, String user, String clientId, String key) {
+    if (metadata.quotas().size() == 0) {
+      return null;
+    }
+    for (Match userMatch : Match.values()) {
+      for (Match clientMatch : Match.values()) {
+        var parts = new ArrayList<QuotaEntityPart>(2);
+        addPart(parts, QuotaEntity.USER, user, userMatch);
+        addPart(parts, QuotaEntity.CLIENT_ID, clientId, clientMatch);
+        Double value =
+            metadata
+                .quotas()
+                .getOrDefault(new QuotaEntity(parts), Collections.emptySortedMap())
+                .get(key);
+        if (value != null) {
+          return new ClientQuota(
+              userMatch == Match.ABSENT ? null : user,
+              clientMatch == Match.ABSENT ? null : clientId,
+              value);
+        }
+      }
+    }
+    return null;
+  }
+
+  private static void addPart(List<QuotaEntityPart> parts, String type, String name, Match match) {
+    if (match != Match.ABSENT) {
+      parts.add(new QuotaEntityPart(type, match == Match.EXACT ? name : null));
+    }
+  }
+}
