@@ -1,20 +1,20 @@
 package io.towline.raft.core.model;
 
 import io.towline.raft.LogPosition;
+import io.towline.storage.EpochCache;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The log at one instant, including batches that have not reached the disk.
  *
- * @param epochs ascending
  * @param snapshots ascending, without the bootstrap snapshot
  * @param tail holds at least every batch that is not yet durable
  */
 public record LogView(
     long startOffset,
     LogPosition end,
-    List<EpochStart> epochs,
+    EpochCache epochs,
     List<SnapshotFile> snapshots,
     LogTail tail) {
 
@@ -40,27 +40,20 @@ public record LogView(
     if (epoch >= end.epoch()) {
       return end;
     }
-    long endOffset = end.endOffset();
-    for (int index = epochs.size() - 1; index >= 0; index--) {
-      EpochStart start = epochs.get(index);
-      if (start.epoch() <= epoch) {
-        return new LogPosition(endOffset, start.epoch());
-      }
-      endOffset = start.startOffset();
-    }
+    EpochCache.EpochEnd found =
+        epochs.findEnd(epoch, endOffset()).orElse(new EpochCache.EpochEnd(epoch, endOffset()));
     boolean isSnapshotEnd =
-        !snapshots.isEmpty() && snapshots.getFirst().id().endOffset() == endOffset;
-    return isSnapshotEnd ? snapshots.getFirst().id() : new LogPosition(endOffset, epoch);
+        !snapshots.isEmpty() && snapshots.getFirst().id().endOffset() == found.endOffset();
+    return isSnapshotEnd
+        ? snapshots.getFirst().id()
+        : new LogPosition(found.endOffset(), found.epoch());
   }
 
   /** Returns the position of the log if it were cut at {@code endOffset}. */
   public LogPosition getPositionAt(long endOffset) {
-    for (int index = epochs.size() - 1; index >= 0; index--) {
-      if (epochs.get(index).startOffset() < endOffset) {
-        return new LogPosition(endOffset, epochs.get(index).epoch());
-      }
+    if (endOffset > startOffset) {
+      return new LogPosition(endOffset, epochs.getEpochAt(endOffset - 1));
     }
-    return new LogPosition(
-        endOffset, endOffset == 0 || snapshots.isEmpty() ? 0 : snapshots.getFirst().id().epoch());
+    return endOffset == 0 ? LogPosition.ORIGIN : snapshots.getFirst().id();
   }
 }

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  * The state that the core publishes to other threads.
  *
  * @param leaderEndpoints empty if the leader or its address is unknown
+ * @param isLeaderAvailable whether the node leads, or follows a leader that it does not suspect
  * @param highWatermark -1 if unknown; on a leader, -1 until a record of its epoch commits
  * @param isCaughtUp whether the node leads and has committed, or is in contact with the leader and
  *     holds everything that the leader last reported as committed
@@ -16,18 +17,21 @@ public record QuorumView(
     RoleName role,
     ElectionState election,
     List<Endpoint> leaderEndpoints,
+    boolean isLeaderAvailable,
     long highWatermark,
     LogView log,
     VoterHistory voterHistory,
     boolean isCaughtUp,
+    RecoveryPhase recoveryPhase,
     @Nullable String recoveryStatus) {
 
   public int epoch() {
     return election.epoch();
   }
 
+  /** Returns the leader, or -1. A leader without an address is fatal to a stock peer. */
   public int leaderId() {
-    return election.leaderId();
+    return leaderEndpoints.isEmpty() ? ElectionState.NO_LEADER : election.leaderId();
   }
 
   public VoterSet voterSet() {

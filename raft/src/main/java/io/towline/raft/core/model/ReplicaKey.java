@@ -9,4 +9,9 @@ public record ReplicaKey(int nodeId, Uuid directoryId) {
     return nodeId == replica.nodeId
         && (directoryId.equals(Uuid.ZERO) || directoryId.equals(replica.directoryId));
   }
+
+  /** Returns whether both ids are set, as they must be in a dynamic voter set. */
+  public boolean isComplete() {
+    return nodeId >= 0 && !directoryId.equals(Uuid.ZERO);
+  }
 }

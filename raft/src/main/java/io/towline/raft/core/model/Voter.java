@@ -14,4 +14,17 @@ public record Voter(
   public int nodeId() {
     return key.nodeId();
   }
+
+  public boolean supports(short kraftVersion) {
+    return minKraftVersion <= kraftVersion && kraftVersion <= maxKraftVersion;
+  }
+
+  /** Returns whether {@code other} is equal apart from the order of its endpoints. */
+  public boolean isEquivalent(Voter other) {
+    return key.equals(other.key)
+        && minKraftVersion == other.minKraftVersion
+        && maxKraftVersion == other.maxKraftVersion
+        && endpoints.size() == other.endpoints.size()
+        && endpoints.containsAll(other.endpoints);
+  }
 }

@@ -1,0 +1,244 @@
+package io.towline.raft.core;
+
+import io.towline.protocol.Response;
+import io.towline.protocol.message.fetch.FetchRequest;
+import io.towline.protocol.message.quorum.AddRaftVoterRequest;
+import io.towline.protocol.message.quorum.BeginQuorumEpochRequest;
+import io.towline.protocol.message.quorum.DescribeQuorumRequest;
+import io.towline.protocol.message.quorum.EndQuorumEpochRequest;
+import io.towline.protocol.message.quorum.FetchSnapshotRequest;
+import io.towline.protocol.message.quorum.RemoveRaftVoterRequest;
+import io.towline.protocol.message.quorum.UpdateRaftVoterRequest;
+import io.towline.protocol.message.quorum.VoteRequest;
+import io.towline.raft.RaftListener;
+import io.towline.raft.core.election.Campaign;
+import io.towline.raft.core.election.EpochHandler;
+import io.towline.raft.core.election.Leadership;
+import io.towline.raft.core.election.Resignation;
+import io.towline.raft.core.election.VoteHandler;
+import io.towline.raft.core.fetch.FetchServer;
+import io.towline.raft.core.fetch.Fetcher;
+import io.towline.raft.core.fetch.LeaderDiscovery;
+import io.towline.raft.core.io.DiskResult;
+import io.towline.raft.core.io.InboundRequest;
+import io.towline.raft.core.io.ObserverRegistry;
+import io.towline.raft.core.io.OutboundRequest;
+import io.towline.raft.core.io.QuorumReplica;
+import io.towline.raft.core.io.RaftEffects;
+import io.towline.raft.core.io.StoredState;
+import io.towline.raft.core.log.CommitDelivery;
+import io.towline.raft.core.log.DiskMaintenance;
+import io.towline.raft.core.log.ReplicaLog;
+import io.towline.raft.core.model.ElectionState;
+import io.towline.raft.core.model.QuorumView;
+import io.towline.raft.core.model.RaftConfig;
+import io.towline.raft.core.model.SnapshotFile;
+import io.towline.raft.core.recovery.Recovery;
+import io.towline.raft.core.runtime.DiskQueue;
+import io.towline.raft.core.runtime.Outbox;
+import io.towline.raft.core.runtime.ReplicaClock;
+import io.towline.raft.core.state.Follower;
+import io.towline.raft.core.state.Leader;
+import io.towline.raft.core.state.Replica;
+import io.towline.raft.core.state.ReplicaContext;
+import io.towline.raft.core.state.Role;
+import io.towline.raft.core.voters.MembershipClient;
+import io.towline.raft.core.voters.QuorumDescriber;
+import io.towline.raft.core.voters.VoterChanges;
+import io.towline.raft.core.voters.VoterUpdates;
+import io.towline.raft.core.wire.QuorumRequests;
+import java.nio.ByteBuffer;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One voter or observer of the metadata quorum. It dispatches each input to the handler of its
+ * topic, and polls those handlers in a fixed order.
+ */
+public final class RaftCore implements QuorumReplica {
+  /** See {@link EpochHandler#TRANSFER_LEADER_ID}. */
+  public static final int TRANSFER_LEADER_ID = EpochHandler.TRANSFER_LEADER_ID;
+
+  private final RaftEffects effects;
+  private final ReplicaContext context;
+  private final Replica replica;
+  private final CommitDelivery delivery;
+  private final DiskMaintenance maintenance;
+  private final Recovery recovery;
+  private final Leadership leadership;
+  private final Resignation resignation;
+  private final Campaign campaign;
+  private final VoteHandler voteHandler;
+  private final EpochHandler epochHandler;
+  private final FetchServer fetchServer;
+  private final Fetcher fetcher;
+  private final LeaderDiscovery discovery;
+  private final QuorumDescriber describer;
+  private final VoterChanges voterChanges;
+  private final VoterUpdates voterUpdates;
+  private final MembershipClient membershipClient;
+  private @Nullable QuorumView publishedView;
+
+  /** Creates a replica, which may submit disk tasks at once. {@code seed} fixes its timeouts. */
+  public RaftCore(
+      RaftConfig config,
+      StoredState stored,
+      RaftEffects effects,
+      RaftListener listener,
+      ObserverRegistry observers,
+      long seed,
+      long monotonicMs,
+      long wallClockMs) {
+    this.effects = effects;
+    var clock = new ReplicaClock(monotonicMs, wallClockMs);
+    var disk = new DiskQueue(effects, clock);
+    var log = new ReplicaLog(config, disk, stored);
+    context =
+        new ReplicaContext(
+            config,
+            clock,
+            new SplittableRandom(seed),
+            disk,
+            new Outbox(effects, disk, config.timeouts().requestMs()),
+            new QuorumRequests(config),
+            log);
+    replica = new Replica(context, stored.election());
+    delivery = new CommitDelivery(log, disk, listener);
+    maintenance = new DiskMaintenance(log, disk, clock, config.canVote());
+    recovery = new Recovery(context, replica, stored);
+    leadership = new Leadership(context, replica);
+    resignation = new Resignation(context, replica, leadership);
+    campaign = new Campaign(context, replica, leadership);
+    voteHandler = new VoteHandler(context, replica, recovery);
+    epochHandler = new EpochHandler(context, replica, leadership);
+    fetchServer = new FetchServer(context, replica, observers);
+    fetcher = new Fetcher(context, replica, delivery);
+    discovery = new LeaderDiscovery(context, replica);
+    describer = new QuorumDescriber(context, replica, observers);
+    voterChanges = new VoterChanges(context, replica, observers);
+    voterUpdates = new VoterUpdates(context, replica, voterChanges);
+    membershipClient = new MembershipClient(context, replica);
+  }
+
+  @Override
+  public void setTime(long monotonicMs, long wallClockMs) {
+    context.clock().setTime(monotonicMs, wallClockMs);
+  }
+
+  @Override
+  public long poll() {
+    context.clock().beginPoll();
+    // A new role may have work of its own at once.
+    Role role;
+    do {
+      role = replica.getRole();
+      recovery.poll();
+      fetcher.poll();
+      campaign.poll();
+      leadership.updateHighWatermark();
+      voterChanges.poll();
+      leadership.poll();
+      resignation.poll();
+    } while (!role.equals(replica.getRole()));
+    fetchServer.poll();
+    discovery.poll();
+    membershipClient.poll();
+    maintenance.poll();
+    QuorumView view = replica.getView();
+    // The view goes first, so that a listener that acts on a commit finds it there.
+    if (!view.equals(publishedView)) {
+      publishedView = view;
+      effects.publishView(view);
+    }
+    delivery.poll();
+    delivery.reportLeader(getReportedLeaderId(), replica.getEpoch());
+    return context.clock().endPoll();
+  }
+
+  @Override
+  public void handleRequest(InboundRequest inbound) {
+    String listenerName = inbound.listenerName();
+    Outbox outbox = context.outbox();
+    switch (inbound.request()) {
+      case FetchRequest request -> fetchServer.handleFetch(inbound, request);
+      case FetchSnapshotRequest request -> fetchServer.handleFetchSnapshot(inbound, request);
+      case VoteRequest request ->
+          outbox.respond(inbound, voteHandler.handleVote(request, listenerName));
+      case BeginQuorumEpochRequest request ->
+          outbox.respond(inbound, epochHandler.handleBegin(request, listenerName));
+      case EndQuorumEpochRequest request ->
+          outbox.respond(inbound, epochHandler.handleEnd(request, listenerName));
+      case DescribeQuorumRequest request ->
+          outbox.respond(inbound, describer.handleDescribe(request));
+      case UpdateRaftVoterRequest request ->
+          outbox.respond(inbound, voterUpdates.handleUpdate(request, listenerName));
+      case AddRaftVoterRequest request -> voterChanges.handleAdd(inbound, request);
+      case RemoveRaftVoterRequest request -> voterChanges.handleRemove(inbound, request);
+      default -> throw new IllegalArgumentException("Not a quorum request: " + inbound.request());
+    }
+  }
+
+  @Override
+  public void handleResponse(OutboundRequest request, Response response) {
+    context.outbox().handleResponse(request, response);
+  }
+
+  @Override
+  public void handleFailure(OutboundRequest request, OutboundRequest.Failure failure) {
+    context.outbox().handleFailure(request, failure);
+  }
+
+  @Override
+  public void handleDiskResult(DiskResult result) {
+    context.log().advanceStartOffset(result.logStartOffset());
+    context.disk().handleResult(result);
+  }
+
+  @Override
+  public void append(int epoch, ByteBuffer batch) {
+    leadership.append(epoch, batch);
+  }
+
+  @Override
+  public void resign(int epoch) {
+    if (replica.getRole() instanceof Leader leader && epoch == replica.getEpoch()) {
+      leadership.beginHandover(leader, -1, "requested by the state machine");
+    }
+  }
+
+  @Override
+  public void handleSnapshotCreated(SnapshotFile snapshot) {
+    context.log().addSnapshot(snapshot);
+    maintenance.scheduleRetention();
+  }
+
+  @Override
+  public void setDeliveryPaused(boolean isPaused) {
+    delivery.setPaused(isPaused);
+  }
+
+  @Override
+  public @Nullable String upgradeKraftVersion(int epoch, boolean isValidateOnly) {
+    return voterUpdates.upgradeKraftVersion(epoch, isValidateOnly);
+  }
+
+  @Override
+  public void beginShutdown() {
+    resignation.beginShutdown();
+  }
+
+  @Override
+  public boolean isShutdownComplete() {
+    return resignation.isShutdownComplete();
+  }
+
+  /** Returns the leader for the listener, which must hold all earlier epochs before it leads. */
+  private int getReportedLeaderId() {
+    if (replica.getRole() instanceof Leader leader
+        && delivery.getDeliveredOffset() > leader.getEpochStartOffset()) {
+      return context.config().localId();
+    }
+    Follower follower = replica.findFollower();
+    return follower == null ? ElectionState.NO_LEADER : follower.getLeaderId();
+  }
+}

@@ -1,0 +1,143 @@
+package io.towline.raft.core.election;
+
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.message.fetch.FetchResponse;
+import io.towline.protocol.message.quorum.VoteResponse;
+import io.towline.raft.LogPosition;
+import io.towline.raft.core.io.OutboundRequest;
+import io.towline.raft.core.model.Endpoint;
+import io.towline.raft.core.model.Voter;
+import io.towline.raft.core.state.Ballot;
+import io.towline.raft.core.state.Follower;
+import io.towline.raft.core.state.Leader;
+import io.towline.raft.core.state.Replica;
+import io.towline.raft.core.state.ReplicaContext;
+import io.towline.raft.core.state.Role;
+import io.towline.raft.core.wire.LeaderHint;
+import io.towline.raft.core.wire.MetadataPartition;
+
+/** Runs the local node's rounds of pre-votes and votes. */
+public final class Campaign {
+  private final ReplicaContext context;
+  private final Replica replica;
+  private final Leadership leadership;
+
+  public Campaign(ReplicaContext context, Replica replica, Leadership leadership) {
+    this.context = context;
+    this.replica = replica;
+    this.leadership = leadership;
+  }
+
+  public void poll() {
+    switch (replica.getRole()) {
+      case Role.Unattached _, Role.Resigned _ -> startRoundWhenDue();
+      case Follower follower -> {
+        if (follower.isLeaderSuspected()) {
+          startRoundWhenDue();
+        }
+      }
+      case Role.Prospective prospective -> pollRound(prospective.ballot(), true);
+      case Role.Candidate candidate -> pollRound(candidate.ballot(), false);
+      case Leader _ -> {}
+    }
+  }
+
+  private void startRoundWhenDue() {
+    if (replica.canCampaign() && replica.getTimer().hasExpired()) {
+      replica.becomeProspective();
+    }
+  }
+
+  private void pollRound(Ballot ballot, boolean isPreVote) {
+    if (ballot.isWon() && replica.canCampaign()) {
+      if (isPreVote) {
+        replica.becomeCandidate("pre-votes from " + ballot.getGrantingIds());
+      } else {
+        leadership.begin(ballot);
+      }
+    } else if (ballot.isLost() || replica.getTimer().hasExpired() || !replica.canCampaign()) {
+      replica.abandonRound();
+      replica.getTimer().startBackoff();
+    } else {
+      for (Voter voter : ballot.getVoterSet().voters()) {
+        Endpoint endpoint = context.findPeerEndpoint(voter);
+        if (endpoint != null
+            && !ballot.hasAnswer(voter.nodeId())
+            && replica.getRoleRequests().isReady(voter.nodeId())) {
+          requestVote(ballot, voter, endpoint, isPreVote);
+        }
+      }
+    }
+  }
+
+  private void requestVote(Ballot ballot, Voter voter, Endpoint endpoint, boolean isPreVote) {
+    int voterId = voter.nodeId();
+    LogPosition logEnd = context.log().getEnd();
+    replica
+        .getRoleRequests()
+        .send(
+            voterId,
+            endpoint,
+            context.requests().buildVote(voter.key(), replica.getEpoch(), logEnd, isPreVote),
+            VoteResponse.class,
+            response -> handleVoteResponse(ballot, voterId, response),
+            failure -> {
+              if (isPreVote && failure == OutboundRequest.Failure.UNSUPPORTED_VERSION) {
+                probeVoter(ballot, voterId, endpoint);
+              } else {
+                ballot.recordAnswer(voterId, false);
+              }
+            });
+  }
+
+  private void handleVoteResponse(Ballot ballot, int voterId, VoteResponse response) {
+    VoteResponse.Partition answer =
+        MetadataPartition.findOnly(response.topics(), VoteResponse.Topic::partitions);
+    boolean isGranted =
+        answer != null
+            && answer.errorCode() == ErrorCode.NONE.code()
+            && answer.leaderEpoch() == replica.getEpoch()
+            && answer.voteGranted();
+    recordAnswer(ballot, voterId, isGranted);
+    if (answer != null) {
+      replica.observeLeader(
+          LeaderHint.read(
+              answer.leaderEpoch(),
+              answer.leaderId(),
+              response.nodeEndpoints(),
+              context.config().listenerName()));
+    }
+  }
+
+  /**
+   * Stands in for the pre-vote that a 3.9 voter lacks: it counts as granting if it knows no leader.
+   * Stock would start an election instead, and so depose a healthy leader.
+   */
+  private void probeVoter(Ballot ballot, int voterId, Endpoint endpoint) {
+    replica
+        .getRoleRequests()
+        .send(
+            voterId,
+            endpoint,
+            context.requests().buildProbe(),
+            FetchResponse.class,
+            response -> {
+              LeaderHint hint = LeaderHint.read(response, context.config().listenerName());
+              recordAnswer(ballot, voterId, hint != null && hint.leaderId() < 0);
+              if (hint != null) {
+                replica.observeLeader(hint);
+              }
+            },
+            _ -> ballot.recordAnswer(voterId, false));
+  }
+
+  private void recordAnswer(Ballot ballot, int voterId, boolean isGranted) {
+    boolean isLate =
+        replica.getRole() instanceof Role.Candidate candidate
+            && context.clock().getMonotonicMs() > candidate.expiryMonotonicMs();
+    ballot.recordAnswer(voterId, isGranted && !isLate);
+    if (!isGranted) {
+      replica.getTimer().shortenRound();
+    }
+  }
+}

@@ -1,0 +1,142 @@
+package io.towline.raft.core.election;
+
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Uuid;
+import io.towline.protocol.message.quorum.BeginQuorumEpochRequest;
+import io.towline.protocol.message.quorum.BeginQuorumEpochResponse;
+import io.towline.protocol.message.quorum.EndQuorumEpochRequest;
+import io.towline.protocol.message.quorum.EndQuorumEpochResponse;
+import io.towline.protocol.message.quorum.Listener;
+import io.towline.raft.core.model.QuorumView;
+import io.towline.raft.core.model.RaftConfig;
+import io.towline.raft.core.model.ReplicaKey;
+import io.towline.raft.core.state.Follower;
+import io.towline.raft.core.state.Replica;
+import io.towline.raft.core.state.ReplicaContext;
+import io.towline.raft.core.wire.LeaderHint;
+import io.towline.raft.core.wire.Listeners;
+import io.towline.raft.core.wire.MetadataPartition;
+import io.towline.raft.core.wire.RequestChecks;
+import java.util.Arrays;
+import java.util.List;
+
+/** Answers BeginQuorumEpoch and EndQuorumEpoch. */
+public final class EpochHandler {
+  /**
+   * The leader id of an EndQuorumEpoch that asks the receiver itself to hand over, to the first
+   * preferred candidate if there is one. Stock rejects a negative id and changes nothing.
+   */
+  public static final int TRANSFER_LEADER_ID = -2;
+
+  private final ReplicaContext context;
+  private final RaftConfig config;
+  private final Replica replica;
+  private final Leadership leadership;
+
+  public EpochHandler(ReplicaContext context, Replica replica, Leadership leadership) {
+    this.context = context;
+    this.replica = replica;
+    this.leadership = leadership;
+    config = context.config();
+  }
+
+  public BeginQuorumEpochResponse handleBegin(
+      BeginQuorumEpochRequest request, String listenerName) {
+    BeginQuorumEpochRequest.Partition begin =
+        MetadataPartition.findOnly(request.topics(), BeginQuorumEpochRequest.Topic::partitions);
+    boolean isAddressed =
+        begin != null
+            && MetadataPartition.matches(
+                request.topics().getFirst().topicName(), begin.partitionIndex());
+    ErrorCode error = RequestChecks.checkAddress(config, request.clusterId(), isAddressed);
+    if (begin == null || error != ErrorCode.NONE) {
+      return new BeginQuorumEpochResponse(error.code(), List.of(), List.of());
+    }
+    error = adoptLeader(begin.leaderEpoch(), begin.leaderId(), request.leaderEndpoints());
+    if (error == ErrorCode.NONE) {
+      error = RequestChecks.checkVoterKey(config, request.voterId(), begin.voterDirectoryId());
+    }
+    QuorumView view = replica.getView();
+    var partition =
+        new BeginQuorumEpochResponse.Partition(
+            MetadataPartition.INDEX, error.code(), view.leaderId(), view.epoch());
+    return new BeginQuorumEpochResponse(
+        ErrorCode.NONE.code(),
+        List.of(
+            new BeginQuorumEpochResponse.Topic(MetadataPartition.TOPIC_NAME, List.of(partition))),
+        LeaderHint.listLeaderEndpoint(view, listenerName));
+  }
+
+  public EndQuorumEpochResponse handleEnd(EndQuorumEpochRequest request, String listenerName) {
+    EndQuorumEpochRequest.Partition end =
+        MetadataPartition.findOnly(request.topics(), EndQuorumEpochRequest.Topic::partitions);
+    boolean isAddressed =
+        end != null
+            && MetadataPartition.matches(
+                request.topics().getFirst().topicName(), end.partitionIndex());
+    ErrorCode error = RequestChecks.checkAddress(config, request.clusterId(), isAddressed);
+    if (end == null || error != ErrorCode.NONE) {
+      return new EndQuorumEpochResponse(error.code(), List.of(), List.of());
+    }
+    List<ReplicaKey> successors = listSuccessors(end);
+    boolean isTransfer = end.leaderId() == TRANSFER_LEADER_ID;
+    error =
+        isTransfer
+            ? leadership.beginTransfer(
+                end.leaderEpoch(), successors.isEmpty() ? -1 : successors.getFirst().nodeId())
+            : adoptLeader(end.leaderEpoch(), end.leaderId(), request.leaderEndpoints());
+    // The response describes the epoch that ended, even if this node campaigns at once.
+    QuorumView view = replica.getView();
+    if (error == ErrorCode.NONE && !isTransfer) {
+      handleResignation(end.leaderId(), successors);
+    }
+    var partition =
+        new EndQuorumEpochResponse.Partition(
+            MetadataPartition.INDEX, error.code(), view.leaderId(), view.epoch());
+    return new EndQuorumEpochResponse(
+        ErrorCode.NONE.code(),
+        List.of(new EndQuorumEpochResponse.Topic(MetadataPartition.TOPIC_NAME, List.of(partition))),
+        LeaderHint.listLeaderEndpoint(view, listenerName));
+  }
+
+  private ErrorCode adoptLeader(int epoch, int leaderId, List<Listener> listeners) {
+    ErrorCode error = RequestChecks.checkSender(replica.getEpoch(), epoch, leaderId);
+    if (error != ErrorCode.NONE) {
+      return error;
+    }
+    if (leaderId == config.localId()) {
+      return ErrorCode.INVALID_REQUEST;
+    }
+    replica.observeLeader(new LeaderHint(epoch, leaderId, Listeners.toEndpoints(listeners)));
+    return ErrorCode.NONE;
+  }
+
+  private void handleResignation(int leaderId, List<ReplicaKey> successors) {
+    Follower follower = replica.findFollower();
+    if (follower == null || follower.getLeaderId() != leaderId || follower.isLeaderResigned()) {
+      return;
+    }
+    if (successors.isEmpty()) {
+      replica.suspectLeader(follower, "it has restarted");
+    } else if (successors.getFirst().matches(context.config().localKey())
+        && replica.canCampaign()) {
+      // The leader is gone for certain, so a pre-vote would protect nothing. Stock followers
+      // would also deny it (KAFKA-20895).
+      replica.becomeCandidate("named as successor by leader " + leaderId);
+    } else if (replica.getRole() instanceof Follower) {
+      replica.getTimer().startDeferred(replica.getRank());
+    }
+    follower.setLeaderResigned();
+  }
+
+  private static List<ReplicaKey> listSuccessors(EndQuorumEpochRequest.Partition end) {
+    if (end.preferredCandidates().isEmpty()) {
+      return Arrays.stream(end.preferredSuccessors())
+          .mapToObj(id -> new ReplicaKey(id, Uuid.ZERO))
+          .toList();
+    }
+    return end.preferredCandidates().stream()
+        .map(candidate -> new ReplicaKey(candidate.candidateId(), candidate.candidateDirectoryId()))
+        .toList();
+  }
+}

@@ -1,0 +1,146 @@
+package io.towline.raft.core.election;
+
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.message.quorum.VoteRequest;
+import io.towline.protocol.message.quorum.VoteResponse;
+import io.towline.raft.LogPosition;
+import io.towline.raft.core.model.ElectionState;
+import io.towline.raft.core.model.QuorumView;
+import io.towline.raft.core.model.ReplicaKey;
+import io.towline.raft.core.recovery.Recovery;
+import io.towline.raft.core.state.Ballot;
+import io.towline.raft.core.state.ElectionTimer;
+import io.towline.raft.core.state.Follower;
+import io.towline.raft.core.state.Leader;
+import io.towline.raft.core.state.Replica;
+import io.towline.raft.core.state.ReplicaContext;
+import io.towline.raft.core.state.Role;
+import io.towline.raft.core.wire.LeaderHint;
+import io.towline.raft.core.wire.MetadataPartition;
+import io.towline.raft.core.wire.RequestChecks;
+import java.util.List;
+
+/** Answers requests for votes and pre-votes. */
+public final class VoteHandler {
+  private final ReplicaContext context;
+  private final Replica replica;
+  private final Recovery recovery;
+
+  public VoteHandler(ReplicaContext context, Replica replica, Recovery recovery) {
+    this.context = context;
+    this.replica = replica;
+    this.recovery = recovery;
+  }
+
+  public VoteResponse handleVote(VoteRequest request, String listenerName) {
+    VoteRequest.Partition vote =
+        MetadataPartition.findOnly(request.topics(), VoteRequest.Topic::partitions);
+    boolean isAddressed =
+        vote != null
+            && MetadataPartition.matches(
+                request.topics().getFirst().topicName(), vote.partitionIndex());
+    ErrorCode error =
+        RequestChecks.checkAddress(context.config(), request.clusterId(), isAddressed);
+    if (vote == null || error != ErrorCode.NONE) {
+      return new VoteResponse(error.code(), List.of(), List.of());
+    }
+    error = checkVote(vote);
+    if (error == ErrorCode.NONE) {
+      replica.observeLeader(LeaderHint.createLeaderless(vote.replicaEpoch()));
+      error =
+          RequestChecks.checkVoterKey(context.config(), request.voterId(), vote.voterDirectoryId());
+    }
+    boolean isGranted = error == ErrorCode.NONE && decide(vote);
+    QuorumView view = replica.getView();
+    var partition =
+        new VoteResponse.Partition(
+            MetadataPartition.INDEX, error.code(), view.leaderId(), view.epoch(), isGranted);
+    return new VoteResponse(
+        ErrorCode.NONE.code(),
+        List.of(new VoteResponse.Topic(MetadataPartition.TOPIC_NAME, List.of(partition))),
+        LeaderHint.listLeaderEndpoint(view, listenerName));
+  }
+
+  private ErrorCode checkVote(VoteRequest.Partition vote) {
+    // A pre-vote carries the sender's current epoch, which may have records.
+    long maxLastEpoch = vote.preVote() ? vote.replicaEpoch() : vote.replicaEpoch() - 1L;
+    if (vote.lastOffset() < 0
+        || vote.lastOffsetEpoch() < 0
+        || vote.lastOffsetEpoch() > maxLastEpoch) {
+      return ErrorCode.INVALID_REQUEST;
+    }
+    return RequestChecks.checkSender(replica.getEpoch(), vote.replicaEpoch(), vote.replicaId());
+  }
+
+  private boolean decide(VoteRequest.Partition vote) {
+    if (vote.replicaId() == context.config().localId()) {
+      return false;
+    }
+    recovery.observeVoteRequest(vote);
+    if (!recovery.canSupport(vote)) {
+      return false;
+    }
+    var candidateEnd = new LogPosition(vote.lastOffset(), vote.lastOffsetEpoch());
+    int comparison = candidateEnd.compareTo(context.log().getEnd());
+    return vote.preVote()
+        ? decidePreVote(vote.replicaId(), comparison)
+        : decideVote(new ReplicaKey(vote.replicaId(), vote.replicaDirectoryId()), comparison);
+  }
+
+  private boolean decideVote(ReplicaKey candidate, int logComparison) {
+    ElectionState election = replica.getElection();
+    if (election.leaderId() != ElectionState.NO_LEADER) {
+      return false;
+    }
+    if (election.votedKey() != null) {
+      return election.votedKey().matches(candidate);
+    }
+    if (logComparison < 0) {
+      return false;
+    }
+    replica.grantVote(candidate);
+    return true;
+  }
+
+  private boolean decidePreVote(int candidateId, int logComparison) {
+    boolean hasLeader =
+        switch (replica.getRole()) {
+          case Leader _ -> true;
+          case Follower follower -> follower.hasLeaderContact();
+          case Role.Unattached _, Role.Prospective _, Role.Candidate _, Role.Resigned _ -> false;
+        };
+    if (!hasLeader) {
+      coordinateRounds(candidateId, logComparison);
+    }
+    return !hasLeader && logComparison >= 0;
+  }
+
+  /**
+   * Adjusts this node's own round to another voter's, so that only one of them becomes a candidate:
+   * the one with the longer log, and then the lower id.
+   */
+  private void coordinateRounds(int candidateId, int logComparison) {
+    ElectionTimer timer = replica.getTimer();
+    switch (replica.getRole()) {
+      case Role.Prospective(Ballot ballot, Follower _) -> {
+        // A voter that denied this round has lost the leader since, and has not seen it as a rival.
+        boolean hadDenied = ballot.hasDenial(candidateId);
+        if (logComparison < 0) {
+          ballot.removeDenial(candidateId);
+        } else if (timer.canDefer()
+            && (logComparison > 0 || hadDenied || candidateId < context.config().localId())) {
+          replica.abandonRound();
+          timer.defer(replica.getRank());
+        }
+      }
+      case Role.Unattached _, Follower _, Role.Resigned _ -> {
+        if (logComparison < 0) {
+          timer.expedite();
+        } else if (timer.canDefer()) {
+          timer.defer(replica.getRank());
+        }
+      }
+      case Role.Candidate _, Leader _ -> {}
+    }
+  }
+}

@@ -1,0 +1,60 @@
+package io.towline.raft.core.fetch;
+
+import io.towline.protocol.Uuid;
+import io.towline.protocol.message.fetch.FetchRequest;
+import io.towline.raft.LogPosition;
+import io.towline.raft.core.model.ReplicaKey;
+import io.towline.raft.core.wire.MetadataPartition;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The fields of a Fetch request that the quorum reads.
+ *
+ * @param position the sender's log end
+ * @param highWatermark the sender's; meaningful from {@link #HIGH_WATERMARK_VERSION}
+ */
+public record FetchCall(
+    short version,
+    String listenerName,
+    @Nullable String clusterId,
+    boolean isMetadataPartition,
+    ReplicaKey replicaKey,
+    int epoch,
+    LogPosition position,
+    long highWatermark,
+    int maxBytes,
+    int maxWaitMs) {
+  public static final short HIGH_WATERMARK_VERSION = 18;
+
+  private static final FetchRequest.Partition NO_PARTITION =
+      new FetchRequest.Partition(-1, -1, -1, -1, -1, 0, Uuid.ZERO, -1);
+
+  public static FetchCall parse(FetchRequest request, short version, String listenerName) {
+    FetchRequest.Partition partition =
+        Objects.requireNonNullElse(
+            MetadataPartition.findOnly(request.topics(), FetchRequest.Topic::partitions),
+            NO_PARTITION);
+    return new FetchCall(
+        version,
+        listenerName,
+        request.clusterId(),
+        partition.partition() == MetadataPartition.INDEX
+            && request.topics().getFirst().topicId().equals(Uuid.METADATA_TOPIC_ID),
+        new ReplicaKey(request.getSenderId(), partition.replicaDirectoryId()),
+        partition.currentLeaderEpoch(),
+        new LogPosition(partition.fetchOffset(), partition.lastFetchedEpoch()),
+        partition.highWatermark(),
+        request.maxBytes(),
+        request.maxWaitMs());
+  }
+
+  public long fetchOffset() {
+    return position.endOffset();
+  }
+
+  /** Returns whether this is the request with which a voter asks for a peer's epoch. */
+  boolean isProbe() {
+    return replicaKey.nodeId() < 0 && epoch == 0 && maxWaitMs == 0;
+  }
+}

@@ -1,0 +1,220 @@
+package io.towline.raft.core.fetch;
+
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Records;
+import io.towline.protocol.Uuid;
+import io.towline.protocol.message.fetch.FetchResponse;
+import io.towline.protocol.record.RecordBatch;
+import io.towline.raft.LogPosition;
+import io.towline.raft.core.model.Endpoint;
+import io.towline.raft.core.model.LogView;
+import io.towline.raft.core.model.QuorumView;
+import io.towline.raft.core.model.RaftConfig;
+import io.towline.raft.core.model.RecoveryPhase;
+import io.towline.raft.core.model.ReplicaKey;
+import io.towline.raft.core.model.SnapshotFile;
+import io.towline.raft.core.wire.MetadataPartition;
+import io.towline.raft.core.wire.RequestChecks;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Answers Fetch requests as a pure function of a {@link QuorumView}, on any thread. */
+public final class FetchPolicy {
+  private static final short ENDPOINTS_VERSION = 17;
+  private static final int MAX_READ_BYTES = 8 << 20;
+
+  /** A low estimate, so that a snapshot is offered only when the log is clearly larger. */
+  private static final int ESTIMATED_RECORD_BYTES = 32;
+
+  private static final long MIN_SNAPSHOT_SAVING_BYTES = 1 << 20;
+
+  private final RaftConfig config;
+
+  public FetchPolicy(RaftConfig config) {
+    this.config = config;
+  }
+
+  public static boolean isVoter(QuorumView view, ReplicaKey key) {
+    return view.voterSet().contains(key);
+  }
+
+  /** Returns the end of the records that {@code key} may read: observers get committed ones. */
+  public long getReadLimit(QuorumView view, ReplicaKey key) {
+    return config.isStrict() || isVoter(view, key) ? view.log().endOffset() : view.highWatermark();
+  }
+
+  /** Returns the size limit of the read for a {@link FetchDecision.Serve}. */
+  public int getReadBytes(FetchCall call) {
+    int maxBytes = Math.clamp(call.maxBytes(), 0, MAX_READ_BYTES);
+    // Stock fills the limit with the start of one more batch.
+    return config.isStrict() ? maxBytes + MAX_READ_BYTES : maxBytes;
+  }
+
+  /**
+   * Decides on {@code call}.
+   *
+   * @param lastSentHighWatermark the high watermark of the previous response to this sender, or -1;
+   *     used for versions in which the request does not carry it
+   * @param canWait false once the request's deadline has passed
+   */
+  public FetchDecision decide(
+      QuorumView view, FetchCall call, long lastSentHighWatermark, boolean canWait) {
+    ErrorCode addressError =
+        RequestChecks.checkAddress(config, call.clusterId(), call.isMetadataPartition());
+    if (addressError != ErrorCode.NONE) {
+      return rejectRequest(addressError);
+    }
+    LogPosition position = call.position();
+    if (call.maxWaitMs() < 0
+        || position.endOffset() < 0
+        || position.epoch() < 0
+        || position.epoch() > call.epoch()) {
+      return rejectPartition(view, call, ErrorCode.INVALID_REQUEST);
+    }
+    boolean isWaiting = canWait && call.maxWaitMs() > 0;
+    ErrorCode leaderError = RequestChecks.checkLeader(view, call.epoch());
+    if (leaderError != ErrorCode.NONE) {
+      return decideOnNonLeader(view, call, leaderError, isWaiting);
+    }
+    if (call.replicaKey().nodeId() == config.localId()) {
+      return rejectPartition(view, call, ErrorCode.UNKNOWN_SERVER_ERROR);
+    }
+    FetchResponse redirection = findRedirection(view, call);
+    if (redirection != null) {
+      return new FetchDecision.Reply(redirection, false);
+    }
+    long readLimit = getReadLimit(view, call.replicaKey());
+    if (position.endOffset() < readLimit) {
+      return new FetchDecision.Serve(readLimit);
+    }
+    long knownHighWatermark =
+        call.version() >= FetchCall.HIGH_WATERMARK_VERSION
+            ? call.highWatermark()
+            : lastSentHighWatermark;
+    return isWaiting && knownHighWatermark >= view.highWatermark()
+        ? new FetchDecision.Park(true)
+        : new FetchDecision.Reply(buildResponse(view, call, Records.EMPTY), true);
+  }
+
+  /** Returns a successful response with {@code records}, which are whole batches. */
+  public FetchResponse buildResponse(QuorumView view, FetchCall call, Records records) {
+    Records sent = records;
+    if (config.isStrict()
+        && records instanceof Records.Memory(ByteBuffer batches)
+        && batches.remaining() > Math.max(call.maxBytes(), 0)) {
+      int sizeBytes = Math.max(call.maxBytes(), RecordBatch.wrap(batches).sizeBytes());
+      sent = new Records.Memory(batches.slice(batches.position(), sizeBytes));
+    }
+    return assemble(view, call, ErrorCode.NONE, sent, null, null);
+  }
+
+  private FetchDecision decideOnNonLeader(
+      QuorumView view, FetchCall call, ErrorCode error, boolean isWaiting) {
+    // A surveying peer must not take this node's epoch for one that covers all of its promises.
+    if (call.isProbe() && view.recoveryPhase() != RecoveryPhase.CURRENT) {
+      return view.recoveryPhase().isRecovering()
+          ? rejectPartition(view, call, ErrorCode.BROKER_NOT_AVAILABLE)
+          : rejectRequest(ErrorCode.BROKER_NOT_AVAILABLE);
+    }
+    // An observer that is told no leader asks again at once, so it waits for the election here.
+    if (isWaiting && !view.isLeaderAvailable() && !isVoter(view, call.replicaKey())) {
+      return new FetchDecision.Park(false);
+    }
+    return rejectPartition(view, call, error);
+  }
+
+  /** Returns the snapshot id or divergence that the sender needs, or null if it needs records. */
+  private @Nullable FetchResponse findRedirection(QuorumView view, FetchCall call) {
+    LogView log = view.log();
+    LogPosition position = call.position();
+    SnapshotFile latest = log.findLatestSnapshot();
+    if (latest != null && (needsSnapshot(log, position) || prefersSnapshot(view, call))) {
+      // A snapshot that is not ahead of the sender is fatal to stock. Such a sender holds records
+      // of an epoch that the committed log skips, so it truncates them first.
+      return latest.id().compareTo(position) > 0
+          ? assemble(view, call, ErrorCode.NONE, Records.EMPTY, null, latest.id())
+          : assemble(view, call, ErrorCode.NONE, Records.EMPTY, latest.id(), null);
+    }
+    if (position.endOffset() == 0) {
+      return null;
+    }
+    LogPosition epochEnd = log.findEpochEnd(position.epoch());
+    return epochEnd.epoch() != position.epoch() || epochEnd.endOffset() < position.endOffset()
+        ? assemble(view, call, ErrorCode.NONE, Records.EMPTY, epochEnd, null)
+        : null;
+  }
+
+  private static boolean needsSnapshot(LogView log, LogPosition position) {
+    int earliestEpoch = log.snapshots().getFirst().id().epoch();
+    return position.endOffset() == 0
+        || position.endOffset() < log.startOffset()
+        || (position.endOffset() == log.startOffset() && position.epoch() != earliestEpoch)
+        || position.epoch() < earliestEpoch;
+  }
+
+  /**
+   * Returns whether a snapshot is cheaper for an observer than the log. Once true for a position it
+   * stays true, because any retained snapshot suffices: records that arrive while a stock replica
+   * has a download open are fatal to it.
+   */
+  private boolean prefersSnapshot(QuorumView view, FetchCall call) {
+    if (config.isStrict() || isVoter(view, call.replicaKey())) {
+      return false;
+    }
+    for (SnapshotFile snapshot : view.log().snapshots()) {
+      long logBytes = (snapshot.id().endOffset() - call.fetchOffset()) * ESTIMATED_RECORD_BYTES;
+      if (call.fetchOffset() < snapshot.id().endOffset()
+          && logBytes > snapshot.sizeBytes() + MIN_SNAPSHOT_SAVING_BYTES) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static FetchDecision rejectRequest(ErrorCode error) {
+    return new FetchDecision.Reply(
+        new FetchResponse(0, error.code(), 0, List.of(), List.of()), false);
+  }
+
+  private static FetchDecision rejectPartition(QuorumView view, FetchCall call, ErrorCode error) {
+    return new FetchDecision.Reply(assemble(view, call, error, Records.EMPTY, null, null), false);
+  }
+
+  private static FetchResponse assemble(
+      QuorumView view,
+      FetchCall call,
+      ErrorCode error,
+      Records records,
+      @Nullable LogPosition divergence,
+      @Nullable LogPosition snapshotId) {
+    var partition =
+        new FetchResponse.Partition(
+            MetadataPartition.INDEX,
+            error.code(),
+            error == ErrorCode.NONE ? view.highWatermark() : -1,
+            /* lastStableOffset= */ -1,
+            view.log().startOffset(),
+            List.of(),
+            /* preferredReadReplica= */ -1,
+            records,
+            divergence == null
+                ? FetchResponse.DivergingEpoch.NONE
+                : new FetchResponse.DivergingEpoch(divergence.epoch(), divergence.endOffset()),
+            new FetchResponse.CurrentLeader(view.leaderId(), view.epoch()),
+            snapshotId == null
+                ? FetchResponse.SnapshotId.NONE
+                : new FetchResponse.SnapshotId(snapshotId.endOffset(), snapshotId.epoch()));
+    Endpoint leader = Endpoint.find(view.leaderEndpoints(), call.listenerName());
+    return new FetchResponse(
+        0,
+        ErrorCode.NONE.code(),
+        0,
+        List.of(new FetchResponse.Topic("", Uuid.METADATA_TOPIC_ID, List.of(partition))),
+        leader == null || call.version() < ENDPOINTS_VERSION
+            ? List.of()
+            : List.of(
+                new FetchResponse.NodeEndpoint(
+                    view.leaderId(), leader.host(), leader.port(), null)));
+  }
+}

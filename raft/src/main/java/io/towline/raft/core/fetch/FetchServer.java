@@ -1,0 +1,187 @@
+package io.towline.raft.core.fetch;
+
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Records;
+import io.towline.protocol.message.fetch.FetchRequest;
+import io.towline.protocol.message.fetch.FetchResponse;
+import io.towline.protocol.message.quorum.FetchSnapshotRequest;
+import io.towline.protocol.message.quorum.FetchSnapshotResponse;
+import io.towline.raft.core.io.DiskTask;
+import io.towline.raft.core.io.InboundRequest;
+import io.towline.raft.core.io.ObserverRegistry;
+import io.towline.raft.core.model.QuorumView;
+import io.towline.raft.core.model.ReplicaKey;
+import io.towline.raft.core.model.RoleName;
+import io.towline.raft.core.state.Leader;
+import io.towline.raft.core.state.Replica;
+import io.towline.raft.core.state.ReplicaContext;
+import io.towline.raft.core.state.VoterProgress;
+import io.towline.raft.core.wire.MetadataPartition;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Serves the Fetch and FetchSnapshot requests that reach the core, and records their progress. */
+public final class FetchServer {
+  private static final int MAX_CHUNK_BYTES = 8 << 20;
+  private static final int MAX_TRACKED_SENDER_COUNT = 10_000;
+
+  private record ParkedFetch(InboundRequest inbound, FetchCall call, long deadlineMs) {}
+
+  private final ReplicaContext context;
+  private final Replica replica;
+  private final ObserverRegistry observers;
+  private final FetchPolicy fetchPolicy;
+  private final SnapshotPolicy snapshotPolicy;
+  private final List<ParkedFetch> parked = new ArrayList<>();
+
+  /** By node id, for senders whose Fetch version does not carry their high watermark. */
+  private final Map<Integer, Long> sentHighWatermarks = new HashMap<>();
+
+  public FetchServer(ReplicaContext context, Replica replica, ObserverRegistry observers) {
+    this.context = context;
+    this.replica = replica;
+    this.observers = observers;
+    fetchPolicy = new FetchPolicy(context.config());
+    snapshotPolicy = new SnapshotPolicy(context.config());
+  }
+
+  /** Records the sender's progress. {@link #poll} answers, after the high watermark has moved. */
+  public void handleFetch(InboundRequest inbound, FetchRequest request) {
+    FetchCall call = FetchCall.parse(request, inbound.version(), inbound.listenerName());
+    QuorumView view = replica.getView();
+    FetchDecision decision = fetchPolicy.decide(view, call, Long.MAX_VALUE, true);
+    int waitMs = call.maxWaitMs();
+    long wallClockMs = context.clock().getWallClockMs();
+    VoterProgress voter =
+        isAccepted(decision) ? recordVoterContact(call.replicaKey(), call.epoch()) : null;
+    if (voter != null && decision.isValid()) {
+      voter.recordValidFetch(call.fetchOffset(), view.log().endOffset(), wallClockMs);
+      waitMs = Math.min(waitMs, getVoterWaitMs(voter, call, view, decision));
+    } else if (voter != null) {
+      voter.recordInvalidFetch();
+    } else if (decision.isValid()) {
+      long readLimit = fetchPolicy.getReadLimit(view, call.replicaKey());
+      observers.recordFetch(
+          view.epoch(), call.replicaKey(), call.fetchOffset(), readLimit, wallClockMs);
+    }
+    if (decision instanceof FetchDecision.Reply reply && !reply.isValid()) {
+      context.outbox().respond(inbound, reply.response());
+    } else {
+      parked.add(new ParkedFetch(inbound, call, context.clock().getNowMs() + waitMs));
+    }
+  }
+
+  public void handleFetchSnapshot(InboundRequest inbound, FetchSnapshotRequest request) {
+    QuorumView view = replica.getView();
+    FetchSnapshotResponse error = snapshotPolicy.findError(view, request, inbound.listenerName());
+    if (error != null) {
+      context.outbox().respond(inbound, error);
+      return;
+    }
+    FetchSnapshotRequest.Partition partition = SnapshotPolicy.getPartition(request);
+    recordVoterContact(
+        new ReplicaKey(request.replicaId(), partition.replicaDirectoryId()), view.epoch());
+    var task =
+        new DiskTask.ReadSnapshot(
+            SnapshotPolicy.getSnapshotId(request),
+            partition.position(),
+            Math.clamp(request.maxBytes(), 0, MAX_CHUNK_BYTES));
+    context
+        .disk()
+        .read(
+            task,
+            chunk ->
+                context
+                    .outbox()
+                    .respond(
+                        inbound,
+                        snapshotPolicy.buildResponse(
+                            view, request, inbound.listenerName(), new Records.Memory(chunk))));
+  }
+
+  /** Answers every parked Fetch that has something to learn or has reached its deadline. */
+  public void poll() {
+    if (!parked.isEmpty()) {
+      QuorumView view = replica.getView();
+      parked.removeIf(fetch -> tryAnswer(view, fetch));
+    }
+  }
+
+  private boolean tryAnswer(QuorumView view, ParkedFetch fetch) {
+    FetchCall call = fetch.call;
+    int senderId = call.replicaKey().nodeId();
+    boolean canWait = !context.clock().hasExpired(fetch.deadlineMs);
+    long sentHighWatermark = sentHighWatermarks.getOrDefault(senderId, -1L);
+    switch (fetchPolicy.decide(view, call, sentHighWatermark, canWait)) {
+      case FetchDecision.Park _ -> {
+        return false;
+      }
+      case FetchDecision.Reply reply -> context.outbox().respond(fetch.inbound, reply.response());
+      case FetchDecision.Serve(long toOffset) -> serveRecords(view, fetch, toOffset);
+    }
+    if (call.version() < FetchCall.HIGH_WATERMARK_VERSION) {
+      if (sentHighWatermarks.size() >= MAX_TRACKED_SENDER_COUNT) {
+        sentHighWatermarks.clear();
+      }
+      sentHighWatermarks.put(senderId, view.role() == RoleName.LEADER ? view.highWatermark() : -1);
+    }
+    return true;
+  }
+
+  /** The read is ordered before any later truncation, so the response matches {@code view}. */
+  private void serveRecords(QuorumView view, ParkedFetch fetch, long toOffset) {
+    FetchCall call = fetch.call;
+    Consumer<ByteBuffer> sendRecords =
+        batches ->
+            context
+                .outbox()
+                .respond(
+                    fetch.inbound,
+                    fetchPolicy.buildResponse(view, call, new Records.Memory(batches)));
+    context.log().read(call.fetchOffset(), toOffset, fetchPolicy.getReadBytes(call), sendRecords);
+  }
+
+  /**
+   * Returns how long a voter's Fetch may wait. An idle response that comes early tells the voter
+   * that it may suspect silence early, so each voter gets one at the first opportunity.
+   */
+  private int getVoterWaitMs(
+      VoterProgress voter, FetchCall call, QuorumView view, FetchDecision decision) {
+    if (call.highWatermark() < 0) {
+      voter.setShownIdleCadence(false);
+    } else if (!voter.hasShownIdleCadence()
+        && decision instanceof FetchDecision.Park
+        && call.highWatermark() == view.highWatermark()) {
+      voter.setShownIdleCadence(true);
+      return 0;
+    }
+    return context.config().timeouts().idleResponseMs();
+  }
+
+  /** Returns whether the leader accepted the request, even if it redirects the sender. */
+  private static boolean isAccepted(FetchDecision decision) {
+    if (decision instanceof FetchDecision.Reply(FetchResponse response, boolean _)) {
+      FetchResponse.Partition partition =
+          MetadataPartition.findOnly(response.responses(), FetchResponse.Topic::partitions);
+      return partition != null && partition.errorCode() == ErrorCode.NONE.code();
+    }
+    return decision.isValid();
+  }
+
+  private @Nullable VoterProgress recordVoterContact(ReplicaKey key, int epoch) {
+    if (!(replica.getRole() instanceof Leader leader) || epoch != replica.getEpoch()) {
+      return null;
+    }
+    VoterProgress voter = leader.findVoter(key);
+    if (voter != null) {
+      long nowMs = context.clock().getNowMs();
+      voter.recordContact(nowMs, nowMs + context.config().timeouts().fetchMs() / 2);
+    }
+    return voter;
+  }
+}

@@ -1,0 +1,230 @@
+package io.towline.raft.core.fetch;
+
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.MalformedInputException;
+import io.towline.protocol.message.fetch.FetchRequest;
+import io.towline.protocol.message.fetch.FetchResponse;
+import io.towline.protocol.message.quorum.FetchSnapshotResponse;
+import io.towline.raft.LogPosition;
+import io.towline.raft.core.io.OutboundRequest;
+import io.towline.raft.core.log.CommitDelivery;
+import io.towline.raft.core.log.ReplicaLog;
+import io.towline.raft.core.model.LogView;
+import io.towline.raft.core.model.RaftConfig;
+import io.towline.raft.core.model.RecoveryPhase;
+import io.towline.raft.core.state.Follower;
+import io.towline.raft.core.state.Replica;
+import io.towline.raft.core.state.ReplicaContext;
+import io.towline.raft.core.wire.LeaderHint;
+import io.towline.raft.core.wire.MetadataPartition;
+import io.towline.raft.core.wire.QuorumRequests;
+import java.nio.ByteBuffer;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Replicates the leader's log and snapshots, and suspects a leader that fails or falls silent. */
+public final class Fetcher {
+  private static final Logger LOG = LoggerFactory.getLogger(Fetcher.class);
+
+  /** A response this much earlier than the requested wait is not that wait's expiry. */
+  private static final int EARLY_RESPONSE_MS = QuorumRequests.FETCH_MAX_WAIT_MS * 4 / 5;
+
+  /** An observer's suspicion only makes it ask other nodes, so a false one costs little. */
+  private static final int OBSERVER_SUSPICION_MS = QuorumRequests.FETCH_MAX_WAIT_MS + 100;
+
+  private static final long MAX_UNWRITTEN_BYTES = 32 << 20;
+
+  private final ReplicaContext context;
+  private final Replica replica;
+  private final ReplicaLog log;
+  private final CommitDelivery delivery;
+  private final SnapshotDownload download;
+  private @Nullable Follower lastFollower;
+
+  public Fetcher(ReplicaContext context, Replica replica, CommitDelivery delivery) {
+    this.context = context;
+    this.replica = replica;
+    this.delivery = delivery;
+    log = context.log();
+    download = new SnapshotDownload(context, delivery);
+  }
+
+  public void poll() {
+    Follower follower = replica.findFollower();
+    // Snapshots with one id differ between nodes, so a download cannot outlive its leader.
+    if (!Objects.equals(follower, lastFollower)) {
+      lastFollower = follower;
+      download.abandon();
+    }
+    if (follower == null || follower.isLeaderResigned()) {
+      return;
+    }
+    if (follower.getFetches().isReady(follower.getLeaderId()) && canFetch()) {
+      follower.recordRequest(context.clock().getNowMs());
+      if (download.isActive()) {
+        sendFetchSnapshot(follower);
+      } else {
+        sendFetch(follower);
+      }
+    }
+    int timeoutMs = getSilenceTimeoutMs(follower);
+    if (!follower.isLeaderSuspected()
+        && context.clock().hasExpired(follower.getSilenceDeadlineMs(timeoutMs))) {
+      replica.suspectLeader(follower, "no response for " + timeoutMs + " ms");
+    }
+  }
+
+  private boolean canFetch() {
+    if (replica.getRecoveryPhase() == RecoveryPhase.VERIFYING) {
+      return false;
+    }
+    if (download.isActive()) {
+      return !delivery.isPaused() && download.getUnwrittenBytes() < MAX_UNWRITTEN_BYTES;
+    }
+    // The fetch offset acknowledges every record below it as durable.
+    if (context.config().canVote()) {
+      return !log.hasPendingWrite();
+    }
+    LogView view = log.getView();
+    return view.tail().getSizeBytes(log.getDurableOffset(), view.endOffset()) < MAX_UNWRITTEN_BYTES;
+  }
+
+  private int getSilenceTimeoutMs(Follower follower) {
+    RaftConfig.Timeouts timeouts = context.config().timeouts();
+    if (!context.isVoter()) {
+      return Math.min(OBSERVER_SUSPICION_MS, timeouts.fetchMs());
+    }
+    // A stock leader holds an idle Fetch for as long as the suspicion timeout.
+    return follower.hasSeenIdleCadence()
+        ? Math.min(timeouts.suspicionMs(), timeouts.fetchMs())
+        : timeouts.fetchMs();
+  }
+
+  private void sendFetch(Follower follower) {
+    long sendTimeMs = context.clock().getMonotonicMs();
+    FetchRequest request =
+        context
+            .requests()
+            .buildFetch(
+                replica.getFetchKey(), replica.getEpoch(), log.getEnd(), log.getHighWatermark());
+    follower
+        .getFetches()
+        .send(
+            follower.getLeaderId(),
+            context.getLeaderEndpoint(follower),
+            request,
+            FetchResponse.class,
+            response -> handleFetchResponse(follower, response, sendTimeMs),
+            failure -> handleFailure(follower, failure));
+  }
+
+  private void sendFetchSnapshot(Follower follower) {
+    follower
+        .getFetches()
+        .send(
+            follower.getLeaderId(),
+            context.getLeaderEndpoint(follower),
+            download.buildRequest(replica.getFetchKey(), replica.getEpoch()),
+            FetchSnapshotResponse.class,
+            response -> handleSnapshotResponse(follower, response),
+            failure -> handleFailure(follower, failure));
+  }
+
+  private void handleFailure(Follower follower, OutboundRequest.Failure failure) {
+    // A timeout may be this node's own pause; the silence timer judges that case.
+    if (failure == OutboundRequest.Failure.REFUSED
+        || failure == OutboundRequest.Failure.DISCONNECTED) {
+      replica.suspectLeader(follower, "connection " + failure);
+    }
+  }
+
+  private void handleFetchResponse(Follower follower, FetchResponse response, long sendTimeMs) {
+    LeaderHint hint = LeaderHint.read(response, context.config().listenerName());
+    if (hint == null) {
+      handleRequestError(follower, response.errorCode());
+      return;
+    }
+    FetchResponse.Partition partition = response.responses().getFirst().partitions().getFirst();
+    if (!acceptResponse(follower, hint, partition.errorCode())) {
+      return;
+    }
+    FetchResponse.DivergingEpoch divergence = partition.divergingEpoch();
+    FetchResponse.SnapshotId snapshotId = partition.snapshotId();
+    long previousHighWatermark = log.getHighWatermark();
+    follower.setLeaderHighWatermark(partition.highWatermark());
+    if (divergence.epoch() >= 0) {
+      log.truncateToLeader(new LogPosition(divergence.endOffset(), divergence.epoch()));
+    } else if (snapshotId.epoch() >= 0) {
+      if (!download.begin(new LogPosition(snapshotId.endOffset(), snapshotId.epoch()))) {
+        follower.getFetches().backOff(follower.getLeaderId());
+      }
+    } else if (partition.records() != null && partition.records().sizeBytes() > 0) {
+      appendRecords(follower, partition.records().toBuffer(), partition.highWatermark());
+    } else {
+      log.advanceHighWatermark(Math.min(partition.highWatermark(), log.getEnd().endOffset()));
+      // Stock answers early only with records or a higher high watermark.
+      if (previousHighWatermark >= 0
+          && partition.highWatermark() == previousHighWatermark
+          && context.clock().getMonotonicMs() - sendTimeMs < EARLY_RESPONSE_MS) {
+        follower.recordIdleCadence();
+      }
+    }
+  }
+
+  private void appendRecords(Follower follower, ByteBuffer records, long leaderHighWatermark) {
+    try {
+      log.appendAsFollower(replica.getEpoch(), records);
+    } catch (MalformedInputException e) {
+      LOG.warn("Discarding records from leader {}: {}", follower.getLeaderId(), e.getMessage());
+      follower.getFetches().delay(follower.getLeaderId(), QuorumRequests.FETCH_MAX_WAIT_MS);
+      return;
+    }
+    log.advanceHighWatermark(Math.min(leaderHighWatermark, log.getEnd().endOffset()));
+  }
+
+  private void handleSnapshotResponse(Follower follower, FetchSnapshotResponse response) {
+    FetchSnapshotResponse.Partition partition =
+        MetadataPartition.findOnly(response.topics(), FetchSnapshotResponse.Topic::partitions);
+    if (partition == null) {
+      // Stock reports a deleted snapshot or a lost leadership this way; a Fetch tells which.
+      download.abandon();
+      handleRequestError(follower, response.errorCode());
+      return;
+    }
+    LeaderHint hint =
+        LeaderHint.read(
+            partition.currentLeader().leaderEpoch(),
+            partition.currentLeader().leaderId(),
+            response.nodeEndpoints(),
+            context.config().listenerName());
+    if (!acceptResponse(follower, hint, partition.errorCode())) {
+      download.abandon();
+    } else if (!download.addChunk(partition)) {
+      follower.getFetches().delay(follower.getLeaderId(), QuorumRequests.FETCH_MAX_WAIT_MS);
+    }
+  }
+
+  private void handleRequestError(Follower follower, short errorCode) {
+    follower.getFetches().backOff(follower.getLeaderId());
+    replica.suspectLeader(follower, "it answered " + ErrorCode.forCode(errorCode));
+  }
+
+  /** Returns whether the response is a success from the leader of the current epoch. */
+  private boolean acceptResponse(Follower follower, LeaderHint hint, short errorCode) {
+    replica.observeLeader(hint);
+    if (!follower.equals(replica.findFollower())) {
+      return false;
+    }
+    if (errorCode == ErrorCode.NONE.code() && hint.epoch() == replica.getEpoch()) {
+      replica.confirmLeader(follower);
+      return true;
+    }
+    follower.getFetches().backOff(follower.getLeaderId());
+    if (errorCode == ErrorCode.NOT_LEADER_OR_FOLLOWER.code()) {
+      replica.suspectLeader(follower, "it no longer leads");
+    }
+    return false;
+  }
+}

@@ -1,0 +1,45 @@
+package io.towline.raft.core.log;
+
+import io.towline.raft.core.io.DiskTask;
+import io.towline.raft.core.runtime.DiskQueue;
+import io.towline.raft.core.runtime.ReplicaClock;
+
+/** Submits the periodic disk tasks: log retention, and the sync of a changed witness. */
+public final class DiskMaintenance {
+  private static final int RETENTION_INTERVAL_MS = 60_000;
+  private static final int WITNESS_SYNC_INTERVAL_MS = 1000;
+
+  private final ReplicaLog log;
+  private final DiskQueue disk;
+  private final ReplicaClock clock;
+  private final boolean hasWitness;
+  private long nextRetentionMs = RETENTION_INTERVAL_MS;
+  private long nextWitnessSyncMs;
+  private long syncedOffset;
+
+  public DiskMaintenance(ReplicaLog log, DiskQueue disk, ReplicaClock clock, boolean hasWitness) {
+    this.log = log;
+    this.disk = disk;
+    this.clock = clock;
+    this.hasWitness = hasWitness;
+    syncedOffset = log.getDurableOffset();
+  }
+
+  public void scheduleRetention() {
+    nextRetentionMs = 0;
+  }
+
+  public void poll() {
+    if (clock.hasExpired(nextRetentionMs)) {
+      nextRetentionMs = clock.getNowMs() + RETENTION_INTERVAL_MS;
+      disk.submit(new DiskTask.ApplyRetention(clock.getWallClockMs()));
+    }
+    if (hasWitness
+        && syncedOffset != log.getDurableOffset()
+        && clock.hasExpired(nextWitnessSyncMs)) {
+      nextWitnessSyncMs = clock.getNowMs() + WITNESS_SYNC_INTERVAL_MS;
+      syncedOffset = log.getDurableOffset();
+      disk.submit(new DiskTask.SyncWitness());
+    }
+  }
+}

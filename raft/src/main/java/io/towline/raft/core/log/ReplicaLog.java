@@ -1,0 +1,248 @@
+package io.towline.raft.core.log;
+
+import io.towline.protocol.MalformedInputException;
+import io.towline.protocol.record.RecordBatch;
+import io.towline.raft.LogPosition;
+import io.towline.raft.core.io.DiskTask;
+import io.towline.raft.core.io.StoredState;
+import io.towline.raft.core.model.LogTail;
+import io.towline.raft.core.model.LogView;
+import io.towline.raft.core.model.RaftConfig;
+import io.towline.raft.core.model.SnapshotFile;
+import io.towline.raft.core.model.VoterHistory;
+import io.towline.raft.core.runtime.DiskQueue;
+import io.towline.storage.EpochCache;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The log, its voter sets and its commit point. Each change applies to memory at once and reaches
+ * the disk in order.
+ */
+public final class ReplicaLog {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaLog.class);
+
+  private final RaftConfig config;
+  private final DiskQueue disk;
+  private LogView view;
+  private VoterHistory voterHistory;
+  private long highWatermark = -1;
+  private long durableOffset;
+  private int pendingWriteCount;
+
+  /** Counts truncations, so that an earlier append does not report removed records as durable. */
+  private int generation;
+
+  public ReplicaLog(RaftConfig config, DiskQueue disk, StoredState stored) {
+    this.config = config;
+    this.disk = disk;
+    view = stored.log();
+    durableOffset = view.endOffset();
+    voterHistory = readSnapshotVoters(stored.snapshotControlBatches());
+    for (ByteBuffer buffer : stored.logControlBatches()) {
+      RecordBatch batch = RecordBatch.wrap(buffer);
+      voterHistory = VoterRecords.apply(voterHistory, batch, batch.lastOffset());
+    }
+  }
+
+  public LogView getView() {
+    return view;
+  }
+
+  public LogPosition getEnd() {
+    return view.end();
+  }
+
+  public VoterHistory getVoterHistory() {
+    return voterHistory;
+  }
+
+  /** Returns the highest commit point learned since start-up, or -1. */
+  public long getHighWatermark() {
+    return highWatermark;
+  }
+
+  /** Returns the end of the records known to be committed, which include every snapshot. */
+  public long getCommittedOffset() {
+    return Math.max(highWatermark, getSnapshotEndOffset());
+  }
+
+  public long getDurableOffset() {
+    return durableOffset;
+  }
+
+  public boolean hasPendingWrite() {
+    return pendingWriteCount > 0;
+  }
+
+  public boolean isVoterSetCommitted() {
+    return voterHistory.offset() < getCommittedOffset();
+  }
+
+  public void advanceHighWatermark(long offset) {
+    highWatermark = Math.max(highWatermark, offset);
+  }
+
+  /** Assigns the next offset and {@code epoch} to {@code buffer}, and appends it. */
+  public void appendAsLeader(int epoch, ByteBuffer buffer) {
+    RecordBatch batch = RecordBatch.wrap(buffer);
+    batch.setBaseOffset(view.endOffset());
+    batch.setLeaderEpoch(epoch);
+    addBatch(batch);
+    write(new DiskTask.Append(batch.toBuffer(), view.end()));
+  }
+
+  /**
+   * Appends the complete batches of a Fetch response, up to the first from a later epoch than
+   * {@code epoch}: the sender may have lost leadership while it read them (KAFKA-18723).
+   *
+   * @throws MalformedInputException if a batch is corrupt or does not continue the log; nothing is
+   *     appended
+   */
+  public void appendAsFollower(int epoch, ByteBuffer records) {
+    var accepted = new ArrayList<RecordBatch>();
+    LogPosition end = view.end();
+    int sizeBytes = 0;
+    for (RecordBatch batch : RecordBatch.split(records)) {
+      batch.ensureValid();
+      if (batch.leaderEpoch() > epoch) {
+        break;
+      }
+      if (batch.baseOffset() != end.endOffset() || batch.leaderEpoch() < end.epoch()) {
+        throw new MalformedInputException("%s does not continue %s".formatted(batch, end));
+      }
+      accepted.add(batch);
+      end = new LogPosition(batch.endOffset(), batch.leaderEpoch());
+      sizeBytes += batch.sizeBytes();
+    }
+    if (!accepted.isEmpty()) {
+      accepted.forEach(this::addBatch);
+      write(new DiskTask.Append(records.slice(records.position(), sizeBytes), end));
+    }
+  }
+
+  /** Removes the records that are not in the leader's log, given where its epoch ends. */
+  public void truncateToLeader(LogPosition leaderEpochEnd) {
+    LogPosition localEpochEnd = view.findEpochEnd(leaderEpochEnd.epoch());
+    long endOffset = localEpochEnd.endOffset();
+    if (leaderEpochEnd.epoch() == 0) {
+      endOffset = Math.min(leaderEpochEnd.endOffset(), view.endOffset());
+    } else if (localEpochEnd.epoch() == leaderEpochEnd.epoch()) {
+      endOffset = Math.min(leaderEpochEnd.endOffset(), endOffset);
+    }
+    if (endOffset < getCommittedOffset()) {
+      throw new IllegalStateException(
+          "Cannot truncate committed records: truncationOffset=%d < committedOffset=%d (leader's %s)"
+              .formatted(endOffset, getCommittedOffset(), leaderEpochEnd));
+    }
+    LOG.info(
+        "Truncating the log from {} to offset {}: the leader's epoch ends at {}",
+        view.end(),
+        endOffset,
+        leaderEpochEnd);
+    view =
+        new LogView(
+            view.startOffset(),
+            view.getPositionAt(endOffset),
+            view.epochs().truncateFromEnd(endOffset),
+            view.snapshots(),
+            view.tail().truncateTo(endOffset));
+    voterHistory = voterHistory.truncateTo(endOffset);
+    durableOffset = Math.min(durableOffset, endOffset);
+    generation++;
+    write(new DiskTask.Truncate(view.end()));
+  }
+
+  /** Replaces the whole log with a downloaded snapshot. */
+  public void installSnapshot(SnapshotFile snapshot, List<ByteBuffer> controlBatches) {
+    LogPosition id = snapshot.id();
+    LOG.info("Replacing the log that ends at {} with snapshot {}", view.end(), id);
+    view = new LogView(id.endOffset(), id, EpochCache.EMPTY, List.of(snapshot), LogTail.EMPTY);
+    voterHistory = readSnapshotVoters(controlBatches);
+    durableOffset = Math.min(durableOffset, id.endOffset() - 1);
+    generation++;
+    advanceHighWatermark(id.endOffset());
+    write(new DiskTask.InstallSnapshot(id));
+  }
+
+  /** Adds a local snapshot, unless a downloaded one has superseded it. */
+  public void addSnapshot(SnapshotFile snapshot) {
+    if (snapshot.id().endOffset() > getSnapshotEndOffset()) {
+      var snapshots = new ArrayList<>(view.snapshots());
+      snapshots.add(snapshot);
+      view =
+          new LogView(
+              view.startOffset(), view.end(), view.epochs(), List.copyOf(snapshots), view.tail());
+    }
+  }
+
+  /** Records that retention has deleted the records and snapshots below {@code startOffset}. */
+  public void advanceStartOffset(long startOffset) {
+    if (startOffset > view.startOffset()) {
+      EpochCache epochs =
+          startOffset < view.endOffset()
+              ? view.epochs().truncateFromStart(startOffset)
+              : EpochCache.EMPTY;
+      List<SnapshotFile> snapshots =
+          view.snapshots().stream().filter(file -> file.id().endOffset() >= startOffset).toList();
+      view = new LogView(startOffset, view.end(), epochs, snapshots, view.tail());
+    }
+  }
+
+  /** Passes whole batches to {@code consumer}: at once from memory, otherwise after a disk read. */
+  public void read(long fromOffset, long toOffset, int maxBytes, Consumer<ByteBuffer> consumer) {
+    if (view.tail().contains(fromOffset)) {
+      consumer.accept(view.tail().read(fromOffset, toOffset, maxBytes));
+    } else {
+      disk.read(new DiskTask.ReadLog(fromOffset, toOffset, maxBytes), consumer);
+    }
+  }
+
+  private void addBatch(RecordBatch batch) {
+    if (batch.isControl()) {
+      voterHistory = VoterRecords.apply(voterHistory, batch, batch.lastOffset());
+    }
+    LogTail tail =
+        view.tail()
+            .evict(config.tailMaxBytes(), durableOffset)
+            .append(batch.baseOffset(), batch.endOffset(), batch.toBuffer());
+    view =
+        new LogView(
+            view.startOffset(),
+            new LogPosition(batch.endOffset(), batch.leaderEpoch()),
+            view.epochs().assign(batch.leaderEpoch(), batch.baseOffset()),
+            view.snapshots(),
+            tail);
+  }
+
+  private void write(DiskTask task) {
+    int writeGeneration = generation;
+    long endOffset = view.endOffset();
+    pendingWriteCount++;
+    disk.write(
+        task,
+        () -> {
+          pendingWriteCount--;
+          if (writeGeneration == generation) {
+            durableOffset = endOffset;
+          }
+        });
+  }
+
+  private long getSnapshotEndOffset() {
+    SnapshotFile latest = view.findLatestSnapshot();
+    return latest == null ? 0 : latest.id().endOffset();
+  }
+
+  private VoterHistory readSnapshotVoters(List<ByteBuffer> controlBatches) {
+    VoterHistory history = VoterHistory.createStatic(config.staticVoters());
+    for (ByteBuffer batch : controlBatches) {
+      history = VoterRecords.apply(history, RecordBatch.wrap(batch), getSnapshotEndOffset() - 1);
+    }
+    return history;
+  }
+}

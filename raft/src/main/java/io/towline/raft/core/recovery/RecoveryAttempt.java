@@ -1,0 +1,231 @@
+package io.towline.raft.core.recovery;
+
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Uuid;
+import io.towline.protocol.message.fetch.FetchResponse;
+import io.towline.protocol.message.quorum.DescribeQuorumResponse;
+import io.towline.protocol.message.quorum.VoteRequest;
+import io.towline.protocol.message.quorum.VoteResponse;
+import io.towline.raft.LogPosition;
+import io.towline.raft.core.io.OutboundRequest;
+import io.towline.raft.core.model.Endpoint;
+import io.towline.raft.core.model.RaftConfig;
+import io.towline.raft.core.model.Voter;
+import io.towline.raft.core.runtime.RequestTracker;
+import io.towline.raft.core.state.Follower;
+import io.towline.raft.core.state.Replica;
+import io.towline.raft.core.state.ReplicaContext;
+import io.towline.raft.core.wire.LeaderHint;
+import io.towline.raft.core.wire.MetadataPartition;
+import io.towline.raft.core.wire.QuorumRequests;
+import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One pass through recovery: an epoch floor from a survey of the voters, then a log floor from the
+ * leader or, without one, from the logs of all voters. See journal/lost-disk-recovery.md.
+ */
+final class RecoveryAttempt {
+  private static final int SURVEY_BACKOFF_MS = 10;
+  private static final int PUBLICATION_INTERVAL_MS = 100;
+
+  private final ReplicaContext context;
+  private final Replica replica;
+  private final String listenerName;
+  private final Survey survey;
+  private final RequestTracker requests;
+
+  /** When every candidacy that began before this attempt has expired. */
+  private final long settledMs;
+
+  private boolean hasEpochFloor;
+
+  /** The log end of a leader, read during this attempt. */
+  private LogPosition leaderEnd = new LogPosition(0, -1);
+
+  RecoveryAttempt(ReplicaContext context, Replica replica) {
+    this.context = context;
+    this.replica = replica;
+    listenerName = context.config().listenerName();
+    survey = new Survey(context);
+    requests =
+        new RequestTracker(
+            context.outbox(), context.clock(), OutboundRequest.Lane.CONTROL, SURVEY_BACKOFF_MS);
+    RaftConfig.Timeouts timeouts = context.config().timeouts();
+    settledMs = context.clock().getNowMs() + 2L * timeouts.electionMs() + timeouts.requestMs();
+  }
+
+  /** Advances the recovery, and returns what it is waiting for, or null once it is complete. */
+  @Nullable String poll() {
+    if (!hasEpochFloor) {
+      String obstacle = surveyEpochs();
+      if (obstacle != null) {
+        return obstacle;
+      }
+      hasEpochFloor = true;
+      replica.closeEpoch();
+    }
+    Follower follower = replica.findFollower();
+    String obstacle =
+        follower != null && !follower.isLeaderSuspected() ? catchUp(follower) : surveyLogs();
+    if (obstacle == null) {
+      requests.cancel();
+    }
+    return obstacle;
+  }
+
+  boolean hasEpochFloor() {
+    return hasEpochFloor;
+  }
+
+  void observeVoteRequest(VoteRequest.Partition vote) {
+    survey.recordVoteRequest(vote);
+  }
+
+  /** Returns whether the candidate holds every record that this node may have acknowledged. */
+  boolean canSupport(VoteRequest.Partition vote) {
+    LogPosition floor = hasEpochFloor ? survey.findLogFloor() : null;
+    var candidateEnd = new LogPosition(vote.lastOffset(), vote.lastOffsetEpoch());
+    if (floor == null
+        || candidateEnd.compareTo(floor) < 0
+        || context.getVoterSet().find(vote.replicaId()) == null) {
+      return false;
+    }
+    // A longer dynamic log may name voters that this node has not surveyed. A candidate that was
+    // recovering has surveyed them itself.
+    boolean isStatic =
+        context.log().getVoterHistory().kraftVersion() == 0
+            && vote.voterDirectoryId().equals(Uuid.ZERO);
+    return isStatic || survey.isRecovering(vote.replicaId());
+  }
+
+  private @Nullable String surveyEpochs() {
+    boolean isSettled = context.clock().hasExpired(settledMs);
+    sendToVoters(
+        id -> isSettled ? !survey.hasSettledAnswer(id) : !survey.hasEpoch(id),
+        (voter, endpoint) -> sendProbe(voter.nodeId(), endpoint, isSettled));
+    if (!survey.coversEveryVote()) {
+      return context.getVoterSet().size() == 0
+          ? "waiting for the voter set from a leader"
+          : "waiting for the epochs of voters " + survey.listMissing(survey::hasEpoch);
+    }
+    // The voter set of an old dynamic log is old too, so the leader's committed log comes first.
+    Follower follower = replica.findFollower();
+    if (context.log().getVoterHistory().kraftVersion() > 0
+        && follower != null
+        && !follower.isLeaderSuspected()
+        && (!follower.hasLeaderContact()
+            || context.log().getHighWatermark() < follower.getLeaderHighWatermark())) {
+      return "waiting for the voter set of leader " + follower.getLeaderId();
+    }
+    return null;
+  }
+
+  private void sendProbe(int voterId, Endpoint endpoint, boolean isSettled) {
+    requests.send(
+        voterId,
+        endpoint,
+        context.requests().buildProbe(),
+        FetchResponse.class,
+        response -> {
+          LeaderHint hint = LeaderHint.read(response, listenerName);
+          if (hint == null) {
+            requests.backOff(voterId);
+            return;
+          }
+          short errorCode = response.responses().getFirst().partitions().getFirst().errorCode();
+          boolean isRecovering = errorCode == ErrorCode.BROKER_NOT_AVAILABLE.code();
+          if (isRecovering && survey.hasEpoch(voterId)) {
+            requests.delay(voterId, PUBLICATION_INTERVAL_MS);
+          }
+          survey.recordEpoch(voterId, hint.epoch(), isRecovering, isSettled);
+          replica.observeLeader(hint);
+        },
+        _ -> {});
+  }
+
+  /**
+   * Waits for the leader's log end. Its high watermark is not enough: a match offset that it
+   * remembers for this node can lie above that and commit later.
+   */
+  private @Nullable String catchUp(Follower follower) {
+    int leaderId = follower.getLeaderId();
+    if (leaderEnd.epoch() != replica.getEpoch()) {
+      if (requests.isReady(leaderId)) {
+        requestLeaderEnd(follower);
+      }
+      return "waiting for DescribeQuorum from leader " + leaderId;
+    }
+    // A record of the leader's epoch proves that everything before it matches the leader's log.
+    boolean isCaughtUp =
+        context.log().getEnd().epoch() == leaderEnd.epoch()
+            && context.log().getDurableOffset() >= leaderEnd.endOffset();
+    return isCaughtUp
+        ? null
+        : "fetching up to offset " + leaderEnd.endOffset() + " from leader " + leaderId;
+  }
+
+  private void requestLeaderEnd(Follower follower) {
+    requests.send(
+        follower.getLeaderId(),
+        context.getLeaderEndpoint(follower),
+        QuorumRequests.DESCRIBE_QUORUM,
+        DescribeQuorumResponse.class,
+        response -> {
+          requests.delay(follower.getLeaderId(), PUBLICATION_INTERVAL_MS);
+          QuorumDescription description = QuorumDescription.read(response);
+          if (description != null && description.findLeaderEndOffset() > 0) {
+            leaderEnd = new LogPosition(description.findLeaderEndOffset(), description.epoch());
+          }
+        },
+        _ -> {});
+  }
+
+  private @Nullable String surveyLogs() {
+    LogPosition floor = survey.findLogFloor();
+    if (floor != null && context.log().getEnd().compareTo(floor) >= 0) {
+      return null;
+    }
+    sendToVoters(_ -> true, this::publishLogEnd);
+    return floor == null
+        ? "waiting for a leader, or the log ends of voters " + survey.listMissing(survey::hasLogEnd)
+        : "waiting for a leader whose log reaches " + floor;
+  }
+
+  /** Sends a pre-vote: it shows this log's end, and a grant shows that the peer's is no higher. */
+  private void publishLogEnd(Voter voter, Endpoint endpoint) {
+    LogPosition logEnd = context.log().getEnd();
+    requests.send(
+        voter.nodeId(),
+        endpoint,
+        context.requests().buildVote(voter.key(), replica.getEpoch(), logEnd, true),
+        VoteResponse.class,
+        response -> {
+          requests.delay(voter.nodeId(), PUBLICATION_INTERVAL_MS);
+          VoteResponse.Partition answer =
+              MetadataPartition.findOnly(response.topics(), VoteResponse.Topic::partitions);
+          if (answer != null && answer.voteGranted()) {
+            survey.recordLogEndBound(voter.nodeId(), logEnd);
+          }
+          if (answer != null) {
+            replica.observeLeader(
+                LeaderHint.read(
+                    answer.leaderEpoch(),
+                    answer.leaderId(),
+                    response.nodeEndpoints(),
+                    listenerName));
+          }
+        },
+        _ -> requests.delay(voter.nodeId(), PUBLICATION_INTERVAL_MS));
+  }
+
+  private void sendToVoters(IntPredicate isDue, BiConsumer<Voter, Endpoint> send) {
+    for (Voter voter : context.getVoterSet().voters()) {
+      Endpoint endpoint = context.findPeerEndpoint(voter);
+      if (endpoint != null && isDue.test(voter.nodeId()) && requests.isReady(voter.nodeId())) {
+        send.accept(voter, endpoint);
+      }
+    }
+  }
+}

@@ -1,0 +1,138 @@
+package io.towline.raft.core.recovery;
+
+import io.towline.protocol.message.quorum.VoteRequest;
+import io.towline.raft.LogPosition;
+import io.towline.raft.core.model.Voter;
+import io.towline.raft.core.model.VoterSet;
+import io.towline.raft.core.state.ReplicaContext;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** What a recovering voter has learned about the epochs and logs of the other voters. */
+final class Survey {
+  /** The evidence about one other voter. */
+  private static final class Peer {
+    /** The epoch of its first answer, or -1. */
+    int epoch = -1;
+
+    boolean isRecovering;
+
+    /** Whether it answered, not recovering, after every forgotten candidacy had expired. */
+    boolean hasSettledAnswer;
+
+    /** A position at or above its log end at some time since this node started. */
+    @Nullable LogPosition logEndBound;
+
+    VoteRequest.@Nullable Partition lastVoteRequest;
+  }
+
+  private final ReplicaContext context;
+  private final Map<Integer, Peer> peers = new HashMap<>();
+
+  Survey(ReplicaContext context) {
+    this.context = context;
+  }
+
+  void recordEpoch(int voterId, int epoch, boolean isRecovering, boolean isSettled) {
+    Peer peer = getPeer(voterId);
+    if (peer.epoch < 0) {
+      peer.epoch = epoch;
+    }
+    peer.isRecovering |= isRecovering;
+    peer.hasSettledAnswer |= isSettled && !isRecovering;
+    // No record exists before the first election.
+    if (epoch == 0) {
+      recordLogEndBound(voterId, LogPosition.ORIGIN);
+    }
+    acceptVoteRequest(voterId, peer);
+  }
+
+  void recordVoteRequest(VoteRequest.Partition vote) {
+    if (context.getVoterSet().find(vote.replicaId()) != null) {
+      Peer peer = getPeer(vote.replicaId());
+      peer.lastVoteRequest = vote;
+      acceptVoteRequest(vote.replicaId(), peer);
+    }
+  }
+
+  /** Records a bound. Any one covers the forgotten acknowledgements, so the lowest is kept. */
+  void recordLogEndBound(int voterId, LogPosition bound) {
+    Peer peer = getPeer(voterId);
+    if (peer.logEndBound == null || bound.compareTo(peer.logEndBound) < 0) {
+      peer.logEndBound = bound;
+    }
+  }
+
+  boolean hasEpoch(int voterId) {
+    return getPeer(voterId).epoch >= 0;
+  }
+
+  boolean hasSettledAnswer(int voterId) {
+    return getPeer(voterId).hasSettledAnswer;
+  }
+
+  boolean hasLogEnd(int voterId) {
+    return getPeer(voterId).logEndBound != null;
+  }
+
+  boolean isRecovering(int voterId) {
+    Peer peer = peers.get(voterId);
+    return peer != null && peer.isRecovering;
+  }
+
+  /** Returns the other voters for which {@code hasAnswered} is false. */
+  List<Integer> listMissing(IntPredicate hasAnswered) {
+    return listOtherIds().stream().filter(id -> !hasAnswered.test(id)).toList();
+  }
+
+  /**
+   * Returns whether the answers cover every epoch in which this node may have voted. A candidate
+   * persists its epoch before it asks, so all voters cover them. So do enough voters to overlap any
+   * majority in a node that has forgotten nothing, once every undecided candidacy has expired.
+   */
+  boolean coversEveryVote() {
+    VoterSet voterSet = context.getVoterSet();
+    int settledCount = listOtherIds().size() - listMissing(this::hasSettledAnswer).size();
+    return voterSet.size() > 0
+        && (listMissing(this::hasEpoch).isEmpty()
+            || settledCount > voterSet.size() - voterSet.getMajoritySize());
+  }
+
+  /** Returns the highest log end of all other voters, or null while one is unknown. */
+  @Nullable LogPosition findLogFloor() {
+    LogPosition floor = LogPosition.ORIGIN;
+    for (int voterId : listOtherIds()) {
+      LogPosition bound = getPeer(voterId).logEndBound;
+      if (bound == null) {
+        return null;
+      }
+      floor = bound.compareTo(floor) > 0 ? bound : floor;
+    }
+    return floor;
+  }
+
+  /** Takes the log end from a Vote request that cannot predate the peer's answered epoch's end. */
+  private void acceptVoteRequest(int voterId, Peer peer) {
+    VoteRequest.Partition vote = peer.lastVoteRequest;
+    // A binding request in the answered epoch may have been sent before the peer led that epoch.
+    if (vote != null
+        && peer.epoch >= 0
+        && vote.replicaEpoch() >= (vote.preVote() ? peer.epoch : peer.epoch + 1L)) {
+      recordLogEndBound(voterId, new LogPosition(vote.lastOffset(), vote.lastOffsetEpoch()));
+    }
+  }
+
+  private List<Integer> listOtherIds() {
+    return context.getVoterSet().voters().stream()
+        .map(Voter::nodeId)
+        .filter(id -> id != context.config().localId())
+        .toList();
+  }
+
+  private Peer getPeer(int voterId) {
+    return peers.computeIfAbsent(voterId, _ -> new Peer());
+  }
+}

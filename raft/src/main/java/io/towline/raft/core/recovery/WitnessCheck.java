@@ -1,0 +1,36 @@
+package io.towline.raft.core.recovery;
+
+import io.towline.raft.core.io.StoredState;
+import io.towline.raft.core.model.ElectionState;
+import io.towline.raft.core.model.Witness;
+import org.jspecify.annotations.Nullable;
+
+/** Compares a metadata directory with its witness. */
+public final class WitnessCheck {
+  private WitnessCheck() {}
+
+  /** Returns why the directory may lack a vote or an acknowledged record, or null if it cannot. */
+  public static @Nullable String findDoubt(StoredState stored) {
+    Witness witness = stored.witness();
+    if (witness == null) {
+      return "the directory has no valid witness";
+    }
+    if (witness.status() != Witness.Status.CURRENT) {
+      return "the witness has status " + witness.status();
+    }
+    ElectionState election = stored.election();
+    // A known leader rules out a second vote as well as the stored vote would.
+    boolean isVoteLost =
+        witness.epoch() == election.epoch()
+            && witness.votedId() >= 0
+            && election.votedKey() == null
+            && election.leaderId() == ElectionState.NO_LEADER;
+    if (witness.epoch() > election.epoch() || isVoteLost) {
+      return "%s is behind %s".formatted(election, witness);
+    }
+    if (witness.logEnd().compareTo(stored.log().end()) > 0) {
+      return "the log ends at %s, behind %s".formatted(stored.log().end(), witness);
+    }
+    return null;
+  }
+}

@@ -1,0 +1,106 @@
+package io.towline.raft.core.state;
+
+import io.towline.raft.core.model.RaftConfig;
+import io.towline.raft.core.runtime.ReplicaClock;
+import java.util.random.RandomGenerator;
+
+/**
+ * Decides when a voter without a leader starts its next round of pre-votes, and when a round ends.
+ * See journal/fast-failover.md.
+ */
+public final class ElectionTimer {
+  /** The delay between voters of adjacent rank that notice a failure at the same time. */
+  private static final int STAGGER_MS = 10;
+
+  /** The time that another voter gets to complete an election that it has begun. */
+  private static final int DEFERRAL_MS = 250;
+
+  private static final int BACKOFF_BASE_MS = 50;
+  private static final int MAX_BACKOFF_SHIFT = 10;
+
+  private final ReplicaClock clock;
+  private final RandomGenerator random;
+  private final RaftConfig.Timeouts timeouts;
+  private long deadlineMs;
+  private long earliestStartMs;
+  private int lostRoundCount;
+  private boolean hasDeferred;
+
+  ElectionTimer(ReplicaClock clock, RandomGenerator random, RaftConfig.Timeouts timeouts) {
+    this.clock = clock;
+    this.random = random;
+    this.timeouts = timeouts;
+  }
+
+  public boolean hasExpired() {
+    return clock.hasExpired(deadlineMs);
+  }
+
+  /** Waits for a random election timeout, which nothing shortens, and returns its length. */
+  public int startElectionTimeout() {
+    int timeoutMs = random.nextInt(timeouts.electionMs(), 2 * timeouts.electionMs());
+    deadlineMs = clock.getNowMs() + timeoutMs;
+    earliestStartMs = deadlineMs;
+    hasDeferred = false;
+    return timeoutMs;
+  }
+
+  /** Waits in proportion to {@code rank}, so that votes do not split. */
+  public void startRanked(int rank) {
+    deadlineMs = Math.max(earliestStartMs, clock.getNowMs() + (long) rank * STAGGER_MS);
+  }
+
+  /** Waits for the election of a preferred voter, and then in proportion to {@code rank}. */
+  public void startDeferred(int rank) {
+    earliestStartMs = clock.getNowMs() + DEFERRAL_MS;
+    deadlineMs = earliestStartMs + (long) rank * STAGGER_MS;
+  }
+
+  /** Waits for a random time that doubles with each lost round. */
+  public void startBackoff() {
+    int limitMs = BACKOFF_BASE_MS << Math.min(++lostRoundCount, MAX_BACKOFF_SHIFT);
+    limitMs = Math.clamp(timeouts.electionBackoffMaxMs(), 2, limitMs);
+    earliestStartMs = clock.getNowMs() + timeouts.retryBackoffMs();
+    deadlineMs = clock.getNowMs() + random.nextInt(limitMs / 2, limitMs);
+  }
+
+  /** Ends the current round soon: a denial suggests that silent voters will not rescue it. */
+  public void shortenRound() {
+    deadlineMs = Math.min(deadlineMs, clock.getNowMs() + DEFERRAL_MS);
+  }
+
+  /** Starts as soon as allowed, because this node's log is ahead of a campaigning voter's. */
+  public void expedite() {
+    deadlineMs = Math.min(deadlineMs, Math.max(earliestStartMs, clock.getNowMs()));
+  }
+
+  /**
+   * Returns whether the node may still give way to another voter. It does so once between its own
+   * rounds, so that a voter that campaigns without ever winning cannot prevent an election.
+   */
+  public boolean canDefer() {
+    return !hasDeferred;
+  }
+
+  /** Gives way to another voter's election, without shortening the current wait. */
+  public void defer(int rank) {
+    long previousDeadlineMs = deadlineMs;
+    long previousEarliestMs = earliestStartMs;
+    startDeferred(rank);
+    deadlineMs = Math.max(deadlineMs, previousDeadlineMs);
+    earliestStartMs = Math.max(earliestStartMs, previousEarliestMs);
+    hasDeferred = true;
+  }
+
+  /** Forgets past rounds, because the quorum has a working leader. */
+  public void reset() {
+    earliestStartMs = 0;
+    lostRoundCount = 0;
+    hasDeferred = false;
+  }
+
+  void clearDeadline() {
+    deadlineMs = 0;
+    earliestStartMs = 0;
+  }
+}

@@ -1,0 +1,363 @@
+package io.towline.raft.core.state;
+
+import io.towline.protocol.control.ControlRecord;
+import io.towline.protocol.control.ControlRecords;
+import io.towline.raft.core.io.DiskTask;
+import io.towline.raft.core.io.OutboundRequest;
+import io.towline.raft.core.log.ReplicaLog;
+import io.towline.raft.core.model.ElectionState;
+import io.towline.raft.core.model.Endpoint;
+import io.towline.raft.core.model.QuorumView;
+import io.towline.raft.core.model.RaftConfig;
+import io.towline.raft.core.model.RecoveryPhase;
+import io.towline.raft.core.model.ReplicaKey;
+import io.towline.raft.core.model.RoleName;
+import io.towline.raft.core.model.Voter;
+import io.towline.raft.core.model.VoterHistory;
+import io.towline.raft.core.model.Witness;
+import io.towline.raft.core.runtime.RequestTracker;
+import io.towline.raft.core.wire.LeaderHint;
+import io.towline.raft.core.wire.QuorumRequests;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The epoch, vote and role of the local node. Every transition is a method of this class. */
+public final class Replica {
+  private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+
+  private final ReplicaContext context;
+  private final RaftConfig config;
+  private final ReplicaLog log;
+  private final ElectionTimer timer;
+  private ElectionState election;
+  private Role role = new Role.Unattached();
+  private RequestTracker roleRequests;
+  private RecoveryPhase recoveryPhase = RecoveryPhase.CURRENT;
+  private @Nullable String recoveryStatus;
+  private @Nullable QuorumView view;
+  private boolean isShuttingDown;
+
+  /** Resumes from {@code stored}. A candidacy or leadership is never resumed. */
+  public Replica(ReplicaContext context, ElectionState stored) {
+    this.context = context;
+    config = context.config();
+    log = context.log();
+    timer = new ElectionTimer(context.clock(), context.random(), config.timeouts());
+    roleRequests = context.createTracker(OutboundRequest.Lane.CONTROL);
+    election = stored;
+    if (stored.epoch() < log.getEnd().epoch()) {
+      persist(new ElectionState(log.getEnd().epoch(), ElectionState.NO_LEADER, null));
+    } else if (stored.leaderId() == config.localId()) {
+      role = new Role.Resigned(List.of(), Set.of(), new HashSet<>(), new HashSet<>());
+    } else {
+      observeLeader(new LeaderHint(stored.epoch(), stored.leaderId(), List.of()));
+    }
+  }
+
+  public Role getRole() {
+    return role;
+  }
+
+  public ElectionState getElection() {
+    return election;
+  }
+
+  public int getEpoch() {
+    return election.epoch();
+  }
+
+  public ElectionTimer getTimer() {
+    return timer;
+  }
+
+  /** Returns the tracker whose requests are cancelled by the next change of role. */
+  public RequestTracker getRoleRequests() {
+    return roleRequests;
+  }
+
+  /** Returns the link to the leader, which outlives rounds of pre-votes; null if there is none. */
+  public @Nullable Follower findFollower() {
+    if (role instanceof Role.Prospective prospective) {
+      return prospective.follower();
+    }
+    return role instanceof Follower follower ? follower : null;
+  }
+
+  public boolean isLeaderAvailable() {
+    return role instanceof Leader
+        || (role instanceof Follower follower && !follower.isLeaderSuspected());
+  }
+
+  public boolean isShuttingDown() {
+    return isShuttingDown;
+  }
+
+  public void setShuttingDown() {
+    isShuttingDown = true;
+  }
+
+  public RecoveryPhase getRecoveryPhase() {
+    return recoveryPhase;
+  }
+
+  public void setRecoveryPhase(RecoveryPhase phase, @Nullable String status) {
+    recoveryPhase = phase;
+    recoveryStatus = status;
+  }
+
+  /** Returns the key under which the node fetches, which is anonymous if it cannot acknowledge. */
+  public ReplicaKey getFetchKey() {
+    return recoveryPhase.canAcknowledge() ? config.localKey() : QuorumRequests.ANONYMOUS;
+  }
+
+  /** Returns how many voters, not counting the failed leader, have a lower id. */
+  public int getRank() {
+    int rank = 0;
+    for (Voter voter : context.getVoterSet().voters()) {
+      if (voter.nodeId() < config.localId() && voter.nodeId() != election.leaderId()) {
+        rank++;
+      }
+    }
+    return rank;
+  }
+
+  /** Returns whether the node may start an election. */
+  public boolean canCampaign() {
+    if (!config.canVote() || isShuttingDown || recoveryPhase != RecoveryPhase.CURRENT) {
+      return false;
+    }
+    // Until its removal commits, the removed voter may hold the only log that can win.
+    VoterHistory previous = log.getVoterHistory().previous();
+    return context.isVoter()
+        || (previous != null
+            && !log.isVoterSetCommitted()
+            && previous.voterSet().contains(config.localKey()));
+  }
+
+  /** Stops voting and acknowledging, because the disk may lack a promise. */
+  public void beginRecovery(String reason) {
+    if (config.canVote() && !recoveryPhase.isRecovering()) {
+      LOG.info("Recovering before voting or acknowledging records: {}", reason);
+      setRecoveryPhase(RecoveryPhase.SURVEYING, "waiting for the epochs of the other voters");
+      context.outbox().persist(new DiskTask.SetWitnessStatus(Witness.Status.RECOVERING));
+      if (role instanceof Leader leader) {
+        resign(leader, -1, reason);
+      } else if (role instanceof Role.Prospective || role instanceof Role.Candidate) {
+        abandonRound();
+      }
+    }
+  }
+
+  /** Adopts a higher epoch or a leader that was unknown. A hint of a lower epoch is ignored. */
+  public void observeLeader(LeaderHint hint) {
+    int leaderId = hint.leaderId();
+    boolean isNewEpoch = hint.epoch() > election.epoch();
+    if (hint.epoch() < election.epoch() || (leaderId < 0 && !isNewEpoch)) {
+      return;
+    }
+    if (!isNewEpoch && election.leaderId() >= 0 && election.leaderId() != leaderId) {
+      LOG.error(
+          "Ignoring leader {} of epoch {}: local state is {}", leaderId, getEpoch(), election);
+      return;
+    }
+    if (leaderId == config.localId() && (isNewEpoch || election.leaderId() != leaderId)) {
+      beginRecovery("a peer knows this node as the leader of epoch " + hint.epoch());
+    }
+    Follower follower = isNewEpoch ? null : findFollower();
+    List<Endpoint> endpoints = leaderId == config.localId() ? List.of() : resolveEndpoints(hint);
+    if (endpoints.isEmpty()) {
+      if (isNewEpoch) {
+        becomeUnattached(hint.epoch());
+      }
+    } else if (follower == null) {
+      becomeFollower(hint.epoch(), leaderId, endpoints);
+    } else if (endpoints.size() > follower.getLeaderEndpoints().size()) {
+      follower.setLeaderEndpoints(endpoints);
+    }
+  }
+
+  /** Records a successful response from the leader, which ends any suspicion. */
+  public void confirmLeader(Follower follower) {
+    follower.recordResponse();
+    timer.reset();
+    if (role instanceof Role.Prospective) {
+      setRole(follower);
+    }
+  }
+
+  public void suspectLeader(Follower follower, String reason) {
+    if (!follower.isLeaderSuspected()) {
+      LOG.info("Suspecting leader {} of epoch {}: {}", follower.getLeaderId(), getEpoch(), reason);
+      follower.setLeaderSuspected();
+      timer.startRanked(getRank());
+    }
+  }
+
+  public void becomeProspective() {
+    timer.startElectionTimeout();
+    setRole(new Role.Prospective(createBallot(), findFollower()));
+  }
+
+  public void becomeCandidate(String reason) {
+    int epoch = Math.addExact(election.epoch(), 1);
+    LOG.info("Starting the election of epoch {} at {}: {}", epoch, log.getEnd(), reason);
+    persist(new ElectionState(epoch, ElectionState.NO_LEADER, config.localKey()));
+    long expiryMs = context.clock().getMonotonicMs() + timer.startElectionTimeout();
+    setRole(new Role.Candidate(createBallot(), expiryMs));
+  }
+
+  /** Ends a round of votes or pre-votes. The caller restarts the timer. */
+  public void abandonRound() {
+    Follower follower = findFollower();
+    timer.clearDeadline();
+    setRole(follower == null ? new Role.Unattached() : follower);
+  }
+
+  public void grantVote(ReplicaKey candidate) {
+    if (election.votedKey() == null) {
+      LOG.info("Voting for node {} in epoch {}", candidate.nodeId(), election.epoch());
+      persist(new ElectionState(election.epoch(), ElectionState.NO_LEADER, candidate));
+      setRole(new Role.Unattached());
+      timer.startElectionTimeout();
+    }
+  }
+
+  /** Treats the vote in the current epoch as used, because it may have been forgotten. */
+  public void closeEpoch() {
+    // A known leader already rules out a vote, and epoch 0 has no election.
+    if (election.epoch() > 0 && election.leaderId() < 0) {
+      persist(new ElectionState(election.epoch(), ElectionState.NO_LEADER, config.localKey()));
+    }
+  }
+
+  /** Takes the leadership; the caller appends the first record of the epoch. */
+  public Leader becomeLeader() {
+    LOG.info("Elected leader of epoch {} at {}", election.epoch(), log.getEnd());
+    persist(new ElectionState(election.epoch(), config.localId(), null));
+    var leader = new Leader(config.localKey(), log.getEnd().endOffset());
+    timer.reset();
+    setRole(leader);
+    return leader;
+  }
+
+  /** Appends one control batch, whose voter set applies at once. */
+  public void appendControlRecords(Leader leader, List<ControlRecord> records) {
+    long timestampMs = context.clock().getWallClockMs();
+    log.appendAsLeader(getEpoch(), ControlRecords.buildBatch(0, getEpoch(), timestampMs, records));
+    leader.setVoterSet(context.getVoterSet(), context.clock().getNowMs());
+  }
+
+  /** Gives up the leadership, naming {@code successorId} first unless it is -1. */
+  public void resign(Leader leader, int successorId, String reason) {
+    LOG.info("Resigning as leader of epoch {}: {}", election.epoch(), reason);
+    Set<Integer> followerIds =
+        leader.getOtherVoters().stream()
+            .filter(VoterProgress::hasFetched)
+            .map(voter -> voter.getKey().nodeId())
+            .collect(Collectors.toSet());
+    List<ReplicaKey> successors = leader.rankSuccessors(successorId);
+    setRole(new Role.Resigned(successors, followerIds, new HashSet<>(), new HashSet<>()));
+    timer.startElectionTimeout();
+  }
+
+  /** Returns the current state: the same object for as long as nothing in it changes. */
+  public QuorumView getView() {
+    Follower follower = findFollower();
+    List<Endpoint> endpoints = follower == null ? List.of() : follower.getLeaderEndpoints();
+    long highWatermark = log.getHighWatermark();
+    boolean isCaughtUp =
+        follower != null
+            && follower.hasLeaderContact()
+            && recoveryPhase == RecoveryPhase.CURRENT
+            && follower.getLeaderHighWatermark() >= 0
+            && follower.getLeaderHighWatermark() <= highWatermark;
+    if (role instanceof Leader leader) {
+      highWatermark = leader.getHighWatermark();
+      isCaughtUp = highWatermark >= 0;
+    }
+    if (role instanceof Leader || role instanceof Role.Resigned) {
+      endpoints = config.localEndpoints();
+    }
+    var current =
+        new QuorumView(
+            getRoleName(),
+            election,
+            endpoints,
+            isLeaderAvailable(),
+            highWatermark,
+            log.getView(),
+            log.getVoterHistory(),
+            isCaughtUp,
+            recoveryPhase,
+            recoveryStatus);
+    if (view == null || !view.equals(current)) {
+      view = current;
+    }
+    return view;
+  }
+
+  private RoleName getRoleName() {
+    return switch (role) {
+      case Role.Unattached _ -> RoleName.UNATTACHED;
+      case Role.Prospective _ -> RoleName.PROSPECTIVE;
+      case Role.Candidate _ -> RoleName.CANDIDATE;
+      case Role.Resigned _ -> RoleName.RESIGNED;
+      case Follower _ -> RoleName.FOLLOWER;
+      case Leader _ -> RoleName.LEADER;
+    };
+  }
+
+  private void becomeUnattached(int epoch) {
+    // A higher epoch means that an election is in progress, which gets time to finish.
+    timer.startDeferred(getRank());
+    persist(new ElectionState(epoch, ElectionState.NO_LEADER, null));
+    setRole(new Role.Unattached());
+  }
+
+  private void becomeFollower(int epoch, int leaderId, List<Endpoint> endpoints) {
+    LOG.info("Following leader {} in epoch {}", leaderId, epoch);
+    // Stock would resume a stored vote for itself as a candidacy.
+    boolean isVoteKept = epoch == election.epoch() && election.getVotedId() != config.localId();
+    persist(new ElectionState(epoch, leaderId, isVoteKept ? election.votedKey() : null));
+    timer.reset();
+    setRole(new Follower(leaderId, endpoints, context.createTracker(OutboundRequest.Lane.FETCH)));
+  }
+
+  /** Returns the leader's endpoints from the hint or else the voter set; empty if unusable. */
+  private List<Endpoint> resolveEndpoints(LeaderHint hint) {
+    if (hint.leaderId() >= 0 && Endpoint.find(hint.endpoints(), config.listenerName()) != null) {
+      return hint.endpoints();
+    }
+    Voter voter = context.getVoterSet().find(hint.leaderId());
+    return voter == null || context.findPeerEndpoint(voter) == null ? List.of() : voter.endpoints();
+  }
+
+  private Ballot createBallot() {
+    return new Ballot(context.getVoterSet(), config.localKey());
+  }
+
+  private void setRole(Role next) {
+    Follower previousFollower = findFollower();
+    role = next;
+    if (previousFollower != null && !previousFollower.equals(findFollower())) {
+      previousFollower.getFetches().cancel();
+    }
+    roleRequests.cancel();
+    roleRequests = context.createTracker(OutboundRequest.Lane.CONTROL);
+  }
+
+  private void persist(ElectionState next) {
+    if (!next.equals(election)) {
+      election = next;
+      VoterHistory history = log.getVoterHistory();
+      context
+          .outbox()
+          .persist(new DiskTask.WriteElection(next, history.kraftVersion(), history.voterSet()));
+    }
+  }
+}

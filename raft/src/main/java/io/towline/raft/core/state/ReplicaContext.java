@@ -1,0 +1,71 @@
+package io.towline.raft.core.state;
+
+import static java.util.Objects.requireNonNull;
+
+import io.towline.raft.core.io.OutboundRequest;
+import io.towline.raft.core.log.ReplicaLog;
+import io.towline.raft.core.model.Endpoint;
+import io.towline.raft.core.model.RaftConfig;
+import io.towline.raft.core.model.Voter;
+import io.towline.raft.core.model.VoterSet;
+import io.towline.raft.core.runtime.DiskQueue;
+import io.towline.raft.core.runtime.Outbox;
+import io.towline.raft.core.runtime.ReplicaClock;
+import io.towline.raft.core.runtime.RequestTracker;
+import io.towline.raft.core.wire.QuorumRequests;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** The collaborators that every part of the core shares. */
+public record ReplicaContext(
+    RaftConfig config,
+    ReplicaClock clock,
+    RandomGenerator random,
+    DiskQueue disk,
+    Outbox outbox,
+    QuorumRequests requests,
+    ReplicaLog log) {
+
+  public RequestTracker createTracker(OutboundRequest.Lane lane) {
+    return new RequestTracker(outbox, clock, lane, config.timeouts().retryBackoffMs());
+  }
+
+  public VoterSet getVoterSet() {
+    return log.getVoterHistory().voterSet();
+  }
+
+  public boolean isVoter() {
+    return config.canVote() && getVoterSet().contains(config.localKey());
+  }
+
+  /** Returns the address on which this node reaches {@code voter}; null for itself or if none. */
+  public @Nullable Endpoint findPeerEndpoint(Voter voter) {
+    return voter.nodeId() == config.localId()
+        ? null
+        : Endpoint.find(voter.endpoints(), config.listenerName());
+  }
+
+  public @Nullable Endpoint findPeerEndpoint(int voterId) {
+    Voter voter = getVoterSet().find(voterId);
+    return voter == null ? null : findPeerEndpoint(voter);
+  }
+
+  /** Returns the address on which this node reaches the leader of {@code follower}. */
+  public Endpoint getLeaderEndpoint(Follower follower) {
+    return requireNonNull(Endpoint.find(follower.getLeaderEndpoints(), config.listenerName()));
+  }
+
+  /** Returns the local node as an entry of a dynamic voter set. */
+  public Voter describeLocalVoter() {
+    return new Voter(config.localKey(), config.localEndpoints(), (short) 0, (short) 1);
+  }
+
+  /** Returns whether the dynamic voter set has other listeners or versions for this node. */
+  public boolean isLocalVoterOutdated() {
+    Voter listed = getVoterSet().find(config.localId());
+    return log.getVoterHistory().kraftVersion() > 0
+        && listed != null
+        && listed.key().equals(config.localKey())
+        && !listed.isEquivalent(describeLocalVoter());
+  }
+}

@@ -1,0 +1,73 @@
+package io.towline.raft.core.state;
+
+import io.towline.raft.core.model.ReplicaKey;
+import io.towline.raft.core.model.ReplicaProgress;
+
+/** What the leader knows about one other voter. */
+public final class VoterProgress {
+  private ReplicaProgress progress;
+  private long matchOffset = -1;
+  private long lastContactMs;
+  private long nextAnnouncementMs;
+  private boolean hasFetched;
+  private boolean hasShownIdleCadence;
+
+  VoterProgress(ReplicaKey key, long nowMs) {
+    progress = ReplicaProgress.createUnknown(key);
+    lastContactMs = nowMs;
+  }
+
+  public ReplicaKey getKey() {
+    return progress.key();
+  }
+
+  public ReplicaProgress getProgress() {
+    return progress;
+  }
+
+  /** Returns the end of the leader's records that are durable on the voter, or -1. */
+  public long getMatchOffset() {
+    return matchOffset;
+  }
+
+  public long getLastContactMs() {
+    return lastContactMs;
+  }
+
+  public boolean hasFetched() {
+    return hasFetched;
+  }
+
+  public void recordContact(long nowMs, long nextAnnouncementMs) {
+    hasFetched = true;
+    lastContactMs = nowMs;
+    this.nextAnnouncementMs = nextAnnouncementMs;
+  }
+
+  public void recordValidFetch(long fetchOffset, long leaderEndOffset, long wallClockMs) {
+    matchOffset = fetchOffset;
+    progress = progress.withFetch(fetchOffset, leaderEndOffset, wallClockMs);
+  }
+
+  /** Forgets an acknowledgement that a Fetch from outside the leader's log contradicts. */
+  public void recordInvalidFetch() {
+    matchOffset = -1;
+  }
+
+  /** Returns when BeginQuorumEpoch is due. */
+  public long getNextAnnouncementMs() {
+    return nextAnnouncementMs;
+  }
+
+  public void setNextAnnouncementMs(long nextAnnouncementMs) {
+    this.nextAnnouncementMs = nextAnnouncementMs;
+  }
+
+  public boolean hasShownIdleCadence() {
+    return hasShownIdleCadence;
+  }
+
+  public void setShownIdleCadence(boolean hasShownIdleCadence) {
+    this.hasShownIdleCadence = hasShownIdleCadence;
+  }
+}

@@ -1,0 +1,120 @@
+package io.towline.raft.core.voters;
+
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Request;
+import io.towline.protocol.Response;
+import io.towline.protocol.message.quorum.AddRaftVoterRequest;
+import io.towline.protocol.message.quorum.AddRaftVoterResponse;
+import io.towline.protocol.message.quorum.RemoveRaftVoterRequest;
+import io.towline.protocol.message.quorum.RemoveRaftVoterResponse;
+import io.towline.protocol.message.quorum.UpdateRaftVoterRequest;
+import io.towline.protocol.message.quorum.UpdateRaftVoterResponse;
+import io.towline.raft.core.io.OutboundRequest;
+import io.towline.raft.core.model.RaftConfig;
+import io.towline.raft.core.model.Voter;
+import io.towline.raft.core.runtime.RequestTracker;
+import io.towline.raft.core.state.Follower;
+import io.towline.raft.core.state.Replica;
+import io.towline.raft.core.state.ReplicaContext;
+import io.towline.raft.core.wire.Listeners;
+import java.util.function.Consumer;
+
+/** Asks the leader to update, or with auto-join to add, the local node's entry in the voter set. */
+public final class MembershipClient {
+  private final ReplicaContext context;
+  private final RaftConfig config;
+  private final Replica replica;
+  private final RequestTracker requests;
+
+  /** The last epoch whose static leader has this node's report, or cannot take one. */
+  private int reportedEpoch = -1;
+
+  public MembershipClient(ReplicaContext context, Replica replica) {
+    this.context = context;
+    this.replica = replica;
+    config = context.config();
+    requests = context.createTracker(OutboundRequest.Lane.CONTROL);
+  }
+
+  public void poll() {
+    if (!config.canVote()
+        || !(replica.getRole() instanceof Follower follower)
+        || !replica.getView().isCaughtUp()
+        || replica.isShuttingDown()) {
+      return;
+    }
+    boolean isDynamic = context.log().getVoterHistory().kraftVersion() > 0;
+    if (context.isVoter()) {
+      boolean isDue =
+          isDynamic ? context.isLocalVoterOutdated() : reportedEpoch < replica.getEpoch();
+      if (isDue && requests.isReady(follower.getLeaderId())) {
+        sendUpdate(follower);
+      }
+    } else if (isDynamic
+        && config.isAutoJoinEnabled()
+        && requests.isReady(follower.getLeaderId())) {
+      sendJoin(follower);
+    }
+  }
+
+  private void sendUpdate(Follower follower) {
+    int epoch = replica.getEpoch();
+    Voter local = context.describeLocalVoter();
+    var request =
+        new UpdateRaftVoterRequest(
+            config.clusterId(),
+            epoch,
+            config.localId(),
+            config.localKey().directoryId(),
+            Listeners.toListeners(local.endpoints()),
+            new UpdateRaftVoterRequest.VersionRange(
+                local.minKraftVersion(), local.maxKraftVersion()));
+    send(
+        follower,
+        request,
+        UpdateRaftVoterResponse.class,
+        response -> {
+          if (response.errorCode() == ErrorCode.NONE.code()
+              || response.errorCode() == ErrorCode.UNSUPPORTED_VERSION.code()) {
+            reportedEpoch = epoch;
+          }
+        });
+  }
+
+  private void sendJoin(Follower follower) {
+    Voter replaced = context.getVoterSet().find(config.localId());
+    if (replaced != null) {
+      var request =
+          new RemoveRaftVoterRequest(
+              config.clusterId(), config.localId(), replaced.key().directoryId());
+      send(follower, request, RemoveRaftVoterResponse.class, _ -> {});
+    } else {
+      var request =
+          new AddRaftVoterRequest(
+              config.clusterId(),
+              config.timeouts().requestMs(),
+              config.localId(),
+              config.localKey().directoryId(),
+              Listeners.toListeners(config.localEndpoints()),
+              /* ackWhenCommitted= */ false);
+      send(follower, request, AddRaftVoterResponse.class, _ -> {});
+    }
+  }
+
+  /** Sends at most one request to a leader in each fetch timeout, whatever the outcome. */
+  private <R extends Response> void send(
+      Follower follower, Request<R> request, Class<R> responseType, Consumer<R> onResponse) {
+    int leaderId = follower.getLeaderId();
+    int periodMs = config.timeouts().fetchMs();
+    requests.send(
+        leaderId,
+        context.getLeaderEndpoint(follower),
+        request,
+        responseType,
+        response -> {
+          requests.delay(leaderId, periodMs);
+          onResponse.accept(response);
+        },
+        _ -> requests.delay(leaderId, periodMs));
+  }
+}

@@ -1,0 +1,141 @@
+package io.towline.raft.core.wire;
+
+import io.towline.protocol.Uuid;
+import io.towline.protocol.message.common.ApiVersionsRequest;
+import io.towline.protocol.message.fetch.FetchRequest;
+import io.towline.protocol.message.quorum.BeginQuorumEpochRequest;
+import io.towline.protocol.message.quorum.DescribeQuorumRequest;
+import io.towline.protocol.message.quorum.EndQuorumEpochRequest;
+import io.towline.protocol.message.quorum.FetchSnapshotRequest;
+import io.towline.protocol.message.quorum.SnapshotId;
+import io.towline.protocol.message.quorum.VoteRequest;
+import io.towline.raft.LogPosition;
+import io.towline.raft.core.model.Endpoint;
+import io.towline.raft.core.model.RaftConfig;
+import io.towline.raft.core.model.ReplicaKey;
+import java.util.List;
+
+/** Builds the requests of one replica, with the field values that stock sends. */
+public final class QuorumRequests {
+  public static final int FETCH_MAX_WAIT_MS = 500;
+
+  /** The key of a Fetch that acknowledges nothing, because no leader tracks it. */
+  public static final ReplicaKey ANONYMOUS = new ReplicaKey(-1, Uuid.ZERO);
+
+  public static final DescribeQuorumRequest DESCRIBE_QUORUM =
+      new DescribeQuorumRequest(
+          List.of(
+              new DescribeQuorumRequest.Topic(
+                  MetadataPartition.TOPIC_NAME,
+                  List.of(new DescribeQuorumRequest.Partition(MetadataPartition.INDEX)))));
+
+  /** Asks a new voter for its features, which are omitted below version 4. */
+  public static final ApiVersionsRequest API_VERSIONS =
+      new ApiVersionsRequest("apache-kafka-java", "4.4.0", null, -1);
+
+  private final RaftConfig config;
+
+  public QuorumRequests(RaftConfig config) {
+    this.config = config;
+  }
+
+  public VoteRequest buildVote(ReplicaKey voter, int epoch, LogPosition logEnd, boolean isPreVote) {
+    var partition =
+        new VoteRequest.Partition(
+            MetadataPartition.INDEX,
+            epoch,
+            config.localId(),
+            config.localKey().directoryId(),
+            voter.directoryId(),
+            logEnd.epoch(),
+            logEnd.endOffset(),
+            isPreVote);
+    return new VoteRequest(
+        config.clusterId(),
+        voter.nodeId(),
+        List.of(new VoteRequest.Topic(MetadataPartition.TOPIC_NAME, List.of(partition))));
+  }
+
+  public BeginQuorumEpochRequest buildBeginEpoch(ReplicaKey voter, int epoch) {
+    var partition =
+        new BeginQuorumEpochRequest.Partition(
+            MetadataPartition.INDEX, voter.directoryId(), config.localId(), epoch);
+    return new BeginQuorumEpochRequest(
+        config.clusterId(),
+        voter.nodeId(),
+        List.of(
+            new BeginQuorumEpochRequest.Topic(MetadataPartition.TOPIC_NAME, List.of(partition))),
+        Listeners.toListeners(config.localEndpoints()));
+  }
+
+  public EndQuorumEpochRequest buildEndEpoch(
+      int epoch, List<ReplicaKey> successors, List<Endpoint> leaderEndpoints) {
+    var partition =
+        new EndQuorumEpochRequest.Partition(
+            MetadataPartition.INDEX,
+            config.localId(),
+            epoch,
+            successors.stream().mapToInt(ReplicaKey::nodeId).toArray(),
+            successors.stream()
+                .map(key -> new EndQuorumEpochRequest.Candidate(key.nodeId(), key.directoryId()))
+                .toList());
+    return new EndQuorumEpochRequest(
+        config.clusterId(),
+        List.of(new EndQuorumEpochRequest.Topic(MetadataPartition.TOPIC_NAME, List.of(partition))),
+        Listeners.toListeners(leaderEndpoints));
+  }
+
+  public FetchRequest buildFetch(
+      ReplicaKey sender, int epoch, LogPosition logEnd, long highWatermark) {
+    return buildFetch(sender, epoch, logEnd, highWatermark, FETCH_MAX_WAIT_MS);
+  }
+
+  /** Returns a Fetch that every role answers at once with its epoch and leader. */
+  public FetchRequest buildProbe() {
+    return buildFetch(ANONYMOUS, 0, LogPosition.ORIGIN, -1, 0);
+  }
+
+  public FetchSnapshotRequest buildFetchSnapshot(
+      ReplicaKey sender, int epoch, LogPosition snapshotId, long position) {
+    var partition =
+        new FetchSnapshotRequest.Partition(
+            MetadataPartition.INDEX,
+            epoch,
+            new SnapshotId(snapshotId.endOffset(), snapshotId.epoch()),
+            position,
+            sender.directoryId());
+    return new FetchSnapshotRequest(
+        sender.nodeId(),
+        config.fetchSnapshotMaxBytes(),
+        List.of(new FetchSnapshotRequest.Topic(MetadataPartition.TOPIC_NAME, List.of(partition))),
+        config.clusterId());
+  }
+
+  private FetchRequest buildFetch(
+      ReplicaKey sender, int epoch, LogPosition logEnd, long highWatermark, int maxWaitMs) {
+    var partition =
+        new FetchRequest.Partition(
+            MetadataPartition.INDEX,
+            epoch,
+            logEnd.endOffset(),
+            logEnd.epoch(),
+            /* logStartOffset= */ -1,
+            /* partitionMaxBytes= */ 0,
+            sender.directoryId(),
+            highWatermark);
+    // Both id fields are set, and the negotiated version encodes one of them.
+    return new FetchRequest(
+        sender.nodeId(),
+        maxWaitMs,
+        /* minBytes= */ 0,
+        config.fetchMaxBytes(),
+        /* isolationLevel= */ (byte) 0,
+        /* sessionId= */ 0,
+        /* sessionEpoch= */ -1,
+        List.of(new FetchRequest.Topic("", Uuid.METADATA_TOPIC_ID, List.of(partition))),
+        List.of(),
+        /* rackId= */ "",
+        config.clusterId(),
+        new FetchRequest.ReplicaState(sender.nodeId(), -1));
+  }
+}

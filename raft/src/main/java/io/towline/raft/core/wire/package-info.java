@@ -1,0 +1,5 @@
+/** Construction and inspection of quorum messages. */
+@NullMarked
+package io.towline.raft.core.wire;
+
+import org.jspecify.annotations.NullMarked;
