@@ -14,6 +14,7 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.handler.ssl.SslHandshakeTimeoutException;
 import io.towline.network.ConnectionException;
 import io.towline.network.ConnectionException.Reason;
+import io.towline.network.RequestSender;
 import io.towline.network.VersionRange;
 import io.towline.network.sasl.SaslClientConfig;
 import io.towline.network.sasl.SaslClientExchange;
@@ -216,10 +217,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
   private void negotiateVersions(VersionRange versions) {
     sendHandshake(
-        VersionNegotiation.REQUEST,
+        RequestSender.VERSIONS_REQUEST,
         versions,
         response -> {
-          Map<ApiKey, VersionRange> ranges = VersionNegotiation.getRanges(response);
+          Map<ApiKey, VersionRange> ranges = VersionRange.readRanges(response);
           if (response.errorCode() == ErrorCode.NONE.code()) {
             peerVersions = ranges;
             authenticate();

@@ -1,22 +1,15 @@
 package io.towline.network.transport;
 
-import io.towline.network.VersionRange;
 import io.towline.protocol.Api;
-import io.towline.protocol.ApiKey;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.WireWriter;
 import io.towline.protocol.message.common.ApiVersionsRequest;
 import io.towline.protocol.message.common.ApiVersionsResponse;
 import java.nio.ByteBuffer;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
 
 /** The parts of ApiVersions that belong to a connection rather than to a node's features. */
 final class VersionNegotiation {
-  /** Stock's values, so that the opening frame of a connection has exactly stock's bytes. */
-  static final ApiVersionsRequest REQUEST =
-      new ApiVersionsRequest("apache-kafka-java", "4.4.0", null, -1);
 
   private static final Api<ApiVersionsRequest, ApiVersionsResponse> API =
       Api.forRequestType(ApiVersionsRequest.class);
@@ -46,16 +39,5 @@ final class VersionNegotiation {
         frame.limit() >= Integer.BYTES + Short.BYTES
             && frame.getShort(Integer.BYTES) == ErrorCode.UNSUPPORTED_VERSION.code();
     return isRefusal ? FALLBACK_VERSION : requestVersion;
-  }
-
-  static Map<ApiKey, VersionRange> getRanges(ApiVersionsResponse response) {
-    var ranges = new EnumMap<ApiKey, VersionRange>(ApiKey.class);
-    for (ApiVersionsResponse.ApiVersion entry : response.apiKeys()) {
-      ApiKey key = ApiKey.findById(entry.apiKey());
-      if (key != null) {
-        ranges.put(key, new VersionRange(entry.minVersion(), entry.maxVersion()));
-      }
-    }
-    return ranges;
   }
 }

@@ -1,0 +1,271 @@
+package io.towline.broker.admin;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.Unpooled;
+import io.towline.config.Config;
+import io.towline.config.NodeSettings;
+import io.towline.metadata.MetadataImage;
+import io.towline.metadata.Partition;
+import io.towline.metadata.Topic;
+import io.towline.network.Authorizer;
+import io.towline.network.Caller;
+import io.towline.network.Exchange;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Uuid;
+import io.towline.protocol.acl.AclOperation;
+import io.towline.protocol.acl.ResourceType;
+import io.towline.protocol.message.client.MetadataRequest;
+import io.towline.protocol.message.client.MetadataResponse;
+import io.towline.protocol.message.client.MetadataResponseBuilder;
+import io.towline.protocol.message.client.MetadataResponseCodec;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Answers Metadata, and starts the creation of requested topics that do not exist. */
+final class MetadataHandler {
+  private static final int FIRST_VERSION_WITH_LISTENER_ERROR = 6;
+  private static final int FIRST_VERSION_WITH_TOPIC_IDS = 12;
+
+  /** A larger response is built off the event loop, where it would delay produce requests. */
+  private static final int MAX_INLINE_PARTITIONS = 2000;
+
+  private final int brokerId;
+  private final String clusterId;
+  private final boolean createsTopics;
+  private final Supplier<MetadataImage> images;
+  private final TopicCreator topicCreator;
+  private final Executor backgroundExecutor;
+
+  MetadataHandler(
+      Config config,
+      String clusterId,
+      Supplier<MetadataImage> images,
+      TopicCreator topicCreator,
+      Executor backgroundExecutor) {
+    this.clusterId = clusterId;
+    this.images = images;
+    this.topicCreator = topicCreator;
+    this.backgroundExecutor = backgroundExecutor;
+    brokerId = config.get(NodeSettings.NODE_ID);
+    createsTopics = config.get(AdminSettings.AUTO_CREATE_TOPICS);
+  }
+
+  void handle(Exchange<MetadataRequest, MetadataResponse> exchange) {
+    var view = new ClusterView(images.get(), exchange.listenerName());
+    List<MetadataRequest.Topic> requested = exchange.request().topics();
+    List<MetadataRequest.Topic> selection =
+        requested != null && requested.isEmpty() && exchange.version() == 0 ? null : requested;
+    if (estimatePartitionCount(view.image(), selection) <= MAX_INLINE_PARTITIONS) {
+      exchange.sendResponse(createResponse(exchange, view, selection));
+      return;
+    }
+    backgroundExecutor.execute(() ->
+        exchange.sendEncodedResponse(
+            Unpooled.wrappedBuffer(
+                MetadataResponseCodec.INSTANCE.encode(
+                    createResponse(exchange, view, selection), exchange.version()))));
+  }
+
+  private static long estimatePartitionCount(
+      MetadataImage image, @Nullable List<MetadataRequest.Topic> selection) {
+    if (selection == null) {
+      return image.partitionCount();
+    }
+    long count = 0;
+    for (MetadataRequest.Topic requested : selection) {
+      Topic topic =
+          requested.name() == null
+              ? image.getTopic(requested.topicId())
+              : image.getTopic(requested.name());
+      count += topic == null ? 1 : topic.partitionCount();
+    }
+    return count;
+  }
+
+  /** A null {@code selection} stands for every topic that the caller may describe. */
+  private MetadataResponse createResponse(
+      Exchange<MetadataRequest, MetadataResponse> exchange,
+      ClusterView view,
+      @Nullable List<MetadataRequest.Topic> selection) {
+    if (selection != null
+        && selection.stream().anyMatch(topic -> !isValid(topic, exchange.version()))) {
+      List<MetadataResponse.Topic> errors =
+          selection.stream()
+              .map(topic ->
+                  createError(
+                      ErrorCode.INVALID_REQUEST,
+                      Objects.toString(topic.name(), ""),
+                      topic.topicId()))
+              .toList();
+      return new MetadataResponseBuilder()
+          .setTopics(errors)
+          .setErrorCode(ErrorCode.INVALID_REQUEST.code())
+          .build();
+    }
+    return new MetadataResponse(
+        0,
+        view.listBrokers(
+            false,
+            (broker, endpoint) ->
+                new MetadataResponse.Broker(
+                    broker.id(), endpoint.host(), endpoint.port(), broker.rack())),
+        clusterId,
+        view.selectAdminBroker(brokerId),
+        describeTopics(exchange, view, selection),
+        ClusterView.getClusterOperations(
+            exchange.caller(), exchange.request().includeClusterAuthorizedOperations()),
+        ErrorCode.NONE.code());
+  }
+
+  private static boolean isValid(MetadataRequest.Topic topic, short version) {
+    boolean hasId = !topic.topicId().equals(Uuid.ZERO);
+    return hasId ? version >= FIRST_VERSION_WITH_TOPIC_IDS : topic.name() != null;
+  }
+
+  private List<MetadataResponse.Topic> describeTopics(
+      Exchange<MetadataRequest, MetadataResponse> exchange,
+      ClusterView view,
+      @Nullable List<MetadataRequest.Topic> selection) {
+    var topics = new ArrayList<MetadataResponse.Topic>();
+    if (selection == null) {
+      for (Topic topic : view.image().getTopics()) {
+        if (exchange.caller().isAllowed(AclOperation.DESCRIBE, ResourceType.TOPIC, topic.name())) {
+          topics.add(describeTopic(exchange, view, topic));
+        }
+      }
+      return topics;
+    }
+    // If any topic is selected by id, names are ignored.
+    List<Uuid> ids =
+        selection.stream()
+            .map(MetadataRequest.Topic::topicId)
+            .filter(id -> !id.equals(Uuid.ZERO))
+            .distinct()
+            .toList();
+    if (!ids.isEmpty()) {
+      return ids.stream().map(id -> describeById(exchange, view, id)).toList();
+    }
+    var namesToCreate = new ArrayList<String>();
+    selection.stream()
+        .map(topic -> requireNonNull(topic.name()))
+        .distinct()
+        .forEach(name -> topics.add(describeByName(exchange, view, name, namesToCreate)));
+    if (!namesToCreate.isEmpty()) {
+      topicCreator.createForClient(namesToCreate, exchange);
+    }
+    return topics;
+  }
+
+  private static MetadataResponse.Topic describeById(
+      Exchange<MetadataRequest, MetadataResponse> exchange, ClusterView view, Uuid id) {
+    Topic topic = view.image().getTopic(id);
+    if (topic == null) {
+      return createError(ErrorCode.UNKNOWN_TOPIC_ID, null, id);
+    }
+    return exchange.caller().authorize(AclOperation.DESCRIBE, ResourceType.TOPIC, topic.name())
+        ? describeTopic(exchange, view, topic)
+        : createError(ErrorCode.TOPIC_AUTHORIZATION_FAILED, null, id);
+  }
+
+  private MetadataResponse.Topic describeByName(
+      Exchange<MetadataRequest, MetadataResponse> exchange,
+      ClusterView view,
+      String name,
+      List<String> namesToCreate) {
+    Caller caller = exchange.caller();
+    if (!caller.authorize(AclOperation.DESCRIBE, ResourceType.TOPIC, name)) {
+      return createError(ErrorCode.TOPIC_AUTHORIZATION_FAILED, name, Uuid.ZERO);
+    }
+    Topic topic = view.image().getTopic(name);
+    if (topic != null) {
+      return describeTopic(exchange, view, topic);
+    }
+    ErrorCode error = ClusterView.getMissingTopicError(name);
+    if (createsTopics && exchange.request().allowAutoTopicCreation()) {
+      if (!caller.isAllowed(AclOperation.CREATE, ResourceType.CLUSTER, Authorizer.CLUSTER_NAME)
+          && !caller.authorize(AclOperation.CREATE, ResourceType.TOPIC, name)) {
+        return createError(ErrorCode.TOPIC_AUTHORIZATION_FAILED, name, Uuid.ZERO);
+      }
+      // An internal topic needs the settings that its coordinator creates it with.
+      if (error == ErrorCode.UNKNOWN_TOPIC_OR_PARTITION && !ClusterView.isInternal(name)) {
+        namesToCreate.add(name);
+      }
+    }
+    return new MetadataResponse.Topic(
+        error.code(),
+        name,
+        Uuid.ZERO,
+        ClusterView.isInternal(name),
+        List.of(),
+        getOperations(exchange, name));
+  }
+
+  private static MetadataResponse.Topic describeTopic(
+      Exchange<MetadataRequest, MetadataResponse> exchange, ClusterView view, Topic topic) {
+    var partitions = new ArrayList<MetadataResponse.Partition>(topic.partitionCount());
+    for (int index = 0; index < topic.partitionCount(); index++) {
+      partitions.add(
+          describePartition(view, index, topic.requirePartition(index), exchange.version()));
+    }
+    return new MetadataResponse.Topic(
+        ErrorCode.NONE.code(),
+        topic.name(),
+        topic.id(),
+        ClusterView.isInternal(topic.name()),
+        partitions,
+        getOperations(exchange, topic.name()));
+  }
+
+  private static MetadataResponse.Partition describePartition(
+      ClusterView view, int index, Partition partition, short version) {
+    // Version 0 cannot name a broker that the response does not list.
+    int[] replicas =
+        version == 0
+            ? Arrays.stream(partition.replicas()).filter(view::isLive).toArray()
+            : partition.replicas();
+    int[] isr =
+        version == 0
+            ? Arrays.stream(partition.isr()).filter(view::isLive).toArray()
+            : partition.isr();
+    int leaderId = view.getLeaderId(partition);
+    ErrorCode error =
+        replicas.length < partition.replicas().length
+            ? ErrorCode.REPLICA_NOT_AVAILABLE
+            : ErrorCode.NONE;
+    if (leaderId == Partition.NO_LEADER) {
+      boolean lacksListener =
+          partition.hasLeader() && view.image().getBroker(partition.leader()) != null;
+      error =
+          lacksListener && version >= FIRST_VERSION_WITH_LISTENER_ERROR
+              ? ErrorCode.LISTENER_NOT_FOUND
+              : ErrorCode.LEADER_NOT_AVAILABLE;
+    }
+    return new MetadataResponse.Partition(
+        error.code(),
+        index,
+        leaderId,
+        partition.leaderEpoch(),
+        replicas,
+        isr,
+        view.getOfflineReplicas(partition));
+  }
+
+  private static int getOperations(
+      Exchange<MetadataRequest, MetadataResponse> exchange, String topicName) {
+    return exchange.request().includeTopicAuthorizedOperations()
+        ? exchange.caller().getAuthorizedOperations(ResourceType.TOPIC, topicName)
+        : ClusterView.OPERATIONS_OMITTED;
+  }
+
+  private static MetadataResponse.Topic createError(
+      ErrorCode error, @Nullable String name, Uuid id) {
+    return new MetadataResponse.Topic(
+        error.code(), name, id, false, List.of(), ClusterView.OPERATIONS_OMITTED);
+  }
+}

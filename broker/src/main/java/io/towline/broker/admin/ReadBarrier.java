@@ -1,0 +1,86 @@
+package io.towline.broker.admin;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.towline.broker.lifecycle.MetadataApplier;
+import io.towline.node.ControllerChannel;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.message.quorum.DescribeQuorumRequest;
+import io.towline.protocol.message.quorum.DescribeQuorumResponse;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Waits until this broker has applied everything that is committed now. A response to a change does
+ * not carry its offset, so the leader's high watermark stands in for it. Callers that arrive during
+ * one query share the next.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Each outcome completes the callers' future.
+final class ReadBarrier {
+  /** A broker that lags further answers anyway, since the change itself has succeeded. */
+  private static final int TIMEOUT_MS = 5000;
+
+  private static final DescribeQuorumRequest QUERY =
+      new DescribeQuorumRequest(
+          List.of(
+              new DescribeQuorumRequest.Topic(
+                  "__cluster_metadata", List.of(new DescribeQuorumRequest.Partition(0)))));
+
+  private final ControllerChannel channel;
+  private final MetadataApplier applier;
+  private boolean isQueryInFlight;
+  private @Nullable CompletableFuture<Void> nextRound;
+
+  ReadBarrier(ControllerChannel channel, MetadataApplier applier) {
+    this.channel = channel;
+    this.applier = applier;
+  }
+
+  /** Returns a future that never fails. */
+  synchronized CompletableFuture<Void> waitForCommitted() {
+    CompletableFuture<Void> round = nextRound == null ? new CompletableFuture<>() : nextRound;
+    nextRound = round;
+    if (!isQueryInFlight) {
+      startNextRound();
+    }
+    return round;
+  }
+
+  private synchronized void startNextRound() {
+    CompletableFuture<Void> round = nextRound;
+    nextRound = null;
+    isQueryInFlight = round != null;
+    if (round == null) {
+      return;
+    }
+    channel
+        .send(
+            QUERY,
+            response ->
+                findPartition(response)
+                    .filter(partition ->
+                        partition.errorCode() == ErrorCode.NOT_LEADER_OR_FOLLOWER.code())
+                    .isPresent(),
+            TIMEOUT_MS)
+        .whenComplete((response, failure) -> {
+          startNextRound();
+          long highWatermark =
+              failure != null
+                  ? -1
+                  : findPartition(response)
+                      .map(DescribeQuorumResponse.Partition::highWatermark)
+                      .orElse(-1L);
+          applier
+              .waitUntil(image -> image.endOffset() >= highWatermark)
+              .completeOnTimeout(null, TIMEOUT_MS, MILLISECONDS)
+              .thenRun(() -> round.complete(null));
+        });
+  }
+
+  private static Optional<DescribeQuorumResponse.Partition> findPartition(
+      DescribeQuorumResponse response) {
+    return response.topics().stream().flatMap(topic -> topic.partitions().stream()).findFirst();
+  }
+}
