@@ -51,6 +51,17 @@ public interface Disk {
     }
   }
 
+  /** Durably deletes a directory, if it exists, with the files in it. */
+  default void deleteDirectory(Path directory) throws IOException {
+    if (exists(directory)) {
+      for (Path path : list(directory)) {
+        delete(path);
+      }
+      delete(directory);
+      syncDirectory(getParent(directory));
+    }
+  }
+
   /** Returns the whole content of a file. */
   default byte[] readAll(Path path) throws IOException {
     try (DiskFile file = openForRead(path)) {

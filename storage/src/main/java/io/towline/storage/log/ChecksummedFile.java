@@ -3,6 +3,7 @@ package io.towline.storage.log;
 import io.towline.protocol.WireReader;
 import io.towline.protocol.WireWriter;
 import io.towline.storage.disk.Disk;
+import io.towline.storage.disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -24,6 +25,14 @@ final class ChecksummedFile {
     var bytes = ByteBuffer.allocate(HEADER_BYTES + body.remaining());
     bytes.putInt(0).putShort(VERSION).put(body);
     return bytes.putInt(0, computeChecksum(bytes.array())).array();
+  }
+
+  /** Overwrites a file that can be recomputed. A crash may leave it with a wrong checksum. */
+  static void writeUnsynced(Disk disk, Path path, byte[] content) throws IOException {
+    try (DiskFile file = disk.openForWrite(path)) {
+      file.write(ByteBuffer.wrap(content), 0);
+      file.truncate(content.length);
+    }
   }
 
   /** Returns the body, or nothing if the checksum is wrong. */

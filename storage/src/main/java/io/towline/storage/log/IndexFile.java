@@ -3,9 +3,7 @@ package io.towline.storage.log;
 import io.towline.protocol.WireReader;
 import io.towline.storage.EpochCache;
 import io.towline.storage.disk.Disk;
-import io.towline.storage.disk.DiskFile;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Optional;
 
@@ -17,13 +15,9 @@ final class IndexFile {
   static final String SUFFIX = ".towline-index";
 
   /** Scanning fewer bytes than this costs about as much as reading an index file. */
-  private static final int MIN_UNINDEXED_BYTES = 128 << 10;
+  static final int MIN_UNINDEXED_BYTES = 128 << 10;
 
   private IndexFile() {}
-
-  static boolean isOutdated(Segment segment) {
-    return segment.sizeBytes - segment.indexedBytes >= MIN_UNINDEXED_BYTES;
-  }
 
   static byte[] encode(Segment segment, EpochCache epochs) {
     var entries = epochs.truncateFromStart(segment.baseOffset).truncateFromEnd(segment.endOffset);
@@ -42,10 +36,7 @@ final class IndexFile {
   }
 
   static void write(Disk disk, Segment segment, byte[] content) throws IOException {
-    try (DiskFile file = disk.openForWrite(segment.getSibling(SUFFIX))) {
-      file.write(ByteBuffer.wrap(content), 0);
-      file.truncate(content.length);
-    }
+    ChecksummedFile.writeUnsynced(disk, segment.getSibling(SUFFIX), content);
   }
 
   /** Fills a new {@code segment} and returns its epochs, unless the file is unusable. */

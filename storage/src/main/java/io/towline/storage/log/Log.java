@@ -26,17 +26,13 @@ import org.jspecify.annotations.Nullable;
  * <p>Lock order: {@code writeLock}, {@code fileLock}, the monitor. Only {@link #truncate} performs
  * I/O inside the monitor.
  */
-public class Log implements Closeable {
+public sealed class Log implements Closeable permits PartitionLog {
+  /** The directory of the metadata log, under {@code metadata.log.dir}. */
+  public static final String METADATA_DIRECTORY_NAME = "__cluster_metadata-0";
+
   private static final int MAX_OPEN_FILE_COUNT = 16;
   private static final int SEEK_WINDOW_BYTES = 16 << 10;
   static final int SCAN_BYTES = 256 << 10;
-
-  /**
-   * The state of a log after a number of changes.
-   *
-   * @param version the number of changes
-   */
-  record Revision(long version, long startOffset, long endOffset) {}
 
   /** The changes that one call of {@link #write} applies to the files. */
   private record Changes(
@@ -326,6 +322,11 @@ public class Log implements Closeable {
   /** Returns the segment's changes, or null if its file need not be touched. Inside the monitor. */
   SegmentWriter.@Nullable Write collectWrite(Segment segment, boolean syncs) {
     return segments.collectWrite(segment, null);
+  }
+
+  /** Makes the next flush sync every segment. */
+  final synchronized void markUnsynced() {
+    segments.copySegments().forEach(segment -> segment.needsSync = true);
   }
 
   final Revision getRevision() {

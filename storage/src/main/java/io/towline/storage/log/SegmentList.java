@@ -97,6 +97,7 @@ final class SegmentList {
   void restartAt(long offset) {
     deletions.addAll(segments.reversed());
     segments.clear();
+    truncationCount++;
     addSegment(offset);
     startOffset = offset;
     endOffset = offset;

@@ -1,0 +1,333 @@
+package io.towline.simulator.disk;
+
+import io.towline.protocol.Records;
+import io.towline.storage.disk.Disk;
+import io.towline.storage.disk.DiskFile;
+import java.io.Closeable;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The disk of one simulated machine. It keeps exactly what {@link Disk} promises across {@link
+ * #losePower} and injects faults on request. Equal calls and seeds give equal results. Renames must
+ * stay within one directory.
+ */
+public final class MemoryDisk implements Disk {
+  /** A copy of a directory tree. */
+  public static final class Backup {
+    private final Path directory;
+    private final MemoryNode content;
+
+    private Backup(Path directory, MemoryNode content) {
+      this.directory = directory;
+      this.content = content;
+    }
+  }
+
+  private final MemoryDirectory root = new MemoryDirectory();
+  private final Set<Path> lockedDirectories = new HashSet<>();
+
+  /** Counts process restarts, which invalidate open files. */
+  private int incarnation;
+
+  private long remainingOperationCount = Long.MAX_VALUE;
+  private long capacityBytes = Long.MAX_VALUE;
+  private boolean failsNextSync;
+  private boolean losesNextSync;
+  private int openFileCount;
+  private long syncCount;
+  private long writtenBytes;
+
+  /** Kills the process: files are closed and locks released, but the page cache survives. */
+  public synchronized void killProcess() {
+    incarnation++;
+    openFileCount = 0;
+    lockedDirectories.clear();
+    remainingOperationCount = Long.MAX_VALUE;
+  }
+
+  /** Kills the process and drops a random part of all that is not synced, tearing writes. */
+  public synchronized void losePower(RandomGenerator random) {
+    killProcess();
+    root.losePower(random);
+  }
+
+  /**
+   * Lets {@code count} more changes or syncs succeed; the rest throw until the process is killed.
+   */
+  public synchronized void failAfterOperations(long count) {
+    remainingOperationCount = count;
+  }
+
+  /** Makes the next file sync throw. Its bytes stay readable, but no later sync stores them. */
+  public synchronized void failNextSync() {
+    failsNextSync = true;
+  }
+
+  /** Makes the next file sync report success without storing its bytes. */
+  public synchronized void loseNextSync() {
+    losesNextSync = true;
+  }
+
+  /** Makes a write throw, after storing what fits, if all files would exceed {@code sizeBytes}. */
+  public synchronized void setCapacityBytes(long sizeBytes) {
+    capacityBytes = sizeBytes;
+  }
+
+  public synchronized void flipBit(Path path, long bitIndex) throws IOException {
+    getFile(path).flipBit(bitIndex);
+  }
+
+  public synchronized Backup createBackup(Path directory) throws IOException {
+    return new Backup(directory, getDirectory(directory).copy());
+  }
+
+  /** Durably replaces a directory tree with its earlier copy. */
+  public synchronized void restore(Backup backup) throws IOException {
+    replaceTree(backup.directory, backup.content.copy());
+  }
+
+  /** Durably empties a directory. */
+  public synchronized void wipe(Path directory) throws IOException {
+    replaceTree(directory, new MemoryDirectory());
+  }
+
+  public synchronized int getOpenFileCount() {
+    return openFileCount;
+  }
+
+  /** Returns the number of file syncs so far. */
+  public synchronized long getSyncCount() {
+    return syncCount;
+  }
+
+  public synchronized long getWrittenBytes() {
+    return writtenBytes;
+  }
+
+  @Override
+  public synchronized DiskFile openForRead(Path path) throws IOException {
+    return new OpenFile(path, getFile(path));
+  }
+
+  @Override
+  public synchronized DiskFile openForWrite(Path path) throws IOException {
+    if (!exists(path)) {
+      countOperation();
+      getDirectory(Disk.getParent(path)).put(getName(path), new MemoryFile());
+    }
+    return openForRead(path);
+  }
+
+  @Override
+  public synchronized boolean exists(Path path) {
+    return find(path) != null;
+  }
+
+  @Override
+  public synchronized boolean isDirectory(Path path) {
+    return find(path) instanceof MemoryDirectory;
+  }
+
+  @Override
+  public synchronized List<Path> list(Path directory) throws IOException {
+    return getDirectory(directory).getNames().stream().map(directory::resolve).toList();
+  }
+
+  @Override
+  public synchronized void createDirectory(Path directory) throws IOException {
+    countOperation();
+    if (!exists(directory)) {
+      getDirectory(Disk.getParent(directory)).put(getName(directory), new MemoryDirectory());
+    }
+  }
+
+  @Override
+  public synchronized void rename(Path source, Path target) throws IOException {
+    if (!Disk.getParent(source).equals(Disk.getParent(target))) {
+      throw new IllegalArgumentException(
+          "source=%s and target=%s are in different directories".formatted(source, target));
+    }
+    countOperation();
+    MemoryNode node = find(source);
+    if (node == null) {
+      throw new NoSuchFileException(source.toString());
+    }
+    getDirectory(Disk.getParent(source)).rename(getName(source), getName(target), node);
+  }
+
+  @Override
+  public synchronized void delete(Path path) throws IOException {
+    countOperation();
+    if (isDirectory(path) && !list(path).isEmpty()) {
+      throw new DirectoryNotEmptyException(path.toString());
+    }
+    if (exists(path)) {
+      getDirectory(Disk.getParent(path)).remove(getName(path));
+    }
+  }
+
+  @Override
+  public synchronized void syncDirectory(Path directory) throws IOException {
+    countOperation();
+    getDirectory(directory).sync();
+  }
+
+  @Override
+  public synchronized Closeable lockDirectory(Path directory) throws IOException {
+    if (!lockedDirectories.add(directory)) {
+      throw new IOException(directory + " is already locked");
+    }
+    return () -> {
+      synchronized (this) {
+        lockedDirectories.remove(directory);
+      }
+    };
+  }
+
+  private void replaceTree(Path directory, MemoryNode content) throws IOException {
+    MemoryDirectory parent = getDirectory(Disk.getParent(directory));
+    parent.put(getName(directory), content);
+    parent.sync();
+  }
+
+  private void countOperation() throws IOException {
+    if (remainingOperationCount == 0) {
+      throw new IOException("Injected failure");
+    }
+    remainingOperationCount--;
+  }
+
+  private @Nullable MemoryNode find(Path path) {
+    MemoryNode node = root;
+    for (Path name : path.toAbsolutePath()) {
+      node = node instanceof MemoryDirectory directory ? directory.find(name.toString()) : null;
+    }
+    return node;
+  }
+
+  private MemoryFile getFile(Path path) throws NoSuchFileException {
+    if (find(path) instanceof MemoryFile file) {
+      return file;
+    }
+    throw new NoSuchFileException(path.toString());
+  }
+
+  private MemoryDirectory getDirectory(Path path) throws NoSuchFileException {
+    if (find(path) instanceof MemoryDirectory directory) {
+      return directory;
+    }
+    throw new NoSuchFileException(path.toString());
+  }
+
+  private static String getName(Path path) {
+    return path.getName(path.getNameCount() - 1).toString();
+  }
+
+  private final class OpenFile implements DiskFile {
+    private final Path path;
+    private final MemoryFile file;
+    private final int owner = incarnation;
+    private boolean isClosed;
+
+    OpenFile(Path path, MemoryFile file) {
+      this.path = path;
+      this.file = file;
+      openFileCount++;
+    }
+
+    @Override
+    public long getSize() throws IOException {
+      synchronized (MemoryDisk.this) {
+        ensureOpen();
+        return file.getSizeBytes();
+      }
+    }
+
+    @Override
+    public void read(ByteBuffer target, long position) throws IOException {
+      synchronized (MemoryDisk.this) {
+        if (position + target.remaining() > getSize()) {
+          throw new EOFException("%s ends at position=%d".formatted(path, getSize()));
+        }
+        file.read(target, (int) position);
+      }
+    }
+
+    @Override
+    public Records getRegion(long position, int sizeBytes) throws IOException {
+      return new Records.Memory(read(position, sizeBytes));
+    }
+
+    @Override
+    public void write(ByteBuffer source, long position) throws IOException {
+      synchronized (MemoryDisk.this) {
+        ensureOpen();
+        countOperation();
+        int size = source.remaining();
+        if (capacityBytes != Long.MAX_VALUE) {
+          long freeBytes = Math.max(0, capacityBytes - root.getSizeBytes());
+          size = Math.clamp(file.getSizeBytes() + freeBytes - position, 0, size);
+        }
+        file.write(source.slice(source.position(), size), (int) position);
+        writtenBytes += size;
+        if (size < source.remaining()) {
+          throw new IOException(path + ": No space left on device");
+        }
+      }
+    }
+
+    @Override
+    public void truncate(long sizeBytes) throws IOException {
+      synchronized (MemoryDisk.this) {
+        ensureOpen();
+        countOperation();
+        file.truncate((int) sizeBytes);
+      }
+    }
+
+    @Override
+    public void sync() throws IOException {
+      synchronized (MemoryDisk.this) {
+        ensureOpen();
+        countOperation();
+        syncCount++;
+        if (failsNextSync || losesNextSync) {
+          file.discardDirtySectors();
+          losesNextSync = false;
+        }
+        if (failsNextSync) {
+          failsNextSync = false;
+          throw new IOException(path + ": Input/output error");
+        }
+        file.sync();
+      }
+    }
+
+    @Override
+    public void close() {
+      synchronized (MemoryDisk.this) {
+        if (!isClosed && owner == incarnation) {
+          openFileCount--;
+        }
+        isClosed = true;
+      }
+    }
+
+    private void ensureOpen() throws ClosedChannelException {
+      if (isClosed || owner != incarnation) {
+        throw new ClosedChannelException();
+      }
+    }
+  }
+}

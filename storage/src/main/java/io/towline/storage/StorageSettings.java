@@ -1,0 +1,64 @@
+package io.towline.storage;
+
+import io.towline.config.Setting;
+
+/** The keys that tune a broker's data directories. */
+public final class StorageSettings {
+  public static final Setting<Integer> WAL_CHECKPOINT_BYTES =
+      Setting.defineInt(
+          "towline.log.wal.checkpoint.bytes",
+          128 << 20,
+          4096,
+          "The size of the write-ahead log at which all segments are synced and it starts over. A restart replays about this much.");
+
+  /**
+   * 0 selects direct segment writes for every append, which writes each byte once instead of twice.
+   * That is not the default because it costs one sync per partition instead of one for all. Use it
+   * on a disk with little write endurance and few partitions. See journal/write-ahead-log.md.
+   */
+  public static final Setting<Integer> WAL_BYPASS_BYTES =
+      Setting.defineInt(
+          "towline.log.wal.bypass.bytes",
+          32 << 10,
+          0,
+          "A partition with this many bytes waiting for a sync writes them to its segment only, not to the write-ahead log.");
+
+  public static final Setting<Integer> CACHE_BYTES =
+      Setting.defineInt(
+          "towline.log.cache.bytes",
+          64 << 20,
+          4096,
+          "The heap for recent batches, per data directory. Appends are delayed while more than this awaits the disk.");
+  public static final Setting<Integer> MAX_OPEN_FILES =
+      Setting.defineInt(
+          "towline.log.max.open.files",
+          4096,
+          1,
+          "The number of segment files kept open, per data directory.");
+  public static final Setting<Integer> SYNC_THREADS =
+      Setting.defineInt(
+          "towline.log.sync.threads",
+          8,
+          1,
+          "The number of partitions that are synced or recovered at once, per data directory.");
+  public static final Setting<Long> RETENTION_CHECK_INTERVAL_MS =
+      Setting.defineLong(
+          "log.retention.check.interval.ms",
+          300_000L,
+          1,
+          "The interval at which expired segments are deleted.");
+  public static final Setting<Long> CLEANER_BACKOFF_MS =
+      Setting.defineLong(
+          "log.cleaner.backoff.ms",
+          15_000L,
+          0,
+          "The interval at which compacted topics are checked for work.");
+  public static final Setting<Long> CLEANER_BUFFER_BYTES =
+      Setting.defineLong(
+          "log.cleaner.dedupe.buffer.size",
+          32L << 20,
+          1,
+          "The heap for the keys of one compaction pass, per data directory. More keys take more passes.");
+
+  private StorageSettings() {}
+}

@@ -1,0 +1,139 @@
+package io.towline.storage.log;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Rebuilds one log from its checkpoint entry, its segments and its write-ahead log entries. */
+final class LogReplay {
+  final LogIdentity identity;
+  private final long highWatermark;
+  private final List<WalEntry> changes = new ArrayList<>();
+  private CompactionProgress compaction;
+
+  /** Null if there is no checkpoint, and the segments are taken as they are. */
+  private @Nullable Revision flushed;
+
+  // The result of fold(): the segments up to keptEndOffset, then the batches.
+  private long startOffset;
+  private long keptEndOffset;
+  private final List<ByteBuffer> batches = new ArrayList<>();
+
+  /** Why the log lacks durable records. */
+  @Nullable String damage;
+
+  LogReplay(Checkpoint.Entry entry) {
+    identity = entry.identity();
+    flushed = entry.flushed();
+    highWatermark = entry.highWatermark();
+    compaction = entry.compaction();
+  }
+
+  /** Creates the replay of a log of which only the directory is known. */
+  LogReplay(LogIdentity identity) {
+    this.identity = identity;
+    highWatermark = 0;
+    compaction = CompactionProgress.NONE;
+  }
+
+  void addAppend(WalEntry.Append append) {
+    changes.add(append);
+  }
+
+  void addRemoval(WalEntry.Remove removal) {
+    changes.add(removal);
+    compaction = compaction.truncate(removal.isRestart() ? 0 : removal.revision().endOffset());
+  }
+
+  void addFlush(Revision revision) {
+    if (flushed == null || revision.version() > flushed.version()) {
+      flushed = revision;
+    }
+  }
+
+  PartitionLog recover(FileCache files, Path storeDirectory) throws IOException {
+    Path directory = storeDirectory.resolve(identity.getDirectoryName());
+    var loader = new LogLoader(files.disk, directory, true, 0);
+    if (files.disk.exists(directory)) {
+      loader.load();
+    }
+    var log = new PartitionLog(files, directory, identity, loader, null);
+    log.truncate(loader.suspectOffset);
+    if (flushed != null) {
+      fold(flushed);
+      apply(log);
+    } else {
+      log.markUnsynced();
+    }
+    changes.clear();
+    batches.clear();
+    log.finishRecovery(highWatermark, compaction);
+    return log;
+  }
+
+  private void fold(Revision base) {
+    startOffset = base.startOffset();
+    keptEndOffset = base.endOffset();
+    // Appends that bypassed the write-ahead log leave a gap in the versions. None of those after
+    // the gap was acknowledged, but a removal may have reached the files, so removals still apply.
+    long version = base.version();
+    for (WalEntry change : changes) {
+      if (change instanceof WalEntry.Append append && append.version() == version + 1) {
+        version++;
+        batches.add(append.batches());
+      } else if (change instanceof WalEntry.Remove removal
+          && removal.revision().version() > base.version()) {
+        version += removal.revision().version() == version + 1 ? 1 : 0;
+        foldRemoval(removal.revision(), removal.isRestart());
+      }
+    }
+  }
+
+  private void foldRemoval(Revision result, boolean isRestart) {
+    startOffset = result.startOffset();
+    if (isRestart) {
+      keptEndOffset = startOffset;
+      batches.clear();
+      return;
+    }
+    keptEndOffset = Math.min(keptEndOffset, result.endOffset());
+    while (!batches.isEmpty()) {
+      ByteBuffer last = batches.removeLast();
+      int keptBytes = Batches.skipBatches(last, 0, result.endOffset(), Integer.MAX_VALUE);
+      if (keptBytes > 0) {
+        batches.add(last.slice(0, keptBytes));
+        return;
+      }
+    }
+  }
+
+  private void apply(PartitionLog log) throws IOException {
+    if (keptEndOffset <= startOffset) {
+      log.restartAt(keptEndOffset);
+    } else if (log.getStartOffset() > startOffset || log.getEndOffset() < keptEndOffset) {
+      damage =
+          "%s holds offsets %d to %d, expected %d to %d"
+              .formatted(
+                  log.directory,
+                  log.getStartOffset(),
+                  log.getEndOffset(),
+                  startOffset,
+                  keptEndOffset);
+      if (log.getStartOffset() > startOffset) {
+        // A replica only fetches at its end, so it must start over to get the missing beginning.
+        log.restartAt(startOffset);
+      }
+      batches.clear();
+    } else {
+      log.truncate(keptEndOffset);
+    }
+    batches.forEach(log::append);
+    if (log.getEndOffset() < startOffset) {
+      log.restartAt(startOffset);
+    }
+    log.deletePrefix(startOffset);
+  }
+}

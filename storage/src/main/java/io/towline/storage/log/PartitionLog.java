@@ -1,0 +1,395 @@
+package io.towline.storage.log;
+
+import io.towline.protocol.Uuid;
+import io.towline.storage.EpochCache;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link Log} in a {@link LogStore}, which makes it durable and applies its {@link LogPolicy}.
+ *
+ * <p>Small appends go to the store's write-ahead log and reach the segments later. Once enough
+ * bytes await a sync, the log <em>bypasses</em> it: the store syncs the segment itself and records
+ * only that fact, so large volumes are written once.
+ */
+public final class PartitionLog extends Log {
+  /** Between checkpoints, a bypassing log saves its index at this interval. */
+  private static final int BYPASS_UNINDEXED_BYTES = 32 << 20;
+
+  /** Replaying fewer bytes than this costs about as much as saving the state. */
+  private static final int MIN_REPLAY_BYTES = 128 << 10;
+
+  private static final LogConfig NO_PREALLOCATION =
+      new LogConfig(LogPolicy.RETAIN_ALL.segmentBytes(), Long.MAX_VALUE, 0, 0);
+
+  final LogIdentity identity;
+  private volatile LogPolicy policy = LogPolicy.RETAIN_ALL;
+  private volatile long highWatermark;
+  private volatile Runnable durabilityListener = () -> {};
+  private volatile @Nullable Supplier<StateSnapshot> stateSupplier;
+
+  /** Null during recovery and after deletion, when changes are not recorded. */
+  private volatile @Nullable LogStore store;
+
+  /** Stays set after deletion, which a flush that is still running must make durable first. */
+  private volatile @Nullable WriteAheadLog wal;
+
+  /** Held while compaction has a file in the directory. Taken before {@code writeLock}. */
+  final Lock compactionLock = new ReentrantLock();
+
+  // Guarded by the monitor.
+  CompactionProgress compaction = CompactionProgress.NONE;
+  private @Nullable StateSnapshot recoveredState;
+  private Revision flushed = Revision.INITIAL;
+  private boolean isBypassing;
+  private boolean isFlushScheduled;
+  private long lastRemovalVersion;
+  private long appendedBytes;
+  private long durableBytes;
+  private long nextStateBytes = MIN_REPLAY_BYTES;
+  private long checkpointVersion;
+
+  // Guarded by writeLock.
+  private boolean isCheckpointing;
+  private boolean isPurged;
+
+  /** A deleted log whose directory this one reuses. */
+  private @Nullable PartitionLog predecessor;
+
+  PartitionLog(
+      FileCache files,
+      Path directory,
+      LogIdentity identity,
+      LogLoader loaded,
+      @Nullable PartitionLog predecessor) {
+    super(files, directory, identity.topicId(), NO_PREALLOCATION, loaded);
+    this.identity = identity;
+    this.predecessor = predecessor;
+  }
+
+  public Uuid getTopicId() {
+    return identity.topicId();
+  }
+
+  public String getTopic() {
+    return identity.topic();
+  }
+
+  public int getPartition() {
+    return identity.partition();
+  }
+
+  public LogPolicy getPolicy() {
+    return policy;
+  }
+
+  public void setPolicy(LogPolicy policy) {
+    this.policy = policy;
+  }
+
+  /** Returns the last value set, or after a restart a value that was set a few seconds before. */
+  public long getHighWatermark() {
+    return highWatermark;
+  }
+
+  /** Sets the offset below which retention and compaction may remove records. */
+  public void setHighWatermark(long offset) {
+    LogStore owner = store;
+    if (offset != highWatermark) {
+      highWatermark = offset;
+      if (owner != null) {
+        owner.markCheckpointStale();
+      }
+    }
+  }
+
+  /** Sets what runs, on a thread of the store, when {@link #getDurableEndOffset} has advanced. */
+  public void setDurabilityListener(Runnable listener) {
+    durabilityListener = listener;
+  }
+
+  /** Sets the source of state snapshots, which a thread of the store calls without its locks. */
+  public void setStateSupplier(Supplier<StateSnapshot> supplier) {
+    stateSupplier = supplier;
+    synchronized (this) {
+      recoveredState = null;
+    }
+  }
+
+  /** Returns the saved snapshot that matches the recovered log, until a supplier is set. */
+  public synchronized Optional<StateSnapshot> getRecoveredState() {
+    return Optional.ofNullable(recoveredState);
+  }
+
+  /** Makes the replayed log durable and restores what the checkpoint holds about it. */
+  void finishRecovery(long savedHighWatermark, CompactionProgress savedCompaction)
+      throws IOException {
+    checkpoint();
+    Optional<StateSnapshot> state = StateFile.load(this);
+    highWatermark = Math.clamp(savedHighWatermark, getStartOffset(), getEndOffset());
+    synchronized (this) {
+      segments.evict(0);
+      recoveredState = state.orElse(null);
+      compaction = savedCompaction.truncate(getEndOffset());
+      durableEndOffset = getEndOffset();
+      // Without this, a log that is restarted often would never reach the threshold.
+      nextStateBytes = getSizeBytes() < MIN_REPLAY_BYTES ? MIN_REPLAY_BYTES - getSizeBytes() : 1;
+    }
+  }
+
+  /** Starts recording changes in the write-ahead log of {@code owner}. */
+  void attach(LogStore owner) {
+    wal = owner.wal;
+    store = owner;
+  }
+
+  /** Empties the log and stops recording changes. The files stay until {@link #purge}. */
+  synchronized void detach() {
+    store = null;
+    restartAt(getEndOffset());
+  }
+
+  boolean isDetached() {
+    return store == null;
+  }
+
+  /** Removes the directory of a detached log. Its deletion must be durable already. */
+  void purge() throws IOException {
+    compactionLock.lock();
+    writeLock.lock();
+    try {
+      if (!isPurged) {
+        purgePredecessor();
+        List<Segment> deletions;
+        synchronized (this) {
+          deletions = segments.takeDeletions();
+        }
+        for (Segment segment : deletions) {
+          writer.delete(segment);
+        }
+        files.disk.deleteDirectory(directory);
+        isPurged = true;
+      }
+    } finally {
+      writeLock.unlock();
+      compactionLock.unlock();
+    }
+  }
+
+  synchronized Checkpoint.Entry getCheckpointEntry() {
+    return new Checkpoint.Entry(identity, flushed, highWatermark, compaction);
+  }
+
+  /** Syncs the segments, and saves whatever shortens the next recovery. */
+  void checkpoint() throws IOException {
+    Supplier<StateSnapshot> supplier = stateSupplier;
+    long removalVersion;
+    boolean isStateDue;
+    synchronized (this) {
+      removalVersion = lastRemovalVersion;
+      isStateDue = appendedBytes >= nextStateBytes;
+      if (version == checkpointVersion) {
+        segments.evict(0);
+      }
+      checkpointVersion = version;
+    }
+    StateSnapshot state = isStateDue && supplier != null ? supplier.get() : null;
+    writeLock.lock();
+    try {
+      isCheckpointing = true;
+      writeUnlessPurged(true);
+      if (!isPurged) {
+        saveIndexes();
+        if (state != null) {
+          saveState(state, removalVersion);
+        }
+      }
+    } finally {
+      isCheckpointing = false;
+      writeLock.unlock();
+    }
+  }
+
+  /** Syncs the segments. */
+  void flushSegments() throws IOException {
+    writeLock.lock();
+    try {
+      synchronized (this) {
+        isFlushScheduled = false;
+      }
+      writeUnlessPurged(true);
+    } finally {
+      writeLock.unlock();
+    }
+  }
+
+  /** Shrinks the cache to {@code retainedBytes}, writing segments without a sync if needed. */
+  void shrinkCache(long retainedBytes) throws IOException {
+    if (evict(retainedBytes) > retainedBytes) {
+      writeUnlessPurged(false);
+      evict(retainedBytes);
+    }
+  }
+
+  /** Drops written batches down to {@code retainedBytes} and returns the bytes still cached. */
+  synchronized long evict(long retainedBytes) {
+    return segments.evict(retainedBytes);
+  }
+
+  void complete(WriteAheadLog.Completion completion) {
+    synchronized (this) {
+      durableBytes = Math.max(durableBytes, completion.appendedBytes());
+      // After a truncation the offset may denote other records. That change completes separately.
+      if (completion.version() < lastRemovalVersion || completion.endOffset() <= durableEndOffset) {
+        return;
+      }
+      durableEndOffset = completion.endOffset();
+    }
+    durabilityListener.run();
+  }
+
+  @Override
+  int getSegmentBytes() {
+    return policy.segmentBytes();
+  }
+
+  @Override
+  long getSegmentMs() {
+    return policy.segmentMs();
+  }
+
+  @Override
+  void onAppend(ByteBuffer batches) {
+    LogStore owner = store;
+    if (owner != null) {
+      appendedBytes += batches.remaining();
+      isBypassing |= appendedBytes - durableBytes >= owner.config.bypassBytes();
+      if (isBypassing) {
+        scheduleFlush(owner);
+      } else {
+        owner.wal.add(new WalEntry.Append(identity.logId(), version, batches), createCompletion());
+      }
+      owner.countAppendedBytes(batches.remaining());
+    }
+  }
+
+  @Override
+  void onRemoval(boolean isRestart) {
+    lastRemovalVersion = version;
+    compaction = isRestart ? CompactionProgress.NONE : compaction.truncate(getEndOffset());
+    LogStore owner = store;
+    if (owner != null) {
+      // Recorded even when bypassing: recovery must know that the segments may have shrunk.
+      owner.wal.add(
+          new WalEntry.Remove(identity.logId(), getRevision(), isRestart),
+          isBypassing ? null : createCompletion());
+      if (isBypassing) {
+        scheduleFlush(owner);
+      }
+    }
+  }
+
+  @Override
+  SegmentWriter.@Nullable Write collectWrite(Segment segment, boolean syncs) {
+    if (segment.sizeBytes == 0 && segment.fileBytes < 0) {
+      return null;
+    }
+    boolean savesIndex =
+        syncs
+            && segment.sizeBytes - segment.indexedBytes
+                >= (isCheckpointing ? IndexFile.MIN_UNINDEXED_BYTES : BYPASS_UNINDEXED_BYTES);
+    return segments.collectWrite(
+        segment, savesIndex ? IndexFile.encode(segment, getEpochs()) : null);
+  }
+
+  @Override
+  void beforeWrite(boolean removes) throws IOException {
+    WriteAheadLog log = wal;
+    if (log != null && (removes || predecessor != null)) {
+      log.commit();
+    }
+    purgePredecessor();
+  }
+
+  @Override
+  void onFlush(Revision revision) {
+    flushed = revision;
+    LogStore owner = store;
+    if (owner != null && (isBypassing || !isCheckpointing)) {
+      isBypassing &= revision.version() < version;
+      owner.wal.add(
+          new WalEntry.Flush(identity.logId(), revision),
+          new WriteAheadLog.Completion(
+              this,
+              revision.version(),
+              revision.endOffset(),
+              revision.version() < version ? durableBytes : appendedBytes));
+    }
+  }
+
+  private WriteAheadLog.Completion createCompletion() {
+    return new WriteAheadLog.Completion(this, version, getEndOffset(), appendedBytes);
+  }
+
+  private void scheduleFlush(LogStore owner) {
+    if (!isFlushScheduled) {
+      isFlushScheduled = true;
+      owner.scheduleFlush(this);
+    }
+  }
+
+  private void writeUnlessPurged(boolean syncs) throws IOException {
+    writeLock.lock();
+    try {
+      if (!isPurged) {
+        write(syncs);
+      }
+    } finally {
+      writeLock.unlock();
+    }
+  }
+
+  private void purgePredecessor() throws IOException {
+    if (predecessor != null) {
+      predecessor.purge();
+      predecessor = null;
+    }
+  }
+
+  /** Saves the outdated index of each synced segment. Requires the write lock. */
+  private void saveIndexes() throws IOException {
+    var contents = new LinkedHashMap<Segment, byte[]>();
+    synchronized (this) {
+      for (Segment segment : segments.copySegments()) {
+        if (!segment.needsSync
+            && segment.sizeBytes - segment.indexedBytes >= IndexFile.MIN_UNINDEXED_BYTES) {
+          contents.put(segment, IndexFile.encode(segment, getEpochs()));
+          segment.indexedBytes = segment.sizeBytes;
+        }
+      }
+    }
+    for (var entry : contents.entrySet()) {
+      IndexFile.write(files.disk, entry.getKey(), entry.getValue());
+    }
+  }
+
+  private void saveState(StateSnapshot state, long removalVersion) throws IOException {
+    int epoch;
+    synchronized (this) {
+      epoch = getEpochs().getEpochAt(state.endOffset() - 1);
+      if (lastRemovalVersion != removalVersion || epoch == EpochCache.NO_EPOCH) {
+        return;
+      }
+      nextStateBytes = appendedBytes + Math.max(MIN_REPLAY_BYTES, state.bytes().length);
+    }
+    StateFile.write(this, state, epoch);
+  }
+}

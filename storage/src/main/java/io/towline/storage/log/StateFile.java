@@ -1,0 +1,50 @@
+package io.towline.storage.log;
+
+import io.towline.protocol.WireReader;
+import io.towline.storage.EpochCache;
+import io.towline.storage.disk.Disk;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/** A log's latest {@link StateSnapshot}. It is never synced, since the log can replace it. */
+final class StateFile {
+  private static final String NAME = "towline-state";
+
+  private StateFile() {}
+
+  /** Writes {@code snapshot}, whose last record has {@code epoch}. */
+  static void write(Log log, StateSnapshot snapshot, int epoch) throws IOException {
+    ChecksummedFile.writeUnsynced(
+        log.files.disk,
+        log.directory.resolve(NAME),
+        ChecksummedFile.encode(writer -> {
+          writer.writeLong(snapshot.endOffset());
+          writer.writeInt(epoch);
+          writer.writeBytes(snapshot.bytes(), false);
+        }));
+  }
+
+  /** Returns the snapshot if it describes a prefix of {@code log}, and deletes it otherwise. */
+  static Optional<StateSnapshot> load(Log log) throws IOException {
+    Disk disk = log.files.disk;
+    Path path = log.directory.resolve(NAME);
+    if (!disk.exists(path)) {
+      return Optional.empty();
+    }
+    WireReader reader = ChecksummedFile.read(disk, path).orElse(null);
+    if (reader != null) {
+      long endOffset = reader.readLong();
+      int epoch = reader.readInt();
+      // Two logs with one epoch at one offset are equal up to there.
+      if (endOffset <= log.getEndOffset()
+          && epoch != EpochCache.NO_EPOCH
+          && log.getEpochs().getEpochAt(endOffset - 1) == epoch) {
+        return Optional.of(new StateSnapshot(endOffset, reader.readBytes(false)));
+      }
+    }
+    disk.delete(path);
+    disk.syncDirectory(log.directory);
+    return Optional.empty();
+  }
+}

@@ -1,0 +1,27 @@
+package io.towline.storage.log;
+
+import io.towline.config.Config;
+import io.towline.storage.StorageSettings;
+
+/** The values of {@link StorageSettings} for one {@link LogStore}. */
+public record StoreConfig(
+    int checkpointBytes,
+    int bypassBytes,
+    int cacheBytes,
+    int maxOpenFileCount,
+    int threadCount,
+    long retentionIntervalMs,
+    long compactionIntervalMs,
+    long compactionBufferBytes) {
+  public static StoreConfig from(Config config) {
+    return new StoreConfig(
+        config.get(StorageSettings.WAL_CHECKPOINT_BYTES),
+        config.get(StorageSettings.WAL_BYPASS_BYTES),
+        config.get(StorageSettings.CACHE_BYTES),
+        config.get(StorageSettings.MAX_OPEN_FILES),
+        config.get(StorageSettings.SYNC_THREADS),
+        config.get(StorageSettings.RETENTION_CHECK_INTERVAL_MS),
+        config.get(StorageSettings.CLEANER_BACKOFF_MS),
+        config.get(StorageSettings.CLEANER_BUFFER_BYTES));
+  }
+}

@@ -1,0 +1,155 @@
+package io.towline.storage.log;
+
+import io.towline.protocol.WireWriter;
+import io.towline.storage.disk.Disk;
+import io.towline.storage.disk.DiskFile;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes the changes of all logs in a store durable with one sync. Whatever is added during one
+ * commit forms the next. Two files take turns and are overwritten in place, so that in the steady
+ * state a sync changes no file metadata.
+ */
+final class WriteAheadLog implements Closeable {
+  /** A log is durable up to this state once the frame that holds the completion is synced. */
+  record Completion(PartitionLog log, long version, long endOffset, long appendedBytes) {}
+
+  private final List<DiskFile> files = new ArrayList<>();
+  private final CommitWitness witness;
+  private final long salt;
+  private final Runnable commitRequest;
+
+  // Guarded by the monitor, which is never held during I/O.
+  private WireWriter pending = new WireWriter();
+  private List<Completion> completions = new ArrayList<>();
+  private volatile int pendingBytes;
+
+  // Guarded by commitLock.
+  private final Lock commitLock = new ReentrantLock();
+  private WireWriter spare = new WireWriter();
+  private long sequence;
+  private int fileIndex;
+  private volatile long position;
+  private @Nullable IOException failure;
+
+  /**
+   * Opens the files without changing their content.
+   *
+   * @param commitRequest called when the first entry of a commit is added
+   */
+  WriteAheadLog(
+      Disk disk, Path directory, WalPosition start, CommitWitness witness, Runnable commitRequest)
+      throws IOException {
+    for (int index = 0; index < WalPosition.FILE_COUNT; index++) {
+      files.add(disk.openForWrite(WalPosition.getPath(directory, index)));
+    }
+    disk.syncDirectory(directory);
+    this.witness = witness;
+    this.commitRequest = commitRequest;
+    salt = start.salt();
+    sequence = start.sequence();
+    fileIndex = start.fileIndex();
+    WalFrame.begin(pending);
+  }
+
+  /** Returns the bytes that are added but not yet being committed. */
+  int getPendingBytes() {
+    return pendingBytes;
+  }
+
+  /** Returns the bytes committed since the last {@link #rotate}. */
+  long getSizeBytes() {
+    return position;
+  }
+
+  void add(WalEntry entry, @Nullable Completion completion) {
+    boolean isFirst;
+    synchronized (this) {
+      isFirst = pendingBytes == 0;
+      WalEntry.write(pending, entry);
+      pendingBytes = pending.sizeBytes();
+      if (completion != null) {
+        completions.add(completion);
+      }
+    }
+    if (isFirst) {
+      commitRequest.run();
+    }
+  }
+
+  /** Makes all added entries durable and notifies their logs. Fails forever after one failure. */
+  void commit() throws IOException {
+    List<Completion> committed;
+    commitLock.lock();
+    try {
+      if (failure != null) {
+        throw new IOException("Cannot commit: " + failure.getMessage(), failure);
+      }
+      committed = writeFrame();
+    } catch (IOException e) {
+      failure = Objects.requireNonNullElse(failure, e);
+      throw e;
+    } finally {
+      commitLock.unlock();
+    }
+    // Latest first, so that each log advances and notifies once.
+    for (Completion completion : committed.reversed()) {
+      completion.log.complete(completion);
+    }
+  }
+
+  /**
+   * Continues in the other file and returns its start. A durable checkpoint must name the returned
+   * position before the next call, which overwrites the file that was current until now.
+   */
+  WalPosition rotate() {
+    commitLock.lock();
+    try {
+      fileIndex = (fileIndex + 1) % WalPosition.FILE_COUNT;
+      position = 0;
+      return new WalPosition(salt, sequence, fileIndex);
+    } finally {
+      commitLock.unlock();
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (DiskFile file : files) {
+      file.close();
+    }
+  }
+
+  private List<Completion> writeFrame() throws IOException {
+    List<Completion> committed;
+    WalFrame.begin(spare);
+    synchronized (this) {
+      if (pendingBytes == 0) {
+        return List.of();
+      }
+      WireWriter full = pending;
+      pending = spare;
+      spare = full;
+      pendingBytes = 0;
+      committed = completions;
+      completions = new ArrayList<>();
+    }
+    ByteBuffer frame = WalFrame.finish(spare, salt + sequence);
+    DiskFile file = files.get(fileIndex);
+    long start = position;
+    file.write(frame, start);
+    file.sync();
+    position = start + frame.remaining();
+    witness.record(++sequence);
+    return committed;
+  }
+}
