@@ -1,10 +1,13 @@
 package io.towline.raft;
 
+import io.towline.config.Config;
 import io.towline.config.Setting;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -114,10 +117,55 @@ public final class QuorumSettings {
           false,
           "Whether to answer Fetch and FetchSnapshot exactly as stock does.");
 
+  public static final Setting<Integer> SUSPICION_TIMEOUT_MS =
+      Setting.defineInt(
+          "towline.quorum.suspicion.timeout.ms",
+          500,
+          200,
+          "The silence after which a follower suspects a leader that answers idle fetches every 100 ms, as Towline does.");
+
+  public static final Setting<Integer> DISK_STALL_TIMEOUT_MS =
+      Setting.defineInt(
+          "towline.quorum.disk.stall.timeout.ms",
+          2000,
+          1,
+          "The duration of one disk write after which a leader hands over.");
+
+  public static final Setting<Long> TAIL_BYTES =
+      Setting.defineLong(
+          "towline.quorum.tail.bytes",
+          32L << 20,
+          0,
+          "The size of the latest log that a controller keeps in memory for other replicas.");
+
+  public static final Setting<Integer> FAN_OUT_THREADS =
+      Setting.defineInt(
+          "towline.quorum.fan.out.threads",
+          null,
+          1,
+          "The number of threads that answer observers. Default: a third of the processors, from 1 to 4.");
+
+  public static final Setting<Path> WITNESS_DIR =
+      Setting.defineString(
+              "towline.witness.dir",
+              null,
+              "The directory in which a controller records its promises, to detect a rolled-back metadata directory. Put it on another volume. Default: towline in XDG_STATE_HOME or ~/.local/state.")
+          .map(Path::of);
+
   private static final Pattern ADDRESS = Pattern.compile("(?:\\w+://)?\\[?([\\w.:%-]+)]?:(\\d+)");
   private static final int MAX_PORT = 65_535;
 
   private QuorumSettings() {}
+
+  public static Path getWitnessDirectory(Config config) {
+    String stateHome = Objects.requireNonNullElse(System.getenv("XDG_STATE_HOME"), "");
+    return config
+        .find(WITNESS_DIR)
+        .orElseGet(() ->
+            stateHome.isEmpty()
+                ? Path.of(System.getProperty("user.home"), ".local", "state", "towline")
+                : Path.of(stateHome, "towline"));
+  }
 
   /**
    * Parses {@code HOST:PORT} without resolving the host.

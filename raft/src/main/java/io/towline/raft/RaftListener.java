@@ -25,4 +25,9 @@ public interface RaftListener {
    * has been delivered.
    */
   void handleLeaderChange(int leaderId, int epoch);
+
+  /** Returns the delivered bytes that await processing. Delivery pauses while they are many. */
+  default long getQueuedBytes() {
+    return 0;
+  }
 }

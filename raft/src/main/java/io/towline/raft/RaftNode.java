@@ -1,6 +1,7 @@
 package io.towline.raft;
 
 import io.towline.network.ApiRegistry;
+import io.towline.protocol.message.quorum.DescribeQuorumResponse;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.Optional;
@@ -27,6 +28,11 @@ public interface RaftNode extends ReplicatedLog, AutoCloseable {
   void addLeaderListener(Runnable listener);
 
   RaftStatus getStatus();
+
+  /** Returns every replica's progress, or the error NOT_LEADER_OR_FOLLOWER. */
+  CompletableFuture<DescribeQuorumResponse.Partition> describeQuorum();
+
+  void setLatencyListener(LatencyListener listener);
 
   /**
    * Returns the data batches that formatting stored, from either bootstrap layout, or an empty

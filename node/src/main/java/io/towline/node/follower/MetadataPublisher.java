@@ -53,6 +53,7 @@ public final class MetadataPublisher implements RaftListener, AutoCloseable {
   }
 
   /** Returns the size of the batches that wait for replay, for the sender to bound. */
+  @Override
   public long getQueuedBytes() {
     return queuedBytes.get();
   }

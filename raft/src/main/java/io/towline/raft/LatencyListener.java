@@ -1,0 +1,10 @@
+package io.towline.raft;
+
+/** Receives latency samples on the quorum's own threads, so it must not block. */
+public interface LatencyListener {
+  /** Reports the time from a leader's append until a majority had the batch on disk. */
+  default void recordCommit(long nanos) {}
+
+  /** Reports the duration of one group of log writes, with its sync. */
+  default void recordSync(long nanos) {}
+}

@@ -1,0 +1,239 @@
+package io.towline.raft.disk;
+
+import io.towline.config.ConfigException;
+import io.towline.protocol.MalformedInputException;
+import io.towline.protocol.Uuid;
+import io.towline.protocol.control.ControlRecords;
+import io.towline.protocol.control.VotersRecord;
+import io.towline.protocol.record.RecordBatch;
+import io.towline.raft.LogPosition;
+import io.towline.raft.core.io.StoredState;
+import io.towline.raft.core.log.VoterRecords;
+import io.towline.raft.core.model.LogTail;
+import io.towline.raft.core.model.LogView;
+import io.towline.raft.core.model.RaftConfig;
+import io.towline.raft.core.model.VoterSet;
+import io.towline.raft.core.model.Witness;
+import io.towline.storage.EpochCache;
+import io.towline.storage.MetaProperties;
+import io.towline.storage.disk.Disk;
+import io.towline.storage.log.Log;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Turns whatever a crash, damage or stock left in a metadata directory into a {@link StoredState}.
+ *
+ * <p>It first inspects without writing. If anything that was durable is lost, it deletes the
+ * witness before it repairs, so that no crash can leave a shortened log that looks current.
+ */
+final class DirectoryLoader {
+  private static final Logger LOG = LoggerFactory.getLogger(DirectoryLoader.class);
+
+  private final Disk disk;
+  private final DirectoryConfig config;
+  private final RaftConfig raftConfig;
+  private final Path partitionDirectory;
+  private final WitnessFile witnessFile;
+  private final List<String> damage = new ArrayList<>();
+  private final List<LogPosition> damagedSnapshotIds = new ArrayList<>();
+
+  DirectoryLoader(Disk disk, DirectoryConfig config, RaftConfig raftConfig) {
+    this.disk = disk;
+    this.config = config;
+    this.raftConfig = raftConfig;
+    partitionDirectory = config.getPartitionDirectory();
+    var identity =
+        new MetaProperties(
+            raftConfig.clusterId(), raftConfig.localId(), raftConfig.localKey().directoryId());
+    witnessFile = new WitnessFile(disk, config.witnessDirectory(), identity);
+  }
+
+  MetadataDirectory load() throws IOException {
+    disk.createDirectories(partitionDirectory);
+    // A killed process may have renamed a file without syncing the directory.
+    disk.syncDirectory(partitionDirectory);
+    QuorumStateFile.Content quorumState = QuorumStateFile.read(disk, partitionDirectory);
+    Witness witness =
+        raftConfig.canVote() && !quorumState.isWrittenByStock() ? witnessFile.read() : null;
+    var snapshots = openSnapshots();
+    Log log =
+        Log.open(
+            disk,
+            partitionDirectory,
+            Uuid.METADATA_TOPIC_ID,
+            config.logConfig(),
+            witness == null ? 0 : witness.logEnd().endOffset());
+    List<SnapshotStore.Entry> entries = snapshots.getEntries();
+    LogPosition snapshotId =
+        entries.isEmpty() ? MetadataPaths.BOOTSTRAP_ID : entries.getLast().id();
+    if (witness != null) {
+      compareWithWitness(log, witness, quorumState.election().epoch());
+    }
+    alignLog(log, snapshotId);
+
+    List<ByteBuffer> snapshotControlBatches =
+        entries.isEmpty()
+            ? BootstrapSnapshot.readControlBatches(disk, config.metadataDirectory())
+            : List.of(entries.getLast().firstBatch);
+    var logControlBatches = new ArrayList<ByteBuffer>();
+    log.forEachBatch(
+        snapshotId.endOffset(),
+        buffer -> {
+          if (RecordBatch.wrap(buffer).isControl()) {
+            logControlBatches.add(
+                ByteBuffer.allocate(buffer.remaining()).put(buffer.duplicate()).flip());
+          }
+        });
+    if (!damage.isEmpty()) {
+      reportDamage(Stream.concat(snapshotControlBatches.stream(), logControlBatches.stream()));
+      witness = null;
+    }
+
+    if (witness == null && raftConfig.canVote()) {
+      witnessFile.delete();
+    }
+    if (quorumState.isWrittenByStock()) {
+      QuorumStateFile.markAsWrittenByTowline(disk, partitionDirectory);
+    }
+    repairFiles(log, snapshots);
+    var stored =
+        new StoredState(
+            quorumState.election(),
+            describeLog(log, snapshots, snapshotId),
+            snapshotControlBatches,
+            logControlBatches,
+            witness);
+    return new MetadataDirectory(disk, config, log, snapshots, witnessFile, stored);
+  }
+
+  /**
+   * Opens the snapshots up to the latest intact one. Followers verify any other that they fetch.
+   */
+  private SnapshotStore openSnapshots() throws IOException {
+    var ids = new ArrayList<>(MetadataPaths.listSnapshots(disk, partitionDirectory));
+    while (!ids.isEmpty()) {
+      Path path = MetadataPaths.getSnapshotPath(partitionDirectory, ids.getLast());
+      try {
+        SnapshotReader.forEachBatch(disk, path, _ -> {});
+        break;
+      } catch (MalformedInputException e) {
+        LOG.warn("Ignoring damaged snapshot {}: {}", path, e.getMessage());
+        damagedSnapshotIds.add(ids.removeLast());
+      }
+    }
+    var snapshots = new SnapshotStore(disk, partitionDirectory);
+    for (LogPosition id : ids) {
+      try {
+        snapshots.add(id);
+      } catch (MalformedInputException e) {
+        LOG.warn("Ignoring damaged, superseded snapshot {}: {}", id, e.getMessage());
+        damagedSnapshotIds.add(id);
+      }
+    }
+    return snapshots;
+  }
+
+  /** Cuts off, in memory only, what the witness shows to be unreliable. */
+  private void compareWithWitness(Log log, Witness witness, int electionEpoch) throws IOException {
+    LogPosition witnessedEnd = witness.logEnd();
+    if (witness.status() == Witness.Status.WRITE_FAILED) {
+      // The page cache can still return bytes that the failed sync never wrote.
+      log.truncate(Math.max(log.getStartOffset(), witnessedEnd.endOffset()));
+    }
+    // No checksum covers a batch's epoch, and a higher one would win elections.
+    for (EpochCache.Entry entry : log.getEpochs().entries()) {
+      int maxEpoch =
+          entry.startOffset() < witnessedEnd.endOffset() ? witnessedEnd.epoch() : electionEpoch;
+      if (entry.epoch() > maxEpoch) {
+        damage.add(
+            "the batch at offset %d has epoch %d, expected at most %d"
+                .formatted(entry.startOffset(), entry.epoch(), maxEpoch));
+        log.truncate(Math.max(log.getStartOffset(), entry.startOffset()));
+      }
+    }
+  }
+
+  /** Makes the log continue the snapshot, in memory only. */
+  private void alignLog(Log log, LogPosition snapshotId) {
+    log.getDamage().ifPresent(damage::add);
+    for (LogPosition id : damagedSnapshotIds) {
+      if (id.endOffset() > snapshotId.endOffset()
+          && !MetadataDirectory.continuesSnapshot(log, id)) {
+        damage.add("snapshot %s is damaged and ahead of the log".formatted(id));
+      }
+    }
+    if (log.getStartOffset() > snapshotId.endOffset()) {
+      damage.add(
+          "the log starts at offset %d, but no snapshot covers the records from offset %d"
+              .formatted(log.getStartOffset(), snapshotId.endOffset()));
+    }
+    if (!MetadataDirectory.continuesSnapshot(log, snapshotId)) {
+      LOG.info(
+          "Discarding the metadata log from offset {} to {}: it does not continue snapshot {}",
+          log.getStartOffset(),
+          log.getEndOffset(),
+          snapshotId);
+      log.restartAt(snapshotId.endOffset());
+    }
+  }
+
+  /** Logs the damage, and refuses to go on if this node has the only copy. */
+  private void reportDamage(Stream<ByteBuffer> controlBatches) {
+    VoterSet voters =
+        controlBatches
+            .flatMap(batch -> ControlRecords.readBatch(RecordBatch.wrap(batch)).stream())
+            .filter(VotersRecord.class::isInstance)
+            .map(record -> VoterRecords.toVoterSet((VotersRecord) record))
+            .reduce(raftConfig.staticVoters(), (_, later) -> later);
+    String description = String.join("; ", damage);
+    if (voters.size() == 1 && voters.contains(raftConfig.localKey())) {
+      throw new ConfigException(
+          "%s is damaged and was left unchanged: %s. This node is the only voter, so no peer can repair it. Restore the directory from a backup."
+              .formatted(partitionDirectory, description));
+    }
+    LOG.warn(
+        "{} is damaged, so this node will fetch the lost records again: {}",
+        partitionDirectory,
+        description);
+  }
+
+  private void repairFiles(Log log, SnapshotStore snapshots) throws IOException {
+    for (LogPosition id : damagedSnapshotIds) {
+      Path path = MetadataPaths.getSnapshotPath(partitionDirectory, id);
+      disk.rename(path, path.resolveSibling(path.getFileName() + ".damaged"));
+    }
+    for (Path path : disk.list(partitionDirectory)) {
+      if (path.toString().endsWith(PartialSnapshot.SUFFIX)
+          || path.toString().endsWith(".checkpoint.deleted")) {
+        disk.delete(path);
+      }
+    }
+    snapshots.deleteBefore(log.getStartOffset());
+    if (log.getStartOffset() > 0) {
+      // A segment can begin before the offset to which retention had moved the log start.
+      log.deletePrefix(snapshots.getEntries().getFirst().id().endOffset());
+    }
+    log.flush();
+  }
+
+  private static LogView describeLog(Log log, SnapshotStore snapshots, LogPosition snapshotId) {
+    long endOffset = log.getEndOffset();
+    // Stock records a leader's epoch before that leader has written anything.
+    EpochCache epochs = log.getEpochs().truncateFromEnd(endOffset);
+    return new LogView(
+        log.getStartOffset(),
+        endOffset == snapshotId.endOffset()
+            ? snapshotId
+            : new LogPosition(endOffset, epochs.getLastEpoch()),
+        epochs,
+        snapshots.getEntries().stream().map(entry -> entry.description).toList(),
+        LogTail.EMPTY);
+  }
+}

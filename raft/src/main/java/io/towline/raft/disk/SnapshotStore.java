@@ -1,0 +1,159 @@
+package io.towline.raft.disk;
+
+import io.towline.protocol.Records;
+import io.towline.protocol.control.ControlRecord;
+import io.towline.protocol.control.ControlRecords;
+import io.towline.protocol.control.SnapshotHeaderRecord;
+import io.towline.protocol.record.RecordBatch;
+import io.towline.raft.LogPosition;
+import io.towline.raft.core.log.VoterRecords;
+import io.towline.raft.core.model.SnapshotFile;
+import io.towline.raft.core.model.VoterHistory;
+import io.towline.storage.disk.Disk;
+import io.towline.storage.disk.DiskFile;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The complete snapshots of one replica. Thread-safe: reads take no lock, so a network thread never
+ * waits for a writer's sync.
+ */
+public final class SnapshotStore implements Closeable {
+  /** A download whose next chunk is requested within this time keeps its snapshot. */
+  private static final long PIN_MS = 10_000;
+
+  /** One open snapshot. */
+  static final class Entry {
+    final SnapshotFile description;
+    final DiskFile file;
+    final ByteBuffer firstBatch;
+    final long lastTimestampMs;
+    private volatile long pinnedUntilMs;
+
+    private Entry(LogPosition id, DiskFile file) throws IOException {
+      this.file = file;
+      description = new SnapshotFile(id, file.getSize());
+      RecordBatch batch = SnapshotReader.readFirstBatch(file);
+      firstBatch = batch.toBuffer();
+      lastTimestampMs =
+          ((SnapshotHeaderRecord) ControlRecords.readBatch(batch).getFirst())
+              .lastContainedLogTimestamp();
+    }
+
+    LogPosition id() {
+      return description.id();
+    }
+
+    boolean isPinned(long wallClockMs) {
+      return wallClockMs < pinnedUntilMs;
+    }
+  }
+
+  private final Disk disk;
+  private final Path partitionDirectory;
+  private final List<Entry> entries = new CopyOnWriteArrayList<>();
+
+  SnapshotStore(Disk disk, Path partitionDirectory) {
+    this.disk = disk;
+    this.partitionDirectory = partitionDirectory;
+  }
+
+  /**
+   * Durably writes a snapshot of committed state, unless a later one exists by then. One thread at
+   * a time may call it.
+   *
+   * @param voterHistory any history that includes the records below the snapshot's end
+   * @param listener told of the snapshot before retention can act on it; must not block
+   */
+  public void write(
+      LogPosition id,
+      long lastTimestampMs,
+      VoterHistory voterHistory,
+      Iterator<ByteBuffer> dataBatches,
+      Consumer<SnapshotFile> listener)
+      throws IOException {
+    if (!isAfterLatest(id)) {
+      return;
+    }
+    VoterHistory voters = voterHistory.truncateTo(id.endOffset());
+    List<ControlRecord> voterRecords =
+        voters.kraftVersion() == 0
+            ? List.of()
+            : VoterRecords.createDynamicRecords(voters.voterSet());
+    try (var snapshot = new PartialSnapshot(disk, partitionDirectory, id, "local")) {
+      snapshot.appendContent(lastTimestampMs, voterRecords, dataBatches);
+      synchronized (this) {
+        if (isAfterLatest(id)) {
+          snapshot.publish();
+          listener.accept(add(id));
+        }
+      }
+    }
+  }
+
+  /**
+   * Returns up to {@code maxBytes} for a download, which pins the snapshot; empty if the snapshot
+   * was deleted.
+   */
+  public Records readChunk(LogPosition id, long position, int maxBytes, long wallClockMs)
+      throws IOException {
+    Entry entry = find(id);
+    if (entry == null) {
+      return Records.EMPTY;
+    }
+    entry.pinnedUntilMs = wallClockMs + PIN_MS;
+    return entry.file.getRegion(
+        position, (int) Math.min(maxBytes, entry.description.sizeBytes() - position));
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (Entry entry : entries) {
+      entry.file.close();
+    }
+  }
+
+  /** Returns the snapshots in ascending order. */
+  synchronized List<Entry> getEntries() {
+    return List.copyOf(entries);
+  }
+
+  @Nullable Entry find(LogPosition id) {
+    for (Entry entry : entries) {
+      if (entry.id().equals(id)) {
+        return entry;
+      }
+    }
+    return null;
+  }
+
+  /** Opens a published snapshot that is later than all others. */
+  synchronized SnapshotFile add(LogPosition id) throws IOException {
+    var entry =
+        new Entry(id, disk.openForRead(MetadataPaths.getSnapshotPath(partitionDirectory, id)));
+    entries.add(entry);
+    return entry.description;
+  }
+
+  /** Deletes the snapshots that end below {@code offset}. */
+  synchronized void deleteBefore(long offset) throws IOException {
+    for (Entry entry : getEntries()) {
+      if (entry.id().endOffset() < offset) {
+        entries.remove(entry);
+        entry.file.close();
+        disk.delete(MetadataPaths.getSnapshotPath(partitionDirectory, entry.id()));
+      }
+    }
+  }
+
+  private synchronized boolean isAfterLatest(LogPosition id) {
+    return id.endOffset() > (entries.isEmpty() ? 0 : entries.getLast().id().endOffset());
+  }
+}

@@ -1,0 +1,47 @@
+package io.towline.raft.driver;
+
+import io.towline.network.Exchange;
+import io.towline.protocol.Api;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Request;
+import io.towline.protocol.Response;
+import io.towline.protocol.message.quorum.DescribeQuorumResponse;
+import io.towline.raft.core.io.InboundRequest;
+
+/** Presents a network exchange to the consensus core. */
+record ExchangeRequest<Q extends Request<R>, R extends Response>(Exchange<Q, R> exchange)
+    implements InboundRequest {
+  @Override
+  public Request<?> request() {
+    return exchange.request();
+  }
+
+  @Override
+  public short version() {
+    return exchange.version();
+  }
+
+  @Override
+  public String listenerName() {
+    return exchange.listenerName();
+  }
+
+  @Override
+  public void sendResponse(Response response) {
+    R typedResponse = Api.forRequest(exchange.request()).responseCodec().type().cast(response);
+    if (isNotLeaderDescription(response)) {
+      exchange.sendNotController(typedResponse);
+    } else {
+      exchange.sendResponse(typedResponse);
+    }
+  }
+
+  /** A broker that forwarded DescribeQuorum must retry at the leader instead of passing this on. */
+  private static boolean isNotLeaderDescription(Response response) {
+    return response instanceof DescribeQuorumResponse description
+        && description.topics().stream()
+            .flatMap(topic -> topic.partitions().stream())
+            .anyMatch(
+                partition -> partition.errorCode() == ErrorCode.NOT_LEADER_OR_FOLLOWER.code());
+  }
+}

@@ -1,0 +1,42 @@
+package io.towline.raft.driver;
+
+import io.towline.raft.LatencyListener;
+import io.towline.raft.core.io.DiskTask;
+import io.towline.raft.core.model.QuorumView;
+import io.towline.raft.core.model.RoleName;
+import java.util.ArrayDeque;
+import java.util.List;
+
+/** Times the commit path for a {@link LatencyListener}. */
+final class LatencyTracker {
+  private record Append(long endOffset, long startNanos) {}
+
+  private final ArrayDeque<Append> uncommittedAppends = new ArrayDeque<>();
+  private volatile LatencyListener listener = new LatencyListener() {};
+
+  void setListener(LatencyListener listener) {
+    this.listener = listener;
+  }
+
+  /** Raft thread only. */
+  void recordAppend(long endOffset) {
+    uncommittedAppends.add(new Append(endOffset, System.nanoTime()));
+  }
+
+  /** Raft thread only. */
+  void recordView(QuorumView view) {
+    if (view.role() != RoleName.LEADER) {
+      uncommittedAppends.clear();
+    }
+    while (!uncommittedAppends.isEmpty()
+        && uncommittedAppends.element().endOffset <= view.highWatermark()) {
+      listener.recordCommit(System.nanoTime() - uncommittedAppends.remove().startNanos);
+    }
+  }
+
+  void recordDiskTasks(List<DiskTask> tasks, long nanos) {
+    if (tasks.stream().anyMatch(DiskTask.Append.class::isInstance)) {
+      listener.recordSync(nanos);
+    }
+  }
+}

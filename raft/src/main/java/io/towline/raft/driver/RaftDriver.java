@@ -1,0 +1,321 @@
+package io.towline.raft.driver;
+
+import io.towline.config.Config;
+import io.towline.config.NodeSettings;
+import io.towline.network.ApiRegistry;
+import io.towline.network.Network;
+import io.towline.protocol.message.quorum.DescribeQuorumResponse;
+import io.towline.protocol.message.quorum.Listener;
+import io.towline.raft.LatencyListener;
+import io.towline.raft.LogPosition;
+import io.towline.raft.MonotonicClock;
+import io.towline.raft.QuorumSettings;
+import io.towline.raft.RaftListener;
+import io.towline.raft.RaftNode;
+import io.towline.raft.RaftStatus;
+import io.towline.raft.core.RaftCore;
+import io.towline.raft.core.fetch.FetchPolicy;
+import io.towline.raft.core.io.DiskTask;
+import io.towline.raft.core.io.DiskWorker;
+import io.towline.raft.core.io.ObserverRegistry;
+import io.towline.raft.core.io.OutboundRequest;
+import io.towline.raft.core.io.RaftEffects;
+import io.towline.raft.core.io.StoredState;
+import io.towline.raft.core.model.ElectionState;
+import io.towline.raft.core.model.Endpoint;
+import io.towline.raft.core.model.QuorumView;
+import io.towline.raft.core.model.RaftConfig;
+import io.towline.raft.core.model.RecoveryPhase;
+import io.towline.raft.core.model.RoleName;
+import io.towline.raft.core.model.SnapshotFile;
+import io.towline.raft.core.model.Voter;
+import io.towline.raft.core.model.VoterHistory;
+import io.towline.raft.disk.BootstrapSnapshot;
+import io.towline.raft.disk.DirectoryConfig;
+import io.towline.raft.disk.MetadataDirectory;
+import io.towline.raft.disk.MetadataPaths;
+import io.towline.raft.fanout.FanOut;
+import io.towline.storage.MetaProperties;
+import io.towline.storage.disk.Disk;
+import io.towline.storage.disk.LocalDisk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link RaftNode} of a process: the consensus core with its threads, sockets and files. */
+public final class RaftDriver implements RaftNode {
+  private static final int MAX_DEFAULT_FAN_OUT_THREADS = 4;
+
+  private final RaftConfig raftConfig;
+  private final MetadataDirectory directory;
+  private final ByteBuffer bootstrapBatches;
+  private final ObserverRegistry observers = new ObserverRegistry();
+  private final List<Runnable> leaderListeners = new CopyOnWriteArrayList<>();
+  private final LatencyTracker latencies = new LatencyTracker();
+  private final RaftThread raftThread;
+  private final DiskThread diskThread;
+  private final PeerConnections peers;
+  private final @Nullable FanOut fanOut;
+  private volatile QuorumView view;
+
+  private RaftDriver(
+      Config config,
+      RaftConfig raftConfig,
+      MetadataDirectory directory,
+      ByteBuffer bootstrapBatches,
+      Network network) {
+    this.raftConfig = raftConfig;
+    this.directory = directory;
+    this.bootstrapBatches = bootstrapBatches;
+    StoredState stored = directory.storedState();
+    view =
+        new QuorumView(
+            RoleName.UNATTACHED,
+            new ElectionState(stored.election().epoch(), ElectionState.NO_LEADER, null),
+            List.of(),
+            false,
+            -1,
+            stored.log(),
+            VoterHistory.createStatic(raftConfig.staticVoters()),
+            false,
+            RecoveryPhase.VERIFYING,
+            null);
+    diskThread = new DiskThread(new DiskWorker(directory, stored, raftConfig.canVote()), latencies);
+    raftThread =
+        new RaftThread(network.createEventLoops("raft", 1).next(), diskThread::submitPendingTasks);
+    peers =
+        new PeerConnections(
+            network.createClient(
+                NodeSettings.Role.CONTROLLER, "raft-client-" + raftConfig.localId()),
+            raftThread);
+    int threadCount =
+        config
+            .find(QuorumSettings.FAN_OUT_THREADS)
+            .orElse(
+                Math.clamp(
+                    Runtime.getRuntime().availableProcessors() / 3,
+                    1,
+                    MAX_DEFAULT_FAN_OUT_THREADS));
+    fanOut =
+        raftConfig.canVote()
+            ? new FanOut(raftConfig, view, raftThread, directory, observers, network, threadCount)
+            : null;
+  }
+
+  /**
+   * Opens the metadata directory, whose lock the caller holds. The node is a voter or an observer
+   * according to {@code process.roles} and the voter set. Close it before {@code network}.
+   *
+   * @throws ConfigException if the settings or the directory need an operator's attention
+   */
+  public static RaftDriver open(Config config, MetaProperties identity, Network network)
+      throws IOException {
+    return open(config, identity, network, LocalDisk.INSTANCE);
+  }
+
+  /** Opens a node whose files are on {@code disk}. */
+  public static RaftDriver open(Config config, MetaProperties identity, Network network, Disk disk)
+      throws IOException {
+    RaftConfig raftConfig = RaftConfigs.create(config, identity, network.listeners());
+    DirectoryConfig directoryConfig = DirectoryConfig.create(config);
+    ByteBuffer bootstrapBatches =
+        BootstrapSnapshot.readDataBatches(disk, directoryConfig.metadataDirectory());
+    return new RaftDriver(
+        config,
+        raftConfig,
+        MetadataDirectory.open(disk, directoryConfig, raftConfig),
+        bootstrapBatches,
+        network);
+  }
+
+  @Override
+  public void registerApis(ApiRegistry registry) {
+    if (fanOut == null) {
+      throw new IllegalStateException("A node without the controller role serves no quorum API");
+    }
+    new QuorumApis(raftThread, fanOut).register(registry);
+  }
+
+  @Override
+  public void start(RaftListener listener) {
+    diskThread.start(result -> raftThread.submit(replica -> replica.handleDiskResult(result)));
+    raftThread.start(
+        listener,
+        () ->
+            new RaftCore(
+                raftConfig,
+                directory.storedState(),
+                new Effects(),
+                listener,
+                observers,
+                ThreadLocalRandom.current().nextLong(),
+                MonotonicClock.getMs(),
+                System.currentTimeMillis()));
+  }
+
+  @Override
+  public void append(int epoch, ByteBuffer batch) {
+    raftThread.submit(replica -> replica.append(epoch, batch));
+  }
+
+  @Override
+  public void resign(int epoch) {
+    raftThread.submit(replica -> replica.resign(epoch));
+  }
+
+  @Override
+  public long getObserverBacklogBytes() {
+    return fanOut == null ? 0 : fanOut.getBacklogBytes();
+  }
+
+  @Override
+  public void writeSnapshot(
+      LogPosition snapshotId, long lastTimestampMs, Iterator<ByteBuffer> dataBatches)
+      throws IOException {
+    // The poll that delivered the snapshot's last record may not have published its voter set yet.
+    QuorumView current = CompletableFuture.supplyAsync(() -> view, raftThread.eventLoop()).join();
+    if (snapshotId.endOffset() > current.log().startOffset()) {
+      directory
+          .snapshots()
+          .write(
+              snapshotId,
+              lastTimestampMs,
+              current.voterHistory(),
+              dataBatches,
+              snapshot -> raftThread.submit(replica -> replica.handleSnapshotCreated(snapshot)));
+    }
+  }
+
+  @Override
+  public Optional<InetSocketAddress> getLeaderAddress() {
+    return Optional.ofNullable(Endpoint.find(view.leaderEndpoints(), raftConfig.listenerName()))
+        .map(endpoint -> InetSocketAddress.createUnresolved(endpoint.host(), endpoint.port()));
+  }
+
+  @Override
+  public void addLeaderListener(Runnable listener) {
+    leaderListeners.add(listener);
+  }
+
+  @Override
+  public RaftStatus getStatus() {
+    QuorumView current = view;
+    SnapshotFile snapshot = current.log().findLatestSnapshot();
+    boolean isObserver =
+        current.role() == RoleName.FOLLOWER && !FetchPolicy.isVoter(current, raftConfig.localKey());
+    var voters = new TreeMap<Integer, List<Listener>>();
+    for (Voter voter : current.voterSet().voters()) {
+      voters.put(
+          voter.nodeId(),
+          voter.endpoints().stream()
+              .map(endpoint ->
+                  new Listener(endpoint.listenerName(), endpoint.host(), endpoint.port()))
+              .toList());
+    }
+    return new RaftStatus(
+        isObserver ? "observer" : current.role().name().toLowerCase(Locale.ROOT),
+        current.leaderId(),
+        current.epoch(),
+        current.election().getVotedId(),
+        current.highWatermark(),
+        current.log().startOffset(),
+        current.log().end(),
+        snapshot == null ? MetadataPaths.BOOTSTRAP_ID : snapshot.id(),
+        current.voterHistory().kraftVersion(),
+        voters,
+        current.isCaughtUp(),
+        current.recoveryStatus());
+  }
+
+  @Override
+  public CompletableFuture<DescribeQuorumResponse.Partition> describeQuorum() {
+    var request = new LocalDescribeRequest(raftConfig.listenerName(), new CompletableFuture<>());
+    raftThread.submit(replica -> replica.handleRequest(request));
+    return request.result();
+  }
+
+  @Override
+  public void setLatencyListener(LatencyListener listener) {
+    latencies.setListener(listener);
+  }
+
+  @Override
+  public ByteBuffer getBootstrapBatches() {
+    return bootstrapBatches.duplicate();
+  }
+
+  @Override
+  public CompletableFuture<Void> upgradeKraftVersion(
+      int epoch, short version, boolean validateOnly) {
+    if (version != 1) {
+      return CompletableFuture.failedFuture(
+          new IllegalArgumentException("kraft.version=%d, expected 1".formatted(version)));
+    }
+    var result = new CompletableFuture<Void>();
+    raftThread.submit(replica -> {
+      String refusal = replica.upgradeKraftVersion(epoch, validateOnly);
+      if (refusal == null) {
+        result.complete(null);
+      } else {
+        result.completeExceptionally(new IllegalArgumentException(refusal));
+      }
+    });
+    return result;
+  }
+
+  @Override
+  public void close() {
+    raftThread.stop();
+    peers.close();
+    if (fanOut != null) {
+      fanOut.close();
+    }
+    try (directory) {
+      diskThread.stop();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Carries out the core's effects, on the Raft thread. */
+  private final class Effects implements RaftEffects {
+    @Override
+    public void sendRequest(OutboundRequest request) {
+      peers.send(request);
+    }
+
+    @Override
+    public void submitDiskTask(DiskTask task) {
+      diskThread.addTask(task);
+      if (task instanceof DiskTask.Append append) {
+        latencies.recordAppend(append.logEnd().endOffset());
+      }
+    }
+
+    @Override
+    public void publishView(QuorumView newView) {
+      QuorumView previous = view;
+      view = newView;
+      if (fanOut != null) {
+        fanOut.publishView(newView);
+      }
+      latencies.recordView(newView);
+      if (newView.leaderId() != previous.leaderId()
+          || !newView.leaderEndpoints().equals(previous.leaderEndpoints())) {
+        leaderListeners.forEach(Runnable::run);
+      }
+    }
+  }
+}

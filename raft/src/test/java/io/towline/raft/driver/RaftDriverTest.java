@@ -1,0 +1,178 @@
+package io.towline.raft.driver;
+
+import static io.towline.raft.driver.TestQuorum.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.protocol.control.VotersRecord;
+import io.towline.protocol.message.quorum.DescribeQuorumResponse;
+import io.towline.raft.TestBatches;
+import io.towline.raft.core.wire.QuorumRequests;
+import io.towline.raft.disk.BootstrapSnapshot;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RaftDriverTest {
+  private TestQuorum quorum;
+
+  @BeforeEach
+  void createQuorum(@TempDir Path root) throws IOException {
+    quorum = new TestQuorum(root);
+  }
+
+  @AfterEach
+  void closeQuorum() {
+    quorum.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deliversCommitsInOrderToVotersAndObserversAcrossHandovers(boolean isStrict)
+      throws IOException {
+    quorum.overrides.put("towline.quorum.strict.stock.replies", Boolean.toString(isStrict));
+    quorum.startControllers();
+    TestNode observer = quorum.start(10);
+    quorum.start(11);
+    for (int round = 0; round < 3; round++) {
+      quorum.commit(createValues("round" + round, 200, 3000));
+      int leaderId = quorum.waitForLeader().id;
+      quorum.stop(leaderId);
+      quorum.commit("after" + round);
+      quorum.start(leaderId);
+      quorum.waitUntilAllHaveCommittedValues();
+    }
+    assertThat(observer.driver.getStatus().state()).isEqualTo("observer");
+    assertThat(observer.driver.getLeaderAddress().orElseThrow().getPort())
+        .isEqualTo(quorum.getPort(quorum.waitForLeader().id));
+  }
+
+  @Test
+  void bareMajorityRestartsAndServesItsLogFromDisk() throws IOException {
+    quorum.startControllers();
+    quorum.commit(createValues("value", 100, 30_000));
+    quorum.waitUntilAllHaveCommittedValues();
+    List.of(1, 2, 3).forEach(quorum::stop);
+
+    quorum.start(1);
+    quorum.start(2);
+    TestNode observer = quorum.start(10);
+    quorum.commit("after");
+    quorum.waitUntilAllHaveCommittedValues();
+    assertThat(observer.getSnapshotChunkCount()).isZero();
+  }
+
+  @Test // KAFKA-14618
+  void laggingVoterAndObserverResumeFromSnapshotInChunks() throws IOException {
+    quorum.overrides.put("controller.quorum.fetch.snapshot.max.bytes", "1000");
+    quorum.overrides.put("metadata.max.retention.bytes", "1");
+    quorum.startControllers();
+    quorum.start(10);
+    quorum.commit("first");
+    quorum.waitUntilAllHaveCommittedValues();
+    TestNode leader = quorum.waitForLeader();
+    int followerId = leader.id % 3 + 1;
+    quorum.stop(followerId);
+    quorum.stop(10);
+    for (int round = 0; round < 2; round++) {
+      quorum.commit(createValues("round" + round, 20, 700));
+      leader.writeSnapshot(quorum.committedValues);
+    }
+    waitUntil("the log is trimmed", () -> leader.driver.getStatus().logStartOffset() > 0);
+    quorum.commit("after");
+
+    List<TestNode> returned = List.of(quorum.start(followerId), quorum.start(10));
+    quorum.waitUntilAllHaveCommittedValues();
+    assertThat(returned).allMatch(node -> node.getSnapshotChunkCount() > 0);
+  }
+
+  @Test // KAFKA-14205
+  void voterWithEmptyDiskDoesNotElectLaggingVoter() throws IOException {
+    quorum.startControllers();
+    quorum.commit("first");
+    quorum.waitUntilAllHaveCommittedValues();
+    int leaderId = quorum.waitForLeader().id;
+    int laggingId = leaderId % 3 + 1;
+    int wipedId = laggingId % 3 + 1;
+    quorum.stop(laggingId);
+    quorum.commit("held by two");
+    quorum.stop(wipedId);
+    quorum.stop(leaderId);
+    Files.move(quorum.getDirectory(wipedId), quorum.getDirectory(99));
+
+    TestNode wiped = quorum.start(wipedId);
+    TestNode lagging = quorum.start(laggingId);
+    waitUntil(
+        "the lagging voter campaigns",
+        () -> lagging.driver.getStatus().state().equals("prospective"));
+    assertThat(wiped.driver.getStatus().recoveryReason()).isNotNull();
+    quorum.start(leaderId);
+    quorum.commit("after");
+    quorum.waitUntilAllHaveCommittedValues();
+  }
+
+  @Test
+  void dynamicQuorumGrowsFromOneVoterByAutoJoin() throws IOException {
+    quorum.overrides.put("controller.quorum.voters", "");
+    quorum.overrides.put("controller.quorum.bootstrap.servers", "127.0.0.1:" + quorum.getPort(1));
+    quorum.overrides.put("controller.quorum.auto.join.enable", "true");
+    var firstVoter =
+        new VotersRecord.Voter(
+            1,
+            TestQuorum.getDirectoryId(1),
+            List.of(new VotersRecord.Endpoint("CONTROLLER", "127.0.0.1", quorum.getPort(1))),
+            new VotersRecord.KRaftVersionFeature((short) 0, (short) 1));
+    BootstrapSnapshot.write(
+        quorum.getDirectory(1),
+        true,
+        List.of(firstVoter),
+        TestBatches.buildBatch(0, 0, "bootstrap"));
+    quorum.startControllers();
+    quorum.commit("first");
+    for (TestNode node : quorum.nodes.values()) {
+      waitUntil("three voters are known", () -> node.driver.getStatus().voters().size() == 3);
+    }
+    quorum.commit("second");
+    quorum.waitUntilAllHaveCommittedValues();
+    quorum.waitForLeader().writeSnapshot(quorum.committedValues);
+
+    quorum.stop(1);
+    quorum.commit("third");
+    assertThat(quorum.start(1).driver.getStatus().voters()).containsOnlyKeys(1, 2, 3);
+    quorum.waitUntilAllHaveCommittedValues();
+  }
+
+  @Test
+  void describeQuorumListsObserversThatFanOutServes() throws IOException {
+    quorum.startControllers();
+    quorum.start(10);
+    quorum.commit("first");
+    quorum.waitUntilAllHaveCommittedValues();
+
+    DescribeQuorumResponse.Partition partition =
+        quorum
+            .send(quorum.waitForLeader().id, QuorumRequests.DESCRIBE_QUORUM)
+            .join()
+            .topics()
+            .getFirst()
+            .partitions()
+            .getFirst();
+    assertThat(partition.currentVoters()).hasSize(3);
+    assertThat(partition.observers())
+        .extracting(DescribeQuorumResponse.ReplicaState::replicaId)
+        .containsExactly(10);
+  }
+
+  private static String[] createValues(String prefix, int count, int paddingBytes) {
+    return IntStream.range(0, count)
+        .mapToObj(index -> prefix + "-" + index + " ".repeat(paddingBytes))
+        .toArray(String[]::new);
+  }
+}

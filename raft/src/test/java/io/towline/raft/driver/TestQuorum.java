@@ -1,0 +1,157 @@
+package io.towline.raft.driver;
+
+import static io.towline.raft.TestBatches.buildBatch;
+import static java.util.Objects.requireNonNull;
+
+import io.towline.config.Config;
+import io.towline.config.NodeSettings;
+import io.towline.protocol.Request;
+import io.towline.protocol.Response;
+import io.towline.protocol.Uuid;
+import io.towline.raft.MonotonicClock;
+import io.towline.storage.MetaProperties;
+import io.towline.storage.disk.Disk;
+import io.towline.storage.disk.LocalDisk;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+
+/** Nodes on loopback ports. Ids 1 to 3 are controllers, and higher ids are brokers. */
+final class TestQuorum implements AutoCloseable {
+  static final String CLUSTER_ID = "test-cluster";
+  static final int CONTROLLER_COUNT = 3;
+  private static final long WAIT_TIMEOUT_MS = 30_000;
+
+  final Map<String, String> overrides = new HashMap<>();
+  final Map<Integer, TestNode> nodes = new TreeMap<>();
+  final List<String> committedValues = new ArrayList<>();
+  private final Path root;
+  private final Map<Integer, Integer> ports = new TreeMap<>();
+
+  TestQuorum(Path root) throws IOException {
+    this.root = root;
+    while (ports.size() < CONTROLLER_COUNT) {
+      try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+        if (!ports.containsValue(socket.getLocalPort())) {
+          ports.put(ports.size() + 1, socket.getLocalPort());
+        }
+      }
+    }
+  }
+
+  static void waitUntil(String description, BooleanSupplier condition) {
+    long deadlineMs = MonotonicClock.getMs() + WAIT_TIMEOUT_MS;
+    while (!condition.getAsBoolean()) {
+      if (MonotonicClock.getMs() > deadlineMs) {
+        throw new AssertionError("Timed out waiting until " + description);
+      }
+      LockSupport.parkNanos(1_000_000);
+    }
+  }
+
+  static Uuid getDirectoryId(int id) {
+    return new Uuid(1, id);
+  }
+
+  int getPort(int id) {
+    return requireNonNull(ports.get(id));
+  }
+
+  Path getDirectory(int id) {
+    return root.resolve("node-" + id);
+  }
+
+  void startControllers() throws IOException {
+    for (int id : ports.keySet()) {
+      start(id);
+    }
+  }
+
+  TestNode start(int id) throws IOException {
+    return start(id, LocalDisk.INSTANCE);
+  }
+
+  TestNode start(int id, Disk disk) throws IOException {
+    boolean isController = ports.containsKey(id);
+    var values = new HashMap<String, String>();
+    values.put("process.roles", isController ? "controller" : "broker");
+    values.put("node.id", Integer.toString(id));
+    values.put(
+        "listeners",
+        isController ? "CONTROLLER://127.0.0.1:" + getPort(id) : "PLAINTEXT://127.0.0.1:0");
+    values.put("controller.listener.names", "CONTROLLER");
+    values.put(
+        "controller.quorum.voters",
+        ports.keySet().stream()
+            .map(voterId -> voterId + "@127.0.0.1:" + getPort(voterId))
+            .collect(Collectors.joining(",")));
+    values.put("log.dirs", getDirectory(id).toString());
+    values.put("towline.witness.dir", root.resolve("witness").toString());
+    values.put("towline.network.threads", "1");
+    values.put("towline.quorum.fan.out.threads", "2");
+    values.putAll(overrides);
+    var node =
+        new TestNode(
+            new Config("test", values),
+            new MetaProperties(CLUSTER_ID, id, getDirectoryId(id)),
+            disk);
+    nodes.put(id, node);
+    return node;
+  }
+
+  void stop(int id) {
+    requireNonNull(nodes.remove(id)).close();
+  }
+
+  TestNode waitForLeader() {
+    waitUntil("a node leads", () -> nodes.values().stream().anyMatch(node -> node.ledEpoch >= 0));
+    return Collections.max(nodes.values(), Comparator.comparingInt(node -> node.ledEpoch));
+  }
+
+  /** Appends one batch for each value and waits until the leader has committed them all. */
+  void commit(String... values) {
+    TestNode leader = waitForLeader();
+    for (String value : values) {
+      leader.driver.append(leader.ledEpoch, buildBatch(0, 0, value));
+      committedValues.add(value);
+    }
+    waitUntil("the leader commits", () -> leader.getValues().contains(values[values.length - 1]));
+  }
+
+  void waitUntilAllHaveCommittedValues() {
+    for (TestNode node : nodes.values()) {
+      waitUntil(
+          "node %d has every value".formatted(node.id),
+          () -> node.getValues().equals(committedValues));
+    }
+  }
+
+  /** Sends {@code request} to a controller on a new connection. */
+  <R extends Response> CompletableFuture<R> send(int id, Request<R> request) {
+    return requireNonNull(nodes.get(id))
+        .network
+        .createClient(NodeSettings.Role.CONTROLLER, "test")
+        .createSender("127.0.0.1", getPort(id))
+        .send(request, (int) WAIT_TIMEOUT_MS);
+  }
+
+  @Override
+  public void close() {
+    // Brokers first, then followers: a leader without peers would wait for a successor.
+    List.copyOf(nodes.values()).reversed().stream()
+        .sorted(Comparator.comparing(node -> node.ledEpoch < 0))
+        .forEach(TestNode::close);
+  }
+}
