@@ -9,6 +9,7 @@ public record QuotaEntity(List<QuotaEntityPart> parts) {
   public static final String USER = "user";
   public static final String CLIENT_ID = "client-id";
   public static final String IP = "ip";
+  public static final List<String> TYPES = List.of(USER, CLIENT_ID, IP);
 
   public QuotaEntity {
     parts = parts.stream().sorted(Comparator.comparing(QuotaEntityPart::entityType)).toList();

@@ -1,0 +1,175 @@
+package io.towline.node.admin;
+
+import io.towline.config.Config;
+import io.towline.config.NodeSettings;
+import io.towline.config.Setting;
+import io.towline.metadata.ConfigResource;
+import io.towline.metadata.MetadataImage;
+import io.towline.metadata.TopicNames;
+import io.towline.metadata.config.BrokerConfigs;
+import io.towline.metadata.config.ClientMetricsConfigs;
+import io.towline.metadata.config.ConfigEntry;
+import io.towline.metadata.config.ConfigSource;
+import io.towline.metadata.config.EffectiveConfigs;
+import io.towline.metadata.config.GroupConfigs;
+import io.towline.metadata.config.TopicConfigs;
+import io.towline.network.Caller;
+import io.towline.protocol.ApiException;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.acl.AclOperation;
+import io.towline.protocol.message.admin.DescribeConfigsRequest;
+import io.towline.protocol.message.admin.DescribeConfigsResponse;
+import io.towline.protocol.message.admin.DescribeConfigsResponse.Entry;
+import io.towline.protocol.message.admin.DescribeConfigsResponse.Result;
+import io.towline.protocol.message.admin.DescribeConfigsResponse.Synonym;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeSet;
+
+/** Answers DescribeConfigs. A key whose type is unknown counts as sensitive. */
+final class ConfigDescriber {
+  private final Config config;
+  private final int nodeId;
+  private final EffectiveConfigs effectiveConfigs;
+  private final Map<String, Setting<?>> settingsByName = new HashMap<>();
+  private final LoggerConfigs loggers;
+
+  ConfigDescriber(Config config, List<Setting<?>> settings, LoggerConfigs loggers) {
+    this.config = config;
+    this.nodeId = config.get(NodeSettings.NODE_ID);
+    this.effectiveConfigs = new EffectiveConfigs(config);
+    this.loggers = loggers;
+    settings.forEach(setting -> settingsByName.put(setting.name(), setting));
+  }
+
+  DescribeConfigsResponse describe(
+      DescribeConfigsRequest request, Caller caller, MetadataImage image) {
+    return new DescribeConfigsResponse(
+        0,
+        request.resources().stream()
+            .map(resource -> describeResource(request, resource, caller, image))
+            .toList());
+  }
+
+  private Result describeResource(
+      DescribeConfigsRequest request,
+      DescribeConfigsRequest.Resource requested,
+      Caller caller,
+      MetadataImage image) {
+    var resource = new ConfigResource(requested.resourceType(), requested.resourceName());
+    List<String> keys = requested.configurationKeys();
+    try {
+      ConfigAccess.authorize(caller, AclOperation.DESCRIBE_CONFIGS, resource);
+      boolean isNode = resource.type() == ConfigResource.BROKER;
+      List<Entry> entries =
+          getEntries(resource, image).stream()
+              .filter(entry -> keys == null || keys.isEmpty() || keys.contains(entry.name()))
+              .map(entry -> toResponseEntry(entry, isNode, request))
+              .toList();
+      return new Result(ErrorCode.NONE.code(), "", resource.type(), resource.name(), entries);
+    } catch (ApiException e) {
+      return new Result(
+          e.error().code(), e.getMessage(), resource.type(), resource.name(), List.of());
+    }
+  }
+
+  private List<ConfigEntry> getEntries(ConfigResource resource, MetadataImage image) {
+    if (resource.type() == ConfigResource.TOPIC) {
+      TopicNames.validate(resource.name());
+    }
+    ConfigAccess.validateName(resource);
+    Map<String, String> overrides = image.configs().get(resource);
+    return switch (resource.type()) {
+      case ConfigResource.TOPIC -> {
+        if (image.getTopic(resource.name()) == null) {
+          throw new ApiException(ErrorCode.UNKNOWN_TOPIC_OR_PARTITION);
+        }
+        yield effectiveConfigs.describe(image, TopicConfigs.KEYS, overrides);
+      }
+      case ConfigResource.GROUP -> effectiveConfigs.describe(image, GroupConfigs.KEYS, overrides);
+      case ConfigResource.CLIENT_METRICS ->
+          effectiveConfigs.describe(image, ClientMetricsConfigs.KEYS, overrides);
+      case ConfigResource.BROKER ->
+          resource.name().isEmpty()
+              ? describeClusterDefaults(overrides)
+              : describeNode(resource, image);
+      case ConfigResource.BROKER_LOGGER ->
+          loggers.getLevels(resource.name()).entrySet().stream()
+              .map(level ->
+                  new ConfigEntry(
+                      Setting.defineString(level.getKey(), null, ""),
+                      level.getValue(),
+                      ConfigSource.LOGGER,
+                      List.of()))
+              .toList();
+      default ->
+          throw new ApiException(
+              ErrorCode.INVALID_REQUEST, "Unknown resource type %d.".formatted(resource.type()));
+    };
+  }
+
+  private List<ConfigEntry> describeClusterDefaults(Map<String, String> overrides) {
+    ConfigSource source = ConfigSource.DYNAMIC_CLUSTER_DEFAULT;
+    return overrides.entrySet().stream()
+        .map(entry ->
+            new ConfigEntry(
+                getSetting(entry.getKey()),
+                entry.getValue(),
+                source,
+                List.of(new ConfigEntry.Candidate(entry.getKey(), entry.getValue(), source))))
+        .toList();
+  }
+
+  private List<ConfigEntry> describeNode(ConfigResource resource, MetadataImage image) {
+    ConfigAccess.requireLocalNode(resource.name(), nodeId);
+    var names = new TreeSet<>(settingsByName.keySet());
+    names.addAll(config.values().keySet());
+    names.addAll(image.configs().get(ConfigResource.CLUSTER_DEFAULT).keySet());
+    names.addAll(image.configs().get(resource).keySet());
+    return names.stream()
+        .map(name -> effectiveConfigs.describeNodeKey(image, getSetting(name)))
+        .toList();
+  }
+
+  /** Returns the definition of any key that a node's file or dynamic configs may hold. */
+  private Setting<?> getSetting(String name) {
+    Setting<?> declared = settingsByName.get(name);
+    if (declared != null) {
+      return declared;
+    }
+    Setting<?> unprefixed = settingsByName.get(BrokerConfigs.removeListenerPrefix(name));
+    Setting.Type type =
+        unprefixed != null
+            ? unprefixed.type()
+            : Objects.requireNonNullElse(BrokerConfigs.findDynamicType(name), Setting.Type.UNKNOWN);
+    return new Setting<String>(
+        name, type, null, text -> text, unprefixed == null ? "" : unprefixed.description());
+  }
+
+  @SuppressWarnings("EnumOrdinal") // Setting.Type is declared in wire order.
+  private static Entry toResponseEntry(
+      ConfigEntry entry, boolean isNode, DescribeConfigsRequest request) {
+    Setting.Type type = entry.setting().type();
+    boolean isSensitive = type == Setting.Type.PASSWORD || type == Setting.Type.UNKNOWN;
+    List<Synonym> synonyms =
+        entry.candidates().stream()
+            .filter(_ -> request.includeSynonyms())
+            .map(candidate ->
+                new Synonym(
+                    candidate.name(),
+                    isSensitive ? null : candidate.value(),
+                    candidate.source().code()))
+            .toList();
+    return new Entry(
+        entry.name(),
+        isSensitive ? null : entry.value(),
+        isNode && BrokerConfigs.findDynamicType(entry.name()) == null,
+        entry.source().code(),
+        isSensitive,
+        synonyms,
+        (byte) type.ordinal(),
+        request.includeDocumentation() ? entry.setting().description() : null);
+  }
+}
