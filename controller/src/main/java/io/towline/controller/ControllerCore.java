@@ -29,6 +29,8 @@ import io.towline.controller.topic.DeleteTopicsHandler;
 import io.towline.controller.topic.MutationQuotas;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.config.EffectiveConfigs;
+import io.towline.protocol.Request;
+import io.towline.protocol.Response;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
@@ -101,6 +103,17 @@ public final class ControllerCore {
 
   public List<RequestHandler<?, ?>> getHandlers() {
     return handlers;
+  }
+
+  /** Returns the one of {@link #getHandlers} that serves {@code request}. */
+  @SuppressWarnings("unchecked") // A request type determines its response type.
+  public <R extends Response> RequestHandler<? extends Request<R>, R> getHandler(
+      Request<R> request) {
+    return (RequestHandler<? extends Request<R>, R>)
+        handlers.stream()
+            .filter(handler -> handler.getRequestType().isInstance(request))
+            .findFirst()
+            .orElseThrow();
   }
 
   BrokerSessions getSessions() {

@@ -1,0 +1,48 @@
+package io.towline.controller;
+
+import io.towline.protocol.record.RecordBatch;
+import io.towline.raft.LogPosition;
+import io.towline.raft.ReplicatedLog;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Iterator;
+
+/** A log in memory whose batches commit when a test says so. */
+public final class ManualLog implements ReplicatedLog {
+  final ArrayDeque<ByteBuffer> uncommittedBatches = new ArrayDeque<>();
+  private long observerBacklogBytes;
+
+  public int getUncommittedBatchCount() {
+    return uncommittedBatches.size();
+  }
+
+  public void setObserverBacklogBytes(long sizeBytes) {
+    observerBacklogBytes = sizeBytes;
+  }
+
+  @Override
+  public void append(int epoch, ByteBuffer batch) {
+    RecordBatch.wrap(batch).setLeaderEpoch(epoch);
+    uncommittedBatches.add(batch);
+  }
+
+  @Override
+  public void resign(int epoch) {
+    throw new AssertionError("Unexpected resignation of epoch " + epoch);
+  }
+
+  @Override
+  public long getObserverBacklogBytes() {
+    return observerBacklogBytes;
+  }
+
+  @Override
+  public void writeSnapshot(
+      LogPosition snapshotId, long lastTimestampMs, Iterator<ByteBuffer> dataBatches) {
+    throw new AssertionError("Unexpected snapshot " + snapshotId);
+  }
+
+  public int getUncommittedBytes() {
+    return uncommittedBatches.stream().mapToInt(ByteBuffer::remaining).sum();
+  }
+}

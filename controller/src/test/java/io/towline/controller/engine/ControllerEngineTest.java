@@ -1,0 +1,243 @@
+package io.towline.controller.engine;
+
+import static io.towline.controller.ControllerFixture.buildCreation;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.controller.ControllerFixture;
+import io.towline.metadata.feature.MetadataVersion;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Uuid;
+import io.towline.protocol.message.cluster.AllocateProducerIdsRequest;
+import io.towline.protocol.message.topic.CreateTopicsRequest;
+import io.towline.protocol.message.topic.CreateTopicsResponse;
+import io.towline.protocol.message.topic.DeleteTopicsRequest;
+import io.towline.protocol.message.topic.ListPartitionReassignmentsRequest;
+import io.towline.protocol.metadata.NoOpRecord;
+import io.towline.protocol.metadata.RemoveTopicRecord;
+import io.towline.protocol.metadata.TopicRecord;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ControllerEngineTest {
+  private final ControllerFixture controller = new ControllerFixture().startBrokers(1, 2, 3);
+
+  private static ErrorCode getError(CreateTopicsResponse response) {
+    return ErrorCode.forCode(response.topics().getFirst().errorCode());
+  }
+
+  @Test
+  void respondsOnlyAfterTheCommit() {
+    var response =
+        controller.submit(new AllocateProducerIdsRequest(1, controller.getBroker(1).epoch()));
+    controller.poll();
+    assertThat(response).isNotDone();
+    controller.commitBatch();
+    assertThat(response.join().producerIdStart()).isZero();
+    assertThat(controller.getImage().nextProducerId()).isEqualTo(1_000);
+  }
+
+  @Test
+  void pipelinesOperationsOnUncommittedState() {
+    var first = controller.submit(buildCreation("a", 1, 1));
+    controller.poll();
+    var second = controller.submit(buildCreation("a", 1, 1));
+    controller.poll();
+    assertThat(getError(controller.awaitResponse(first))).isEqualTo(ErrorCode.NONE);
+    assertThat(getError(second.join())).isEqualTo(ErrorCode.TOPIC_ALREADY_EXISTS);
+  }
+
+  @Test
+  void dropsUncommittedStateWithTheLeadership() {
+    var lost = controller.submit(buildCreation("a", 1, 1));
+    controller.poll();
+    controller.startNewEpoch();
+    assertThat(getError(lost.join())).isEqualTo(ErrorCode.NOT_CONTROLLER);
+    assertThat(getError(controller.call(buildCreation("a", 1, 1)))).isEqualTo(ErrorCode.NONE);
+  }
+
+  @Test
+  void deposedLeaderGivesNoAnswerFromItsOldState() {
+    controller.createTopic("a", 1);
+    var exists = controller.submit(buildCreation("a", 1, 1));
+    var listing = controller.submit(new ListPartitionReassignmentsRequest(0, null));
+    var staleEpoch = controller.submit(new AllocateProducerIdsRequest(1, -5));
+    controller.poll();
+    assertThat(List.of(exists, listing, staleEpoch)).noneMatch(CompletableFuture::isDone);
+    controller.loseLeadership();
+    assertThat(
+            List.of(
+                exists.join().topics().getFirst().errorCode(),
+                listing.join().errorCode(),
+                staleEpoch.join().errorCode()))
+        .containsOnly(ErrorCode.NOT_CONTROLLER.code());
+  }
+
+  @Test
+  void batchAppendedBeforeARequestDoesNotConfirmIt() {
+    var _ = controller.submit(buildCreation("a", 1, 1));
+    controller.poll();
+    var listing = controller.submit(new ListPartitionReassignmentsRequest(0, null));
+    controller.poll();
+    controller.commitBatch();
+    assertThat(listing).isNotDone();
+    assertThat(controller.awaitResponse(listing).errorCode()).isZero();
+  }
+
+  @Test
+  void standbyAnswersNotController() {
+    controller.loseLeadership();
+    assertThat(controller.call(controller.beginHeartbeat(1).build()).errorCode())
+        .isEqualTo(ErrorCode.NOT_CONTROLLER.code());
+    assertThat(
+            controller
+                .call(new DeleteTopicsRequest(List.of(), List.of("unknown"), 0))
+                .responses()
+                .getFirst()
+                .errorCode())
+        .isEqualTo(ErrorCode.NOT_CONTROLLER.code());
+  }
+
+  @Test
+  void steadyHeartbeatWritesNothingAndDoesNotWaitForOtherWrites() {
+    var _ = controller.submit(buildCreation("a", 1, 1));
+    controller.poll();
+    var heartbeat = controller.submit(controller.beginHeartbeat(1).build());
+    controller.poll();
+    assertThat(heartbeat).isDone();
+    assertThat(controller.log.getUncommittedBatchCount()).isOne();
+  }
+
+  @Test
+  void smallChangesAndHeartbeatsPassPacedBulkWork() {
+    controller.log.setObserverBacklogBytes(10 << 20);
+    var bulk = controller.submit(buildCreation("bulk", 2_000, 3));
+    assertThat(getError(controller.call(buildCreation("small", 1, 3)))).isEqualTo(ErrorCode.NONE);
+    assertThat(controller.call(controller.beginHeartbeat(1).build()).errorCode()).isZero();
+    assertThat(bulk).isNotDone();
+    controller.log.setObserverBacklogBytes(0);
+    assertThat(getError(controller.awaitResponse(bulk))).isEqualTo(ErrorCode.NONE);
+  }
+
+  @Test
+  void bulkWorkProceedsWhenBrokersNeverCatchUp() {
+    controller.log.setObserverBacklogBytes(10 << 20);
+    var bulk = controller.submit(buildCreation("bulk", 200, 3));
+    controller.runFor(2_100);
+    assertThat(bulk).isDone();
+  }
+
+  @Test
+  void requestThatOutwaitsItsTimeoutIsNotExecuted() {
+    var response =
+        controller.submit(new CreateTopicsRequest(buildCreation("a", 1, 1).topics(), 50, false));
+    controller.pause(51);
+    assertThat(getError(controller.awaitResponse(response))).isEqualTo(ErrorCode.REQUEST_TIMED_OUT);
+    assertThat(controller.getImage().topicCount()).isZero();
+  }
+
+  @Test
+  void fullQueueRefusesAtOnce() {
+    var request = new ListPartitionReassignmentsRequest(0, null);
+    var accepted =
+        IntStream.range(0, ControllerEngine.MAX_QUEUE_LENGTH)
+            .mapToObj(_ -> controller.submit(request))
+            .toList();
+    assertThat(controller.submit(request).join().errorCode())
+        .isEqualTo(ErrorCode.REQUEST_TIMED_OUT.code());
+    assertThat(controller.awaitResponse(accepted.getLast()).errorCode()).isZero();
+  }
+
+  // KAFKA-14204
+  @Test
+  void refusesAnAtomicOperationThatExceedsOneBatch() {
+    assertThat(getError(controller.call(buildCreation("a", 10_000, 1))))
+        .isEqualTo(ErrorCode.POLICY_VIOLATION);
+    assertThat(getError(controller.call(buildCreation("a", Integer.MAX_VALUE, 1))))
+        .isEqualTo(ErrorCode.POLICY_VIOLATION);
+    controller.takeBatches();
+    assertThat(getError(controller.call(buildCreation("a", 9_999, 1)))).isEqualTo(ErrorCode.NONE);
+    assertThat(controller.takeBatches())
+        .singleElement()
+        .satisfies(batch -> assertThat(batch).hasSize(10_000));
+  }
+
+  @Test
+  void refusesAnAtomicOperationAboveTheBatchSizeLimit() {
+    var config =
+        new CreateTopicsRequest.ConfigEntry(
+            "leader.replication.throttled.replicas", "0:1" + ",0:1".repeat(7_000));
+    var topics =
+        IntStream.range(0, 320)
+            .mapToObj(index ->
+                new CreateTopicsRequest.Topic(
+                    "t" + index, 1, (short) 1, List.of(), List.of(config)))
+            .toList();
+    assertThat(getError(controller.call(new CreateTopicsRequest(topics, 0, false))))
+        .isEqualTo(ErrorCode.POLICY_VIOLATION);
+    assertThat(controller.getImage().topicCount()).isZero();
+  }
+
+  // KAFKA-14204
+  @Test
+  void splitsALargeFencingAndRepeatsItIfOnlyAPrefixCommits() {
+    controller.call(buildCreation("a", 9_000, 3));
+    controller.call(buildCreation("b", 9_000, 3));
+    controller.core.handleBrokerExit(1, controller.getBroker(1).epoch());
+    controller.poll();
+    assertThat(controller.log.getUncommittedBatchCount()).isGreaterThan(1);
+    controller.commitBatch();
+    controller.startNewEpoch();
+    assertThat(controller.getBroker(1).isFenced()).isFalse();
+    controller.killBrokers(1);
+    assertThat(controller.getImage().getPartitionsOfBroker(1))
+        .hasSize(18_000)
+        .noneMatch(entry -> entry.partition().isInIsr(1));
+    assertThat(controller.takeBatches()).allMatch(batch -> batch.size() <= 10_000);
+  }
+
+  @Test
+  void neverAppendsARecordThatFailsTheStrictReplay() {
+    controller.takeRecords();
+    controller.commitRecords(
+        new TopicRecord("a", new Uuid(5, 5)), new RemoveTopicRecord(new Uuid(9, 9)));
+    assertThat(controller.takeRecords()).isEmpty();
+    assertThat(controller.core.getEngine().getStatistics().errorCount.sum()).isOne();
+    assertThat(getError(controller.call(buildCreation("a", 1, 1)))).isEqualTo(ErrorCode.NONE);
+  }
+
+  @Test
+  void offsetsFollowControlBatchesBetweenItsOwn() {
+    var _ = controller.submit(buildCreation("a", 1, 1));
+    controller.poll();
+    var _ = controller.submit(buildCreation("b", 1, 1));
+    controller.poll();
+    controller.commitControlRecord();
+    controller.runUntilIdle();
+    long endOffset = controller.getImage().endOffset();
+    assertThat(controller.call(controller.beginRegistration(4).build()).brokerEpoch())
+        .isEqualTo(endOffset);
+  }
+
+  @Test
+  void idleControllerWritesNoOps() {
+    controller.takeBatches();
+    controller.runFor(2_000, 1, 2, 3);
+    assertThat(controller.takeBatches()).hasSize(4).containsOnly(List.of(new NoOpRecord()));
+  }
+
+  @Test
+  void compressedBatchesReplayToTheSameState() {
+    var compressing =
+        new ControllerFixture(
+                MetadataVersion.LATEST, Map.of(EngineSettings.COMPRESSION.name(), "true"))
+            .startBrokers(1, 2, 3);
+    var _ = compressing.submit(buildCreation("a", 1_000, 3));
+    compressing.poll();
+    assertThat(compressing.log.getUncommittedBytes()).isLessThan(30_000);
+    compressing.runUntilIdle();
+    assertThat(compressing.getImage().partitionCount()).isEqualTo(1_000);
+  }
+}

@@ -1,0 +1,119 @@
+package io.towline.controller.partition;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.controller.ControllerFixture;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.message.cluster.AlterPartitionRequest;
+import io.towline.protocol.message.cluster.AlterPartitionRequestBuilder;
+import io.towline.protocol.message.cluster.AlterPartitionResponse;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class AlterPartitionTest {
+  private final ControllerFixture controller = new ControllerFixture().startBrokers(1, 2, 3, 4);
+
+  @BeforeEach
+  void createTopic() {
+    controller.createTopic("a", 1, 2, 3);
+  }
+
+  private static AlterPartitionRequest edit(
+      AlterPartitionRequest request, UnaryOperator<AlterPartitionRequestBuilder.Partition> editor) {
+    AlterPartitionRequest.Topic topic = request.topics().getFirst();
+    var proposal =
+        editor
+            .apply(new AlterPartitionRequestBuilder.Partition(topic.partitions().getFirst()))
+            .build();
+    return new AlterPartitionRequest(
+        request.brokerId(),
+        request.brokerEpoch(),
+        List.of(new AlterPartitionRequest.Topic(topic.topicId(), List.of(proposal))));
+  }
+
+  @Test
+  void returnsTheMergedStateAndWritesNothingForAnUnchangedIsr() {
+    AlterPartitionResponse.Partition result =
+        controller
+            .call(controller.buildIsrChange("a", 1, 2))
+            .topics()
+            .getFirst()
+            .partitions()
+            .getFirst();
+    assertThat(result.isr()).containsExactly(1, 2);
+    assertThat(List.of(result.leaderId(), result.leaderEpoch(), result.partitionEpoch()))
+        .containsExactly(1, 0, 1);
+    controller.takeRecords();
+    assertThat(controller.alterIsr(controller.buildIsrChange("a", 1, 2))).isEqualTo(ErrorCode.NONE);
+    assertThat(controller.takeRecords()).isEmpty();
+  }
+
+  // KAFKA-14154
+  @Test
+  void epochAheadOfTheControllersMeansNotController() {
+    AlterPartitionRequest request = controller.buildIsrChange("a", 1, 2);
+    assertThat(controller.alterIsr(edit(request, proposal -> proposal.setLeaderEpoch(1))))
+        .isEqualTo(ErrorCode.NOT_CONTROLLER);
+    assertThat(controller.alterIsr(edit(request, proposal -> proposal.setPartitionEpoch(1))))
+        .isEqualTo(ErrorCode.NOT_CONTROLLER);
+  }
+
+  // KAFKA-13916
+  @Test
+  void refusesFencedShuttingDownAndRestartedMembers() {
+    controller.createTopic("b", 2, 4);
+    AlterPartitionRequest withOldEpoch = controller.buildIsrChange("a", 1, 3);
+    controller.killBrokers(3);
+    assertThat(controller.alterIsr(controller.buildIsrChange("a", 1, 2, 3)))
+        .isEqualTo(ErrorCode.INELIGIBLE_REPLICA);
+    controller.call(controller.beginHeartbeat(2).setWantShutDown(true).build());
+    assertThat(controller.alterIsr(controller.buildIsrChange("a", 1, 2)))
+        .isEqualTo(ErrorCode.INELIGIBLE_REPLICA);
+    controller.startBrokers(3);
+    int partitionEpoch = controller.getPartition("a").partitionEpoch();
+    assertThat(
+            controller.alterIsr(
+                edit(withOldEpoch, proposal -> proposal.setPartitionEpoch(partitionEpoch))))
+        .isEqualTo(ErrorCode.INELIGIBLE_REPLICA);
+  }
+
+  @Test
+  void appliedRetryFailsOnItsEpochAndNeverAsIneligible() {
+    controller.alterIsr(controller.buildIsrChange("a", 1, 2));
+    AlterPartitionRequest expansion = controller.buildIsrChange("a", 1, 2, 3);
+    controller.alterIsr(expansion);
+    controller.killBrokers(2);
+    assertThat(controller.alterIsr(expansion)).isEqualTo(ErrorCode.INVALID_UPDATE_VERSION);
+    controller.killBrokers(1);
+    assertThat(controller.alterIsr(expansion)).isEqualTo(ErrorCode.FENCED_LEADER_EPOCH);
+  }
+
+  @Test
+  void refusesMalformedProposals() {
+    AlterPartitionRequest valid = controller.buildIsrChange("a", 1);
+    for (AlterPartitionRequest request :
+        List.of(
+            controller.buildIsrChange("a", 2, 3),
+            controller.buildIsrChange("a", 1, 4),
+            controller.buildIsrChange("a", 1, 1),
+            controller.buildIsrChange("a"),
+            edit(valid, proposal -> proposal.setLeaderRecoveryState((byte) 1)),
+            edit(valid, proposal -> proposal.setLeaderRecoveryState((byte) 7)),
+            new AlterPartitionRequest(2, controller.getBroker(2).epoch(), valid.topics()))) {
+      assertThat(controller.alterIsr(request)).isEqualTo(ErrorCode.INVALID_REQUEST);
+    }
+    assertThat(controller.alterIsr(edit(valid, proposal -> proposal.setPartitionIndex(-1))))
+        .isEqualTo(ErrorCode.UNKNOWN_TOPIC_OR_PARTITION);
+    assertThat(controller.call(new AlterPartitionRequest(1, 0, valid.topics())).errorCode())
+        .isEqualTo(ErrorCode.STALE_BROKER_EPOCH.code());
+  }
+
+  @Test
+  void acceptsVersion2WithoutBrokerEpochs() {
+    controller.alterIsr(
+        edit(controller.buildIsrChange("a"), proposal -> proposal.setNewIsr(new int[] {1, 3})));
+    assertThat(controller.getPartition("a").isr()).containsExactly(1, 3);
+  }
+}

@@ -1,0 +1,187 @@
+package io.towline.controller.partition;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.controller.ControllerFixture;
+import io.towline.metadata.ConfigResource;
+import io.towline.metadata.Partition;
+import io.towline.metadata.PartitionCondition;
+import io.towline.metadata.Topic;
+import io.towline.metadata.feature.MetadataVersion;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.message.topic.ElectLeadersRequest;
+import io.towline.protocol.message.topic.ElectLeadersResponse;
+import io.towline.protocol.metadata.ConfigRecord;
+import io.towline.protocol.metadata.MetadataRecord;
+import io.towline.protocol.metadata.PartitionChangeRecordBuilder;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class LeaderElectionTest {
+  private ControllerFixture controller = createController(MetadataVersion.LATEST, Map.of());
+
+  private static ControllerFixture createController(
+      MetadataVersion version, Map<String, String> settings) {
+    var controller = new ControllerFixture(version, settings).startBrokers(1, 2, 3);
+    controller.createTopic("a", 1, 2, 3);
+    return controller;
+  }
+
+  private String describePartition() {
+    Partition partition = controller.getPartition("a");
+    return "leader=%d isr=%s elr=%s last=%s recovery=%d"
+        .formatted(
+            partition.leader(),
+            Arrays.toString(partition.isr()),
+            Arrays.toString(partition.elr()),
+            Arrays.toString(partition.lastKnownElr()),
+            partition.leaderRecoveryState());
+  }
+
+  private ErrorCode electLeader(int type, String topicName) {
+    var request =
+        new ElectLeadersRequest(
+            (byte) type, List.of(new ElectLeadersRequest.Topic(topicName, new int[] {0})), 0);
+    return ErrorCode.forCode(
+        controller
+            .call(request)
+            .replicaElectionResults()
+            .getFirst()
+            .partitionResult()
+            .getFirst()
+            .errorCode());
+  }
+
+  @Test
+  void replicasThatLeaveBelowTheMinimumIsrStayEligible() {
+    controller.killBrokers(3, 2, 1);
+    assertThat(describePartition()).isEqualTo("leader=-1 isr=[] elr=[2, 1] last=[1] recovery=0");
+    controller.restartBrokerCleanly(3);
+    assertThat(controller.getPartition("a").hasLeader()).isFalse();
+    controller.restartBrokerCleanly(2);
+    assertThat(describePartition()).isEqualTo("leader=2 isr=[2] elr=[1] last=[] recovery=0");
+    controller.alterIsr(controller.buildIsrChange("a", 2, 3));
+    assertThat(describePartition()).isEqualTo("leader=2 isr=[2, 3] elr=[] last=[] recovery=0");
+  }
+
+  @Test
+  void lastLeaderThatLostItsDiskIsNotElected() {
+    controller.killBrokers(3, 2, 1);
+    controller.startBrokers(1);
+    assertThat(describePartition()).isEqualTo("leader=-1 isr=[] elr=[2] last=[1] recovery=0");
+    controller.restartBrokerCleanly(2);
+    assertThat(controller.getPartition("a").leader()).isEqualTo(2);
+  }
+
+  @Test
+  void waitsForTheOperatorWhenNoReplicaIsKnownToBeComplete() {
+    controller.killBrokers(3, 1, 2);
+    controller.startBrokers(1, 2, 3);
+    assertThat(describePartition()).isEqualTo("leader=-1 isr=[] elr=[] last=[2] recovery=0");
+    assertThat(electLeader(1, "a")).isEqualTo(ErrorCode.NONE);
+    assertThat(describePartition()).isEqualTo("leader=2 isr=[2] elr=[] last=[] recovery=1");
+  }
+
+  @Test
+  void electsTheLastKnownLeaderIfConfigured() {
+    controller =
+        createController(
+            MetadataVersion.LATEST,
+            Map.of(PartitionSettings.ELECT_LAST_KNOWN_LEADER.name(), "true"));
+    controller.killBrokers(3, 1, 2);
+    controller.startBrokers(1, 2, 3);
+    assertThat(describePartition()).isEqualTo("leader=2 isr=[2] elr=[] last=[] recovery=1");
+  }
+
+  @Test
+  void soleReplicaLeadsAgainAfterACrash() {
+    controller.createTopic("single", 1);
+    controller.killBrokers(1);
+    controller.startBrokers(1);
+    assertThat(controller.getPartition("single").leader()).isEqualTo(1);
+  }
+
+  @Test
+  void withoutTheElrFeatureTheLastIsrMemberStays() {
+    controller = createController(MetadataVersion.V4_0_IV3, Map.of());
+    controller.killBrokers(3, 2, 1);
+    assertThat(describePartition()).isEqualTo("leader=-1 isr=[1] elr=[] last=[] recovery=0");
+    controller.startBrokers(2, 1);
+    assertThat(describePartition()).isEqualTo("leader=1 isr=[1] elr=[] last=[] recovery=0");
+  }
+
+  @Test
+  void periodicTaskElectsUncleanlyOnceTheTopicAllowsIt() {
+    controller =
+        createController(
+            MetadataVersion.LATEST,
+            Map.of(PartitionSettings.UNCLEAN_ELECTION_INTERVAL_MS.name(), "1000"));
+    controller.killBrokers(3, 2, 1);
+    controller.startBrokers(3);
+    controller.commitRecords(
+        new ConfigRecord(ConfigResource.TOPIC, "a", "unclean.leader.election.enable", "true"));
+    controller.runFor(1_000, 3);
+    assertThat(describePartition()).isEqualTo("leader=3 isr=[3] elr=[] last=[] recovery=1");
+  }
+
+  @Test
+  void periodicTaskRestoresPreferredLeadersInSteps() {
+    controller =
+        createController(
+            MetadataVersion.LATEST,
+            Map.of(PartitionSettings.IMBALANCE_CHECK_INTERVAL_SECONDS.name(), "1"));
+    controller.call(ControllerFixture.buildCreation("b", 2_500, 3));
+    Topic topic = controller.getTopic("b");
+    controller.commitRecords(
+        IntStream.range(0, 2_500)
+            .mapToObj(index ->
+                new PartitionChangeRecordBuilder()
+                    .setTopicId(topic.id())
+                    .setPartitionId(index)
+                    .setLeader(topic.requirePartition(index).replicas()[1])
+                    .build())
+            .toArray(MetadataRecord[]::new));
+    controller.takeBatches();
+    controller.runFor(1_000);
+    assertThat(controller.getImage().countPartitions(PartitionCondition.NOT_ON_PREFERRED_LEADER))
+        .isZero();
+    assertThat(controller.takeBatches()).allMatch(batch -> batch.size() <= 1_000);
+  }
+
+  @Test
+  void electLeadersReportsWhyItCannotElect() {
+    assertThat(electLeader(0, "unknown")).isEqualTo(ErrorCode.UNKNOWN_TOPIC_OR_PARTITION);
+    assertThat(electLeader(0, "a")).isEqualTo(ErrorCode.ELECTION_NOT_NEEDED);
+    assertThat(electLeader(2, "a")).isEqualTo(ErrorCode.INVALID_REQUEST);
+    controller.killBrokers(1);
+    assertThat(electLeader(0, "a")).isEqualTo(ErrorCode.PREFERRED_LEADER_NOT_AVAILABLE);
+    controller.killBrokers(2, 3);
+    assertThat(electLeader(1, "a")).isEqualTo(ErrorCode.ELIGIBLE_LEADERS_NOT_AVAILABLE);
+  }
+
+  @Test
+  void electionOfAllPartitionsListsOnlyThoseThatNeededIt() {
+    controller.createTopic("b", 2);
+    controller.killBrokers(1);
+    controller.restartBrokerCleanly(1);
+    controller.alterIsr(controller.buildIsrChange("a", 1, 2, 3));
+    assertThat(controller.call(new ElectLeadersRequest((byte) 0, null, 0)).replicaElectionResults())
+        .containsExactly(
+            new ElectLeadersResponse.Topic(
+                "a", List.of(new ElectLeadersResponse.Partition(0, (short) 0, null))));
+    assertThat(controller.getPartition("a").leader()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"V3_5_IV2, 1", "V3_6_IV0, 0"})
+  void isrShrinkBumpsTheLeaderEpochOnlyInOldVersions(MetadataVersion version, int expectedEpoch) {
+    controller = createController(version, Map.of());
+    controller.killBrokers(3);
+    assertThat(controller.getPartition("a").leaderEpoch()).isEqualTo(expectedEpoch);
+  }
+}

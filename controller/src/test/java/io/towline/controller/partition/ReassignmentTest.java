@@ -1,0 +1,140 @@
+package io.towline.controller.partition;
+
+import static io.towline.controller.ControllerFixture.getDirectoryId;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.controller.ControllerFixture;
+import io.towline.metadata.Partition;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.message.topic.AlterPartitionReassignmentsRequest;
+import io.towline.protocol.message.topic.ListPartitionReassignmentsRequest;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ReassignmentTest {
+  private final ControllerFixture controller = new ControllerFixture().startBrokers(1, 2, 3, 4, 5);
+
+  @BeforeEach
+  void createTopic() {
+    controller.createTopic("a", 1, 2, 3);
+  }
+
+  private ErrorCode send(boolean allowsFactorChange, int @Nullable [] target) {
+    var topic =
+        new AlterPartitionReassignmentsRequest.Topic(
+            "a", List.of(new AlterPartitionReassignmentsRequest.Partition(0, target)));
+    return ErrorCode.forCode(
+        controller
+            .call(new AlterPartitionReassignmentsRequest(0, allowsFactorChange, List.of(topic)))
+            .responses()
+            .getFirst()
+            .partitions()
+            .getFirst()
+            .errorCode());
+  }
+
+  private ErrorCode reassign(int... target) {
+    return send(true, target);
+  }
+
+  private String describePartition() {
+    Partition partition = controller.getPartition("a");
+    assertThat(partition.directories())
+        .isEqualTo(
+            Arrays.stream(partition.replicas())
+                .mapToObj(brokerId -> getDirectoryId(brokerId, 0))
+                .toList());
+    return "replicas=%s adding=%s removing=%s leader=%d"
+        .formatted(
+            Arrays.toString(partition.replicas()),
+            Arrays.toString(partition.addingReplicas()),
+            Arrays.toString(partition.removingReplicas()),
+            partition.leader());
+  }
+
+  @Test
+  void completesWhenTheNewReplicaJoinsAndReplacesTheLeader() {
+    reassign(4, 2, 3);
+    assertThat(describePartition())
+        .isEqualTo("replicas=[4, 2, 3, 1] adding=[4] removing=[1] leader=1");
+    assertThat(controller.call(new ListPartitionReassignmentsRequest(0, null)).topics())
+        .singleElement()
+        .satisfies(
+            topic -> assertThat(topic.partitions().getFirst().addingReplicas()).containsExactly(4));
+    assertThat(controller.alterIsr(controller.buildIsrChange("a", 1, 2, 3, 4)))
+        .isEqualTo(ErrorCode.NEW_LEADER_ELECTED);
+    assertThat(describePartition()).isEqualTo("replicas=[4, 2, 3] adding=[] removing=[] leader=4");
+    assertThat(
+            controller
+                .call(
+                    new ListPartitionReassignmentsRequest(
+                        0,
+                        List.of(
+                            new ListPartitionReassignmentsRequest.Topic("a", new int[] {0, 9}))))
+                .topics())
+        .isEmpty();
+  }
+
+  @Test
+  void removalOfAFollowerBumpsTheLeaderEpoch() {
+    reassign(1, 2);
+    assertThat(describePartition()).isEqualTo("replicas=[1, 2] adding=[] removing=[] leader=1");
+    assertThat(controller.getPartition("a").leaderEpoch()).isOne();
+  }
+
+  @Test
+  void reorderingMovesDirectoriesButNotTheLeader() {
+    reassign(3, 2, 1);
+    assertThat(describePartition()).isEqualTo("replicas=[3, 2, 1] adding=[] removing=[] leader=1");
+  }
+
+  // KAFKA-15665
+  @Test
+  void waitsForAKeptReplicaBeforeItDropsAnInSyncOne() {
+    reassign(1, 2, 4);
+    controller.alterIsr(controller.buildIsrChange("a", 1, 3, 4));
+    assertThat(controller.getPartition("a").isReassigning()).isTrue();
+    controller.alterIsr(controller.buildIsrChange("a", 1, 2, 3, 4));
+    assertThat(controller.getPartition("a").isr()).containsExactly(1, 2, 4);
+  }
+
+  @Test
+  void movesOffADeadBrokerWhileAKeptOneIsDown() {
+    controller.killBrokers(2, 3);
+    reassign(1, 2, 4);
+    controller.alterIsr(controller.buildIsrChange("a", 1, 4));
+    assertThat(describePartition()).isEqualTo("replicas=[1, 2, 4] adding=[] removing=[] leader=1");
+  }
+
+  @Test
+  void newTargetStillWaitsForReplicasThatAreBeingAdded() {
+    reassign(1, 2, 4);
+    reassign(1, 4, 5);
+    assertThat(describePartition())
+        .isEqualTo("replicas=[1, 4, 5, 2, 3] adding=[4, 5] removing=[2, 3] leader=1");
+    reassign(1, 2, 3);
+    assertThat(describePartition()).isEqualTo("replicas=[1, 2, 3] adding=[] removing=[] leader=1");
+  }
+
+  @Test
+  void cancelsUnlessOnlyNewReplicasAreInSync() {
+    assertThat(send(true, null)).isEqualTo(ErrorCode.NO_REASSIGNMENT_IN_PROGRESS);
+    reassign(4, 5, 3);
+    assertThat(send(true, null)).isEqualTo(ErrorCode.NONE);
+    assertThat(describePartition()).isEqualTo("replicas=[3, 1, 2] adding=[] removing=[] leader=1");
+    reassign(4, 5);
+    controller.alterIsr(controller.buildIsrChange("a", 1, 4));
+    controller.killBrokers(1);
+    assertThat(send(true, null)).isEqualTo(ErrorCode.INVALID_REPLICA_ASSIGNMENT);
+  }
+
+  @Test
+  void refusesInvalidTargets() {
+    assertThat(List.of(reassign(), reassign(1, 1), reassign(1, 9)))
+        .containsOnly(ErrorCode.INVALID_REPLICA_ASSIGNMENT);
+    assertThat(send(false, new int[] {1, 2})).isEqualTo(ErrorCode.INVALID_REPLICATION_FACTOR);
+  }
+}
