@@ -1,0 +1,94 @@
+package io.towline.broker.directory;
+
+import io.towline.broker.partition.Futures;
+import io.towline.broker.partition.LocalBroker;
+import io.towline.broker.partition.PartitionId;
+import io.towline.node.ControllerChannel;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Uuid;
+import io.towline.protocol.message.cluster.AssignReplicasToDirsRequest;
+import io.towline.protocol.message.cluster.AssignReplicasToDirsResponse;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells the controller in which directory each replica is, so that it knows which replicas a failed
+ * directory takes offline. Its state is confined to the broker's scheduler.
+ */
+public final class DirectoryReports {
+  private static final int MAX_REPLICAS_PER_REQUEST = 2_250;
+  private static final int TIMEOUT_MS = 30_000;
+  private static final long RETRY_BACKOFF_MS = 500;
+
+  private final LocalBroker broker;
+  private final ControllerChannel controller;
+  private final LinkedHashMap<PartitionId, Uuid> queue = new LinkedHashMap<>();
+  private boolean isSending;
+
+  public DirectoryReports(LocalBroker broker, ControllerChannel controller) {
+    this.broker = broker;
+    this.controller = controller;
+  }
+
+  /** Queues a report, from any thread. */
+  public void submit(PartitionId id, Uuid directoryId) {
+    broker
+        .getScheduler()
+        .execute(() -> {
+          queue.put(id, directoryId);
+          if (!isSending) {
+            isSending = true;
+            broker.getScheduler().execute(this::sendQueued);
+          }
+        });
+  }
+
+  private void sendQueued() {
+    Map<PartitionId, Uuid> sent = new LinkedHashMap<>();
+    Map<Uuid, Map<Uuid, List<AssignReplicasToDirsRequest.Partition>>> byDirectory =
+        new LinkedHashMap<>();
+    while (!queue.isEmpty() && sent.size() < MAX_REPLICAS_PER_REQUEST) {
+      Map.Entry<PartitionId, Uuid> report = queue.pollFirstEntry();
+      sent.put(report.getKey(), report.getValue());
+      byDirectory
+          .computeIfAbsent(report.getValue(), _ -> new LinkedHashMap<>())
+          .computeIfAbsent(report.getKey().topicId(), _ -> new ArrayList<>())
+          .add(new AssignReplicasToDirsRequest.Partition(report.getKey().index()));
+    }
+    isSending = !sent.isEmpty();
+    if (!isSending) {
+      return;
+    }
+    List<AssignReplicasToDirsRequest.Directory> directories =
+        byDirectory.entrySet().stream()
+            .map(directory ->
+                new AssignReplicasToDirsRequest.Directory(
+                    directory.getKey(),
+                    directory.getValue().entrySet().stream()
+                        .map(topic ->
+                            new AssignReplicasToDirsRequest.Topic(topic.getKey(), topic.getValue()))
+                        .toList()))
+            .toList();
+    Futures.handleResult(
+        controller.send(
+            new AssignReplicasToDirsRequest(broker.getId(), broker.getEpoch(), directories),
+            response -> response.errorCode() == ErrorCode.NOT_CONTROLLER.code(),
+            TIMEOUT_MS),
+        (response, _) -> broker.getScheduler().execute(() -> handleResponse(sent, response)));
+  }
+
+  private void handleResponse(
+      Map<PartitionId, Uuid> sent, @Nullable AssignReplicasToDirsResponse response) {
+    // An error for one partition means that the replica is gone, so only the whole request is
+    // retried.
+    if (response != null && response.errorCode() == ErrorCode.NONE.code()) {
+      sendQueued();
+    } else {
+      sent.forEach(queue::putIfAbsent);
+      broker.getScheduler().schedule(this::sendQueued, RETRY_BACKOFF_MS);
+    }
+  }
+}

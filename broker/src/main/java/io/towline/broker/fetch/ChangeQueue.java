@@ -1,0 +1,58 @@
+package io.towline.broker.fetch;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The entries of a session whose replicas have changed. Replicas add to it under their own locks,
+ * so its lock is a leaf.
+ */
+final class ChangeQueue {
+  private final Runnable wakeTask;
+  private final List<SessionEntry> entries = new ArrayList<>();
+  private boolean hasUrgentChange;
+  private @Nullable Executor parkedExecutor;
+
+  ChangeQueue(Runnable wakeTask) {
+    this.wakeTask = wakeTask;
+  }
+
+  synchronized void add(SessionEntry entry, boolean isUrgent) {
+    if (!entry.isQueued) {
+      entry.isQueued = true;
+      entries.add(entry);
+    }
+    if (isUrgent) {
+      hasUrgentChange = true;
+      if (parkedExecutor != null) {
+        // One task serves all the changes that arrive before it runs.
+        parkedExecutor.execute(wakeTask);
+        parkedExecutor = null;
+      }
+    }
+  }
+
+  synchronized void drainTo(Set<SessionEntry> target) {
+    for (SessionEntry entry : entries) {
+      entry.isQueued = false;
+      if (!entry.isRemoved()) {
+        target.add(entry);
+      }
+    }
+    entries.clear();
+    hasUrgentChange = false;
+    parkedExecutor = null;
+  }
+
+  /** Runs the wake task on {@code executor} at the first urgent change since the last drain. */
+  synchronized void park(Executor executor) {
+    if (hasUrgentChange) {
+      executor.execute(wakeTask);
+    } else {
+      parkedExecutor = executor;
+    }
+  }
+}

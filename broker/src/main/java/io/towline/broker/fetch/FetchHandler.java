@@ -1,0 +1,135 @@
+package io.towline.broker.fetch;
+
+import io.towline.broker.partition.ReadBounds;
+import io.towline.broker.partition.Replicas;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.acl.AclOperation;
+import io.towline.protocol.message.fetch.FetchRequest;
+import io.towline.protocol.message.fetch.FetchResponse;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.random.RandomGenerator;
+
+/** Serves Fetch to consumers and followers, and keeps their sessions. Thread-safe. */
+public final class FetchHandler {
+  private static final int INITIAL_EPOCH = 0;
+  private static final int FINAL_EPOCH = -1;
+  private static final long MAX_IDLE_MS = 120_000;
+
+  /** The most partitions in one session, which bounds the memory that a client can hold. */
+  private static final int MAX_SESSION_SIZE = 100_000;
+
+  private final Replicas replicas;
+  private final ResponseReader reader;
+  private final int maxConsumerSessionCount;
+  private final RandomGenerator random;
+  private final Map<Integer, FetchSession> sessions = new ConcurrentHashMap<>();
+
+  /** Each follower has one session, which does not count toward the limit. */
+  private final Map<Integer, FetchSession> followerSessions = new ConcurrentHashMap<>();
+
+  public FetchHandler(
+      Replicas replicas,
+      ResponseReader reader,
+      int maxConsumerSessionCount,
+      RandomGenerator random) {
+    this.replicas = replicas;
+    this.reader = reader;
+    this.maxConsumerSessionCount = maxConsumerSessionCount;
+    this.random = random;
+  }
+
+  static void sendError(Fetcher fetcher, ErrorCode error) {
+    fetcher
+        .responder()
+        .accept(
+            new FetchResponse(0, error.code(), FetchSession.NO_SESSION_ID, List.of(), List.of()));
+  }
+
+  public void handle(FetchRequest request, Fetcher fetcher) {
+    if (request.getSenderId() >= 0
+        && !fetcher.caller().authorizeCluster(AclOperation.CLUSTER_ACTION)) {
+      var denial = ReadBounds.ofError(ErrorCode.TOPIC_AUTHORIZATION_FAILED);
+      reader.respond(FetchSession.NO_SESSION_ID, planRefusals(request, denial), request, fetcher);
+      return;
+    }
+    FetchSession session = sessions.get(request.sessionId());
+    boolean isOwner = session != null && session.isOwnedBy(request, fetcher);
+    boolean isFull =
+        request.sessionEpoch() == INITIAL_EPOCH || request.sessionEpoch() == FINAL_EPOCH;
+    if (session != null && isOwner) {
+      if (!isFull && session.getSize() <= MAX_SESSION_SIZE) {
+        session.handleIncremental(request, fetcher);
+        return;
+      }
+      remove(session);
+    }
+    if (isFull) {
+      createSession(request, fetcher).handleFull(request, fetcher);
+    } else {
+      sendError(fetcher, ErrorCode.FETCH_SESSION_ID_NOT_FOUND);
+    }
+  }
+
+  /**
+   * Lets broker {@code followerId} start to follow a new leader here without waiting for a poll.
+   */
+  public void expectFollower(int followerId) {
+    FetchSession session = followerSessions.get(followerId);
+    if (session != null) {
+      session.shortenPolls(replicas.getBroker().getScheduler().getNowMs());
+    }
+  }
+
+  public void removeIdleSessions() {
+    long nowMs = replicas.getBroker().getScheduler().getNowMs();
+    sessions.values().stream()
+        .filter(session -> nowMs - session.getLastUseMs() > MAX_IDLE_MS)
+        .forEach(this::remove);
+  }
+
+  public int getSessionCount() {
+    return sessions.size();
+  }
+
+  private static List<ReadPlan> planRefusals(FetchRequest request, ReadBounds refusal) {
+    var plans = new ArrayList<ReadPlan>();
+    for (FetchRequest.Topic topic : request.topics()) {
+      for (FetchRequest.Partition position : topic.partitions()) {
+        var key = new SessionEntry.Key(topic.topic(), topic.topicId(), position.partition());
+        plans.add(ReadPlan.ofRefusal(key, position, refusal));
+      }
+    }
+    return plans;
+  }
+
+  private FetchSession createSession(FetchRequest request, Fetcher fetcher) {
+    boolean isFollower = request.getSenderId() >= 0;
+    if (request.sessionEpoch() == FINAL_EPOCH
+        || (!isFollower && sessions.size() - followerSessions.size() >= maxConsumerSessionCount)) {
+      return new FetchSession(FetchSession.NO_SESSION_ID, request, fetcher, replicas, reader);
+    }
+    FetchSession session;
+    synchronized (this) {
+      do {
+        session =
+            new FetchSession(
+                random.nextInt(1, Integer.MAX_VALUE), request, fetcher, replicas, reader);
+      } while (sessions.putIfAbsent(session.getId(), session) != null);
+    }
+    FetchSession previous =
+        isFollower ? followerSessions.put(request.getSenderId(), session) : null;
+    if (previous != null) {
+      remove(previous);
+    }
+    return session;
+  }
+
+  private void remove(FetchSession session) {
+    sessions.remove(session.getId(), session);
+    followerSessions.remove(session.getFollowerId(), session);
+    session.close();
+  }
+}

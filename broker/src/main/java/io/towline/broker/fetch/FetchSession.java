@@ -1,0 +1,259 @@
+package io.towline.broker.fetch;
+
+import io.towline.broker.partition.DeadlineTimer;
+import io.towline.broker.partition.Replicas;
+import io.towline.broker.partition.Scheduler;
+import io.towline.network.Caller;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Principal;
+import io.towline.protocol.message.fetch.FetchRequest;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The partitions that one fetcher reads, and its one waiting request. A request without a session
+ * gets one that ends with its response. The cost of a request follows the number of partitions that
+ * it lists or that have changed, not the size of the session.
+ */
+final class FetchSession {
+  static final int NO_SESSION_ID = 0;
+
+  /** The shortest poll that {@link #shortenPolls} causes. */
+  private static final long MIN_POLL_MS = 2;
+
+  private record Poll(FetchRequest request, Fetcher fetcher, long deadlineMs) {}
+
+  private final int id;
+  private final int followerId;
+  private final Principal owner;
+  private final boolean usesTopicIds;
+  private final Replicas replicas;
+  private final ResponseReader reader;
+  private final Map<SessionEntry.Key, SessionEntry> entries = new HashMap<>();
+
+  /** The entries that may have news, with those that were served longest ago first. */
+  private final Set<SessionEntry> candidates = new LinkedHashSet<>();
+
+  /** A follower's entries that the next request reports to their leaders although it omits them. */
+  private final Set<SessionEntry> joining = new HashSet<>();
+
+  private final ChangeQueue changes = new ChangeQueue(this::resumePoll);
+  private final DeadlineTimer timer = new DeadlineTimer(this::resumePoll);
+  private int nextEpoch = 1;
+  private @Nullable Poll poll;
+  private long shortenedAtMs;
+  private boolean isClosed;
+  private volatile long lastUseMs;
+  private volatile int size;
+
+  FetchSession(
+      int id, FetchRequest request, Fetcher fetcher, Replicas replicas, ResponseReader reader) {
+    this.id = id;
+    this.replicas = replicas;
+    this.reader = reader;
+    followerId = Math.max(-1, request.getSenderId());
+    owner = fetcher.caller().principal();
+    usesTopicIds = usesTopicIds(fetcher);
+    lastUseMs = fetcher.scheduler().getNowMs();
+    // A new follower may not yet have seen all the partitions that it is to follow here.
+    shortenedAtMs = followerId >= 0 && id != NO_SESSION_ID ? lastUseMs : Long.MIN_VALUE / 2;
+  }
+
+  int getId() {
+    return id;
+  }
+
+  int getFollowerId() {
+    return followerId;
+  }
+
+  long getLastUseMs() {
+    return lastUseMs;
+  }
+
+  int getSize() {
+    return size;
+  }
+
+  /** Whether the sender of {@code request} is the one that created this session. */
+  boolean isOwnedBy(FetchRequest request, Fetcher fetcher) {
+    return followerId == Math.max(-1, request.getSenderId())
+        && owner.equals(fetcher.caller().principal());
+  }
+
+  /** Handles the request that creates the session. */
+  void handleFull(FetchRequest request, Fetcher fetcher) {
+    ErrorCode error;
+    synchronized (this) {
+      error = isClosed ? ErrorCode.FETCH_SESSION_ID_NOT_FOUND : ErrorCode.NONE;
+      if (!isClosed) {
+        startPoll(request, fetcher);
+      }
+    }
+    continueRequest(error, fetcher);
+  }
+
+  void handleIncremental(FetchRequest request, Fetcher fetcher) {
+    ErrorCode error = ErrorCode.NONE;
+    synchronized (this) {
+      if (isClosed) {
+        error = ErrorCode.FETCH_SESSION_ID_NOT_FOUND;
+      } else if (request.sessionEpoch() != nextEpoch || poll != null) {
+        error = ErrorCode.INVALID_FETCH_SESSION_EPOCH;
+      } else if (usesTopicIds != usesTopicIds(fetcher)) {
+        error = ErrorCode.FETCH_SESSION_TOPIC_ID_ERROR;
+      } else {
+        nextEpoch = nextEpoch == Integer.MAX_VALUE ? 1 : nextEpoch + 1;
+        startPoll(request, fetcher);
+      }
+    }
+    continueRequest(error, fetcher);
+  }
+
+  /**
+   * Ends the current poll and keeps the next ones short, doubling their length, so that a follower
+   * can add a partition soon after it learns of this broker's new leadership.
+   */
+  synchronized void shortenPolls(long nowMs) {
+    shortenedAtMs = nowMs;
+    if (poll != null) {
+      poll = new Poll(poll.request, poll.fetcher, nowMs);
+      poll.fetcher.scheduler().execute(this::resumePoll);
+    }
+  }
+
+  /** Stops watching the replicas, and fails a waiting request. */
+  synchronized void close() {
+    isClosed = true;
+    entries.values().forEach(SessionEntry::remove);
+    if (poll != null) {
+      Fetcher fetcher = poll.fetcher;
+      poll = null;
+      fetcher
+          .scheduler()
+          .execute(() -> FetchHandler.sendError(fetcher, ErrorCode.FETCH_SESSION_ID_NOT_FOUND));
+    }
+  }
+
+  private static boolean usesTopicIds(Fetcher fetcher) {
+    return fetcher.version() >= 13;
+  }
+
+  private void continueRequest(ErrorCode error, Fetcher fetcher) {
+    if (error == ErrorCode.NONE) {
+      resumePoll();
+    } else {
+      FetchHandler.sendError(fetcher, error);
+    }
+  }
+
+  private void startPoll(FetchRequest request, Fetcher fetcher) {
+    changes.drainTo(candidates);
+    updateEntries(request);
+    if (followerId >= 0) {
+      // Progress is recorded only on arrival: a waiting request says nothing about the present.
+      candidates.addAll(joining);
+      joining.clear();
+      for (SessionEntry entry : candidates) {
+        if (!entry.recordProgress(replicas, request.replicaState().replicaEpoch())) {
+          joining.add(entry);
+        }
+      }
+    }
+    long nowMs = fetcher.scheduler().getNowMs();
+    long maxWaitMs = Math.min(request.maxWaitMs(), Math.max(MIN_POLL_MS, nowMs - shortenedAtMs));
+    poll = new Poll(request, fetcher, entries.isEmpty() ? nowMs : nowMs + maxWaitMs);
+    lastUseMs = nowMs;
+  }
+
+  private void updateEntries(FetchRequest request) {
+    for (FetchRequest.Topic topic : request.topics()) {
+      for (FetchRequest.Partition position : topic.partitions()) {
+        SessionEntry entry =
+            entries.computeIfAbsent(
+                new SessionEntry.Key(topic.topic(), topic.topicId(), position.partition()),
+                key -> new SessionEntry(key, position, changes, followerId));
+        entry.setPosition(position);
+        // A partition that has made progress goes last, so that max bytes starve no other.
+        candidates.remove(entry);
+        candidates.add(entry);
+      }
+    }
+    for (FetchRequest.ForgottenTopic topic : request.forgottenTopicsData()) {
+      for (int index : topic.partitions()) {
+        SessionEntry entry =
+            entries.remove(new SessionEntry.Key(topic.topic(), topic.topicId(), index));
+        if (entry != null) {
+          entry.remove();
+          candidates.remove(entry);
+          joining.remove(entry);
+        }
+      }
+    }
+    size = entries.size();
+  }
+
+  private void resumePoll() {
+    Poll finished;
+    List<ReadPlan> plans;
+    synchronized (this) {
+      if (poll == null) {
+        return;
+      }
+      finished = poll;
+      Scheduler scheduler = poll.fetcher.scheduler();
+      plans = planReads(poll.fetcher.caller());
+      if (scheduler.getNowMs() < poll.deadlineMs && !isSatisfied(plans, poll.request.minBytes())) {
+        timer.arm(scheduler, poll.deadlineMs);
+        changes.park(scheduler);
+        return;
+      }
+      poll = null;
+      // The candidates are now exactly the entries that have a plan, in the same order.
+      Iterator<ReadPlan> nextPlan = plans.iterator();
+      candidates.forEach(entry -> entry.markReported(nextPlan.next().bounds()));
+      if (id == NO_SESSION_ID) {
+        close();
+      }
+    }
+    reader.respond(id, plans, finished.request, finished.fetcher);
+  }
+
+  private List<ReadPlan> planReads(Caller caller) {
+    changes.drainTo(candidates);
+    var plans = new ArrayList<ReadPlan>(candidates.size());
+    for (Iterator<SessionEntry> iterator = candidates.iterator(); iterator.hasNext(); ) {
+      SessionEntry entry = iterator.next();
+      if (entry.isProgressStale()) {
+        joining.add(entry);
+      }
+      ReadPlan plan = entry.plan(replicas, caller);
+      if (plan == null) {
+        iterator.remove();
+      } else {
+        plans.add(plan);
+      }
+    }
+    return plans;
+  }
+
+  private static boolean isSatisfied(List<ReadPlan> plans, int minBytes) {
+    long missingBytes = minBytes;
+    for (ReadPlan plan : plans) {
+      if (plan.isUrgent() || missingBytes <= 0) {
+        return true;
+      }
+      if (plan.hasRecords()) {
+        missingBytes -= ResponseReader.estimateBytes(plan, (int) missingBytes);
+      }
+    }
+    return missingBytes <= 0;
+  }
+}

@@ -1,0 +1,19 @@
+package io.towline.broker.fetch;
+
+import io.towline.broker.partition.Scheduler;
+import io.towline.network.Caller;
+import io.towline.protocol.message.fetch.FetchResponse;
+import java.util.function.Consumer;
+
+/**
+ * The origin of one Fetch request.
+ *
+ * @param scheduler the thread of its connection
+ * @param responder called once, from any thread
+ */
+public record Fetcher(
+    Caller caller,
+    short version,
+    String listenerName,
+    Scheduler scheduler,
+    Consumer<FetchResponse> responder) {}

@@ -1,0 +1,170 @@
+package io.towline.broker.fetch;
+
+import io.towline.broker.partition.LeaderView;
+import io.towline.broker.partition.Replica;
+import io.towline.broker.partition.Replicas;
+import io.towline.network.Authorizer;
+import io.towline.network.Caller;
+import io.towline.protocol.ApiException;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.acl.AclOperation;
+import io.towline.protocol.acl.ResourceType;
+import io.towline.protocol.message.data.ListOffsetsRequest;
+import io.towline.protocol.message.data.ListOffsetsResponse;
+import io.towline.protocol.message.data.OffsetForLeaderEpochRequest;
+import io.towline.protocol.message.data.OffsetForLeaderEpochResponse;
+import io.towline.storage.EpochCache;
+import io.towline.storage.log.PartitionLog;
+import io.towline.storage.log.TimestampedOffset;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves ListOffsets and OffsetForLeaderEpoch. */
+public final class OffsetLookups {
+  private static final Logger LOG = LoggerFactory.getLogger(OffsetLookups.class);
+  private static final int FIRST_OFFSET_NOT_AVAILABLE_VERSION = 5;
+
+  /** The version that introduced each special timestamp, from -1 downward. */
+  private static final int[] SPECIAL_TIMESTAMP_VERSIONS = {1, 1, 7, 8, 9, 11};
+
+  private static final TimestampedOffset NOT_FOUND = new TimestampedOffset(-1, -1, -1);
+
+  private final Replicas replicas;
+
+  public OffsetLookups(Replicas replicas) {
+    this.replicas = replicas;
+  }
+
+  /** Whether {@link #listOffsets} may read from the disk to answer {@code request}. */
+  public static boolean needsDisk(ListOffsetsRequest request) {
+    return request.topics().stream()
+        .flatMap(topic -> topic.partitions().stream())
+        .anyMatch(lookup ->
+            lookup.timestamp() >= 0 || lookup.timestamp() == ListOffsetsRequest.MAX_TIMESTAMP);
+  }
+
+  public ListOffsetsResponse listOffsets(ListOffsetsRequest request, short version, Caller caller) {
+    Map<List<Object>, Long> lookupCounts =
+        request.topics().stream()
+            .flatMap(topic ->
+                topic.partitions().stream()
+                    .map(lookup -> List.<Object>of(topic.name(), lookup.partitionIndex())))
+            .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()));
+    var topics = new ArrayList<ListOffsetsResponse.Topic>();
+    for (ListOffsetsRequest.Topic topic : request.topics()) {
+      var results = new ArrayList<ListOffsetsResponse.Partition>();
+      for (ListOffsetsRequest.Partition lookup : topic.partitions()) {
+        ErrorCode error = ErrorCode.NONE;
+        TimestampedOffset found = NOT_FOUND;
+        try {
+          Replica replica =
+              replicas.require(
+                  caller, AclOperation.DESCRIBE, topic.name(), lookup.partitionIndex());
+          if (lookupCounts.getOrDefault(List.of(topic.name(), lookup.partitionIndex()), 0L) > 1) {
+            throw new ApiException(ErrorCode.INVALID_REQUEST);
+          }
+          found =
+              findOffset(
+                  replica.getLeaderView(lookup.currentLeaderEpoch()),
+                  lookup.timestamp(),
+                  version,
+                  request.replicaId() >= 0);
+        } catch (ApiException e) {
+          error = e.error();
+        } catch (IOException e) {
+          LOG.error(
+              "Cannot search {}-{} by timestamp: {}",
+              topic.name(),
+              lookup.partitionIndex(),
+              e.toString());
+          error = ErrorCode.KAFKA_STORAGE_ERROR;
+        }
+        results.add(
+            new ListOffsetsResponse.Partition(
+                lookup.partitionIndex(),
+                error.code(),
+                found.timestamp(),
+                found.offset(),
+                found.leaderEpoch()));
+      }
+      topics.add(new ListOffsetsResponse.Topic(topic.name(), results));
+    }
+    return new ListOffsetsResponse(0, topics);
+  }
+
+  public OffsetForLeaderEpochResponse findEpochEnds(
+      OffsetForLeaderEpochRequest request, Caller caller) {
+    boolean isBroker =
+        caller.isAllowed(
+            AclOperation.CLUSTER_ACTION, ResourceType.CLUSTER, Authorizer.CLUSTER_NAME);
+    var topics = new ArrayList<OffsetForLeaderEpochResponse.Topic>();
+    for (OffsetForLeaderEpochRequest.Topic topic : request.topics()) {
+      var results = new ArrayList<OffsetForLeaderEpochResponse.Partition>();
+      for (OffsetForLeaderEpochRequest.Partition lookup : topic.partitions()) {
+        ErrorCode error = ErrorCode.NONE;
+        var end = new EpochCache.EpochEnd(-1, -1);
+        try {
+          Replica replica =
+              isBroker
+                  ? replicas.require(topic.topic(), lookup.partition())
+                  : replicas.require(
+                      caller, AclOperation.DESCRIBE, topic.topic(), lookup.partition());
+          end = replica.findEpochEnd(lookup.currentLeaderEpoch(), lookup.leaderEpoch()).orElse(end);
+        } catch (ApiException e) {
+          error = e.error();
+        }
+        results.add(
+            new OffsetForLeaderEpochResponse.Partition(
+                error.code(), lookup.partition(), end.epoch(), end.endOffset()));
+      }
+      topics.add(new OffsetForLeaderEpochResponse.Topic(topic.topic(), results));
+    }
+    return new OffsetForLeaderEpochResponse(0, topics);
+  }
+
+  private static TimestampedOffset findOffset(
+      LeaderView leader, long timestamp, short version, boolean isFollower) throws IOException {
+    if (timestamp < -SPECIAL_TIMESTAMP_VERSIONS.length
+        || (timestamp < 0 && version < SPECIAL_TIMESTAMP_VERSIONS[(int) -timestamp - 1])) {
+      throw new ApiException(ErrorCode.UNSUPPORTED_VERSION);
+    }
+    PartitionLog log = leader.log();
+    if (timestamp == ListOffsetsRequest.EARLIEST
+        || timestamp == ListOffsetsRequest.EARLIEST_LOCAL) {
+      long offset = log.getStartOffset();
+      int epoch =
+          offset == log.getEndOffset() ? leader.leaderEpoch() : log.getEpochs().getEpochAt(offset);
+      return new TimestampedOffset(-1, offset, epoch);
+    }
+    if (timestamp == ListOffsetsRequest.LATEST_TIERED
+        || timestamp == ListOffsetsRequest.EARLIEST_PENDING_UPLOAD) {
+      return NOT_FOUND;
+    }
+    long maxOffset = isFollower ? log.getEndOffset() : leader.highWatermark();
+    Optional<TimestampedOffset> match =
+        timestamp >= 0 ? log.findByTimestamp(timestamp, maxOffset) : Optional.empty();
+    if (match.isPresent()) {
+      return match.get();
+    }
+    // The remaining answers depend on the high watermark, and must not appear to move backward.
+    if (!isFollower && !leader.isHighWatermarkCurrent()) {
+      throw new ApiException(
+          version >= FIRST_OFFSET_NOT_AVAILABLE_VERSION
+              ? ErrorCode.OFFSET_NOT_AVAILABLE
+              : ErrorCode.LEADER_NOT_AVAILABLE);
+    }
+    if (timestamp == ListOffsetsRequest.LATEST) {
+      return new TimestampedOffset(-1, maxOffset, leader.leaderEpoch());
+    }
+    return timestamp == ListOffsetsRequest.MAX_TIMESTAMP
+        ? log.findMaxTimestamp(maxOffset).orElse(NOT_FOUND)
+        : NOT_FOUND;
+  }
+}

@@ -1,0 +1,33 @@
+package io.towline.broker.fetch;
+
+import io.towline.broker.partition.ReadBounds;
+import io.towline.broker.partition.Replica;
+import io.towline.broker.partition.Throttle;
+import io.towline.protocol.message.fetch.FetchRequest;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One partition of a response before its records are read.
+ *
+ * @param mustReport whether an incremental response lists the partition even without records
+ * @param isUrgent whether it ends a long poll even without records
+ */
+record ReadPlan(
+    SessionEntry.Key key,
+    @Nullable Replica replica,
+    FetchRequest.Partition position,
+    ReadBounds bounds,
+    boolean mustReport,
+    boolean isUrgent,
+    @Nullable Throttle throttle) {
+  static ReadPlan ofRefusal(
+      SessionEntry.Key key, FetchRequest.Partition position, ReadBounds refusal) {
+    return new ReadPlan(key, null, position, refusal, true, true, null);
+  }
+
+  boolean hasRecords() {
+    return bounds.maxOffset() > position.fetchOffset()
+        && !bounds.isRefusal()
+        && (throttle == null || throttle.getDelayMs() == 0);
+  }
+}

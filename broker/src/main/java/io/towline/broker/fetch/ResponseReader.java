@@ -1,0 +1,204 @@
+package io.towline.broker.fetch;
+
+import static java.util.Objects.requireNonNull;
+
+import io.towline.broker.partition.LeaderHint;
+import io.towline.broker.partition.ReadBounds;
+import io.towline.broker.partition.Replica;
+import io.towline.broker.partition.Replicas;
+import io.towline.protocol.ApiException;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Records;
+import io.towline.protocol.message.fetch.FetchRequest;
+import io.towline.protocol.message.fetch.FetchResponse;
+import io.towline.protocol.record.Compression;
+import io.towline.protocol.record.RecordBatch;
+import io.towline.storage.log.PartitionLog;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads the records of a fetch response and sends it. It reads on the calling event loop while the
+ * records are in memory, and continues on a disk thread from the first that is not.
+ */
+public final class ResponseReader {
+  private static final Logger LOG = LoggerFactory.getLogger(ResponseReader.class);
+  private static final int FIRST_ZSTD_VERSION = 10;
+  private static final int FIRST_STORAGE_ERROR_VERSION = 6;
+  private static final int FIRST_LEADER_HINT_VERSION = 16;
+
+  private final Replicas replicas;
+  private final Executor diskExecutor;
+  private final int maxResponseBytes;
+
+  public ResponseReader(Replicas replicas, Executor diskExecutor, int maxResponseBytes) {
+    this.replicas = replicas;
+    this.diskExecutor = diskExecutor;
+    this.maxResponseBytes = maxResponseBytes;
+  }
+
+  /** Returns the bytes that {@code plan} would read, or {@code limit} if they are at least that. */
+  static int estimateBytes(ReadPlan plan, int limit) {
+    if (limit <= RecordBatch.HEADER_BYTES) {
+      return limit;
+    }
+    FetchRequest.Partition position = plan.position();
+    ByteBuffer cached =
+        requireNonNull(plan.replica())
+            .getLog()
+            .readCached(
+                position.fetchOffset(),
+                plan.bounds().maxOffset(),
+                position.partitionMaxBytes(),
+                true);
+    // A fetcher that has fallen behind the cache gains nothing by waiting.
+    return cached == null ? limit : cached.remaining();
+  }
+
+  void respond(int sessionId, List<ReadPlan> plans, FetchRequest request, Fetcher fetcher) {
+    new Assembly(sessionId, plans, request, fetcher).run(false);
+  }
+
+  /** One response in progress. */
+  private final class Assembly {
+    private final int sessionId;
+    private final List<ReadPlan> plans;
+    private final Fetcher fetcher;
+    private final Map<SessionEntry.Key, FetchResponse.Topic> topics = new LinkedHashMap<>();
+    private List<FetchResponse.NodeEndpoint> endpoints = List.of();
+    private int nextIndex;
+    private int remainingBytes;
+    private boolean hasRecords;
+
+    Assembly(int sessionId, List<ReadPlan> plans, FetchRequest request, Fetcher fetcher) {
+      this.sessionId = sessionId;
+      this.plans = plans;
+      this.fetcher = fetcher;
+      remainingBytes = Math.clamp(request.maxBytes(), 0, maxResponseBytes);
+    }
+
+    void run(boolean mayBlock) {
+      for (; nextIndex < plans.size(); nextIndex++) {
+        ReadPlan plan = plans.get(nextIndex);
+        try {
+          ByteBuffer records = read(plan, mayBlock);
+          if (records == null) {
+            diskExecutor.execute(() -> run(true));
+            return;
+          }
+          if (plan.mustReport() || records.hasRemaining()) {
+            add(
+                plan,
+                plan.bounds(),
+                records.hasRemaining() ? new Records.Memory(records) : Records.EMPTY);
+          }
+        } catch (ApiException e) {
+          add(plan, ReadBounds.ofError(e.error()), Records.EMPTY);
+        } catch (IOException e) {
+          LOG.error(
+              "Cannot read {} at offset {}: {}",
+              plan.replica(),
+              plan.position().fetchOffset(),
+              e.toString());
+          add(plan, ReadBounds.ofError(ErrorCode.KAFKA_STORAGE_ERROR), Records.EMPTY);
+        }
+      }
+      fetcher
+          .responder()
+          .accept(
+              new FetchResponse(
+                  0, ErrorCode.NONE.code(), sessionId, List.copyOf(topics.values()), endpoints));
+    }
+
+    /** Returns null if the read needs the disk and must not block. */
+    private @Nullable ByteBuffer read(ReadPlan plan, boolean mayBlock) throws IOException {
+      int maxBytes = Math.clamp(plan.position().partitionMaxBytes(), 0, remainingBytes);
+      if (!plan.hasRecords() || (hasRecords && maxBytes < RecordBatch.HEADER_BYTES)) {
+        return Records.EMPTY.buffer();
+      }
+      if (plan.throttle() != null) {
+        maxBytes = plan.throttle().limitBytes(maxBytes);
+      }
+      Replica replica = requireNonNull(plan.replica());
+      if (fetcher.version() < FIRST_ZSTD_VERSION
+          && replica.getPolicy().compression() == Compression.ZSTD) {
+        throw new ApiException(ErrorCode.UNSUPPORTED_COMPRESSION_TYPE);
+      }
+      PartitionLog log = replica.getLog();
+      long offset = plan.position().fetchOffset();
+      long maxOffset = plan.bounds().maxOffset();
+      // The first batch goes out whole even above the limits, so that the fetcher makes progress.
+      ByteBuffer records =
+          mayBlock
+              ? log.read(offset, maxOffset, maxBytes, !hasRecords)
+              : log.readCached(offset, maxOffset, maxBytes, !hasRecords);
+      if (records == null) {
+        return null;
+      }
+      if (replica.getLeaderEpoch() != plan.bounds().leaderEpoch()) {
+        // The log may have been truncated and rewritten since the bounds were taken.
+        throw new ApiException(ErrorCode.NOT_LEADER_OR_FOLLOWER);
+      }
+      if (offset < log.getStartOffset()) {
+        throw new ApiException(ErrorCode.OFFSET_OUT_OF_RANGE);
+      }
+      remainingBytes = Math.max(0, remainingBytes - records.remaining());
+      hasRecords |= records.hasRemaining();
+      if (plan.throttle() != null) {
+        plan.throttle().record(records.remaining());
+      }
+      return records;
+    }
+
+    private void add(ReadPlan plan, ReadBounds bounds, Records records) {
+      SessionEntry.Key key = plan.key();
+      ErrorCode error =
+          bounds.error() == ErrorCode.KAFKA_STORAGE_ERROR
+                  && fetcher.version() < FIRST_STORAGE_ERROR_VERSION
+              ? ErrorCode.NOT_LEADER_OR_FOLLOWER
+              : bounds.error();
+      // Some clients keep only one of the elements that name the same topic.
+      topics
+          .computeIfAbsent(
+              new SessionEntry.Key(key.topic(), key.topicId(), 0),
+              _ -> new FetchResponse.Topic(key.topic(), key.topicId(), new ArrayList<>()))
+          .partitions()
+          .add(
+              new FetchResponse.Partition(
+                  key.index(),
+                  error.code(),
+                  bounds.highWatermark(),
+                  /* lastStableOffset= */ bounds.highWatermark(),
+                  bounds.startOffset(),
+                  /* abortedTransactions= */ List.of(),
+                  /* preferredReadReplica= */ -1,
+                  records,
+                  bounds.divergingEpoch(),
+                  addLeaderHint(key, error),
+                  FetchResponse.SnapshotId.NONE));
+    }
+
+    private FetchResponse.CurrentLeader addLeaderHint(SessionEntry.Key key, ErrorCode error) {
+      LeaderHint hint =
+          replicas.findLeaderHint(error, key.topicId(), key.index(), fetcher.listenerName());
+      if (hint == null || fetcher.version() < FIRST_LEADER_HINT_VERSION) {
+        return FetchResponse.CurrentLeader.NONE;
+      }
+      var endpoint =
+          new FetchResponse.NodeEndpoint(hint.leaderId(), hint.host(), hint.port(), hint.rack());
+      if (!endpoints.contains(endpoint)) {
+        endpoints = Stream.concat(endpoints.stream(), Stream.of(endpoint)).toList();
+      }
+      return new FetchResponse.CurrentLeader(hint.leaderId(), hint.leaderEpoch());
+    }
+  }
+}

@@ -1,0 +1,163 @@
+package io.towline.broker.fetch;
+
+import io.towline.broker.partition.LocalBroker;
+import io.towline.broker.partition.ReadBounds;
+import io.towline.broker.partition.Replica;
+import io.towline.broker.partition.ReplicaWatcher;
+import io.towline.broker.partition.Replicas;
+import io.towline.metadata.Topic;
+import io.towline.network.Caller;
+import io.towline.protocol.ApiException;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Uuid;
+import io.towline.protocol.acl.AclOperation;
+import io.towline.protocol.acl.ResourceType;
+import io.towline.protocol.message.fetch.FetchRequest;
+import org.jspecify.annotations.Nullable;
+
+/** One partition of a fetch session. The session's lock guards it, except where noted. */
+final class SessionEntry implements ReplicaWatcher {
+  /** A partition as requests name it: {@code topic} is empty or {@code topicId} is zero. */
+  record Key(String topic, Uuid topicId, int index) {}
+
+  private final Key key;
+  private final ChangeQueue changes;
+  private final int followerId;
+  private FetchRequest.Partition position;
+  private @Nullable Replica replica;
+  private long reportedHighWatermark = -1;
+  private long reportedStartOffset = -1;
+  private boolean isRemoved;
+  private volatile boolean isProgressStale;
+
+  /** Whether the entry is in its {@link ChangeQueue}, whose lock guards this field. */
+  boolean isQueued;
+
+  SessionEntry(Key key, FetchRequest.Partition position, ChangeQueue changes, int followerId) {
+    this.key = key;
+    this.position = position;
+    this.changes = changes;
+    this.followerId = followerId;
+  }
+
+  @Override
+  public void handleChange(Change change) {
+    if (followerId >= 0) {
+      if (change == Change.STATE) {
+        isProgressStale = true;
+      }
+      // A follower learns the high watermark with its next records, or when its poll ends. Waking
+      // it for that alone would double the replication round trips.
+      changes.add(this, change != Change.COMMITTED);
+    } else if (change != Change.APPENDED) {
+      changes.add(this, true);
+    }
+  }
+
+  void setPosition(FetchRequest.Partition position) {
+    this.position = position;
+  }
+
+  /** Whether the leader has changed state since {@link #recordProgress}. */
+  boolean isProgressStale() {
+    return isProgressStale;
+  }
+
+  boolean isRemoved() {
+    return isRemoved;
+  }
+
+  void remove() {
+    isRemoved = true;
+    detach();
+  }
+
+  /** Reports the position to the leader, and returns whether later requests need not repeat it. */
+  boolean recordProgress(Replicas replicas, long brokerEpoch) {
+    isProgressStale = false;
+    try {
+      return attach(replicas).recordFollowerFetch(followerId, brokerEpoch, position);
+    } catch (ApiException e) {
+      // The response carries the error, which plan() finds again.
+      return false;
+    }
+  }
+
+  /** Returns what a response would say about this partition now, or null if there is no news. */
+  @Nullable ReadPlan plan(Replicas replicas, Caller caller) {
+    try {
+      // A denial comes before any error that would show whether the topic exists.
+      if (followerId < 0
+          && !caller.authorize(AclOperation.READ, ResourceType.TOPIC, getTopicName(replicas))) {
+        throw new ApiException(ErrorCode.TOPIC_AUTHORIZATION_FAILED);
+      }
+      Replica current = attach(replicas);
+      ReadBounds bounds = current.getReadBounds(followerId, position);
+      if (bounds.error() != ErrorCode.NONE) {
+        // The replica may have been closed, and another one may replace it.
+        detach();
+      }
+      boolean hasNewStart = bounds.startOffset() != reportedStartOffset;
+      boolean mustReport =
+          bounds.isRefusal() || hasNewStart || bounds.highWatermark() != reportedHighWatermark;
+      // DeleteRecords waits until the followers have adopted the new start offset.
+      boolean isUrgent = bounds.isRefusal() || (followerId >= 0 && hasNewStart);
+      if (!mustReport && bounds.maxOffset() <= position.fetchOffset()) {
+        return null;
+      }
+      LocalBroker broker = replicas.getBroker();
+      boolean isThrottled =
+          followerId >= 0
+              && current.getPolicy().leaderThrottled().test(key.index)
+              && !broker.isInIsr(current.getId(), followerId);
+      return new ReadPlan(
+          key,
+          current,
+          position,
+          bounds,
+          mustReport,
+          isUrgent,
+          isThrottled ? broker.getLeaderThrottle() : null);
+    } catch (ApiException e) {
+      return ReadPlan.ofRefusal(key, position, ReadBounds.ofError(e.error()));
+    }
+  }
+
+  void markReported(ReadBounds bounds) {
+    reportedHighWatermark = bounds.highWatermark();
+    reportedStartOffset = bounds.startOffset();
+  }
+
+  private String getTopicName(Replicas replicas) {
+    if (key.topicId.equals(Uuid.ZERO)) {
+      return key.topic;
+    }
+    return replica != null ? replica.getTopic() : requireTopic(replicas).name();
+  }
+
+  private Topic requireTopic(Replicas replicas) {
+    Topic topic = replicas.findTopic(key.topic, key.topicId);
+    if (topic == null) {
+      throw new ApiException(
+          key.topicId.equals(Uuid.ZERO)
+              ? ErrorCode.UNKNOWN_TOPIC_OR_PARTITION
+              : ErrorCode.UNKNOWN_TOPIC_ID);
+    }
+    return topic;
+  }
+
+  private Replica attach(Replicas replicas) {
+    if (replica == null) {
+      replica = replicas.require(requireTopic(replicas), key.index);
+      replica.addWatcher(this);
+    }
+    return replica;
+  }
+
+  private void detach() {
+    if (replica != null) {
+      replica.removeWatcher(this);
+      replica = null;
+    }
+  }
+}

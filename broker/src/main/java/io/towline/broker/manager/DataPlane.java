@@ -1,0 +1,200 @@
+package io.towline.broker.manager;
+
+import static java.util.Objects.requireNonNull;
+
+import io.towline.broker.directory.DataDirectory;
+import io.towline.broker.directory.LogDirectories;
+import io.towline.broker.directory.LogDirsHandler;
+import io.towline.broker.fetch.FetchHandler;
+import io.towline.broker.fetch.ResponseReader;
+import io.towline.broker.partition.LeadershipListener;
+import io.towline.broker.partition.LocalBroker;
+import io.towline.broker.partition.Replica;
+import io.towline.broker.partition.Replicas;
+import io.towline.broker.partition.Scheduler;
+import io.towline.broker.produce.ProduceHandler;
+import io.towline.broker.replication.FetchLimits;
+import io.towline.broker.replication.ReplicaFetchers;
+import io.towline.config.Config;
+import io.towline.config.NodeSettings;
+import io.towline.metadata.Broker;
+import io.towline.metadata.MetadataImage;
+import io.towline.metadata.Partition;
+import io.towline.storage.log.LogStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A broker's replicas and the handlers that serve them. It owns no thread, socket or clock, so the
+ * same code runs in a server and in a simulation.
+ */
+public final class DataPlane {
+  private static final Logger LOG = LoggerFactory.getLogger(DataPlane.class);
+  private static final long MAX_REVIEW_INTERVAL_MS = 1_000;
+  private static final long EXPIRY_INTERVAL_MS = 60_000;
+
+  private final Config config;
+  private final LocalBroker broker;
+  private final Replicas replicas;
+  private final LogDirectories directories;
+  private final DynamicConfigs configs;
+  private final ProduceHandler produceHandler;
+  private final FetchHandler fetchHandler;
+  private final ReplicaRoles roles;
+  private volatile Runnable directoryFailureListener = () -> {};
+
+  public DataPlane(Config config, LogDirectories directories, Environment environment) {
+    this.config = config;
+    this.directories = directories;
+    configs = new DynamicConfigs(config);
+    broker =
+        new LocalBroker(
+            config.get(NodeSettings.NODE_ID),
+            environment.scheduler(),
+            config.get(ReplicaSettings.REPLICA_LAG_TIME_MAX_MS));
+    replicas = new Replicas(broker);
+    produceHandler = new ProduceHandler(replicas);
+    fetchHandler =
+        new FetchHandler(
+            replicas,
+            new ResponseReader(
+                replicas, environment.diskExecutor(), config.get(ReplicaSettings.FETCH_MAX_BYTES)),
+            config.get(ReplicaSettings.FETCH_SESSION_COUNT),
+            environment.random());
+    var limits =
+        new FetchLimits(
+            config.get(ReplicaSettings.REPLICA_FETCH_WAIT_MAX_MS),
+            config.get(ReplicaSettings.REPLICA_FETCH_MAX_BYTES),
+            config.get(ReplicaSettings.REPLICA_FETCH_RESPONSE_MAX_BYTES));
+    roles =
+        new ReplicaRoles(
+            replicas,
+            directories,
+            configs,
+            new ReplicaFetchers(broker, environment.peers(), limits),
+            environment,
+            fetchHandler::expectFollower);
+  }
+
+  /** Durably records this run's broker epoch. Metadata applies from that registration onward. */
+  public void start(long brokerEpoch) throws IOException {
+    for (DataDirectory directory : directories.getOnline()) {
+      LogStore store = requireNonNull(directory.store());
+      store.saveBrokerEpoch(brokerEpoch);
+      store.setFailureHandler(
+          cause -> broker.getScheduler().execute(() -> failDirectory(directory, cause)));
+    }
+    broker.setEpoch(brokerEpoch);
+    Scheduler scheduler = broker.getScheduler();
+    scheduler.repeat(
+        () -> replicas.getAll().forEach(Replica::reviewIsr),
+        Math.clamp(broker.getMaxLagMs() / 2, 1, MAX_REVIEW_INTERVAL_MS));
+    scheduler.repeat(this::expireIdleState, EXPIRY_INTERVAL_MS);
+  }
+
+  /** Brings the replicas in line with {@code image}. Earlier images may be skipped. */
+  public void applyMetadata(MetadataImage image) {
+    roles.applyMetadata(image);
+  }
+
+  /** Registers {@code listener}, before the first metadata is applied. */
+  public void addLeadershipListener(LeadershipListener listener) {
+    roles.addListener(listener);
+  }
+
+  /** Sets what runs when a directory has gone offline, such as an immediate heartbeat. */
+  public void setDirectoryFailureListener(Runnable listener) {
+    directoryFailureListener = listener;
+  }
+
+  public Replicas getReplicas() {
+    return replicas;
+  }
+
+  public LogDirsHandler createLogDirsHandler() {
+    return new LogDirsHandler(replicas, directories, roles.getMoves());
+  }
+
+  public ProduceHandler getProduceHandler() {
+    return produceHandler;
+  }
+
+  public FetchHandler getFetchHandler() {
+    return fetchHandler;
+  }
+
+  public ReplicaStatus getStatus() {
+    int leaderCount = 0;
+    int underReplicatedCount = 0;
+    int underMinIsrCount = 0;
+    long logBytes = 0;
+    for (Replica replica : replicas.getAll()) {
+      logBytes += replica.getLog().getSizeBytes();
+      Partition state =
+          broker.getImage().getPartition(replica.getId().topicId(), replica.getId().index());
+      if (state != null && replica.isLeader()) {
+        leaderCount++;
+        underReplicatedCount += state.isr().length < state.replicas().length ? 1 : 0;
+        underMinIsrCount +=
+            state.isr().length
+                    < Math.min(replica.getPolicy().minInSyncReplicas(), state.replicas().length)
+                ? 1
+                : 0;
+      }
+    }
+    return new ReplicaStatus(
+        replicas.getAll().size(),
+        leaderCount,
+        underReplicatedCount,
+        underMinIsrCount,
+        directories.getAll().size() - directories.getOnline().size(),
+        fetchHandler.getSessionCount(),
+        logBytes,
+        produceHandler.getRecordCount(),
+        produceHandler.getByteCount(),
+        produceHandler.getErrorCount());
+  }
+
+  /** Stops replication and answers every waiting request. The stores stay open. */
+  public void close() {
+    roles.close();
+  }
+
+  private void failDirectory(DataDirectory directory, IOException cause) {
+    roles.closeDirectory(directory);
+    // Exiting is the fastest way to have the controller move all leaders.
+    if (directories.getOnline().isEmpty()
+        || !broker.getImage().metadataVersion().supportsDirectoryAssignment()) {
+      throw new UncheckedIOException(
+          "Log directory %s failed, and the broker cannot run without it"
+              .formatted(directory.path()),
+          cause);
+    }
+    LOG.error("Log directory {} is offline: {}", directory.path(), cause.toString());
+    directoryFailureListener.run();
+    long timeoutMs = config.get(ReplicaSettings.LOG_DIR_FAILURE_TIMEOUT_MS);
+    broker
+        .getScheduler()
+        .schedule(
+            () -> {
+              Broker registration = broker.getImage().getBroker(broker.getId());
+              if (registration != null && registration.isDirectoryOnline(directory.id())) {
+                throw new UncheckedIOException(
+                    "The controller has not recorded the failure of %s within %d ms"
+                        .formatted(directory.path(), timeoutMs),
+                    cause);
+              }
+            },
+            timeoutMs);
+  }
+
+  private void expireIdleState() {
+    fetchHandler.removeIdleSessions();
+    long beforeMs =
+        broker.getScheduler().getWallClockMs()
+            - configs.get(broker.getImage(), ReplicaSettings.PRODUCER_ID_EXPIRATION_MS);
+    replicas.getAll().forEach(replica -> replica.expireProducers(beforeMs));
+  }
+}

@@ -1,0 +1,20 @@
+package io.towline.broker.manager;
+
+import io.towline.broker.partition.Scheduler;
+import io.towline.broker.replication.Peers;
+import io.towline.node.ControllerChannel;
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+
+/**
+ * All that the data plane takes from outside, so that a simulation can replace it.
+ *
+ * @param scheduler runs timers and the exchanges with the controller
+ * @param diskExecutor runs the reads that may wait for a disk
+ */
+public record Environment(
+    Scheduler scheduler,
+    Executor diskExecutor,
+    Peers peers,
+    ControllerChannel controller,
+    RandomGenerator random) {}

@@ -1,0 +1,33 @@
+package io.towline.broker.manager;
+
+import io.netty.channel.EventLoop;
+import io.towline.broker.partition.Futures;
+import io.towline.broker.partition.Scheduler;
+import java.util.concurrent.TimeUnit;
+
+/** Runs tasks on an event loop, where an exception halts the process instead of being logged. */
+public record EventLoopScheduler(EventLoop eventLoop) implements Scheduler {
+  @Override
+  public long getNowMs() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+  }
+
+  @Override
+  public long getWallClockMs() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    if (!eventLoop.isShuttingDown()) {
+      eventLoop.execute(() -> Futures.runOrHalt(task));
+    }
+  }
+
+  @Override
+  public void schedule(Runnable task, long delayMs) {
+    if (!eventLoop.isShuttingDown()) {
+      var _ = eventLoop.schedule(() -> Futures.runOrHalt(task), delayMs, TimeUnit.MILLISECONDS);
+    }
+  }
+}

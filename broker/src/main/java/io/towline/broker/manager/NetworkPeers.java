@@ -1,0 +1,41 @@
+package io.towline.broker.manager;
+
+import io.towline.broker.replication.Peers;
+import io.towline.config.NodeSettings;
+import io.towline.metadata.Broker;
+import io.towline.network.Client;
+import io.towline.network.Network;
+import io.towline.network.RequestSender;
+import io.towline.protocol.metadata.RegisteredEndpoint;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Connects to other brokers from the event loops that also serve clients. */
+final class NetworkPeers implements Peers {
+  private final Network network;
+  private final Client client;
+  private final Map<Integer, EventLoopScheduler> schedulers = new ConcurrentHashMap<>();
+
+  NetworkPeers(Network network, int brokerId) {
+    this.network = network;
+    client =
+        network.createClient(NodeSettings.Role.BROKER, "broker-%d-fetcher".formatted(brokerId));
+  }
+
+  @Override
+  public EventLoopScheduler getScheduler(int brokerId) {
+    return schedulers.computeIfAbsent(
+        brokerId, _ -> new EventLoopScheduler(network.eventLoops().next()));
+  }
+
+  @Override
+  public @Nullable RequestSender connect(Broker broker) {
+    RegisteredEndpoint endpoint =
+        broker.getEndpoint(network.listeners().getOutboundName(NodeSettings.Role.BROKER));
+    return endpoint == null
+        ? null
+        : client.createSender(
+            endpoint.host(), endpoint.port(), getScheduler(broker.id()).eventLoop(), _ -> {});
+  }
+}

@@ -1,0 +1,124 @@
+package io.towline.broker.manager;
+
+import io.towline.broker.partition.Replica;
+import io.towline.broker.partition.Replicas;
+import io.towline.broker.partition.Scheduler;
+import io.towline.broker.produce.ProduceHandler;
+import io.towline.network.Caller;
+import io.towline.protocol.ApiException;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.acl.AclOperation;
+import io.towline.protocol.message.data.DeleteRecordsRequest;
+import io.towline.protocol.message.data.DeleteRecordsResponse;
+import io.towline.protocol.message.data.DescribeProducersRequest;
+import io.towline.protocol.message.data.DescribeProducersResponse;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Serves DeleteRecords and DescribeProducers. */
+public final class ReplicaAdmin {
+  private static final long POLL_INTERVAL_MS = 5;
+
+  /** A partition of DeleteRecords: refused with {@code error}, or waiting for {@code offset}. */
+  private record Deletion(int index, @Nullable Replica replica, long offset, ErrorCode error) {
+    /** Returns the answer if it were due now, which is a timeout while a replica is behind. */
+    DeleteRecordsResponse.Partition getResult() {
+      try {
+        long lowWatermark = replica == null ? -1 : replica.getLowWatermark();
+        return new DeleteRecordsResponse.Partition(
+            index,
+            lowWatermark,
+            (lowWatermark < offset ? ErrorCode.REQUEST_TIMED_OUT : error).code());
+      } catch (ApiException e) {
+        return new DeleteRecordsResponse.Partition(index, -1, e.error().code());
+      }
+    }
+  }
+
+  private record TopicDeletions(String name, List<Deletion> deletions) {}
+
+  private final Replicas replicas;
+
+  public ReplicaAdmin(Replicas replicas) {
+    this.replicas = replicas;
+  }
+
+  /** Advances start offsets, and responds once the live replicas have followed. */
+  public void deleteRecords(
+      DeleteRecordsRequest request, Caller caller, Consumer<DeleteRecordsResponse> responder) {
+    List<TopicDeletions> topics =
+        request.topics().stream()
+            .map(topic ->
+                new TopicDeletions(
+                    topic.name(),
+                    topic.partitions().stream()
+                        .map(partition -> startDeletion(topic.name(), partition, caller))
+                        .toList()))
+            .toList();
+    awaitDeletions(
+        topics, replicas.getBroker().getScheduler().getNowMs() + request.timeoutMs(), responder);
+  }
+
+  public DescribeProducersResponse describeProducers(
+      DescribeProducersRequest request, Caller caller) {
+    return new DescribeProducersResponse(
+        0,
+        request.topics().stream()
+            .map(topic ->
+                new DescribeProducersResponse.Topic(
+                    topic.name(),
+                    Arrays.stream(topic.partitionIndexes())
+                        .mapToObj(index -> describePartition(topic.name(), index, caller))
+                        .toList()))
+            .toList());
+  }
+
+  private DescribeProducersResponse.Partition describePartition(
+      String topic, int index, Caller caller) {
+    try {
+      Replica replica = replicas.require(caller, AclOperation.READ, topic, index);
+      return new DescribeProducersResponse.Partition(
+          index, ErrorCode.NONE.code(), null, replica.describeProducers());
+    } catch (ApiException e) {
+      return new DescribeProducersResponse.Partition(
+          index, e.error().code(), e.getMessage(), List.of());
+    }
+  }
+
+  private Deletion startDeletion(
+      String topic, DeleteRecordsRequest.Partition partition, Caller caller) {
+    int index = partition.partitionIndex();
+    try {
+      Replica replica = replicas.require(caller, AclOperation.DELETE, topic, index);
+      if (ProduceHandler.isInternalTopic(topic)) {
+        throw new ApiException(ErrorCode.INVALID_TOPIC_EXCEPTION);
+      }
+      return new Deletion(
+          index, replica, replica.deleteRecords(partition.offset()), ErrorCode.NONE);
+    } catch (ApiException e) {
+      return new Deletion(index, null, -1, e.error());
+    }
+  }
+
+  private void awaitDeletions(
+      List<TopicDeletions> topics, long deadlineMs, Consumer<DeleteRecordsResponse> responder) {
+    List<DeleteRecordsResponse.Topic> results =
+        topics.stream()
+            .map(topic ->
+                new DeleteRecordsResponse.Topic(
+                    topic.name, topic.deletions.stream().map(Deletion::getResult).toList()))
+            .toList();
+    boolean isWaiting =
+        results.stream()
+            .flatMap(topic -> topic.partitions().stream())
+            .anyMatch(result -> result.errorCode() == ErrorCode.REQUEST_TIMED_OUT.code());
+    Scheduler scheduler = replicas.getBroker().getScheduler();
+    if (isWaiting && scheduler.getNowMs() < deadlineMs) {
+      scheduler.schedule(() -> awaitDeletions(topics, deadlineMs, responder), POLL_INTERVAL_MS);
+    } else {
+      responder.accept(new DeleteRecordsResponse(0, results));
+    }
+  }
+}

@@ -1,0 +1,257 @@
+package io.towline.broker.manager;
+
+import static java.util.Objects.requireNonNull;
+
+import io.towline.broker.directory.DataDirectory;
+import io.towline.broker.directory.LogDirectories;
+import io.towline.broker.directory.LogDirsHandler;
+import io.towline.broker.fetch.Fetcher;
+import io.towline.broker.fetch.OffsetLookups;
+import io.towline.broker.produce.ProduceHandler;
+import io.towline.broker.produce.Producer;
+import io.towline.broker.produce.ProducerIdAllocator;
+import io.towline.config.Config;
+import io.towline.config.NodeSettings;
+import io.towline.metadata.MetadataImage;
+import io.towline.network.ApiRegistry;
+import io.towline.network.Exchange;
+import io.towline.network.Network;
+import io.towline.node.ControllerChannel;
+import io.towline.protocol.Uuid;
+import io.towline.protocol.message.data.AlterReplicaLogDirsRequest;
+import io.towline.protocol.message.data.DeleteRecordsRequest;
+import io.towline.protocol.message.data.DescribeLogDirsRequest;
+import io.towline.protocol.message.data.DescribeProducersRequest;
+import io.towline.protocol.message.data.InitProducerIdRequest;
+import io.towline.protocol.message.data.ListOffsetsRequest;
+import io.towline.protocol.message.data.OffsetForLeaderEpochRequest;
+import io.towline.protocol.message.data.ProduceRequest;
+import io.towline.protocol.message.data.ProduceResponse;
+import io.towline.protocol.message.fetch.FetchRequest;
+import io.towline.raft.QuorumSettings;
+import io.towline.storage.MetaProperties;
+import io.towline.storage.disk.LocalDisk;
+import io.towline.storage.log.LogStore;
+import io.towline.storage.log.StoreConfig;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs a broker's {@link DataPlane} on real disks, threads and connections. */
+public final class ReplicaManager implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaManager.class);
+  private static final int DISK_THREAD_COUNT = 4;
+  private static final int BACKPRESSURE_MS = 5;
+
+  private final LogDirectories directories;
+  private final DataPlane plane;
+  private final ProducerIdAllocator producerIds;
+  private final Executor diskExecutor;
+
+  /** Its queue is bounded by the connections, each of which has one read in progress at most. */
+  private final ExecutorService diskThreads =
+      Executors.newFixedThreadPool(
+          DISK_THREAD_COUNT, Thread.ofPlatform().daemon().name("disk-read-", 0).factory());
+
+  private ReplicaManager(
+      Config config, LogDirectories directories, Network network, ControllerChannel controller) {
+    this.directories = directories;
+    diskExecutor =
+        task -> {
+          if (!diskThreads.isShutdown()) {
+            diskThreads.execute(task);
+          }
+        };
+    var environment =
+        new Environment(
+            new EventLoopScheduler(network.eventLoops().next()),
+            diskExecutor,
+            new NetworkPeers(network, config.get(NodeSettings.NODE_ID)),
+            controller,
+            new SecureRandom());
+    plane = new DataPlane(config, directories, environment);
+    producerIds = new ProducerIdAllocator(plane.getReplicas().getBroker(), controller);
+  }
+
+  /**
+   * Recovers the locked directories {@code identities}. One that cannot be read is offline.
+   *
+   * @throws IOException if all are offline
+   */
+  public static ReplicaManager open(
+      Config config,
+      Map<Path, MetaProperties> identities,
+      Network network,
+      ControllerChannel controller)
+      throws IOException {
+    var directories =
+        new LogDirectories(
+            identities.entrySet().stream()
+                .map(entry -> openDirectory(config, entry.getKey(), entry.getValue().directoryId()))
+                .toList(),
+            System.currentTimeMillis());
+    if (directories.getOnline().isEmpty()) {
+      throw new IOException(
+          "None of the log directories %s can be opened".formatted(identities.keySet()));
+    }
+    return new ReplicaManager(config, directories, network, controller);
+  }
+
+  public DataPlane getDataPlane() {
+    return plane;
+  }
+
+  /** Returns the {@code previousBrokerEpoch} of the registration. */
+  public long getPreviousBrokerEpoch() {
+    return directories.getPreviousBrokerEpoch();
+  }
+
+  /** Returns the directories to register. */
+  public List<Uuid> getOnlineDirectoryIds() {
+    return directories.getOnline().stream().map(DataDirectory::id).toList();
+  }
+
+  /** Returns the directories that heartbeats report as failed. */
+  public List<Uuid> getOfflineDirectoryIds() {
+    return directories.getAll().stream()
+        .filter(directory -> !directories.isOnline(directory))
+        .map(DataDirectory::id)
+        .toList();
+  }
+
+  public void registerApis(ApiRegistry registry) {
+    var lookups = new OffsetLookups(plane.getReplicas());
+    var admin = new ReplicaAdmin(plane.getReplicas());
+    LogDirsHandler logDirs = plane.createLogDirsHandler();
+    registry.register(ProduceRequest.class, this::handleProduce);
+    registry.register(
+        FetchRequest.class,
+        exchange ->
+            plane
+                .getFetchHandler()
+                .handle(
+                    exchange.request(),
+                    new Fetcher(
+                        exchange.caller(),
+                        exchange.version(),
+                        exchange.listenerName(),
+                        new EventLoopScheduler(exchange.eventLoop()),
+                        exchange::sendResponse)));
+    registry.register(
+        ListOffsetsRequest.class,
+        exchange -> {
+          Executor executor =
+              OffsetLookups.needsDisk(exchange.request()) ? diskExecutor : Runnable::run;
+          executor.execute(() ->
+              exchange.sendResponse(
+                  lookups.listOffsets(exchange.request(), exchange.version(), exchange.caller())));
+        });
+    registry.register(
+        OffsetForLeaderEpochRequest.class,
+        exchange ->
+            exchange.sendResponse(lookups.findEpochEnds(exchange.request(), exchange.caller())));
+    registry.register(
+        InitProducerIdRequest.class,
+        exchange ->
+            producerIds.handle(exchange.request(), exchange.caller(), exchange::sendResponse));
+    registry.register(
+        DeleteRecordsRequest.class,
+        exchange ->
+            admin.deleteRecords(exchange.request(), exchange.caller(), exchange::sendResponse));
+    registry.register(
+        DescribeLogDirsRequest.class,
+        exchange ->
+            diskExecutor.execute(() ->
+                exchange.sendResponse(logDirs.describe(exchange.request(), exchange.caller()))));
+    registry.register(
+        AlterReplicaLogDirsRequest.class,
+        exchange -> exchange.sendResponse(logDirs.alter(exchange.request(), exchange.caller())));
+    registry.register(
+        DescribeProducersRequest.class,
+        exchange ->
+            exchange.sendResponse(admin.describeProducers(exchange.request(), exchange.caller())));
+  }
+
+  /**
+   * Starts under the epoch of this run's registration. Afterwards, pass the latest image to {@link
+   * #applyMetadata} again, since those before this call are ignored.
+   */
+  public void start(long brokerEpoch) throws IOException {
+    plane.start(brokerEpoch);
+    directories.getOnline().forEach(directory -> requireNonNull(directory.store()).start());
+  }
+
+  /** Applies {@code image}, unless it is older than one already applied. Thread-safe. */
+  public void applyMetadata(MetadataImage image) {
+    plane.applyMetadata(image);
+  }
+
+  /** Stops the replicas and syncs their logs. Call it before the network closes. */
+  @Override
+  public void close() throws IOException {
+    plane.close();
+    diskThreads.shutdown();
+    long brokerEpoch = plane.getReplicas().getBroker().getEpoch();
+    for (DataDirectory directory : directories.getAll()) {
+      LogStore store = directory.store();
+      if (store != null && brokerEpoch >= 0 && directories.isOnline(directory)) {
+        store.close(brokerEpoch);
+      } else if (store != null) {
+        store.close();
+      }
+    }
+  }
+
+  private static DataDirectory openDirectory(Config config, Path path, Uuid id) {
+    try {
+      Path witnessFile = QuorumSettings.getWitnessDirectory(config).resolve(id + ".commits");
+      LogStore store =
+          LogStore.open(LocalDisk.INSTANCE, path, witnessFile, StoreConfig.from(config));
+      store
+          .getDamage()
+          .forEach(damage ->
+              LOG.warn(
+                  "{} may have lost records, which its replicas will fetch again: {}",
+                  path,
+                  damage));
+      return new DataDirectory(id, path, store);
+    } catch (IOException e) {
+      LOG.error("Log directory {} is offline: {}", path, e.toString());
+      return new DataDirectory(id, path, null);
+    }
+  }
+
+  private void handleProduce(Exchange<ProduceRequest, ProduceResponse> exchange) {
+    Consumer<ProduceResponse> responder =
+        exchange.request().acks() != 0
+            ? exchange::sendResponse
+            : response -> {
+              // Closing the connection is the only way to make such a client refresh its metadata.
+              if (ProduceHandler.hasError(response)) {
+                exchange.closeConnection();
+              } else {
+                exchange.sendNoResponse();
+              }
+            };
+    plane
+        .getProduceHandler()
+        .handle(
+            exchange.request(),
+            new Producer(
+                exchange.caller(),
+                exchange.version(),
+                exchange.listenerName(),
+                new EventLoopScheduler(exchange.eventLoop()),
+                () -> exchange.connection().throttle(BACKPRESSURE_MS),
+                responder));
+  }
+}

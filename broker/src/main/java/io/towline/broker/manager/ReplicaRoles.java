@@ -1,0 +1,244 @@
+package io.towline.broker.manager;
+
+import io.towline.broker.directory.DataDirectory;
+import io.towline.broker.directory.DirectoryReports;
+import io.towline.broker.directory.LogDirectories;
+import io.towline.broker.directory.ReplicaMoves;
+import io.towline.broker.partition.LeadershipListener;
+import io.towline.broker.partition.LocalBroker;
+import io.towline.broker.partition.PartitionId;
+import io.towline.broker.partition.Replica;
+import io.towline.broker.partition.ReplicaLog;
+import io.towline.broker.partition.Replicas;
+import io.towline.broker.partition.TopicPolicy;
+import io.towline.broker.replication.IsrProposals;
+import io.towline.broker.replication.ReplicaFetchers;
+import io.towline.metadata.Broker;
+import io.towline.metadata.BrokerIds;
+import io.towline.metadata.ConfigResource;
+import io.towline.metadata.MetadataChanges;
+import io.towline.metadata.MetadataImage;
+import io.towline.metadata.Partition;
+import io.towline.metadata.Topic;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Uuid;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Creates, updates and removes this broker's replicas as the metadata changes. Thread-safe. */
+final class ReplicaRoles {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaRoles.class);
+
+  private final LocalBroker broker;
+  private final Replicas replicas;
+  private final LogDirectories directories;
+  private final DynamicConfigs configs;
+  private final ReplicaFetchers fetchers;
+  private final IsrProposals proposals;
+  private final DirectoryReports directoryReports;
+  private final ReplicaMoves moves;
+  private final IntConsumer followerWaker;
+  private final List<LeadershipListener> listeners = new ArrayList<>();
+
+  /** Resolved policies by a topic's overrides, which most topics share. */
+  private final Map<Map<String, String>, TopicPolicy> policies = new HashMap<>();
+
+  private final Set<Integer> expectedFollowers = new LinkedHashSet<>();
+  private MetadataImage image = MetadataImage.EMPTY;
+  private boolean isClosed;
+
+  ReplicaRoles(
+      Replicas replicas,
+      LogDirectories directories,
+      DynamicConfigs configs,
+      ReplicaFetchers fetchers,
+      Environment environment,
+      IntConsumer followerWaker) {
+    this.replicas = replicas;
+    this.directories = directories;
+    this.configs = configs;
+    this.fetchers = fetchers;
+    this.followerWaker = followerWaker;
+    broker = replicas.getBroker();
+    proposals = new IsrProposals(broker, environment.controller());
+    directoryReports = new DirectoryReports(broker, environment.controller());
+    moves = new ReplicaMoves(replicas, directories, directoryReports, environment.diskExecutor());
+  }
+
+  ReplicaMoves getMoves() {
+    return moves;
+  }
+
+  synchronized void addListener(LeadershipListener listener) {
+    listeners.add(listener);
+  }
+
+  synchronized void applyMetadata(MetadataImage next) {
+    Broker registration = next.getBroker(broker.getId());
+    boolean isFirst = image.equals(MetadataImage.EMPTY);
+    // Before this run's registration the log may name it leader in an epoch whose tail it has lost.
+    if (isClosed
+        || next.endOffset() < image.endOffset()
+        || (isFirst && (registration == null || registration.epoch() != broker.getEpoch()))) {
+      return;
+    }
+    var changes = new MetadataChanges(image, next);
+    image = next;
+    broker.setImage(next);
+    if (isFirst) {
+      applyRates();
+      directories.removeStrayLogs(next, broker.getId());
+      next.getPartitionsOfBroker(broker.getId())
+          .forEach(entry -> applyPartition(entry.topic(), entry.index(), null, entry.partition()));
+    } else {
+      applyConfigs(changes.getChangedConfigResources());
+      changes.visitPartitions(this::applyPartition);
+    }
+    fetchers.commitChanges();
+    expectedFollowers.forEach(followerWaker::accept);
+    expectedFollowers.clear();
+  }
+
+  /** Takes the replicas in a failed directory offline. */
+  synchronized void closeDirectory(DataDirectory directory) {
+    directories.markOffline(directory);
+    replicas.getAll().stream()
+        .filter(replica -> replica.getStore().equals(directory.store()))
+        .forEach(replica -> close(replica, ErrorCode.KAFKA_STORAGE_ERROR));
+    fetchers.commitChanges();
+  }
+
+  synchronized void close() {
+    isClosed = true;
+    fetchers.close();
+    replicas.getAll().forEach(replica -> close(replica, ErrorCode.NOT_LEADER_OR_FOLLOWER));
+  }
+
+  private void applyConfigs(Set<ConfigResource> changed) {
+    if (changed.isEmpty()) {
+      return;
+    }
+    policies.clear();
+    if (changed.contains(ConfigResource.CLUSTER_DEFAULT)
+        || changed.contains(ConfigResource.ofBroker(broker.getId()))) {
+      applyRates();
+      replicas.getAll().forEach(replica -> replica.setPolicy(getPolicy(replica.getTopic())));
+      return;
+    }
+    for (ConfigResource resource : changed) {
+      Topic topic =
+          resource.type() == ConfigResource.TOPIC ? image.getTopic(resource.name()) : null;
+      for (int index = 0; topic != null && index < topic.partitionCount(); index++) {
+        Replica replica = replicas.find(new PartitionId(topic.id(), index));
+        if (replica != null) {
+          replica.setPolicy(getPolicy(topic.name()));
+        }
+      }
+    }
+  }
+
+  private void applyRates() {
+    broker.getLeaderThrottle().setRate(configs.get(image, ReplicaSettings.LEADER_THROTTLED_RATE));
+    broker
+        .getFollowerThrottle()
+        .setRate(configs.get(image, ReplicaSettings.FOLLOWER_THROTTLED_RATE));
+  }
+
+  private TopicPolicy getPolicy(String topic) {
+    return policies.computeIfAbsent(
+        image.configs().get(ConfigResource.ofTopic(topic)),
+        overrides -> configs.resolvePolicy(image, overrides));
+  }
+
+  private void applyPartition(
+      Topic topic, int index, @Nullable Partition previous, @Nullable Partition current) {
+    if (current != null && current.hasReplica(broker.getId())) {
+      var id = new PartitionId(topic.id(), index);
+      Replica replica = replicas.find(id);
+      if (replica == null) {
+        replica = open(id, topic.name(), current);
+      }
+      if (replica != null && directories.isOnline(directories.getDirectory(replica.getStore()))) {
+        applyRole(replica, current);
+        reportDirectory(replica, current);
+      }
+    } else if (previous != null && previous.hasReplica(broker.getId())) {
+      Replica replica = replicas.remove(new PartitionId(topic.id(), index));
+      if (replica != null) {
+        close(replica, ErrorCode.NOT_LEADER_OR_FOLLOWER);
+        moves.cancel(replica.getId());
+        directories.deleteLog(replica);
+      }
+    }
+  }
+
+  private @Nullable Replica open(PartitionId id, String topic, Partition state) {
+
+    ReplicaLog log =
+        directories.openLog(
+            id, topic, state.getDirectory(broker.getId()), broker.getCordonedDirectoryIds());
+    if (log == null) {
+      return null;
+    }
+    var replica = new Replica(broker, log, getPolicy(topic), proposals::submit);
+    replicas.add(replica);
+    return replica;
+  }
+
+  private void applyRole(Replica replica, Partition state) {
+    boolean wasLeader = replica.isLeader();
+    boolean isNewEpoch = replica.getLeaderEpoch() != state.leaderEpoch();
+    replica.applyMetadata(state);
+    boolean isLeader = state.leader() == broker.getId();
+    if (isLeader || !state.hasLeader()) {
+      fetchers.stopFollowing(replica.getId());
+    } else {
+      fetchers.follow(replica, state.leader(), state.leaderEpoch());
+    }
+    if (isLeader) {
+      Arrays.stream(isNewEpoch ? state.replicas() : state.addingReplicas())
+          .forEach(expectedFollowers::add);
+    }
+    if (isLeader && isNewEpoch) {
+      LOG.debug("Leading {} in epoch {}", replica, state.leaderEpoch());
+      listeners.forEach(listener -> listener.handleElection(replica, state.leaderEpoch()));
+    } else if (wasLeader && !isLeader) {
+      listeners.forEach(listener -> listener.handleResignation(replica));
+    }
+  }
+
+  private void reportDirectory(Replica replica, Partition state) {
+    Uuid directoryId = directories.getDirectory(replica.getStore()).id();
+    Uuid assignedId = state.getDirectory(broker.getId());
+    if (!image.metadataVersion().supportsDirectoryAssignment() || assignedId.equals(directoryId)) {
+      return;
+    }
+    // A replica that was re-created because its directory left log.dirs must stay offline to the
+    // controller for as long as that counts on its old records for an election.
+    boolean isRecreated =
+        !assignedId.isReserved()
+            && directories.getAll().stream()
+                .noneMatch(directory -> directory.id().equals(assignedId));
+    if (!isRecreated || !BrokerIds.contains(state.elr(), broker.getId())) {
+      directoryReports.submit(replica.getId(), directoryId);
+    }
+  }
+
+  private void close(Replica replica, ErrorCode error) {
+    boolean wasLeader = replica.isLeader();
+    replica.close(error);
+    fetchers.stopFollowing(replica.getId());
+    if (wasLeader) {
+      listeners.forEach(listener -> listener.handleResignation(replica));
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package io.towline.broker.manager;
+
+import io.towline.config.Setting;
+
+/** The keys of replication, fetching and idempotence. */
+public final class ReplicaSettings {
+  public static final Setting<Long> REPLICA_LAG_TIME_MAX_MS =
+      Setting.defineLong(
+          "replica.lag.time.max.ms",
+          30_000L,
+          1,
+          "How long a follower may lag before its leader removes it from the ISR.");
+  public static final Setting<Integer> REPLICA_FETCH_WAIT_MAX_MS =
+      Setting.defineInt(
+          "replica.fetch.wait.max.ms", 500, 1, "The longest poll of an idle follower.");
+  public static final Setting<Integer> REPLICA_FETCH_MAX_BYTES =
+      Setting.defineInt(
+          "replica.fetch.max.bytes",
+          4 << 20,
+          0,
+          "The bytes of one partition that a follower fetches at once.");
+  public static final Setting<Integer> REPLICA_FETCH_RESPONSE_MAX_BYTES =
+      Setting.defineInt(
+          "replica.fetch.response.max.bytes",
+          16 << 20,
+          0,
+          "The bytes that a follower fetches from one leader at once.");
+  public static final Setting<Integer> FETCH_MAX_BYTES =
+      Setting.defineInt(
+          "fetch.max.bytes", 55 << 20, 1024, "The most record bytes in one Fetch response.");
+  public static final Setting<Integer> FETCH_SESSION_COUNT =
+      Setting.defineInt(
+          "max.incremental.fetch.session.cache.slots",
+          10_000,
+          0,
+          "The most fetch sessions of consumers. Further consumers fetch without a session.");
+  public static final Setting<Integer> PRODUCER_ID_EXPIRATION_MS =
+      Setting.defineInt(
+          "producer.id.expiration.ms",
+          86_400_000,
+          1,
+          "How long a partition remembers an idle idempotent producer.");
+  public static final Setting<Long> LOG_DIR_FAILURE_TIMEOUT_MS =
+      Setting.defineLong(
+          "log.dir.failure.timeout.ms",
+          30_000L,
+          1,
+          "The broker exits if the controller has not recorded a failed log directory within this time.");
+  public static final Setting<Long> LEADER_THROTTLED_RATE =
+      Setting.defineLong(
+          "leader.replication.throttled.rate",
+          Long.MAX_VALUE,
+          0,
+          "The bytes per second that throttled leaders send to followers outside the ISR.");
+  public static final Setting<Long> FOLLOWER_THROTTLED_RATE =
+      Setting.defineLong(
+          "follower.replication.throttled.rate",
+          Long.MAX_VALUE,
+          0,
+          "The bytes per second that throttled followers outside the ISR fetch.");
+
+  private ReplicaSettings() {}
+}

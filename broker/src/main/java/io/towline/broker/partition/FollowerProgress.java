@@ -1,0 +1,40 @@
+package io.towline.broker.partition;
+
+/** What a leader knows about one follower in the current leader epoch. */
+final class FollowerProgress {
+  static final long UNKNOWN = -1;
+  private static final long NEVER_MS = Long.MIN_VALUE / 2;
+
+  final int brokerId;
+  long brokerEpoch = UNKNOWN;
+  long startOffset = UNKNOWN;
+
+  /** The follower's last fetch offset. It has every record before that on disk. */
+  long endOffset = UNKNOWN;
+
+  /** The latest time at which the follower had all that the leader had. */
+  long caughtUpMs = NEVER_MS;
+
+  private long lastFetchMs = NEVER_MS;
+  private long leaderEndAtLastFetch = Long.MAX_VALUE;
+
+  FollowerProgress(int brokerId) {
+    this.brokerId = brokerId;
+  }
+
+  void recordFetch(long fetchOffset, long leaderEndOffset, long nowMs) {
+    if (fetchOffset >= leaderEndOffset) {
+      caughtUpMs = nowMs;
+    } else if (fetchOffset >= leaderEndAtLastFetch) {
+      caughtUpMs = Math.max(caughtUpMs, lastFetchMs);
+    }
+    endOffset = fetchOffset;
+    lastFetchMs = nowMs;
+    leaderEndAtLastFetch = leaderEndOffset;
+  }
+
+  void resetCaughtUpTime() {
+    caughtUpMs = NEVER_MS;
+    lastFetchMs = NEVER_MS;
+  }
+}

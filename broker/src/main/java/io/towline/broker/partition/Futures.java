@@ -1,0 +1,30 @@
+package io.towline.broker.partition;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Consumes futures without hiding the consumer's own failures. */
+public final class Futures {
+  private Futures() {}
+
+  /**
+   * Calls {@code handler} with the result or the failure of {@code future}. An exception from the
+   * handler goes to the thread's uncaught-exception handler, not into a future that nobody reads.
+   */
+  public static <T> void handleResult(
+      CompletableFuture<T> future, BiConsumer<@Nullable T, @Nullable Throwable> handler) {
+    var _ =
+        future.whenComplete((result, failure) -> runOrHalt(() -> handler.accept(result, failure)));
+  }
+
+  /** Runs {@code task}, and reports its exception as uncaught, which halts a server. */
+  public static void runOrHalt(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException | Error e) {
+      Thread thread = Thread.currentThread();
+      thread.getUncaughtExceptionHandler().uncaughtException(thread, e);
+    }
+  }
+}

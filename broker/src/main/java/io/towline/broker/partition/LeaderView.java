@@ -1,0 +1,12 @@
+package io.towline.broker.partition;
+
+import io.towline.storage.log.PartitionLog;
+
+/**
+ * A leader's offsets at one instant.
+ *
+ * @param isHighWatermarkCurrent false while a new leader's high watermark may still be below one
+ *     that its predecessor showed to clients
+ */
+public record LeaderView(
+    PartitionLog log, int leaderEpoch, long highWatermark, boolean isHighWatermarkCurrent) {}

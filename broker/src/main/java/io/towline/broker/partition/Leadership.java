@@ -1,0 +1,200 @@
+package io.towline.broker.partition;
+
+import io.towline.metadata.Broker;
+import io.towline.metadata.BrokerIds;
+import io.towline.metadata.Partition;
+import io.towline.protocol.message.cluster.AlterPartitionRequest;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leader's state for one leader epoch: its followers' progress, the in-sync replicas (ISR) and
+ * the one proposal to change them. The replica's lock guards it.
+ */
+final class Leadership {
+  /** How long the high watermark waits for a follower that has caught up but is outside the ISR. */
+  private static final long JOIN_WINDOW_MS = 1_000;
+
+  private static final long PROPOSAL_BACKOFF_MS = 100;
+
+  private final LocalBroker broker;
+  private final int epoch;
+  private final long epochStartOffset;
+  private FollowerProgress[] followers = {};
+  private int[] isr = BrokerIds.NONE;
+  private int partitionEpoch = -1;
+  private @Nullable IsrProposal proposal;
+  private long nextProposalMs = Long.MIN_VALUE;
+
+  Leadership(LocalBroker broker, int epoch, long epochStartOffset) {
+    this.broker = broker;
+    this.epoch = epoch;
+    this.epochStartOffset = epochStartOffset;
+  }
+
+  long getEpochStartOffset() {
+    return epochStartOffset;
+  }
+
+  int getIsrSize() {
+    return isr.length;
+  }
+
+  boolean isInIsr(int brokerId) {
+    return BrokerIds.contains(isr, brokerId);
+  }
+
+  void applyMetadata(Partition state) {
+    followers =
+        Arrays.stream(state.replicas())
+            .filter(id -> id != broker.getId())
+            .mapToObj(id ->
+                Objects.requireNonNullElseGet(findFollower(id), () -> new FollowerProgress(id)))
+            .toArray(FollowerProgress[]::new);
+    commitIsr(state.isr(), state.partitionEpoch());
+  }
+
+  /** Adopts a committed ISR, unless the metadata log or the controller gave a later one first. */
+  void commitIsr(int[] committedIsr, int committedPartitionEpoch) {
+    if (committedPartitionEpoch <= partitionEpoch) {
+      return;
+    }
+    long nowMs = broker.getScheduler().getNowMs();
+    for (FollowerProgress follower : followers) {
+      boolean isMember = BrokerIds.contains(committedIsr, follower.brokerId);
+      if (isMember && !isInIsr(follower.brokerId)) {
+        follower.caughtUpMs = nowMs;
+      } else if (!isMember && isInIsr(follower.brokerId)) {
+        follower.resetCaughtUpTime();
+      }
+    }
+    isr = committedIsr;
+    partitionEpoch = committedPartitionEpoch;
+    // A proposal is valid for one partition epoch: it is part of this state, or it can never be.
+    proposal = null;
+  }
+
+  boolean isPending(IsrProposal candidate) {
+    return candidate.equals(proposal);
+  }
+
+  /** Drops the proposal, which the controller has not applied and never will. */
+  void revertProposal() {
+    proposal = null;
+    nextProposalMs = broker.getScheduler().getNowMs() + PROPOSAL_BACKOFF_MS;
+  }
+
+  @Nullable FollowerProgress findFollower(int brokerId) {
+    for (FollowerProgress follower : followers) {
+      if (follower.brokerId == brokerId) {
+        return follower;
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Starts the lag of the members that had the whole log before an append. A session omits idle
+   * partitions, so no fetch has refreshed their caught-up time.
+   */
+  void recordAppend(long previousEndOffset, long nowMs) {
+    for (FollowerProgress follower : followers) {
+      if (follower.endOffset == previousEndOffset && isInIsr(follower.brokerId)) {
+        follower.caughtUpMs = nowMs;
+      }
+    }
+  }
+
+  /** Returns the offset below which every replica that may be elected has all records on disk. */
+  long getReplicatedOffset(long leaderDurableOffset) {
+    long offset = leaderDurableOffset;
+    for (FollowerProgress follower : followers) {
+      // A proposed member counts at once, since the controller may already have committed it. A
+      // member whose removal is proposed counts until that is known to be committed.
+      if (follower.endOffset < offset
+          && (isInIsr(follower.brokerId)
+              || (proposal != null && proposal.contains(follower.brokerId))
+              || isJoining(follower))) {
+        offset = follower.endOffset;
+      }
+    }
+    return offset;
+  }
+
+  /** Returns the lowest start offset among the replicas on live brokers. */
+  long getLowWatermark(long leaderStartOffset) {
+    long offset = leaderStartOffset;
+    for (FollowerProgress follower : followers) {
+      Broker registration = broker.getImage().getBroker(follower.brokerId);
+      if (registration != null && !registration.isFenced()) {
+        offset = Math.min(offset, follower.startOffset);
+      }
+    }
+    return offset;
+  }
+
+  /** Returns a proposal to add {@code follower}, or null if it may not join now. */
+  @Nullable IsrProposal proposeExpansion(
+      FollowerProgress follower, long highWatermark, long nowMs) {
+    // A new leader's high watermark may be behind its predecessor's, but not its epoch's start.
+    if (!canPropose(nowMs)
+        || follower.endOffset < Math.max(highWatermark, epochStartOffset)
+        || !isEligible(follower)) {
+      return null;
+    }
+    return propose(IntStream.concat(Arrays.stream(isr), IntStream.of(follower.brokerId)));
+  }
+
+  /** Returns a proposal to remove the members that lag, or null if there is none to make. */
+  @Nullable IsrProposal proposeShrink(long leaderEndOffset, long nowMs) {
+    for (int member : isr) {
+      if (isLagging(member, leaderEndOffset, nowMs) && canPropose(nowMs)) {
+        return propose(Arrays.stream(isr).filter(id -> !isLagging(id, leaderEndOffset, nowMs)));
+      }
+    }
+    return null;
+  }
+
+  private boolean canPropose(long nowMs) {
+    return proposal == null && nowMs >= nextProposalMs;
+  }
+
+  private IsrProposal propose(IntStream members) {
+    proposal =
+        new IsrProposal(
+            epoch,
+            partitionEpoch,
+            members
+                .mapToObj(id -> new AlterPartitionRequest.BrokerState(id, getBrokerEpoch(id)))
+                .toList());
+    return proposal;
+  }
+
+  private long getBrokerEpoch(int brokerId) {
+    FollowerProgress follower = findFollower(brokerId);
+    return follower == null ? broker.getEpoch() : follower.brokerEpoch;
+  }
+
+  private boolean isLagging(int brokerId, long leaderEndOffset, long nowMs) {
+    FollowerProgress follower = findFollower(brokerId);
+    return follower != null
+        && follower.endOffset != leaderEndOffset
+        && nowMs - follower.caughtUpMs > broker.getMaxLagMs();
+  }
+
+  /** Without this wait, a follower that is always one round trip behind would never join. */
+  private boolean isJoining(FollowerProgress follower) {
+    return broker.getScheduler().getNowMs() - follower.caughtUpMs <= JOIN_WINDOW_MS
+        && isEligible(follower);
+  }
+
+  private boolean isEligible(FollowerProgress follower) {
+    Broker registration = broker.getImage().getBroker(follower.brokerId);
+    return registration != null
+        && registration.isActive()
+        && (follower.brokerEpoch == FollowerProgress.UNKNOWN
+            || follower.brokerEpoch == registration.epoch());
+  }
+}

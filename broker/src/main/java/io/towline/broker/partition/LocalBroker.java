@@ -1,0 +1,81 @@
+package io.towline.broker.partition;
+
+import io.towline.metadata.Broker;
+import io.towline.metadata.MetadataImage;
+import io.towline.metadata.Partition;
+import io.towline.protocol.Uuid;
+import java.util.List;
+
+/** What all replicas of a broker share: its identity, its clock and the latest metadata. */
+public final class LocalBroker {
+  private final int id;
+  private final Scheduler scheduler;
+  private final long maxLagMs;
+  private final Throttle leaderThrottle;
+  private final Throttle followerThrottle;
+  private volatile long epoch = -1;
+  private volatile MetadataImage image = MetadataImage.EMPTY;
+
+  /** Creates a broker whose leaders remove a follower that lags by more than {@code maxLagMs}. */
+  public LocalBroker(int id, Scheduler scheduler, long maxLagMs) {
+    this.id = id;
+    this.scheduler = scheduler;
+    this.maxLagMs = maxLagMs;
+    leaderThrottle = new Throttle(scheduler);
+    followerThrottle = new Throttle(scheduler);
+  }
+
+  public int getId() {
+    return id;
+  }
+
+  public Scheduler getScheduler() {
+    return scheduler;
+  }
+
+  public long getMaxLagMs() {
+    return maxLagMs;
+  }
+
+  /** Returns the limit on what this broker sends to throttled followers. */
+  public Throttle getLeaderThrottle() {
+    return leaderThrottle;
+  }
+
+  /** Returns the limit on what this broker's throttled replicas fetch. */
+  public Throttle getFollowerThrottle() {
+    return followerThrottle;
+  }
+
+  /**
+   * Whether the metadata lists broker {@code brokerId} in the ISR, which exempts it from throttles.
+   */
+  public boolean isInIsr(PartitionId partitionId, int brokerId) {
+    Partition partition = image.getPartition(partitionId.topicId(), partitionId.index());
+    return partition != null && partition.isInIsr(brokerId);
+  }
+
+  /** Returns this broker's directories that are to receive no further replicas. */
+  public List<Uuid> getCordonedDirectoryIds() {
+    Broker registration = image.getBroker(id);
+    return registration == null || registration.cordonedLogDirs() == null
+        ? List.of()
+        : registration.cordonedLogDirs();
+  }
+
+  public long getEpoch() {
+    return epoch;
+  }
+
+  public void setEpoch(long epoch) {
+    this.epoch = epoch;
+  }
+
+  public MetadataImage getImage() {
+    return image;
+  }
+
+  public void setImage(MetadataImage image) {
+    this.image = image;
+  }
+}

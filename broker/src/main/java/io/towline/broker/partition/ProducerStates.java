@@ -1,0 +1,124 @@
+package io.towline.broker.partition;
+
+import io.towline.protocol.ApiException;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.message.data.DescribeProducersResponse;
+import io.towline.protocol.record.RecordBatch;
+import io.towline.storage.log.PartitionLog;
+import io.towline.storage.log.StateSnapshot;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The idempotent producers of one partition, as its log implies them. Not thread-safe. */
+final class ProducerStates {
+  private final Long2ObjectOpenHashMap<ProducerEntry> entries = new Long2ObjectOpenHashMap<>(0);
+
+  /** Rebuilds the state of {@code log} from its latest snapshot and the batches after that. */
+  static ProducerStates recover(PartitionLog log, long wallClockMs) throws IOException {
+    StateSnapshot snapshot = log.getRecoveredState().orElse(new StateSnapshot(0, new byte[0]));
+    ProducerStates states = decode(snapshot.bytes());
+    long replayOffset = Math.max(log.getStartOffset(), snapshot.endOffset());
+    log.forEachBatch(replayOffset, batch -> states.add(RecordBatch.wrap(batch), wallClockMs));
+    return states;
+  }
+
+  static ProducerStates decode(byte[] bytes) {
+    var states = new ProducerStates();
+    for (var buffer = ByteBuffer.wrap(bytes); buffer.hasRemaining(); ) {
+      states.entries.put(buffer.getLong(), ProducerEntry.read(buffer));
+    }
+    return states;
+  }
+
+  byte[] encode() {
+    var buffer =
+        ByteBuffer.allocate(entries.size() * (Long.BYTES + ProducerEntry.MAX_ENCODED_BYTES));
+    entries
+        .long2ObjectEntrySet()
+        .fastForEach(entry -> entry.getValue().write(buffer.putLong(entry.getLongKey())));
+    return Arrays.copyOf(buffer.array(), buffer.position());
+  }
+
+  /**
+   * Checks the epoch and the sequence of a client's batch.
+   *
+   * @param mustStartAtZero whether a producer without state is known to have an earlier batch that
+   *     was refused
+   * @return the earlier outcome if the batch is a retry, or null if it is to be appended
+   * @throws ApiException if the batch is fenced or out of order
+   */
+  @Nullable AppendResult check(RecordBatch batch, Predicate<RecordBatch> mustStartAtZero) {
+    if (batch.producerId() < 0) {
+      return null;
+    }
+    ProducerEntry entry = entries.get(batch.producerId());
+    int expectedSequence;
+    if (entry == null) {
+      // State expires, so an unknown producer may otherwise continue at any sequence.
+      expectedSequence =
+          batch.baseSequence() == 0 || mustStartAtZero.test(batch) ? 0 : batch.baseSequence();
+    } else if (batch.producerEpoch() < entry.getEpoch()) {
+      throw new ApiException(
+          ErrorCode.INVALID_PRODUCER_EPOCH,
+          "Producer %d has epoch %d, below its latest epoch %d"
+              .formatted(batch.producerId(), batch.producerEpoch(), entry.getEpoch()));
+    } else if (batch.producerEpoch() > entry.getEpoch()) {
+      expectedSequence = 0;
+    } else {
+      expectedSequence = entry.getNextSequence();
+      AppendResult duplicate = entry.findDuplicate(batch);
+      if (duplicate != null) {
+        return duplicate;
+      }
+    }
+    if (batch.baseSequence() != expectedSequence) {
+      throw new ApiException(
+          ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER,
+          "Producer %d sent sequence %d, expected %d"
+              .formatted(batch.producerId(), batch.baseSequence(), expectedSequence));
+    }
+    return null;
+  }
+
+  /** Records a batch that has its offset. */
+  void add(RecordBatch batch, long wallClockMs) {
+    if (batch.producerId() < 0 || batch.isControl()) {
+      return;
+    }
+    ProducerEntry entry = entries.get(batch.producerId());
+    if (entry == null || entry.getEpoch() != batch.producerEpoch()) {
+      entry = new ProducerEntry(batch.producerEpoch());
+      entries.put(batch.producerId(), entry);
+    }
+    entry.add(batch, wallClockMs);
+  }
+
+  void truncate(long endOffset) {
+    entries.values().forEach(entry -> entry.truncate(endOffset));
+  }
+
+  /** Forgets the producers whose last write was before {@code wallClockMs}. */
+  void expireBefore(long wallClockMs) {
+    if (entries.values().removeIf(entry -> entry.getUpdateTimeMs() < wallClockMs)) {
+      entries.trim();
+    }
+  }
+
+  List<DescribeProducersResponse.Producer> describe() {
+    return entries.long2ObjectEntrySet().stream()
+        .map(entry ->
+            new DescribeProducersResponse.Producer(
+                entry.getLongKey(),
+                entry.getValue().getEpoch(),
+                entry.getValue().getNextSequence() - 1,
+                entry.getValue().getLastTimestamp(),
+                /* coordinatorEpoch= */ -1,
+                /* currentTxnStartOffset= */ -1))
+        .toList();
+  }
+}

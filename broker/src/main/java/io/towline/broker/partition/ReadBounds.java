@@ -1,0 +1,27 @@
+package io.towline.broker.partition;
+
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.message.fetch.FetchResponse;
+
+/**
+ * What a leader may tell one fetcher about one partition at one instant.
+ *
+ * @param maxOffset the exclusive end of what the fetcher may read; -1 after an error or divergence
+ * @param leaderEpoch the epoch under which the bounds hold
+ */
+public record ReadBounds(
+    ErrorCode error,
+    long startOffset,
+    long highWatermark,
+    long maxOffset,
+    int leaderEpoch,
+    FetchResponse.DivergingEpoch divergingEpoch) {
+  public static ReadBounds ofError(ErrorCode error) {
+    return new ReadBounds(error, -1, -1, -1, -1, FetchResponse.DivergingEpoch.NONE);
+  }
+
+  /** Whether the fetcher must change its request before it can read. */
+  public boolean isRefusal() {
+    return maxOffset < 0;
+  }
+}

@@ -1,0 +1,434 @@
+package io.towline.broker.partition;
+
+import static java.util.Objects.requireNonNull;
+
+import io.towline.metadata.Partition;
+import io.towline.protocol.ApiException;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Uuid;
+import io.towline.protocol.message.cluster.AlterPartitionResponse;
+import io.towline.protocol.message.data.DescribeProducersResponse;
+import io.towline.protocol.message.fetch.FetchRequest;
+import io.towline.protocol.message.fetch.FetchResponse;
+import io.towline.protocol.record.RecordBatch;
+import io.towline.storage.EpochCache;
+import io.towline.storage.log.LogStore;
+import io.towline.storage.log.PartitionLog;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This broker's copy of one partition, as leader or follower. Any thread may call it. Its lock is
+ * held for memory operations only, and callbacks run outside of it.
+ */
+public final class Replica {
+  /** The value of an expected leader epoch that skips the check. */
+  public static final int ANY_EPOCH = -1;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+
+  private final LocalBroker broker;
+  private final BiConsumer<Replica, IsrProposal> proposalSender;
+  private final PartitionId id;
+
+  private final OffsetWaiters durabilityWaiters = new OffsetWaiters();
+  private final OffsetWaiters commitWaiters = new OffsetWaiters();
+  private final DeadlineTimer waiterTimer = new DeadlineTimer(this::expireWaiters);
+  private final List<ReplicaWatcher> watchers = new ArrayList<>(0);
+  private volatile ReplicaLog log;
+  private volatile TopicPolicy policy;
+  private volatile int leaderEpoch = -1;
+  private int replicaCount;
+  private @Nullable Leadership leadership;
+
+  /** NONE while the replica is open, and afterwards the answer to every request. */
+  private ErrorCode closeError = ErrorCode.NONE;
+
+  public Replica(
+      LocalBroker broker,
+      ReplicaLog log,
+      TopicPolicy policy,
+      BiConsumer<Replica, IsrProposal> proposalSender) {
+    this.broker = broker;
+    this.log = log;
+    this.policy = policy;
+    this.proposalSender = proposalSender;
+    id = new PartitionId(log.get().getTopicId(), log.get().getPartition());
+    log.attach(this, this::handleDurableOffset);
+    log.get().setPolicy(policy.logPolicy());
+  }
+
+  public PartitionId getId() {
+    return id;
+  }
+
+  public String getTopic() {
+    return getLog().getTopic();
+  }
+
+  /** Returns the log for reading. Only this class changes it. */
+  public PartitionLog getLog() {
+    return log.get();
+  }
+
+  public ReplicaLog getReplicaLog() {
+    return log;
+  }
+
+  public LogStore getStore() {
+    return log.getStore();
+  }
+
+  public TopicPolicy getPolicy() {
+    return policy;
+  }
+
+  public int getLeaderEpoch() {
+    return leaderEpoch;
+  }
+
+  public synchronized boolean isLeader() {
+    return leadership != null;
+  }
+
+  public synchronized void setPolicy(TopicPolicy newPolicy) {
+    policy = newPolicy;
+    getLog().setPolicy(newPolicy.logPolicy());
+    advanceHighWatermark();
+  }
+
+  /** Takes the role that {@code state} gives this broker. */
+  public synchronized void applyMetadata(Partition state) {
+    if (closeError != ErrorCode.NONE) {
+      return;
+    }
+    replicaCount = state.replicas().length;
+    if (state.leaderEpoch() != leaderEpoch) {
+      leaderEpoch = state.leaderEpoch();
+      if (state.leader() == broker.getId()) {
+        // Produce requests keep waiting across an epoch change that keeps this leader.
+        leadership = new Leadership(broker, leaderEpoch, getLog().getEndOffset());
+      } else {
+        resign(ErrorCode.NOT_LEADER_OR_FOLLOWER);
+      }
+    }
+    if (leadership != null) {
+      leadership.applyMetadata(state);
+      notifyWatchers(ReplicaWatcher.Change.STATE);
+      advanceHighWatermark();
+    }
+  }
+
+  /** Stops using the log, and answers every waiting and later request with {@code error}. */
+  public synchronized void close(ErrorCode error) {
+    closeError = error;
+    resign(error);
+  }
+
+  /**
+   * Continues on {@code copy}, a prefix of the log in another directory, if all that it lacks is in
+   * memory. Returns whether it did.
+   */
+  public synchronized boolean switchLog(ReplicaLog copy) {
+    if (closeError != ErrorCode.NONE || !copy.takeOver(log)) {
+      return false;
+    }
+    log = copy;
+    copy.attach(this, this::handleDurableOffset);
+    copy.get().setPolicy(policy.logPolicy());
+    handleDurableOffset();
+    return true;
+  }
+
+  public synchronized void addWatcher(ReplicaWatcher watcher) {
+    watchers.add(watcher);
+  }
+
+  public synchronized void removeWatcher(ReplicaWatcher watcher) {
+    watchers.remove(watcher);
+  }
+
+  /**
+   * Returns the leader's offsets.
+   *
+   * @throws ApiException unless this replica leads in {@code expectedEpoch}
+   */
+  public synchronized LeaderView getLeaderView(int expectedEpoch) {
+    Leadership leader = requireLeadership(expectedEpoch);
+    long highWatermark = getLog().getHighWatermark();
+    return new LeaderView(
+        getLog(), leaderEpoch, highWatermark, highWatermark >= leader.getEpochStartOffset());
+  }
+
+  /** Returns the largest epoch up to {@code epoch} in the leader's log and its end, if defined. */
+  public synchronized Optional<EpochCache.EpochEnd> findEpochEnd(int expectedEpoch, int epoch) {
+    requireLeadership(expectedEpoch);
+    return log.findEpochEnd(epoch, leaderEpoch);
+  }
+
+  /**
+   * Appends a validated batch as the leader, unless it is a producer's retry.
+   *
+   * @return where the batch is; {@code request}'s callback later says whether it is acknowledged
+   * @throws ApiException if the batch is refused, in which case the callback is not called
+   */
+  public synchronized AppendResult append(RecordBatch batch, AppendRequest request) {
+    Leadership leader = requireLeadership(request.expectedLeaderEpoch());
+    if (request.waitsForReplicas() && leader.getIsrSize() < getMinIsrSize()) {
+      throw new ApiException(
+          ErrorCode.NOT_ENOUGH_REPLICAS,
+          "%s has %d in-sync replicas, fewer than min.insync.replicas=%d"
+              .formatted(this, leader.getIsrSize(), getMinIsrSize()));
+    }
+    Scheduler scheduler = broker.getScheduler();
+    long nowMs = scheduler.getNowMs();
+    AppendResult result = log.getProducers().check(batch, request.mustStartAtZero());
+    if (result == null) {
+      result = new AppendResult(getLog().getEndOffset(), batch.maxTimestamp());
+      batch.setBaseOffset(result.baseOffset());
+      batch.setLeaderEpoch(leaderEpoch);
+      log.append(batch, scheduler.getWallClockMs());
+      leader.recordAppend(result.baseOffset(), nowMs);
+      notifyWatchers(ReplicaWatcher.Change.APPENDED);
+    }
+    OffsetWaiters waiters = request.waitsForReplicas() ? commitWaiters : durabilityWaiters;
+    long deadlineMs = nowMs + request.timeoutMs();
+    // A retry waits for the log end too, which keeps the waiters in order of offset.
+    waiters.add(getLog().getEndOffset(), deadlineMs, request.executor(), request.callback());
+    waiters.completeUpTo(
+        request.waitsForReplicas() ? getLog().getHighWatermark() : getLog().getDurableEndOffset());
+    waiterTimer.arm(scheduler, deadlineMs);
+    return result;
+  }
+
+  /** Returns what a fetch at {@code position} by broker {@code followerId}, or -1, may read. */
+  public synchronized ReadBounds getReadBounds(int followerId, FetchRequest.Partition position) {
+    ErrorCode error = checkLeadership(position.currentLeaderEpoch());
+    if (error != ErrorCode.NONE) {
+      return ReadBounds.ofError(error);
+    }
+    if (followerId >= 0 && requireNonNull(leadership).findFollower(followerId) == null) {
+      // The follower has seen a reassignment that this broker has not.
+      return ReadBounds.ofError(ErrorCode.UNKNOWN_LEADER_EPOCH);
+    }
+    return log.getReadBounds(position, leaderEpoch, followerId >= 0);
+  }
+
+  /**
+   * Takes a follower's fetch, on its arrival, as proof of what that follower has on disk.
+   *
+   * @return whether the follower is in the ISR
+   */
+  public synchronized boolean recordFollowerFetch(
+      int followerId, long brokerEpoch, FetchRequest.Partition position) {
+    // A diverged offset counts other records than the leader's.
+    if (getReadBounds(followerId, position).isRefusal()) {
+      return false;
+    }
+    Leadership leader = requireNonNull(leadership);
+    FollowerProgress follower = requireNonNull(leader.findFollower(followerId));
+    if (brokerEpoch != FollowerProgress.UNKNOWN && brokerEpoch < follower.brokerEpoch) {
+      // A delayed request of an earlier incarnation, whose disk may be gone.
+      return false;
+    }
+    long nowMs = broker.getScheduler().getNowMs();
+    follower.brokerEpoch = brokerEpoch;
+    follower.startOffset = position.logStartOffset();
+    follower.recordFetch(position.fetchOffset(), getLog().getEndOffset(), nowMs);
+    boolean isInIsr = leader.isInIsr(followerId);
+    if (!isInIsr) {
+      sendProposal(leader.proposeExpansion(follower, getLog().getHighWatermark(), nowMs));
+    }
+    advanceHighWatermark();
+    return isInIsr;
+  }
+
+  /** Proposes to remove lagging followers, and stops waiting for those that did not join. */
+  public synchronized void reviewIsr() {
+    if (leadership != null) {
+      IsrProposal proposal =
+          leadership.proposeShrink(getLog().getEndOffset(), broker.getScheduler().getNowMs());
+      if (proposal != null) {
+        LOG.info(
+            "Shrinking the ISR of {} to {}: the others lag by over {} ms",
+            this,
+            proposal.members(),
+            broker.getMaxLagMs());
+      }
+      sendProposal(proposal);
+      advanceHighWatermark();
+    }
+  }
+
+  public synchronized boolean isPending(IsrProposal proposal) {
+    return leadership != null && leadership.isPending(proposal);
+  }
+
+  /** Applies the controller's answer to {@code proposal}. */
+  public synchronized void completeProposal(
+      IsrProposal proposal, AlterPartitionResponse.Partition result) {
+    if (leadership == null || !leadership.isPending(proposal)) {
+      return;
+    }
+    ErrorCode error = ErrorCode.forCode(result.errorCode());
+    if (error == ErrorCode.INELIGIBLE_REPLICA || error == ErrorCode.OPERATION_NOT_ATTEMPTED) {
+      leadership.revertProposal();
+    } else if (error == ErrorCode.NONE && result.leaderEpoch() == leaderEpoch) {
+      leadership.commitIsr(result.isr(), result.partitionEpoch());
+    }
+    // After any other answer an earlier attempt may have committed, so the proposal stays pending
+    // until the newer state arrives through the metadata log.
+    advanceHighWatermark();
+  }
+
+  /** Deletes the records before {@code offset}, or before the high watermark if it is -1. */
+  public synchronized long deleteRecords(long offset) {
+    long highWatermark = getLeaderView(ANY_EPOCH).highWatermark();
+    long startOffset = offset == -1 ? highWatermark : offset;
+    if (!policy.logPolicy().deletes()) {
+      throw new ApiException(ErrorCode.POLICY_VIOLATION);
+    }
+    if (startOffset < 0 || startOffset > highWatermark) {
+      throw new ApiException(ErrorCode.OFFSET_OUT_OF_RANGE);
+    }
+    log.advanceStartOffset(startOffset);
+    notifyWatchers(ReplicaWatcher.Change.STATE);
+    return startOffset;
+  }
+
+  /** Returns the lowest start offset among the live replicas. */
+  public synchronized long getLowWatermark() {
+    return requireLeadership(ANY_EPOCH).getLowWatermark(getLog().getStartOffset());
+  }
+
+  /**
+   * Returns a follower's next fetch position, or null if the log is not yet durable up to it; then
+   * {@code retry} runs on {@code executor} once it is, or once the role has changed.
+   */
+  public synchronized FetchRequest.@Nullable Partition getFetchPosition(
+      int epoch, int maxBytes, Executor executor, Runnable retry) {
+    PartitionLog current = getLog();
+    if (isFollowing(epoch) && current.getDurableEndOffset() < current.getEndOffset()) {
+      durabilityWaiters.add(current.getEndOffset(), Long.MAX_VALUE, executor, _ -> retry.run());
+      return null;
+    }
+    // After a role change the position is only a placeholder, which no leader counts as progress.
+    int sentEpoch = isFollowing(epoch) ? epoch : Integer.MAX_VALUE;
+    return new FetchRequest.Partition(
+        id.index(),
+        sentEpoch,
+        current.getEndOffset(),
+        current.getEpochs().getLastEpoch(),
+        current.getStartOffset(),
+        maxBytes,
+        Uuid.ZERO,
+        Long.MAX_VALUE);
+  }
+
+  /**
+   * Applies the leader's answer to a fetch at {@code position}, unless the role has changed since.
+   *
+   * @param batches the complete batches of {@code response}, with verified checksums
+   * @return false if the answer made no progress possible, so that the follower should back off
+   */
+  public synchronized boolean applyFetch(
+      FetchRequest.Partition position, FetchResponse.Partition response, List<RecordBatch> batches)
+      throws IOException {
+    return isFollowing(position.currentLeaderEpoch())
+        && position.fetchOffset() == getLog().getEndOffset()
+        && log.applyFetch(response, batches, leaderEpoch, broker.getScheduler().getWallClockMs());
+  }
+
+  public synchronized List<DescribeProducersResponse.Producer> describeProducers() {
+    return log.getProducers().describe();
+  }
+
+  public synchronized void expireProducers(long beforeWallClockMs) {
+    log.getProducers().expireBefore(beforeWallClockMs);
+  }
+
+  @Override
+  public String toString() {
+    return log.toString();
+  }
+
+  private boolean isFollowing(int epoch) {
+    return closeError == ErrorCode.NONE && leadership == null && epoch == leaderEpoch;
+  }
+
+  private int getMinIsrSize() {
+    return Math.min(policy.minInSyncReplicas(), replicaCount);
+  }
+
+  private ErrorCode checkLeadership(int expectedEpoch) {
+    if (closeError != ErrorCode.NONE) {
+      return closeError;
+    }
+    if (expectedEpoch != ANY_EPOCH && expectedEpoch != leaderEpoch) {
+      return expectedEpoch < leaderEpoch
+          ? ErrorCode.FENCED_LEADER_EPOCH
+          : ErrorCode.UNKNOWN_LEADER_EPOCH;
+    }
+    return leadership == null ? ErrorCode.NOT_LEADER_OR_FOLLOWER : ErrorCode.NONE;
+  }
+
+  private Leadership requireLeadership(int expectedEpoch) {
+    ErrorCode error = checkLeadership(expectedEpoch);
+    if (error != ErrorCode.NONE) {
+      throw new ApiException(error);
+    }
+    return requireNonNull(leadership);
+  }
+
+  private void resign(ErrorCode error) {
+    leadership = null;
+    commitWaiters.failAll(error);
+    durabilityWaiters.failAll(error);
+    notifyWatchers(ReplicaWatcher.Change.STATE);
+  }
+
+  private void sendProposal(@Nullable IsrProposal proposal) {
+    if (proposal != null) {
+      proposalSender.accept(this, proposal);
+    }
+  }
+
+  private synchronized void handleDurableOffset() {
+    durabilityWaiters.completeUpTo(getLog().getDurableEndOffset());
+    advanceHighWatermark();
+  }
+
+  private void advanceHighWatermark() {
+    // Below the minimum the controller keeps former members electable, which is safe only if they
+    // still have everything below the high watermark.
+    if (leadership == null || leadership.getIsrSize() < getMinIsrSize()) {
+      return;
+    }
+    long offset = leadership.getReplicatedOffset(getLog().getDurableEndOffset());
+    if (offset > getLog().getHighWatermark()) {
+      getLog().setHighWatermark(offset);
+      commitWaiters.completeUpTo(offset);
+      notifyWatchers(ReplicaWatcher.Change.COMMITTED);
+    }
+  }
+
+  private void notifyWatchers(ReplicaWatcher.Change change) {
+    for (ReplicaWatcher watcher : watchers) {
+      watcher.handleChange(change);
+    }
+  }
+
+  private synchronized void expireWaiters() {
+    long nowMs = broker.getScheduler().getNowMs();
+    waiterTimer.arm(
+        broker.getScheduler(),
+        Math.min(commitWaiters.expire(nowMs), durabilityWaiters.expire(nowMs)));
+  }
+}

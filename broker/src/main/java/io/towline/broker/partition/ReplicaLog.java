@@ -1,0 +1,270 @@
+package io.towline.broker.partition;
+
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.message.fetch.FetchRequest;
+import io.towline.protocol.message.fetch.FetchResponse;
+import io.towline.protocol.record.RecordBatch;
+import io.towline.storage.EpochCache;
+import io.towline.storage.log.LogStore;
+import io.towline.storage.log.PartitionLog;
+import io.towline.storage.log.StateSnapshot;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A partition's log together with the producer state that follows from it, and the rules by which a
+ * leader's and a follower's log are matched. Its replica's lock guards it.
+ */
+public final class ReplicaLog {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaLog.class);
+
+  private final LogStore store;
+  private final PartitionLog log;
+  private ProducerStates producers;
+
+  private ReplicaLog(LogStore store, PartitionLog log, ProducerStates producers) {
+    this.store = store;
+    this.log = log;
+    this.producers = producers;
+  }
+
+  /** Creates an empty log without touching the disk. */
+  public static ReplicaLog create(LogStore store, PartitionId id, String topic) {
+    return new ReplicaLog(
+        store, store.create(id.topicId(), topic, id.index()), new ProducerStates());
+  }
+
+  /** Reads the producer state of an existing log from disk. */
+  public static ReplicaLog recover(LogStore store, PartitionLog log, long wallClockMs)
+      throws IOException {
+    return new ReplicaLog(store, log, ProducerStates.recover(log, wallClockMs));
+  }
+
+  public PartitionLog get() {
+    return log;
+  }
+
+  public LogStore getStore() {
+    return store;
+  }
+
+  @Override
+  public String toString() {
+    return log.getTopic() + "-" + log.getPartition();
+  }
+
+  /** Whether the records of {@code copy} are still the same as this log's at their offsets. */
+  public boolean hasPrefix(ReplicaLog copy) {
+    long endOffset = copy.log.getEndOffset();
+    return endOffset <= log.getStartOffset()
+        || (endOffset <= log.getEndOffset()
+            && log.getEpochs().getEpochAt(endOffset - 1) == copy.log.getEpochs().getLastEpoch());
+  }
+
+  /** Extends this copy of {@code source} by {@code batches}, which were read after its end. */
+  public void appendCopy(ReplicaLog source, ByteBuffer batches) {
+    long startOffset = source.log.getStartOffset();
+    long firstOffset =
+        batches.hasRemaining()
+            ? Math.min(startOffset, RecordBatch.wrap(batches).baseOffset())
+            : startOffset;
+    if (firstOffset > log.getEndOffset()) {
+      log.restartAt(firstOffset);
+    }
+    if (batches.hasRemaining()) {
+      log.append(batches);
+    }
+  }
+
+  /** Completes this copy of {@code source} from memory, and returns whether that was possible. */
+  boolean takeOver(ReplicaLog source) {
+    long endOffset = source.log.getEndOffset();
+    if (!source.hasPrefix(this)) {
+      return false;
+    }
+    if (log.getEndOffset() < endOffset) {
+      ByteBuffer tail =
+          source.log.readCached(log.getEndOffset(), endOffset, Integer.MAX_VALUE, true);
+      if (tail == null
+          || !tail.hasRemaining()
+          || RecordBatch.split(tail).getLast().endOffset() != endOffset) {
+        return false;
+      }
+      log.append(tail);
+    }
+    log.setHighWatermark(source.log.getHighWatermark());
+    advanceStartOffset(source.log.getStartOffset());
+    // The source keeps a state that matches its own end, in case a crash leaves it as the longer
+    // copy.
+    producers = source.producers;
+    source.producers = ProducerStates.decode(producers.encode());
+    return true;
+  }
+
+  ProducerStates getProducers() {
+    return producers;
+  }
+
+  void attach(Replica lock, Runnable durabilityListener) {
+    log.setDurabilityListener(durabilityListener);
+    log.setStateSupplier(() -> {
+      synchronized (lock) {
+        return new StateSnapshot(log.getEndOffset(), producers.encode());
+      }
+    });
+  }
+
+  void append(RecordBatch batch, long wallClockMs) {
+    log.append(batch.toBuffer());
+    producers.add(batch, wallClockMs);
+  }
+
+  void advanceStartOffset(long offset) {
+    if (offset > log.getStartOffset()) {
+      log.deletePrefix(offset);
+    }
+  }
+
+  /** Returns the largest epoch up to {@code epoch} in a leader's log and its end, if defined. */
+  Optional<EpochCache.EpochEnd> findEpochEnd(int epoch, int leaderEpoch) {
+    if (epoch < 0 || epoch > leaderEpoch) {
+      return Optional.empty();
+    }
+    var atLogEnd = new EpochCache.EpochEnd(epoch, log.getEndOffset());
+    return Optional.of(
+        epoch == leaderEpoch
+            ? atLogEnd
+            : log.getEpochs().findEnd(epoch, atLogEnd.endOffset()).orElse(atLogEnd));
+  }
+
+  ReadBounds getReadBounds(FetchRequest.Partition position, int leaderEpoch, boolean isFollower) {
+    long startOffset = log.getStartOffset();
+    long endOffset = log.getEndOffset();
+    long highWatermark = log.getHighWatermark();
+    long fetchOffset = position.fetchOffset();
+    int lastEpoch = position.lastFetchedEpoch();
+    boolean isInRange = fetchOffset >= startOffset && lastEpoch <= leaderEpoch;
+    boolean matchesCurrentEpoch = lastEpoch == leaderEpoch && fetchOffset <= endOffset;
+    if (isInRange && lastEpoch >= 0 && !matchesCurrentEpoch) {
+      EpochCache.EpochEnd end = findEpochEnd(lastEpoch, leaderEpoch).orElseThrow();
+      if (end.epoch() < lastEpoch || end.endOffset() < fetchOffset) {
+        var divergence = new FetchResponse.DivergingEpoch(end.epoch(), end.endOffset());
+        return new ReadBounds(
+            ErrorCode.NONE, startOffset, highWatermark, -1, leaderEpoch, divergence);
+      }
+    }
+    if (!isInRange || fetchOffset > endOffset) {
+      // The start offset tells a follower where to restart without a ListOffsets round trip.
+      return new ReadBounds(
+          ErrorCode.OFFSET_OUT_OF_RANGE,
+          isFollower ? startOffset : -1,
+          -1,
+          -1,
+          leaderEpoch,
+          FetchResponse.DivergingEpoch.NONE);
+    }
+    return new ReadBounds(
+        ErrorCode.NONE,
+        startOffset,
+        highWatermark,
+        isFollower ? endOffset : highWatermark,
+        leaderEpoch,
+        FetchResponse.DivergingEpoch.NONE);
+  }
+
+  /** Applies a leader's answer to a fetch at the log end, and returns whether it was usable. */
+  boolean applyFetch(
+      FetchResponse.Partition response,
+      List<RecordBatch> batches,
+      int leaderEpoch,
+      long wallClockMs)
+      throws IOException {
+    if (response.errorCode() == ErrorCode.OFFSET_OUT_OF_RANGE.code()) {
+      long leaderStartOffset = response.logStartOffset();
+      boolean isEmpty = log.getStartOffset() == log.getEndOffset();
+      boolean canRestart =
+          leaderStartOffset > log.getEndOffset() || (isEmpty && leaderStartOffset >= 0);
+      if (canRestart) {
+        restartAt(leaderStartOffset);
+      }
+      return canRestart;
+    }
+    if (response.errorCode() != ErrorCode.NONE.code()) {
+      return false;
+    }
+    if (response.divergingEpoch().endOffset() >= 0) {
+      // The response's high watermark describes the leader's records, not the diverged ones here.
+      truncate(response.divergingEpoch());
+      return true;
+    }
+    for (RecordBatch batch : batches) {
+      if (batch.leaderEpoch() > leaderEpoch) {
+        // The leader read these after a later election; the log before them may have changed.
+        return false;
+      }
+      if (batch.baseOffset() < log.getEndOffset()) {
+        if (log.getStartOffset() < log.getEndOffset()) {
+          return false;
+        }
+        // The leader's log starts inside this batch.
+        restartAt(batch.baseOffset());
+      }
+      append(batch, wallClockMs);
+    }
+    long highWatermark = Math.min(response.highWatermark(), log.getEndOffset());
+    if (highWatermark > log.getHighWatermark()) {
+      log.setHighWatermark(highWatermark);
+    }
+    advanceStartOffset(Math.min(response.logStartOffset(), log.getHighWatermark()));
+    return true;
+  }
+
+  private void truncate(FetchResponse.DivergingEpoch leaderEnd) throws IOException {
+    long previousEndOffset = log.getEndOffset();
+    long offset =
+        log.getEpochs()
+            .findEnd(leaderEnd.epoch(), previousEndOffset)
+            .map(end ->
+                end.epoch() == leaderEnd.epoch()
+                    ? Math.min(end.endOffset(), leaderEnd.endOffset())
+                    : end.endOffset())
+            .orElse(leaderEnd.endOffset());
+    if (offset < log.getHighWatermark()) {
+      LOG.warn(
+          "{} loses committed records {} to {}, which its leader lacks after an unclean election",
+          this,
+          offset,
+          log.getHighWatermark() - 1);
+    }
+    if (offset <= log.getStartOffset()) {
+      restartAt(offset);
+      return;
+    }
+    long endOffset = log.truncate(offset);
+    log.setHighWatermark(Math.min(log.getHighWatermark(), endOffset));
+    producers.truncate(endOffset);
+    LOG.info(
+        "Truncated {} from offset {} to {}: the leader's epoch {} ends at {}",
+        this,
+        previousEndOffset,
+        endOffset,
+        leaderEnd.epoch(),
+        leaderEnd.endOffset());
+  }
+
+  private void restartAt(long offset) {
+    LOG.info(
+        "Restarting {} at offset {} to match its leader; it held offsets {} to {}",
+        this,
+        offset,
+        log.getStartOffset(),
+        log.getEndOffset());
+    log.restartAt(offset);
+    log.setHighWatermark(offset);
+    producers = new ProducerStates();
+  }
+}

@@ -1,0 +1,103 @@
+package io.towline.broker.partition;
+
+import io.towline.metadata.Broker;
+import io.towline.metadata.MetadataImage;
+import io.towline.metadata.Partition;
+import io.towline.metadata.Topic;
+import io.towline.network.Caller;
+import io.towline.protocol.ApiException;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Uuid;
+import io.towline.protocol.acl.AclOperation;
+import io.towline.protocol.acl.ResourceType;
+import io.towline.protocol.metadata.RegisteredEndpoint;
+import java.util.Collection;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the replicas on this broker, and says why one is absent. Thread-safe. */
+public final class Replicas {
+  private final LocalBroker broker;
+  private final Map<PartitionId, Replica> replicas = new ConcurrentHashMap<>();
+
+  public Replicas(LocalBroker broker) {
+    this.broker = broker;
+  }
+
+  public LocalBroker getBroker() {
+    return broker;
+  }
+
+  public Collection<Replica> getAll() {
+    return replicas.values();
+  }
+
+  public void add(Replica replica) {
+    replicas.put(replica.getId(), replica);
+  }
+
+  public @Nullable Replica remove(PartitionId id) {
+    return replicas.remove(id);
+  }
+
+  public @Nullable Replica find(PartitionId id) {
+    return replicas.get(id);
+  }
+
+  /** Returns the topic that a request names: by {@code topicId}, unless that is zero. */
+  public @Nullable Topic findTopic(String name, Uuid topicId) {
+    MetadataImage image = broker.getImage();
+    return topicId.equals(Uuid.ZERO) ? image.getTopic(name) : image.getTopic(topicId);
+  }
+
+  /**
+   * Returns a replica of the topic {@code name}, if {@code caller} may perform {@code operation}.
+   *
+   * @throws ApiException with the error that the caller is to get
+   */
+  public Replica require(Caller caller, AclOperation operation, String name, int index) {
+    if (!caller.authorize(operation, ResourceType.TOPIC, name)) {
+      throw new ApiException(ErrorCode.TOPIC_AUTHORIZATION_FAILED);
+    }
+    return require(name, index);
+  }
+
+  /** Returns a replica of the topic {@code name}, or throws {@link ApiException}. */
+  public Replica require(String name, int index) {
+    return require(broker.getImage().getTopic(name), index);
+  }
+
+  /**
+   * Returns a replica of {@code topic}, which is null if unknown, or throws {@link ApiException}.
+   */
+  public Replica require(@Nullable Topic topic, int index) {
+    if (topic == null || index < 0 || index >= topic.partitionCount()) {
+      throw new ApiException(ErrorCode.UNKNOWN_TOPIC_OR_PARTITION);
+    }
+    Replica replica = replicas.get(new PartitionId(topic.id(), index));
+    if (replica == null) {
+      throw new ApiException(ErrorCode.NOT_LEADER_OR_FOLLOWER);
+    }
+    return replica;
+  }
+
+  /** Returns where a client that got {@code error} should retry, or null if that is not known. */
+  public @Nullable LeaderHint findLeaderHint(
+      ErrorCode error, Uuid topicId, int index, String listenerName) {
+    if (error != ErrorCode.NOT_LEADER_OR_FOLLOWER && error != ErrorCode.FENCED_LEADER_EPOCH) {
+      return null;
+    }
+    MetadataImage image = broker.getImage();
+    Partition partition = image.getPartition(topicId, index);
+    if (partition == null || !partition.hasLeader()) {
+      return null;
+    }
+    Broker leader = image.getBroker(partition.leader());
+    RegisteredEndpoint endpoint = leader == null ? null : leader.getEndpoint(listenerName);
+    return leader == null || endpoint == null
+        ? null
+        : new LeaderHint(
+            leader.id(), partition.leaderEpoch(), endpoint.host(), endpoint.port(), leader.rack());
+  }
+}

@@ -1,0 +1,87 @@
+package io.towline.broker.partition;
+
+import io.towline.metadata.MetadataImage;
+import io.towline.metadata.config.ConfigKey;
+import io.towline.metadata.config.EffectiveConfigs;
+import io.towline.metadata.config.TopicConfigs;
+import io.towline.protocol.record.Compression;
+import io.towline.protocol.record.RecordBatch;
+import io.towline.storage.log.LogPolicy;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A topic's effective configuration on one broker.
+ *
+ * @param compression the codec of stored batches, or null to keep the producer's
+ * @param leaderThrottled by partition index, whether this broker's leader is throttled
+ * @param followerThrottled by partition index, whether this broker's follower is throttled
+ */
+public record TopicPolicy(
+    LogPolicy logPolicy,
+    int minInSyncReplicas,
+    int maxBatchBytes,
+    int maxDecompressedBytes,
+    @Nullable Compression compression,
+    boolean usesLogAppendTime,
+    long timestampBeforeMaxMs,
+    long timestampAfterMaxMs,
+    IntPredicate leaderThrottled,
+    IntPredicate followerThrottled) {
+
+  /** Resolves the policy of a topic that has {@code overrides}, on broker {@code brokerId}. */
+  public static TopicPolicy resolve(
+      EffectiveConfigs configs, MetadataImage image, Map<String, String> overrides, int brokerId) {
+    var values = new Values(configs, image, overrides);
+    List<String> cleanupPolicy = values.get(TopicConfigs.CLEANUP_POLICY);
+    String compression = values.get(TopicConfigs.COMPRESSION_TYPE);
+    return new TopicPolicy(
+        new LogPolicy(
+            values.get(
+                overrides.containsKey(TopicConfigs.INTERNAL_SEGMENT_BYTES.name())
+                    ? TopicConfigs.INTERNAL_SEGMENT_BYTES
+                    : TopicConfigs.SEGMENT_BYTES),
+            values.get(TopicConfigs.SEGMENT_MS),
+            cleanupPolicy.contains("delete"),
+            values.get(TopicConfigs.RETENTION_MS),
+            values.get(TopicConfigs.RETENTION_BYTES),
+            cleanupPolicy.contains("compact"),
+            values.get(TopicConfigs.DELETE_RETENTION_MS),
+            values.get(TopicConfigs.MIN_COMPACTION_LAG_MS),
+            values.get(TopicConfigs.MAX_COMPACTION_LAG_MS),
+            values.get(TopicConfigs.MIN_CLEANABLE_DIRTY_RATIO)),
+        values.get(TopicConfigs.MIN_INSYNC_REPLICAS),
+        values.get(TopicConfigs.MAX_MESSAGE_BYTES),
+        Math.min(
+            values.get(TopicConfigs.MAX_DECOMPRESSED_MESSAGE_BYTES),
+            RecordBatch.DEFAULT_MAX_DECOMPRESSED_BYTES),
+        switch (compression) {
+          case "producer" -> null;
+          case "uncompressed" -> Compression.NONE;
+          default -> Compression.valueOf(compression.toUpperCase(Locale.ROOT));
+        },
+        values.get(TopicConfigs.MESSAGE_TIMESTAMP_TYPE).equals("LogAppendTime"),
+        values.get(TopicConfigs.MESSAGE_TIMESTAMP_BEFORE_MAX_MS),
+        values.get(TopicConfigs.MESSAGE_TIMESTAMP_AFTER_MAX_MS),
+        parseThrottledReplicas(values.get(TopicConfigs.LEADER_THROTTLED_REPLICAS), brokerId),
+        parseThrottledReplicas(values.get(TopicConfigs.FOLLOWER_THROTTLED_REPLICAS), brokerId));
+  }
+
+  private static IntPredicate parseThrottledReplicas(List<String> items, int brokerId) {
+    Set<String> replicas = Set.copyOf(items);
+    return replicas.contains("*")
+        ? _ -> true
+        : index -> !replicas.isEmpty() && replicas.contains(index + ":" + brokerId);
+  }
+
+  private record Values(
+      EffectiveConfigs configs, MetadataImage image, Map<String, String> overrides) {
+    <T> T get(ConfigKey<T> key) {
+      return configs.getValue(image, overrides, key);
+    }
+  }
+}

@@ -1,0 +1,268 @@
+package io.towline.broker.produce;
+
+import io.towline.broker.partition.AppendRequest;
+import io.towline.broker.partition.AppendResult;
+import io.towline.broker.partition.LeaderHint;
+import io.towline.broker.partition.Replica;
+import io.towline.broker.partition.Replicas;
+import io.towline.broker.partition.Scheduler;
+import io.towline.broker.partition.TopicPolicy;
+import io.towline.metadata.Topic;
+import io.towline.protocol.ApiException;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Records;
+import io.towline.protocol.Uuid;
+import io.towline.protocol.acl.AclOperation;
+import io.towline.protocol.acl.ResourceType;
+import io.towline.protocol.message.data.ProduceRequest;
+import io.towline.protocol.message.data.ProduceResponse;
+import io.towline.protocol.record.RecordBatch;
+import io.towline.storage.log.LogStore;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves Produce. With {@code acks=all} a batch is acknowledged once all in-sync replicas have it
+ * on disk, and otherwise once the leader has. Thread-safe.
+ */
+public final class ProduceHandler {
+  private static final Set<String> INTERNAL_TOPICS =
+      Set.of("__consumer_offsets", "__transaction_state", "__share_group_state");
+  private static final ProduceResponse.CurrentLeader NO_LEADER =
+      new ProduceResponse.CurrentLeader(-1, -1);
+  private static final int FIRST_STORAGE_ERROR_VERSION = 4;
+  private static final int FIRST_LEADER_HINT_VERSION = 10;
+
+  /** How long a disk's backlog only slows producers down, before their batches are refused. */
+  private static final long MAX_OVERLOAD_MS = 1_000;
+
+  private final Replicas replicas;
+  private final Scheduler clock;
+  private final RefusedFirstBatches refusedFirstBatches = new RefusedFirstBatches();
+  private final Map<LogStore, Long> overloadStartsMs = new ConcurrentHashMap<>();
+  private final LongAdder recordCount = new LongAdder();
+  private final LongAdder byteCount = new LongAdder();
+  private final LongAdder errorCount = new LongAdder();
+
+  public ProduceHandler(Replicas replicas) {
+    this.replicas = replicas;
+    clock = replicas.getBroker().getScheduler();
+  }
+
+  /** Whether only coordinators may change {@code topic}. */
+  public static boolean isInternalTopic(String topic) {
+    return INTERNAL_TOPICS.contains(topic);
+  }
+
+  public static boolean hasError(ProduceResponse response) {
+    return response.responses().stream()
+        .flatMap(topic -> topic.partitionResponses().stream())
+        .anyMatch(partition -> partition.errorCode() != ErrorCode.NONE.code());
+  }
+
+  public void handle(ProduceRequest request, Producer producer) {
+    new Operation(request, producer).start();
+  }
+
+  /** Returns the number of acknowledged records. */
+  public long getRecordCount() {
+    return recordCount.sum();
+  }
+
+  /** Returns the number of acknowledged bytes. */
+  public long getByteCount() {
+    return byteCount.sum();
+  }
+
+  /** Returns the number of batches that were answered with an error. */
+  public long getErrorCount() {
+    return errorCount.sum();
+  }
+
+  private void checkBacklog(LogStore store, Producer producer) {
+    if (!store.isOverloaded()) {
+      overloadStartsMs.remove(store);
+      return;
+    }
+    producer.backpressure().run();
+    if (clock.getNowMs() - overloadStartsMs.computeIfAbsent(store, _ -> clock.getNowMs())
+        > MAX_OVERLOAD_MS) {
+      throw new ApiException(
+          ErrorCode.REQUEST_TIMED_OUT,
+          "The batch was not appended: the broker's disk is overloaded");
+    }
+  }
+
+  /** One request in progress, confined to its connection's thread. */
+  private final class Operation {
+    private final ProduceRequest request;
+    private final Producer producer;
+    private final List<ProduceResponse.Topic> topics;
+    private final List<ProduceResponse.NodeEndpoint> endpoints = new ArrayList<>(0);
+    private int pendingCount = 1;
+
+    Operation(ProduceRequest request, Producer producer) {
+      this.request = request;
+      this.producer = producer;
+      topics = new ArrayList<>(request.topicData().size());
+    }
+
+    void start() {
+      for (ProduceRequest.Topic data : request.topicData()) {
+        Topic topic = replicas.findTopic(data.name(), data.topicId());
+        ErrorCode topicError = checkTopic(data, topic);
+        var results = new ProduceResponse.Partition[data.partitionData().size()];
+        topics.add(new ProduceResponse.Topic(data.name(), data.topicId(), Arrays.asList(results)));
+        for (int slot = 0; slot < results.length; slot++) {
+          ProduceRequest.Partition partition = data.partitionData().get(slot);
+          pendingCount++;
+          new Append(topic, partition.index(), results, slot)
+              .start(partition.records(), topicError);
+        }
+      }
+      countDown();
+    }
+
+    private ErrorCode checkTopic(ProduceRequest.Topic data, @Nullable Topic topic) {
+      if (topic == null && !data.topicId().equals(Uuid.ZERO)) {
+        return ErrorCode.UNKNOWN_TOPIC_ID;
+      }
+      String name = topic == null ? data.name() : topic.name();
+      if (!producer.caller().authorize(AclOperation.WRITE, ResourceType.TOPIC, name)) {
+        return ErrorCode.TOPIC_AUTHORIZATION_FAILED;
+      }
+      if (topic == null) {
+        return ErrorCode.UNKNOWN_TOPIC_OR_PARTITION;
+      }
+      if (request.acks() < -1 || request.acks() > 1) {
+        return ErrorCode.INVALID_REQUIRED_ACKS;
+      }
+      return isInternalTopic(name) ? ErrorCode.INVALID_TOPIC_EXCEPTION : ErrorCode.NONE;
+    }
+
+    private void countDown() {
+      if (--pendingCount == 0) {
+        producer.responder().accept(new ProduceResponse(topics, 0, endpoints));
+      }
+    }
+
+    /** One partition of the request. */
+    private final class Append {
+      private final @Nullable Topic topic;
+      private final int index;
+      private final ProduceResponse.Partition[] results;
+      private final int slot;
+
+      Append(@Nullable Topic topic, int index, ProduceResponse.Partition[] results, int slot) {
+        this.topic = topic;
+        this.index = index;
+        this.results = results;
+        this.slot = slot;
+      }
+
+      void start(@Nullable Records records, ErrorCode topicError) {
+        RecordBatch batch = null;
+        try {
+          batch = BatchValidator.parse(records, producer.version());
+          if (topicError != ErrorCode.NONE) {
+            throw new ApiException(topicError);
+          }
+          append(replicas.require(topic, index), batch);
+        } catch (ApiException e) {
+          if (batch != null && e.error().isRetriable()) {
+            refusedFirstBatches.add(batch, index);
+          }
+          fail(e);
+        }
+      }
+
+      private void append(Replica replica, RecordBatch received) {
+        TopicPolicy policy = replica.getPolicy();
+        RecordBatch batch = BatchValidator.validate(received, policy, clock.getWallClockMs());
+        checkBacklog(replica.getStore(), producer);
+        int batchRecordCount = batch.recordCount();
+        int batchBytes = batch.sizeBytes();
+        // The callback is queued behind this request's handler, so the result is set before it
+        // runs.
+        AppendResult result =
+            replica.append(
+                batch,
+                new AppendRequest(
+                    Replica.ANY_EPOCH,
+                    request.acks() == -1,
+                    // Without a response the client's timeout means nothing.
+                    request.acks() == 0 ? Integer.MAX_VALUE : request.timeoutMs(),
+                    other -> refusedFirstBatches.contains(other, index),
+                    producer.executor(),
+                    error -> complete(error, batchRecordCount, batchBytes)));
+        results[slot] =
+            new ProduceResponse.Partition(
+                index,
+                ErrorCode.NONE.code(),
+                result.baseOffset(),
+                policy.usesLogAppendTime() ? result.maxTimestamp() : -1,
+                replica.getLog().getStartOffset(),
+                List.of(),
+                null,
+                NO_LEADER);
+      }
+
+      private void complete(ErrorCode error, int batchRecordCount, int batchBytes) {
+        if (error != ErrorCode.NONE) {
+          fail(new ApiException(error));
+          return;
+        }
+        recordCount.add(batchRecordCount);
+        byteCount.add(batchBytes);
+        countDown();
+      }
+
+      private void fail(ApiException refusal) {
+        ErrorCode error =
+            refusal.error() == ErrorCode.KAFKA_STORAGE_ERROR
+                    && producer.version() < FIRST_STORAGE_ERROR_VERSION
+                ? ErrorCode.NOT_LEADER_OR_FOLLOWER
+                : refusal.error();
+        List<ProduceResponse.RecordError> recordErrors =
+            refusal instanceof BatchValidator.InvalidRecordsException invalid
+                ? invalid.recordErrors
+                : List.of();
+        results[slot] =
+            new ProduceResponse.Partition(
+                index,
+                error.code(),
+                -1,
+                -1,
+                -1,
+                recordErrors,
+                refusal.getMessage(),
+                addLeaderHint(error));
+        errorCount.increment();
+        countDown();
+      }
+
+      private ProduceResponse.CurrentLeader addLeaderHint(ErrorCode error) {
+        LeaderHint hint =
+            topic == null
+                ? null
+                : replicas.findLeaderHint(error, topic.id(), index, producer.listenerName());
+        if (hint == null || producer.version() < FIRST_LEADER_HINT_VERSION) {
+          return NO_LEADER;
+        }
+        var endpoint =
+            new ProduceResponse.NodeEndpoint(
+                hint.leaderId(), hint.host(), hint.port(), hint.rack());
+        if (!endpoints.contains(endpoint)) {
+          endpoints.add(endpoint);
+        }
+        return new ProduceResponse.CurrentLeader(hint.leaderId(), hint.leaderEpoch());
+      }
+    }
+  }
+}

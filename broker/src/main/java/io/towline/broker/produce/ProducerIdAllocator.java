@@ -1,0 +1,104 @@
+package io.towline.broker.produce;
+
+import io.towline.broker.partition.Futures;
+import io.towline.broker.partition.LocalBroker;
+import io.towline.network.Caller;
+import io.towline.node.ControllerChannel;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.acl.AclOperation;
+import io.towline.protocol.acl.ResourceType;
+import io.towline.protocol.message.cluster.AllocateProducerIdsRequest;
+import io.towline.protocol.message.cluster.AllocateProducerIdsResponse;
+import io.towline.protocol.message.data.InitProducerIdRequest;
+import io.towline.protocol.message.data.InitProducerIdResponse;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Serves InitProducerId from blocks of ids that the controller allocates. Thread-safe. */
+public final class ProducerIdAllocator {
+  private static final int TIMEOUT_MS = 10_000;
+  private static final int MAX_WAITING_COUNT = 100_000;
+
+  private final LocalBroker broker;
+  private final ControllerChannel controller;
+  private final ArrayDeque<Consumer<InitProducerIdResponse>> waiting = new ArrayDeque<>();
+  private long nextId;
+  private long endId;
+  private boolean isAllocating;
+
+  public ProducerIdAllocator(LocalBroker broker, ControllerChannel controller) {
+    this.broker = broker;
+    this.controller = controller;
+  }
+
+  public synchronized void handle(
+      InitProducerIdRequest request, Caller caller, Consumer<InitProducerIdResponse> responder) {
+    ErrorCode error =
+        waiting.size() < MAX_WAITING_COUNT
+            ? check(request, caller)
+            : ErrorCode.COORDINATOR_LOAD_IN_PROGRESS;
+    if (error == ErrorCode.NONE) {
+      waiting.add(responder);
+      serveWaiting();
+    } else {
+      complete(responder, createError(error));
+    }
+  }
+
+  private static ErrorCode check(InitProducerIdRequest request, Caller caller) {
+    if (request.transactionalId() != null) {
+      // Clients treat this error as final, so a transactional producer fails instead of retrying.
+      return caller.authorize(
+              AclOperation.WRITE, ResourceType.TRANSACTIONAL_ID, request.transactionalId())
+          ? ErrorCode.UNSUPPORTED_VERSION
+          : ErrorCode.TRANSACTIONAL_ID_AUTHORIZATION_FAILED;
+    }
+    if (!caller.isAllowedOnAny(AclOperation.WRITE, ResourceType.TOPIC)
+        && !caller.authorizeCluster(AclOperation.IDEMPOTENT_WRITE)) {
+      return ErrorCode.CLUSTER_AUTHORIZATION_FAILED;
+    }
+    return (request.producerId() == -1) == (request.producerEpoch() == -1)
+        ? ErrorCode.NONE
+        : ErrorCode.INVALID_REQUEST;
+  }
+
+  private static InitProducerIdResponse createError(ErrorCode error) {
+    return new InitProducerIdResponse(0, error.code(), -1, (short) -1);
+  }
+
+  private void serveWaiting() {
+    while (!waiting.isEmpty() && nextId < endId) {
+      complete(
+          waiting.removeFirst(),
+          new InitProducerIdResponse(0, ErrorCode.NONE.code(), nextId++, (short) 0));
+    }
+    if (!waiting.isEmpty() && !isAllocating) {
+      isAllocating = true;
+      Futures.handleResult(
+          controller.send(
+              new AllocateProducerIdsRequest(broker.getId(), broker.getEpoch()),
+              response -> response.errorCode() == ErrorCode.NOT_CONTROLLER.code(),
+              TIMEOUT_MS),
+          (block, _) -> broker.getScheduler().execute(() -> acceptBlock(block)));
+    }
+  }
+
+  private synchronized void acceptBlock(@Nullable AllocateProducerIdsResponse block) {
+    isAllocating = false;
+    if (block != null && block.errorCode() == ErrorCode.NONE.code()) {
+      nextId = block.producerIdStart();
+      endId = nextId + block.producerIdLen();
+      serveWaiting();
+      return;
+    }
+    while (!waiting.isEmpty()) {
+      complete(waiting.removeFirst(), createError(ErrorCode.COORDINATOR_LOAD_IN_PROGRESS));
+    }
+  }
+
+  private void complete(
+      Consumer<InitProducerIdResponse> responder, InitProducerIdResponse response) {
+    broker.getScheduler().execute(() -> responder.accept(response));
+  }
+}

@@ -1,0 +1,363 @@
+package io.towline.broker.replication;
+
+import io.towline.broker.partition.DeadlineTimer;
+import io.towline.broker.partition.Futures;
+import io.towline.broker.partition.LocalBroker;
+import io.towline.broker.partition.PartitionId;
+import io.towline.broker.partition.Replica;
+import io.towline.broker.partition.Scheduler;
+import io.towline.metadata.Broker;
+import io.towline.network.RequestSender;
+import io.towline.network.VersionRange;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.MalformedInputException;
+import io.towline.protocol.Records;
+import io.towline.protocol.Uuid;
+import io.towline.protocol.message.fetch.FetchRequest;
+import io.towline.protocol.message.fetch.FetchResponse;
+import io.towline.protocol.record.RecordBatch;
+import io.towline.storage.log.PartitionLog;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.function.IntSupplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Copies all the partitions that one other broker leads, through one fetch session with one request
+ * in flight. A fetch offset acknowledges the records before it, so the next request waits until the
+ * previous response is on disk. All state is confined to the leader's scheduler.
+ */
+final class LeaderFetcher {
+  private static final Logger LOG = LoggerFactory.getLogger(LeaderFetcher.class);
+  private static final long MIN_BACKOFF_MS = 2;
+  private static final long MAX_BACKOFF_MS = 1_000;
+  private static final int TIMEOUT_MS = 30_000;
+
+  /** Earlier versions lack topic ids. */
+  private static final VersionRange VERSIONS = VersionRange.atLeast(13);
+
+  /**
+   * One followed partition. It is in the session, waits to be listed in a request, or is delayed.
+   */
+  private static final class Entry {
+    final Replica replica;
+    final int leaderEpoch;
+
+    /** The position that the leader's session holds, or null if it does not hold the partition. */
+    FetchRequest.@Nullable Partition position;
+
+    long backoffMs;
+
+    Entry(Replica replica, int leaderEpoch) {
+      this.replica = replica;
+      this.leaderEpoch = leaderEpoch;
+    }
+  }
+
+  private record Delay(long untilMs, Entry entry) {}
+
+  private final LocalBroker broker;
+  private final int leaderId;
+  private final Peers peers;
+  private final Scheduler scheduler;
+  private final FetchLimits limits;
+  private final IntSupplier maxResponseBytes;
+  private final Map<PartitionId, Entry> entries = new LinkedHashMap<>();
+  private final Set<Entry> changed = new LinkedHashSet<>();
+  private final Set<PartitionId> forgotten = new LinkedHashSet<>();
+  private final PriorityQueue<Delay> delays =
+      new PriorityQueue<>(Comparator.comparingLong(Delay::untilMs));
+  private final DeadlineTimer timer = new DeadlineTimer(this::sendFetch);
+  private final Runnable durabilityCallback = this::handleDurable;
+  private @Nullable RequestSender sender;
+  private int sessionId;
+  private int sessionEpoch;
+  private boolean isInFlight;
+  private int unsyncedCount;
+  private long reconnectBackoffMs;
+  private long reconnectMs = Long.MIN_VALUE;
+
+  LeaderFetcher(
+      LocalBroker broker,
+      int leaderId,
+      Peers peers,
+      FetchLimits limits,
+      IntSupplier maxResponseBytes) {
+    this.broker = broker;
+    this.leaderId = leaderId;
+    this.peers = peers;
+    this.limits = limits;
+    this.maxResponseBytes = maxResponseBytes;
+    scheduler = peers.getScheduler(leaderId);
+  }
+
+  /** Runs {@code tasks}, which call the methods below, on this fetcher's thread. */
+  void update(List<Runnable> tasks) {
+    scheduler.execute(() -> {
+      tasks.forEach(Runnable::run);
+      sendFetch();
+    });
+  }
+
+  void add(Replica replica, int leaderEpoch) {
+    var entry = new Entry(replica, leaderEpoch);
+    entries.put(replica.getId(), entry);
+    changed.add(entry);
+    // A broker that has just been elected is probably reachable again.
+    reconnectBackoffMs = 0;
+    reconnectMs = Long.MIN_VALUE;
+  }
+
+  void remove(PartitionId id) {
+    Entry entry = entries.remove(id);
+    if (entry != null) {
+      leaveSession(entry);
+    }
+  }
+
+  void close() {
+    entries.clear();
+    disconnect();
+  }
+
+  private void sendFetch() {
+    if (isInFlight || unsyncedCount > 0) {
+      return;
+    }
+    long nowMs = scheduler.getNowMs();
+    while (!delays.isEmpty() && delays.element().untilMs <= nowMs) {
+      Entry entry = delays.remove().entry;
+      if (entry.equals(entries.get(entry.replica.getId()))) {
+        changed.add(entry);
+      }
+    }
+    long nextDelayEndMs = delays.isEmpty() ? Long.MAX_VALUE : delays.element().untilMs;
+    if (entries.isEmpty()) {
+      resetSession();
+    } else if (nowMs < reconnectMs) {
+      timer.arm(scheduler, reconnectMs);
+    } else if (changed.isEmpty()
+        && forgotten.isEmpty()
+        && entries.size() <= delays.size()
+        && !hasSessionEntry()) {
+      timer.arm(scheduler, nextDelayEndMs);
+    } else {
+      sendRequest(
+          delays.isEmpty()
+              ? limits.maxWaitMs()
+              : (int) Math.min(limits.maxWaitMs(), nextDelayEndMs - nowMs));
+    }
+  }
+
+  private boolean hasSessionEntry() {
+    return entries.values().stream().anyMatch(entry -> entry.position != null);
+  }
+
+  private void sendRequest(int maxWaitMs) {
+    Map<Uuid, FetchRequest.Topic> topics = new LinkedHashMap<>();
+    for (Entry entry : changed) {
+      int maxBytes =
+          isThrottled(entry)
+              ? broker.getFollowerThrottle().limitBytes(limits.maxPartitionBytes())
+              : limits.maxPartitionBytes();
+      FetchRequest.Partition position =
+          entry.replica.getFetchPosition(
+              entry.leaderEpoch, maxBytes, scheduler, durabilityCallback);
+      if (position == null) {
+        unsyncedCount++;
+      } else {
+        entry.position = position;
+        forgotten.remove(entry.replica.getId());
+        topics
+            .computeIfAbsent(
+                entry.replica.getId().topicId(),
+                id -> new FetchRequest.Topic("", id, new ArrayList<>()))
+            .partitions()
+            .add(position);
+      }
+    }
+    if (unsyncedCount > 0) {
+      return;
+    }
+    if (sender == null) {
+      Broker leader = broker.getImage().getBroker(leaderId);
+      sender = leader == null ? null : peers.connect(leader);
+    }
+    if (sender == null) {
+      handleFailure("it has registered no inter-broker listener");
+      return;
+    }
+    var request =
+        new FetchRequest(
+            broker.getId(),
+            maxWaitMs,
+            /* minBytes= */ 1,
+            maxResponseBytes.getAsInt(),
+            /* isolationLevel= */ (byte) 0,
+            sessionId,
+            sessionEpoch,
+            List.copyOf(topics.values()),
+            forgotten.isEmpty() ? List.of() : listForgottenTopics(),
+            /* rackId= */ "",
+            /* clusterId= */ null,
+            new FetchRequest.ReplicaState(broker.getId(), broker.getEpoch()));
+    changed.clear();
+    forgotten.clear();
+    isInFlight = true;
+    Futures.handleResult(
+        sender.send(request, VERSIONS, TIMEOUT_MS + maxWaitMs), this::handleResponse);
+  }
+
+  private List<FetchRequest.ForgottenTopic> listForgottenTopics() {
+    return forgotten.stream()
+        .collect(
+            Collectors.groupingBy(PartitionId::topicId, LinkedHashMap::new, Collectors.toList()))
+        .entrySet()
+        .stream()
+        .map(topic ->
+            new FetchRequest.ForgottenTopic(
+                "",
+                topic.getKey(),
+                topic.getValue().stream().mapToInt(PartitionId::index).toArray()))
+        .toList();
+  }
+
+  private void handleDurable() {
+    unsyncedCount--;
+    sendFetch();
+  }
+
+  private void handleResponse(@Nullable FetchResponse response, @Nullable Throwable failure) {
+    isInFlight = false;
+    if (response == null) {
+      handleFailure(String.valueOf(failure));
+      return;
+    }
+    if (response.errorCode() != ErrorCode.NONE.code()) {
+      boolean wasIncremental = sessionEpoch != 0;
+      resetSession();
+      if (!wasIncremental) {
+        handleFailure(ErrorCode.forCode(response.errorCode()).name());
+      }
+    } else {
+      reconnectBackoffMs = 0;
+      response
+          .responses()
+          .forEach(topic ->
+              topic.partitions().forEach(partition -> applyPartition(topic.topicId(), partition)));
+      sessionId = response.sessionId();
+      sessionEpoch = sessionEpoch == Integer.MAX_VALUE ? 1 : sessionEpoch + 1;
+      if (sessionId == 0) {
+        resetSession();
+      }
+    }
+    sendFetch();
+  }
+
+  private void applyPartition(Uuid topicId, FetchResponse.Partition response) {
+    Entry entry = entries.get(new PartitionId(topicId, response.partitionIndex()));
+    if (entry == null || entry.position == null) {
+      return;
+    }
+    ByteBuffer records = Objects.requireNonNullElse(response.records(), Records.EMPTY).toBuffer();
+    String problem;
+    try {
+      List<RecordBatch> batches = RecordBatch.split(records);
+      batches.forEach(RecordBatch::ensureValid);
+      if (entry.replica.applyFetch(entry.position, response, batches)) {
+        recordProgress(entry, entry.position, records.remaining());
+        return;
+      }
+      problem =
+          "its response with error "
+              + ErrorCode.forCode(response.errorCode())
+              + " does not fit the log";
+    } catch (MalformedInputException | IOException e) {
+      problem = e.toString();
+    }
+    // Most errors mean that one of the two brokers is a few milliseconds behind in metadata.
+    long backoffMs = Math.clamp(entry.backoffMs * 2, MIN_BACKOFF_MS, MAX_BACKOFF_MS);
+    if (backoffMs == MAX_BACKOFF_MS && entry.backoffMs < MAX_BACKOFF_MS) {
+      LOG.warn(
+          "Cannot replicate {} from broker {}, and will keep trying: {}",
+          entry.replica,
+          leaderId,
+          problem);
+    }
+    entry.backoffMs = backoffMs;
+    delay(entry, backoffMs);
+  }
+
+  private void recordProgress(Entry entry, FetchRequest.Partition position, int byteCount) {
+    entry.backoffMs = 0;
+    PartitionLog log = entry.replica.getLog();
+    if (byteCount > 0 && isThrottled(entry)) {
+      broker.getFollowerThrottle().record(byteCount);
+      long delayMs = broker.getFollowerThrottle().getDelayMs();
+      if (delayMs > 0) {
+        delay(entry, delayMs);
+        return;
+      }
+    }
+    if (log.getEndOffset() != position.fetchOffset()
+        || log.getStartOffset() != position.logStartOffset()) {
+      changed.add(entry);
+    }
+  }
+
+  private boolean isThrottled(Entry entry) {
+    PartitionId id = entry.replica.getId();
+    return entry.replica.getPolicy().followerThrottled().test(id.index())
+        && !broker.isInIsr(id, broker.getId());
+  }
+
+  private void delay(Entry entry, long delayMs) {
+    leaveSession(entry);
+    delays.add(new Delay(scheduler.getNowMs() + delayMs, entry));
+  }
+
+  private void leaveSession(Entry entry) {
+    changed.remove(entry);
+    entry.position = null;
+    forgotten.add(entry.replica.getId());
+  }
+
+  private void handleFailure(String reason) {
+    long backoffMs = Math.clamp(reconnectBackoffMs * 2, MIN_BACKOFF_MS, MAX_BACKOFF_MS);
+    if (backoffMs == MAX_BACKOFF_MS && reconnectBackoffMs < MAX_BACKOFF_MS) {
+      LOG.warn("Cannot fetch from broker {}, and will keep trying: {}", leaderId, reason);
+    }
+    reconnectBackoffMs = backoffMs;
+    reconnectMs = scheduler.getNowMs() + backoffMs;
+    // The next connection takes the leader's address from the metadata again.
+    disconnect();
+    resetSession();
+    timer.arm(scheduler, reconnectMs);
+  }
+
+  private void disconnect() {
+    if (sender != null) {
+      sender.close();
+      sender = null;
+    }
+  }
+
+  private void resetSession() {
+    sessionId = 0;
+    sessionEpoch = 0;
+    forgotten.clear();
+    entries.values().stream().filter(entry -> entry.position != null).forEach(changed::add);
+  }
+}
