@@ -3,6 +3,7 @@ package io.towline.controller;
 import io.towline.config.Config;
 import io.towline.config.ConfigException;
 import io.towline.config.NodeSettings;
+import io.towline.controller.admin.AdminHandlers;
 import io.towline.controller.cluster.BrokerExitDetector;
 import io.towline.controller.cluster.ClusterSettings;
 import io.towline.controller.cluster.ControllerRegistrar;
@@ -21,6 +22,7 @@ import io.towline.node.ActiveControllerChannel;
 import io.towline.node.ApiVersionsHandler;
 import io.towline.node.ControllerChannel;
 import io.towline.node.IncarnationIds;
+import io.towline.node.admin.LocalAdminApis;
 import io.towline.node.follower.MetadataListener;
 import io.towline.node.follower.MetadataPublisher;
 import io.towline.node.follower.MetadataUpdate;
@@ -64,7 +66,8 @@ public final class ControllerServer implements AutoCloseable {
       Network network,
       RaftNode raft,
       MetadataPublisher publisher,
-      Authorizer authorizer) {
+      Authorizer authorizer,
+      LocalAdminApis localAdmin) {
     this.publisher = publisher;
     var random = new SplittableRandom(new SecureRandom().nextLong());
     core =
@@ -94,6 +97,9 @@ public final class ControllerServer implements AutoCloseable {
     server.serveEnvelopes();
     raft.registerApis(server);
     core.getHandlers().forEach(this::registerHandler);
+    AdminHandlers.create(config, raft, localAdmin.getLoggers()).forEach(this::registerHandler);
+    AdminHandlers.scheduleTasks(config, core.getEngine());
+    localAdmin.registerCommonApis(server);
     var describeHandler =
         new DescribeControllersHandler(
             identity.clusterId(), publisher::getImage, () -> raft.getStatus().leaderId());
@@ -159,6 +165,11 @@ public final class ControllerServer implements AutoCloseable {
         exchange -> {
           long nowMs = ControllerThread.getMonotonicMs();
           RequestContext context = createContext(exchange);
+          R localResponse = handler.answerLocally(exchange.request(), context);
+          if (localResponse != null) {
+            exchange.sendResponse(localResponse);
+            return;
+          }
           handler.handleArrival(exchange.request(), context, nowMs);
           // Responses are encoded on the connection's event loop, not on the controller thread.
           var operation =

@@ -27,6 +27,14 @@ public interface RequestHandler<Q extends Request<R>, R extends Response> {
   /** Builds the response in which the whole request has failed. Called on any thread. */
   R createErrorResponse(Q request, ErrorCode error, @Nullable String message);
 
+  /**
+   * Returns the response to a request that concerns only this process, or null to queue it. Runs on
+   * the receiving thread, also on a standby.
+   */
+  default @Nullable R answerLocally(Q request, RequestContext context) {
+    return null;
+  }
+
   /** Runs on the receiving thread before {@code request} is queued, also on a standby. */
   default void handleArrival(Q request, RequestContext context, long nowMs) {}
 

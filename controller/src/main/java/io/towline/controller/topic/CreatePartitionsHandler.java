@@ -5,6 +5,7 @@ import io.towline.controller.operation.Lookups;
 import io.towline.controller.operation.Priority;
 import io.towline.controller.operation.RequestContext;
 import io.towline.controller.operation.RequestHandler;
+import io.towline.controller.operation.RequestItems;
 import io.towline.controller.partition.ReplicaTargets;
 import io.towline.metadata.MetadataView;
 import io.towline.metadata.Partition;

@@ -6,6 +6,7 @@ import io.towline.controller.operation.Lookups;
 import io.towline.controller.operation.Priority;
 import io.towline.controller.operation.RequestContext;
 import io.towline.controller.operation.RequestHandler;
+import io.towline.controller.operation.RequestItems;
 import io.towline.metadata.MetadataView;
 import io.towline.metadata.Topic;
 import io.towline.network.Authorizer;

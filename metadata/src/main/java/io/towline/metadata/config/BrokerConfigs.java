@@ -23,6 +23,20 @@ public final class BrokerConfigs {
           "log.retention.minutes",
           "log.retention.hours",
           "log.flush.scheduler.interval.ms");
+  private static final Map<String, String> LIST_DEFAULTS =
+      Map.of(
+          "listeners",
+          "PLAINTEXT://:9092",
+          "log.cleanup.policy",
+          "delete",
+          "metric.reporters",
+          "org.apache.kafka.common.metrics.JmxReporter",
+          "sasl.enabled.mechanisms",
+          "GSSAPI",
+          "sasl.kerberos.principal.to.local.rules",
+          "DEFAULT",
+          "ssl.enabled.protocols",
+          "TLSv1.2,TLSv1.3");
   private static final SortedMap<String, Setting<?>> DEFAULT_SETTINGS = new TreeMap<>();
   private static final Map<String, Setting.Type> DYNAMIC_TYPES = new HashMap<>();
 
@@ -116,6 +130,13 @@ public final class BrokerConfigs {
   public static Setting.@Nullable Type findDynamicType(String name) {
     return DYNAMIC_TYPES.get(
         name.endsWith(".sasl.jaas.config") ? "sasl.jaas.config" : removeListenerPrefix(name));
+  }
+
+  /** Returns the value from which APPEND and SUBTRACT start, or null if the key is not a list. */
+  public static @Nullable String findListDefault(String name) {
+    return DYNAMIC_TYPES.get(name) == Setting.Type.LIST
+        ? LIST_DEFAULTS.getOrDefault(name, "")
+        : null;
   }
 
   /** Throws {@link ApiException} if a known key has a value that no broker could use. */

@@ -1,6 +1,7 @@
 package io.towline.metadata.config;
 
 import io.towline.config.Setting;
+import io.towline.metadata.ConfigResource;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import java.util.List;
@@ -16,6 +17,16 @@ public final class ConfigKeys {
 
   ConfigKeys(ConfigSource overrideSource) {
     this.overrideSource = overrideSource;
+  }
+
+  /** Returns the keys of a resource type, or null if it accepts any key. */
+  public static @Nullable ConfigKeys findForType(byte resourceType) {
+    return switch (resourceType) {
+      case ConfigResource.TOPIC -> TopicConfigs.KEYS;
+      case ConfigResource.GROUP -> GroupConfigs.KEYS;
+      case ConfigResource.CLIENT_METRICS -> ClientMetricsConfigs.KEYS;
+      default -> null;
+    };
   }
 
   /** Returns the keys in order of name. */

@@ -77,6 +77,7 @@ final class ConfigDescriber {
 
   private List<ConfigEntry> getEntries(ConfigResource resource, MetadataImage image) {
     if (resource.type() == ConfigResource.TOPIC) {
+      // Here an empty topic name is an invalid topic, not an invalid request.
       TopicNames.validate(resource.name());
     }
     ConfigAccess.validateName(resource);

@@ -1,4 +1,4 @@
-package io.towline.controller.topic;
+package io.towline.controller.operation;
 
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
@@ -8,22 +8,22 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
-/** Detection of a topic that a request lists more than once. */
-final class RequestItems {
+/** Detection of an item that a request lists more than once. */
+public final class RequestItems {
   private RequestItems() {}
 
   /** Groups {@code items} by key, in request order, so that each key gets one result. */
-  static <K, T> Collection<List<T>> groupByKey(List<T> items, Function<T, K> keyFunction) {
+  public static <K, T> Collection<List<T>> groupByKey(List<T> items, Function<T, K> keyFunction) {
     return items.stream()
         .collect(Collectors.groupingBy(keyFunction, LinkedHashMap::new, Collectors.toList()))
         .values();
   }
 
   /** Throws INVALID_REQUEST if one group of {@link #groupByKey} has several items. */
-  static void checkUnique(List<?> group) {
+  public static void checkUnique(List<?> group) {
     if (group.size() > 1) {
       throw new ApiException(
-          ErrorCode.INVALID_REQUEST, "The request lists this topic more than once.");
+          ErrorCode.INVALID_REQUEST, "The request lists this item more than once.");
     }
   }
 }

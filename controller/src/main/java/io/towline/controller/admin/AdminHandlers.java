@@ -1,0 +1,37 @@
+package io.towline.controller.admin;
+
+import io.towline.config.Config;
+import io.towline.controller.engine.ControllerEngine;
+import io.towline.controller.engine.Task;
+import io.towline.controller.operation.Priority;
+import io.towline.controller.operation.RequestHandler;
+import io.towline.node.admin.LoggerConfigs;
+import io.towline.raft.RaftNode;
+import java.util.List;
+
+/** The handlers and the periodic task of this package. */
+public final class AdminHandlers {
+  private AdminHandlers() {}
+
+  public static List<RequestHandler<?, ?>> create(
+      Config config, RaftNode raft, LoggerConfigs loggers) {
+    var editor = new ConfigEditor(config);
+    var tokens = new DelegationTokens(config);
+    return List.of(
+        new AlterConfigsHandler(editor),
+        new IncrementalAlterConfigsHandler(editor, loggers),
+        new CreateAclsHandler(),
+        new DeleteAclsHandler(),
+        new AlterClientQuotasHandler(),
+        new CreateTokenHandler(tokens),
+        new RenewTokenHandler(tokens),
+        new ExpireTokenHandler(tokens),
+        new UpdateFeaturesHandler(config, raft));
+  }
+
+  public static void scheduleTasks(Config config, ControllerEngine engine) {
+    engine.scheduleTask(
+        new Task("remove expired tokens", Priority.BULK, DelegationTokens::removeExpired),
+        config.get(TokenSettings.EXPIRY_CHECK_INTERVAL_MS));
+  }
+}

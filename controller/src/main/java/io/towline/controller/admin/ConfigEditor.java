@@ -1,0 +1,197 @@
+package io.towline.controller.admin;
+
+import io.towline.config.Config;
+import io.towline.config.Setting;
+import io.towline.controller.operation.ChangeSet;
+import io.towline.controller.operation.Lookups;
+import io.towline.controller.operation.RequestContext;
+import io.towline.controller.operation.RequestItems;
+import io.towline.metadata.ConfigResource;
+import io.towline.metadata.MetadataView;
+import io.towline.metadata.config.BrokerConfigs;
+import io.towline.metadata.config.ConfigKeys;
+import io.towline.metadata.config.ConfigValidator;
+import io.towline.metadata.config.TopicConfigs;
+import io.towline.metadata.feature.MetadataVersion;
+import io.towline.node.admin.ConfigAccess;
+import io.towline.protocol.ApiException;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.acl.AclOperation;
+import io.towline.protocol.message.admin.AlterConfigsResult;
+import io.towline.protocol.metadata.ClearElrRecord;
+import io.towline.protocol.metadata.ConfigRecord;
+import io.towline.raft.QuorumSettings;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Validates and writes the config changes of both config APIs. Each resource is all or nothing. */
+final class ConfigEditor {
+  /**
+   * The change that a request asks for on one resource.
+   *
+   * @param computeValues maps the current overrides to the new values; null deletes a key
+   */
+  record Edit(
+      ConfigResource resource,
+      Function<Map<String, String>, Map<String, @Nullable String>> computeValues) {}
+
+  private static final String MIN_ISR = TopicConfigs.MIN_INSYNC_REPLICAS.name();
+
+  private final ConfigValidator validator;
+  private final Set<Integer> staticVoterIds;
+
+  ConfigEditor(Config config) {
+    validator = new ConfigValidator(config);
+    staticVoterIds = config.get(QuorumSettings.VOTERS).keySet();
+  }
+
+  /** Returns one result for each distinct resource. */
+  List<AlterConfigsResult> apply(
+      List<Edit> edits, boolean validateOnly, RequestContext context, ChangeSet changes) {
+    List<AlterConfigsResult> results = new ArrayList<>();
+    List<ConfigRecord> records = new ArrayList<>();
+    for (List<Edit> group : RequestItems.groupByKey(edits, Edit::resource)) {
+      ConfigResource resource = group.getFirst().resource();
+      try {
+        checkResource(resource, group, context);
+        records.addAll(createRecords(group.getFirst(), context.isForwarded(), changes.getImage()));
+        results.add(
+            new AlterConfigsResult(ErrorCode.NONE.code(), null, resource.type(), resource.name()));
+      } catch (ApiException e) {
+        results.add(
+            new AlterConfigsResult(
+                e.error().code(), e.getMessage(), resource.type(), resource.name()));
+      }
+    }
+    if (!validateOnly) {
+      records.forEach(changes::append);
+      // An ELR member is known to have every committed record only under the old minimum.
+      for (ConfigRecord record : records) {
+        if (record.name().equals(MIN_ISR) && changes.getImage().features().isElrEnabled()) {
+          changes.append(
+              new ClearElrRecord(
+                  record.resourceType() == ConfigResource.TOPIC ? record.resourceName() : ""));
+        }
+      }
+    }
+    return results;
+  }
+
+  private static void checkResource(
+      ConfigResource resource, List<Edit> group, RequestContext context) {
+    if (!ConfigResource.TYPES.contains(resource.type())) {
+      throw new ApiException(
+          ErrorCode.UNSUPPORTED_VERSION, "Unknown resource type %d.".formatted(resource.type()));
+    }
+    RequestItems.checkUnique(group);
+    if (resource.type() == ConfigResource.BROKER_LOGGER) {
+      throw new ApiException(
+          ErrorCode.INVALID_REQUEST,
+          "Log levels can be changed only with IncrementalAlterConfigs.");
+    }
+    ConfigAccess.authorize(context.caller(), AclOperation.ALTER_CONFIGS, resource);
+  }
+
+  private List<ConfigRecord> createRecords(Edit edit, boolean isForwarded, MetadataView image) {
+    ConfigResource resource = edit.resource();
+    Map<String, String> previous = image.configs().get(resource);
+    Map<String, String> next = new TreeMap<>(previous);
+    ConfigKeys keys = ConfigKeys.findForType(resource.type());
+    if (keys != null) {
+      // An older release may have logged keys that no longer exist. They must not block changes.
+      next.keySet().removeIf(name -> keys.find(name) == null);
+    }
+    List<ConfigRecord> records = new ArrayList<>();
+    edit.computeValues()
+        .apply(previous)
+        .forEach((name, value) -> {
+          // A repeated broker value is written again, since it makes brokers reload their key
+          // stores.
+          if (resource.type() == ConfigResource.BROKER
+              || !Objects.equals(value, previous.get(name))) {
+            records.add(new ConfigRecord(resource.type(), resource.name(), name, value));
+            next.compute(name, (_, _) -> value);
+          }
+        });
+    records.forEach(record -> checkRecord(record, previous, isForwarded, image));
+    ConfigAccess.validateName(resource);
+    validateResult(resource, previous, next, image);
+    return records;
+  }
+
+  private static void checkRecord(
+      ConfigRecord record, Map<String, String> previous, boolean isForwarded, MetadataView image) {
+    String value = record.value();
+    check(
+        value == null || value.getBytes(StandardCharsets.UTF_8).length <= Short.MAX_VALUE,
+        "A config value must not exceed 32767 bytes.");
+    if (record.resourceType() != ConfigResource.BROKER) {
+      return;
+    }
+    if (record.name().equals(MIN_ISR)) {
+      check(
+          !image.features().isElrEnabled() || (record.resourceName().isEmpty() && value != null),
+          "While ELR is enabled, min.insync.replicas must have a cluster default and no per-broker value.");
+      // Controllers read this value too, and a stock one fails on anything but an integer.
+      check(value == null || value.matches("\\d+"), "min.insync.replicas must be an integer.");
+    }
+    if (record.name().equals(BrokerConfigs.CORDONED_LOG_DIRS)) {
+      check(
+          image.metadataVersion().supportsCordonedDirectories(),
+          "cordoned.log.dirs needs metadata.version %s.".formatted(MetadataVersion.V4_3_IV0));
+      // Only the broker knows its paths, so only it can validate an addition.
+      check(
+          isForwarded
+              || value == null
+              || Setting.parseList(previous.getOrDefault(record.name(), ""))
+                  .containsAll(Setting.parseList(value)),
+          "A request sent directly to a controller can only remove entries from cordoned.log.dirs.");
+    }
+  }
+
+  private void validateResult(
+      ConfigResource resource,
+      Map<String, String> previous,
+      Map<String, String> next,
+      MetadataView image) {
+    switch (resource.type()) {
+      case ConfigResource.TOPIC -> {
+        validator.validateTopic(image, previous, next);
+        Lookups.requireTopic(image, resource.name());
+      }
+      case ConfigResource.GROUP -> validator.validateGroup(next);
+      case ConfigResource.CLIENT_METRICS -> validator.validateClientMetrics(next);
+      default -> {
+        if (!resource.name().isEmpty()) {
+          requireNode(ConfigAccess.parseNodeId(resource.name()), image);
+        }
+        next.entrySet().stream()
+            .filter(entry -> !entry.getValue().equals(previous.get(entry.getKey())))
+            .forEach(entry -> BrokerConfigs.validateValue(entry.getKey(), entry.getValue()));
+      }
+    }
+  }
+
+  private void requireNode(int nodeId, MetadataView image) {
+    if (image.getBroker(nodeId) == null
+        && image.cluster().controllers().get(nodeId) == null
+        && !staticVoterIds.contains(nodeId)) {
+      throw new ApiException(
+          ErrorCode.BROKER_ID_NOT_REGISTERED,
+          "No broker or controller has id %d.".formatted(nodeId));
+    }
+  }
+
+  private static void check(boolean condition, String message) {
+    if (!condition) {
+      throw new ApiException(ErrorCode.INVALID_CONFIG, message);
+    }
+  }
+}

@@ -1,0 +1,92 @@
+package io.towline.controller.admin;
+
+import io.towline.controller.operation.ChangeSet;
+import io.towline.controller.operation.RequestContext;
+import io.towline.controller.operation.RequestHandler;
+import io.towline.metadata.Acl;
+import io.towline.node.admin.AclFilter;
+import io.towline.protocol.ApiException;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Uuid;
+import io.towline.protocol.acl.AclOperation;
+import io.towline.protocol.message.admin.DeleteAclsRequest;
+import io.towline.protocol.message.admin.DeleteAclsResponse;
+import io.towline.protocol.message.admin.DeleteAclsResponse.FilterResult;
+import io.towline.protocol.message.admin.DeleteAclsResponse.MatchingAcl;
+import io.towline.protocol.metadata.RemoveAccessControlEntryRecord;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Removes ACLs. One that several filters match is reported for each, and removed once. */
+final class DeleteAclsHandler implements RequestHandler<DeleteAclsRequest, DeleteAclsResponse> {
+  @Override
+  public Class<DeleteAclsRequest> getRequestType() {
+    return DeleteAclsRequest.class;
+  }
+
+  @Override
+  public DeleteAclsResponse handle(
+      DeleteAclsRequest request, RequestContext context, ChangeSet changes) {
+    context.requireClusterAccess(AclOperation.ALTER);
+    AclFilter.requireAuthorizer(context.caller());
+    Set<Uuid> ids = new LinkedHashSet<>();
+    List<FilterResult> results = new ArrayList<>();
+    for (DeleteAclsRequest.Filter filter : request.filters()) {
+      try {
+        Map<Uuid, Acl> matches =
+            new AclFilter(
+                    filter.resourceTypeFilter(),
+                    filter.resourceNameFilter(),
+                    filter.patternTypeFilter(),
+                    filter.principalFilter(),
+                    filter.hostFilter(),
+                    filter.operation(),
+                    filter.permissionType())
+                .findMatches(changes.getImage().acls());
+        ids.addAll(matches.keySet());
+        results.add(
+            new FilterResult(
+                ErrorCode.NONE.code(),
+                null,
+                matches.values().stream().map(DeleteAclsHandler::toMatchingAcl).toList()));
+      } catch (ApiException e) {
+        results.add(new FilterResult(e.error().code(), e.getMessage(), List.of()));
+      }
+    }
+    if (ids.size() > ChangeSet.MAX_ATOMIC_RECORD_COUNT) {
+      throw new ApiException(
+          ErrorCode.INVALID_REQUEST,
+          "The filters match %d ACLs; one request can remove at most %d."
+              .formatted(ids.size(), ChangeSet.MAX_ATOMIC_RECORD_COUNT));
+    }
+    ids.forEach(id -> changes.append(new RemoveAccessControlEntryRecord(id)));
+    return new DeleteAclsResponse(0, results);
+  }
+
+  @Override
+  public DeleteAclsResponse createErrorResponse(
+      DeleteAclsRequest request, ErrorCode error, @Nullable String message) {
+    return new DeleteAclsResponse(
+        0,
+        Collections.nCopies(
+            request.filters().size(), new FilterResult(error.code(), message, List.of())));
+  }
+
+  private static MatchingAcl toMatchingAcl(Acl acl) {
+    return new MatchingAcl(
+        ErrorCode.NONE.code(),
+        null,
+        acl.resourceType(),
+        acl.resourceName(),
+        acl.patternType(),
+        acl.principal(),
+        acl.host(),
+        acl.operation(),
+        acl.permissionType());
+  }
+}

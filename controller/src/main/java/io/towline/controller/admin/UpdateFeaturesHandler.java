@@ -1,0 +1,249 @@
+package io.towline.controller.admin;
+
+import io.towline.config.Config;
+import io.towline.config.NodeSettings;
+import io.towline.controller.operation.ChangeSet;
+import io.towline.controller.operation.RequestContext;
+import io.towline.controller.operation.RequestHandler;
+import io.towline.metadata.ConfigResource;
+import io.towline.metadata.Configs;
+import io.towline.metadata.MetadataView;
+import io.towline.metadata.config.EffectiveConfigs;
+import io.towline.metadata.config.TopicConfigs;
+import io.towline.metadata.feature.Feature;
+import io.towline.metadata.feature.MetadataVersion;
+import io.towline.protocol.ApiException;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.acl.AclOperation;
+import io.towline.protocol.message.admin.UpdateFeaturesRequest;
+import io.towline.protocol.message.admin.UpdateFeaturesRequest.Update;
+import io.towline.protocol.message.admin.UpdateFeaturesResponse;
+import io.towline.protocol.message.admin.UpdateFeaturesResponse.Result;
+import io.towline.protocol.metadata.ConfigRecord;
+import io.towline.protocol.metadata.FeatureLevelRecord;
+import io.towline.protocol.metadata.RegisterControllerRecord;
+import io.towline.protocol.metadata.SupportedFeature;
+import io.towline.raft.QuorumSettings;
+import io.towline.raft.RaftNode;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Changes feature levels, all or none. {@code kraft.version} lives in the Raft layer, which raises
+ * it after the other features' records have committed.
+ */
+final class UpdateFeaturesHandler
+    implements RequestHandler<UpdateFeaturesRequest, UpdateFeaturesResponse> {
+  private static final Logger LOG = LoggerFactory.getLogger(UpdateFeaturesHandler.class);
+
+  private final int nodeId;
+  private final Set<Integer> staticVoterIds;
+  private final EffectiveConfigs configs;
+  private final RaftNode raft;
+
+  UpdateFeaturesHandler(Config config, RaftNode raft) {
+    this.nodeId = config.get(NodeSettings.NODE_ID);
+    this.staticVoterIds = config.get(QuorumSettings.VOTERS).keySet();
+    this.configs = new EffectiveConfigs(config);
+    this.raft = raft;
+  }
+
+  @Override
+  public Class<UpdateFeaturesRequest> getRequestType() {
+    return UpdateFeaturesRequest.class;
+  }
+
+  @Override
+  public UpdateFeaturesResponse handle(
+      UpdateFeaturesRequest request, RequestContext context, ChangeSet changes) {
+    context.requireClusterAccess(AclOperation.ALTER);
+    Map<Feature, Update> updates = new EnumMap<>(Feature.class);
+    for (Update update : request.featureUpdates()) {
+      updates.put(
+          Feature.findByName(update.feature())
+              .orElseThrow(() -> createRefusal(update, "the feature is unknown")),
+          update);
+    }
+    MetadataView image = changes.getImage();
+    updates.forEach((feature, update) -> validate(feature, update, image));
+    validateDependencies(updates, image);
+    if (!request.validateOnly()) {
+      Update elrUpdate = updates.get(Feature.ELR);
+      if (elrUpdate != null && elrUpdate.maxVersionLevel() > 0) {
+        unifyMinIsr(changes);
+      }
+      updates.remove(Feature.KRAFT);
+      for (Update update : updates.values()) {
+        LOG.info(
+            "{} sets {} to level {}",
+            context.caller().principal(),
+            update.feature(),
+            update.maxVersionLevel());
+        changes.append(new FeatureLevelRecord(update.feature(), update.maxVersionLevel()));
+      }
+    }
+    ErrorCode none = ErrorCode.NONE;
+    return new UpdateFeaturesResponse(
+        0,
+        none.code(),
+        null,
+        request.featureUpdates().stream()
+            .map(update -> new Result(update.feature(), none.code(), null))
+            .toList());
+  }
+
+  @Override
+  public CompletableFuture<UpdateFeaturesResponse> finishRequest(
+      UpdateFeaturesRequest request, UpdateFeaturesResponse response, int epoch) {
+    Optional<Update> upgrade =
+        request.featureUpdates().stream()
+            .filter(update ->
+                update.feature().equals(Feature.KRAFT.featureName())
+                    && update.maxVersionLevel() > raft.getStatus().kraftVersion())
+            .findAny();
+    if (upgrade.isEmpty()) {
+      return CompletableFuture.completedFuture(response);
+    }
+    return raft.upgradeKraftVersion(epoch, upgrade.get().maxVersionLevel(), request.validateOnly())
+        .handle(
+            (_, failure) -> failure == null ? response : createUpgradeFailure(request, failure));
+  }
+
+  @Override
+  public UpdateFeaturesResponse createErrorResponse(
+      UpdateFeaturesRequest request, ErrorCode error, @Nullable String message) {
+    return new UpdateFeaturesResponse(0, error.code(), message, List.of());
+  }
+
+  private UpdateFeaturesResponse createUpgradeFailure(
+      UpdateFeaturesRequest request, Throwable failure) {
+    Throwable cause =
+        failure instanceof CompletionException && failure.getCause() != null
+            ? failure.getCause()
+            : failure;
+    return createErrorResponse(
+        request,
+        cause instanceof IllegalArgumentException
+            ? ErrorCode.INVALID_UPDATE_VERSION
+            : ErrorCode.NOT_CONTROLLER,
+        cause.getMessage());
+  }
+
+  private void validate(Feature feature, Update update, MetadataView image) {
+    short level = update.maxVersionLevel();
+    short currentLevel =
+        feature == Feature.KRAFT
+            ? raft.getStatus().kraftVersion()
+            : image.features().getLevel(update.feature());
+    if (update.upgradeType() < UpdateFeaturesRequest.UPGRADE
+        || update.upgradeType() > UpdateFeaturesRequest.UNSAFE_DOWNGRADE) {
+      throw createRefusal(update, "upgradeType=%d is unknown".formatted(update.upgradeType()));
+    }
+    validateSupport(update, image);
+    if (level != currentLevel
+        && (level > currentLevel) != (update.upgradeType() == UpdateFeaturesRequest.UPGRADE)) {
+      throw createRefusal(
+          update,
+          "from level %d this is %s"
+              .formatted(
+                  currentLevel,
+                  level > currentLevel
+                      ? "an upgrade"
+                      : "a downgrade, which must be requested as one"));
+    }
+    if (feature == Feature.KRAFT && level < currentLevel) {
+      throw createRefusal(update, "this feature cannot be downgraded");
+    }
+    if (feature == Feature.METADATA
+        && image.metadataVersion().losesMetadataOnDowngradeTo(MetadataVersion.fromLevel(level))) {
+      throw createRefusal(
+          update, "a downgrade from %s could lose metadata".formatted(image.metadataVersion()));
+    }
+  }
+
+  private void validateSupport(Update update, MetadataView image) {
+    requireRange(update, "this controller", Feature.getSupportedRanges());
+    image
+        .getBrokers()
+        .forEach(broker -> requireRange(update, "broker " + broker.id(), broker.features()));
+    if (!image.metadataVersion().supportsControllerRegistration()) {
+      return;
+    }
+    for (RegisterControllerRecord controller : image.cluster().controllers()) {
+      // This node's own registration may still be that of an earlier process.
+      if (controller.controllerId() != nodeId) {
+        requireRange(update, "controller " + controller.controllerId(), controller.features());
+      }
+    }
+    for (int voterId : staticVoterIds) {
+      if (voterId != nodeId && image.cluster().controllers().get(voterId) == null) {
+        throw createRefusal(
+            update, "controller %d has not registered its supported levels".formatted(voterId));
+      }
+    }
+  }
+
+  private static void validateDependencies(Map<Feature, Update> updates, MetadataView image) {
+    Update versionUpdate = updates.get(Feature.METADATA);
+    MetadataVersion version =
+        versionUpdate == null
+            ? image.metadataVersion()
+            : MetadataVersion.fromLevel(versionUpdate.maxVersionLevel());
+    updates.forEach((feature, update) -> {
+      MetadataVersion required = feature.getRequiredMetadataVersion(update.maxVersionLevel());
+      if (!version.isAtLeast(required)) {
+        throw createRefusal(update, "it needs metadata.version " + required);
+      }
+    });
+  }
+
+  /**
+   * With ELR, controller and brokers must agree on the minimum ISR, so only one default remains.
+   */
+  private void unifyMinIsr(ChangeSet changes) {
+    String key = TopicConfigs.MIN_INSYNC_REPLICAS.name();
+    Configs current = changes.getImage().configs();
+    if (!current.get(ConfigResource.CLUSTER_DEFAULT).containsKey(key)) {
+      changes.append(
+          new ConfigRecord(
+              ConfigResource.BROKER,
+              "",
+              key,
+              configs.getStaticValue(TopicConfigs.MIN_INSYNC_REPLICAS).toString()));
+    }
+    current
+        .byResource()
+        .forEach((resource, values) -> {
+          if (resource.type() == ConfigResource.BROKER
+              && !resource.name().isEmpty()
+              && values.containsKey(key)) {
+            changes.append(new ConfigRecord(resource.type(), resource.name(), key, null));
+          }
+        });
+  }
+
+  private static void requireRange(Update update, String nodeName, List<SupportedFeature> ranges) {
+    if (!Feature.isSupported(ranges, update.feature(), update.maxVersionLevel())) {
+      SupportedFeature range = Feature.findRange(ranges, update.feature());
+      throw createRefusal(
+          update,
+          "%s supports levels %d to %d"
+              .formatted(nodeName, range.minSupportedVersion(), range.maxSupportedVersion()));
+    }
+  }
+
+  private static ApiException createRefusal(Update update, String reason) {
+    return new ApiException(
+        ErrorCode.INVALID_UPDATE_VERSION,
+        "No feature was changed. Cannot set %.200s to level %d: %s."
+            .formatted(update.feature(), update.maxVersionLevel(), reason));
+  }
+}
