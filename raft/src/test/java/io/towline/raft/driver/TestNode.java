@@ -1,7 +1,6 @@
 package io.towline.raft.driver;
 
 import static io.towline.raft.TestBatches.readValues;
-import static java.util.Objects.requireNonNull;
 
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
@@ -22,7 +21,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A voter or an observer on real sockets and files, whose state is the list of committed values.
@@ -31,7 +29,6 @@ final class TestNode implements RaftListener, AutoCloseable {
   final int id;
   final Network network;
   final RaftDriver driver;
-  private final @Nullable Server server;
   private final List<String> values = new ArrayList<>();
   private final List<String> loadingValues = new ArrayList<>();
   private LogPosition appliedPosition = new LogPosition(0, 0);
@@ -44,7 +41,7 @@ final class TestNode implements RaftListener, AutoCloseable {
     driver = RaftDriver.open(config, identity, network, disk);
     boolean isController =
         config.get(NodeSettings.PROCESS_ROLES).contains(NodeSettings.Role.CONTROLLER);
-    server =
+    Server server =
         isController
             ? network.createServer(NodeSettings.Role.CONTROLLER, Authorizer.DISABLED)
             : null;
@@ -102,11 +99,6 @@ final class TestNode implements RaftListener, AutoCloseable {
         position,
         0,
         snapshotValues.stream().map(value -> TestBatches.buildBatch(0, 0, value)).iterator());
-  }
-
-  /** Closes the listener first, so that peers see refused connections as after a crash. */
-  void closeListener() {
-    requireNonNull(server).close();
   }
 
   @Override
