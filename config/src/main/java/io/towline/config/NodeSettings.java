@@ -1,6 +1,7 @@
 package io.towline.config;
 
 import java.nio.file.Path;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -43,6 +44,16 @@ public final class NodeSettings {
 
   public static Path getMetadataDirectory(Config config) {
     return config.find(METADATA_LOG_DIR).orElseGet(() -> getLogDirectories(config).getFirst());
+  }
+
+  /** Returns the metadata directory, then every other directory that the node's roles use. */
+  public static List<Path> getAllDirectories(Config config) {
+    var directories = new LinkedHashSet<Path>();
+    directories.add(getMetadataDirectory(config));
+    if (config.get(PROCESS_ROLES).contains(Role.BROKER)) {
+      directories.addAll(getLogDirectories(config));
+    }
+    return List.copyOf(directories);
   }
 
   private static Set<Role> parseRoles(List<String> names) {

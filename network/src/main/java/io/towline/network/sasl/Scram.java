@@ -15,9 +15,9 @@ import javax.crypto.spec.PBEKeySpec;
 import javax.crypto.spec.SecretKeySpec;
 
 /** The functions and encodings of RFC 5802 for one hash algorithm. */
-record Scram(int hashBits) {
-  static final int MIN_ITERATIONS = 4096;
-  static final int MAX_ITERATIONS = 16_384;
+public record Scram(int hashBits) {
+  public static final int MIN_ITERATIONS = 4096;
+  public static final int MAX_ITERATIONS = 16_384;
   private static final int NONCE_BYTES = 18;
   private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -64,7 +64,7 @@ record Scram(int hashBits) {
     return result;
   }
 
-  byte[] saltPassword(String password, byte[] salt, int iterations) {
+  public byte[] saltPassword(String password, byte[] salt, int iterations) {
     try {
       return SecretKeyFactory.getInstance("PBKDF2WithHmacSHA" + hashBits)
           .generateSecret(new PBEKeySpec(password.toCharArray(), salt, iterations, hashBits))
@@ -72,6 +72,12 @@ record Scram(int hashBits) {
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("The JDK lacks PBKDF2 with SHA-" + hashBits, e);
     }
+  }
+
+  /** Returns what a server stores instead of the password. */
+  public CredentialStore.ScramKeys deriveKeys(byte[] saltedPassword, byte[] salt, int iterations) {
+    return new CredentialStore.ScramKeys(
+        salt, hash(getClientKey(saltedPassword)), getServerKey(saltedPassword), iterations);
   }
 
   byte[] getClientKey(byte[] saltedPassword) {

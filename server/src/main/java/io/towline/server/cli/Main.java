@@ -1,8 +1,16 @@
 package io.towline.server.cli;
 
 import io.towline.config.ConfigException;
+import io.towline.server.demo.DemoCommand;
+import io.towline.server.format.FormatCommand;
+import io.towline.server.format.RandomUuidCommand;
+import io.towline.server.inspect.PreflightCommand;
+import io.towline.server.inspect.StatusCommand;
+import io.towline.server.local.UpCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
+import java.util.Objects;
 import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -15,7 +23,18 @@ import picocli.CommandLine.Command;
     scope = CommandLine.ScopeType.INHERIT,
     usageHelpWidth = 100,
     versionProvider = Main.class,
-    subcommands = {AutoComplete.GenerateCompletion.class})
+    subcommands = {
+      UpCommand.class,
+      DemoCommand.class,
+      FormatCommand.class,
+      RandomUuidCommand.class,
+      ServerCommand.class,
+      StatusCommand.class,
+      PreflightCommand.class,
+      QuorumCommand.class,
+      LogCommand.class,
+      AutoComplete.GenerateCompletion.class
+    })
 public final class Main implements CommandLine.IVersionProvider {
   /** The exit status of a failed check or operation. */
   public static final int EXIT_FAILURE = 1;
@@ -38,13 +57,24 @@ public final class Main implements CommandLine.IVersionProvider {
     return new String[] {"towline " + Main.class.getPackage().getImplementationVersion()};
   }
 
+  /**
+   * Returns a message for the user. That of a file system exception may be a bare path, so its
+   * class is kept.
+   */
+  public static String describeFailure(IOException failure) {
+    return failure instanceof FileSystemException || failure.getMessage() == null
+        ? failure.toString()
+        : failure.getMessage();
+  }
+
   private static int reportFailure(
       Exception failure, CommandLine command, CommandLine.ParseResult arguments) throws Exception {
     String message =
         switch (failure) {
           case ConfigException _, CommandException _ -> failure.getMessage();
-          case IOException _ -> failure.toString();
-          case UncheckedIOException wrapper -> String.valueOf(wrapper.getCause());
+          case IOException cause -> describeFailure(cause);
+          case UncheckedIOException wrapper ->
+              describeFailure(Objects.requireNonNull(wrapper.getCause()));
           default -> throw failure;
         };
     command.getErr().println("towline: " + message);

@@ -1,0 +1,86 @@
+package io.towline.server;
+
+import io.towline.config.Config;
+import io.towline.config.NodeSettings;
+import io.towline.config.NodeSettings.Role;
+import io.towline.controller.ControllerServer;
+import io.towline.network.Network;
+import io.towline.network.transport.NettyNetwork;
+import io.towline.node.NetworkReconfigurer;
+import io.towline.node.follower.MetadataPublisher;
+import io.towline.node.security.ClusterSecurity;
+import io.towline.raft.RaftNode;
+import io.towline.raft.driver.RaftDriver;
+import io.towline.storage.MetaProperties;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The components of one process, started and stopped in dependency order. */
+public final class Node implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+
+  private final NodeDirectories directories;
+  private final Network network;
+  private final RaftNode raft;
+  private final MetadataPublisher publisher;
+  private final @Nullable ControllerServer controller;
+
+  /** Opens the directories and checks the configuration. It binds no port and sends nothing. */
+  public Node(Config config) throws IOException {
+    List<String> ignoredKeys = SettingCatalog.validate(config);
+    if (!ignoredKeys.isEmpty()) {
+      LOG.warn(
+          "These keys of {} have no effect in Towline: {}",
+          config.source(),
+          String.join(", ", ignoredKeys));
+    }
+    Set<Role> roles = config.get(NodeSettings.PROCESS_ROLES);
+    var security = new ClusterSecurity(config);
+    network = new NettyNetwork(config, security);
+    directories = new NodeDirectories(config);
+    MetaProperties identity = directories.getMetadataIdentity();
+    LOG.info(
+        "Starting node {} of cluster {} as {}",
+        identity.nodeId(),
+        identity.clusterId(),
+        new TreeSet<>(roles));
+    raft = RaftDriver.open(config, identity, network);
+    publisher = new MetadataPublisher(config, raft);
+    // First, so that no other listener acts on metadata whose ACLs are not in force yet.
+    publisher.addListener(security);
+    publisher.addListener(new NetworkReconfigurer(config, network));
+    controller =
+        roles.contains(Role.CONTROLLER)
+            ? new ControllerServer(
+                config, identity, network, raft, publisher, security.getAuthorizer())
+            : null;
+  }
+
+  /** Binds the listeners and joins the cluster. A broker returns once it serves clients. */
+  public void start() throws IOException {
+    if (controller != null) {
+      controller.start();
+    }
+    raft.start(publisher);
+    LOG.info("Started");
+  }
+
+  /** Moves partition and quorum leadership to other nodes, then stops. */
+  @Override
+  public void close() throws IOException {
+    LOG.info("Stopping");
+    raft.close();
+    if (controller != null) {
+      controller.close();
+    }
+    publisher.close();
+    network.close();
+    directories.close();
+    LOG.info("Stopped");
+  }
+}

@@ -1,0 +1,83 @@
+package io.towline.server;
+
+import io.towline.config.Config;
+import io.towline.config.ConfigException;
+import io.towline.config.NodeSettings;
+import io.towline.storage.MetaProperties;
+import io.towline.storage.disk.LocalDisk;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** A node's locked directories and their identities. */
+public final class NodeDirectories implements Closeable {
+  /** Every stock broker creates this file in each data directory. Towline does not. */
+  private static final String STOCK_BROKER_FILE = "cleaner-offset-checkpoint";
+
+  private final List<Closeable> locks = new ArrayList<>();
+  private final Config config;
+  private final Map<Path, MetaProperties> identities;
+
+  /**
+   * Locks the directories, and throws {@link ConfigException} unless they are formatted for this
+   * node.
+   */
+  NodeDirectories(Config config) throws IOException {
+    this.config = config;
+    List<Path> directories = NodeSettings.getAllDirectories(config);
+    int nodeId = config.get(NodeSettings.NODE_ID);
+    requireNoStockPartitions(config);
+    // Reading first gives an unformatted directory its own message, and leaves no lock file in it.
+    MetaProperties.readAll(LocalDisk.INSTANCE, directories, nodeId);
+    for (Path directory : directories) {
+      locks.add(LocalDisk.INSTANCE.lockDirectory(directory));
+    }
+    identities = MetaProperties.load(LocalDisk.INSTANCE, directories, nodeId, new SecureRandom());
+  }
+
+  /**
+   * Refuses the broker role on a stock broker's data, whose transactions and share groups Towline
+   * cannot serve.
+   */
+  public static void requireNoStockPartitions(Config config) {
+    if (!config.get(NodeSettings.PROCESS_ROLES).contains(NodeSettings.Role.BROKER)) {
+      return;
+    }
+    for (Path directory : NodeSettings.getLogDirectories(config)) {
+      if (Files.exists(directory.resolve(STOCK_BROKER_FILE))) {
+        throw config.createError(
+            NodeSettings.PROCESS_ROLES,
+            directory
+                + " holds a stock broker's partitions, and only controllers can be replaced in place."
+                + " For a combined node: add a stock broker with a new id, reassign this node's replicas to it, stop and unregister this broker,"
+                + " then set process.roles=controller and remove the broker listeners. See docs/swap.md.");
+      }
+    }
+  }
+
+  MetaProperties getMetadataIdentity() {
+    return Objects.requireNonNull(identities.get(NodeSettings.getMetadataDirectory(config)));
+  }
+
+  Map<Path, MetaProperties> getLogIdentities() {
+    var selected = new LinkedHashMap<Path, MetaProperties>();
+    NodeSettings.getLogDirectories(config)
+        .forEach(directory ->
+            selected.put(directory, Objects.requireNonNull(identities.get(directory))));
+    return selected;
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (Closeable lock : locks) {
+      lock.close();
+    }
+  }
+}

@@ -1,0 +1,12 @@
+package io.towline.server.cli;
+
+import io.towline.server.inspect.SafeToStopCommand;
+import picocli.CommandLine.Command;
+
+/** {@code towline quorum}. */
+@Command(
+    name = "quorum",
+    description = "Checks and changes the controller quorum.",
+    subcommands = {SafeToStopCommand.class},
+    footer = {"", "Example:", "  towline quorum safe-to-stop 1"})
+final class QuorumCommand {}

@@ -1,0 +1,167 @@
+package io.towline.server.client;
+
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Uuid;
+import io.towline.protocol.message.fetch.FetchRequest;
+import io.towline.protocol.message.fetch.FetchRequestBuilder;
+import io.towline.protocol.message.fetch.FetchResponse;
+import io.towline.protocol.message.quorum.DescribeQuorumRequest;
+import io.towline.protocol.message.quorum.DescribeQuorumResponse;
+import io.towline.raft.LogPosition;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds and queries the leader of a controller quorum, without joining it as a replica. */
+public final class QuorumClient implements AutoCloseable {
+  static final String METADATA_TOPIC = "__cluster_metadata";
+  static final int MAX_RESPONSE_BYTES = 8 << 20;
+  private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(5);
+
+  /** The leader of an epoch. */
+  public record Leader(int id, int epoch, InetSocketAddress address) {}
+
+  /** The leader's DescribeQuorum reply. */
+  public record Description(
+      Leader leader,
+      DescribeQuorumResponse.Partition partition,
+      List<DescribeQuorumResponse.Node> nodes) {
+    /** Returns the leader's own entry, whose fetch timestamp is its current time. */
+    public DescribeQuorumResponse.ReplicaState getLeaderState() {
+      return Stream.concat(partition.currentVoters().stream(), partition.observers().stream())
+          .filter(replica -> replica.replicaId() == leader.id())
+          .findFirst()
+          .orElseThrow();
+    }
+  }
+
+  private final ToolClient client;
+  private final @Nullable String clusterId;
+  private final Set<InetSocketAddress> addresses;
+
+  /** Takes ownership of {@code client}. */
+  public QuorumClient(ToolClient client, Collection<InetSocketAddress> bootstrapAddresses) {
+    this(client, bootstrapAddresses, null);
+  }
+
+  /** Accepts only controllers of {@code clusterId}, unless it is null. */
+  public QuorumClient(
+      ToolClient client,
+      Collection<InetSocketAddress> bootstrapAddresses,
+      @Nullable String clusterId) {
+    this.clusterId = clusterId;
+    this.client = client;
+    addresses = new LinkedHashSet<>(bootstrapAddresses);
+  }
+
+  public ToolClient client() {
+    return client;
+  }
+
+  /** Describes the quorum, waiting a few seconds for an election to end. */
+  public Description describeQuorum() throws IOException {
+    var request =
+        new DescribeQuorumRequest(
+            List.of(
+                new DescribeQuorumRequest.Topic(
+                    METADATA_TOPIC, List.of(new DescribeQuorumRequest.Partition(0)))));
+    return Retry.runUntilSuccess(
+        LEADER_TIMEOUT,
+        () -> {
+          Leader leader = findLeader();
+          DescribeQuorumResponse response = client.send(leader.address(), request);
+          RequestException.requireSuccess("DescribeQuorum", response.errorCode());
+          var partition = response.topics().getFirst().partitions().getFirst();
+          RequestException.requireSuccess("DescribeQuorum", partition.errorCode());
+          if (partition.highWatermark() < 0) {
+            throw new RequestException(
+                "Leader %d has committed nothing in epoch %d"
+                    .formatted(leader.id(), partition.leaderEpoch()));
+          }
+          return new Description(
+              new Leader(partition.leaderId(), partition.leaderEpoch(), leader.address()),
+              partition,
+              response.nodes());
+        });
+  }
+
+  /** Asks every known controller at once, and returns the first answer that names a leader. */
+  Leader findLeader() throws IOException {
+    var firstLeader = new CompletableFuture<Leader>();
+    var failures = new ConcurrentHashMap<String, String>();
+    var probes =
+        addresses.stream()
+            .map(address ->
+                client
+                    .sendAsync(address, buildFetchRequest(0, new LogPosition(0, 0), 0))
+                    .thenAccept(response -> firstLeader.complete(readLeader(response)))
+                    .exceptionally(failure -> {
+                      failures.put(
+                          ToolClient.formatAddress(address),
+                          String.valueOf(Objects.requireNonNull(failure.getCause()).getMessage()));
+                      return null;
+                    }))
+            .toArray(CompletableFuture<?>[]::new);
+    CompletableFuture.anyOf(firstLeader, CompletableFuture.allOf(probes)).join();
+    if (!firstLeader.isDone()) {
+      throw new RequestException("Found no quorum leader: " + new TreeMap<>(failures));
+    }
+    Leader leader = firstLeader.join();
+    addresses.add(leader.address());
+    return leader;
+  }
+
+  /** Builds a Fetch with replica id -1, which the leader serves without tracking it. */
+  FetchRequest buildFetchRequest(int leaderEpoch, LogPosition position, int maxWaitMs) {
+    var partition =
+        new FetchRequestBuilder.Partition()
+            .setCurrentLeaderEpoch(leaderEpoch)
+            .setFetchOffset(position.endOffset())
+            .setLastFetchedEpoch(position.epoch())
+            .build();
+    return new FetchRequestBuilder()
+        .setClusterId(clusterId)
+        .setMaxWaitMs(maxWaitMs)
+        .setMaxBytes(MAX_RESPONSE_BYTES)
+        .setTopics(
+            List.of(
+                new FetchRequest.Topic(METADATA_TOPIC, Uuid.METADATA_TOPIC_ID, List.of(partition))))
+        .build();
+  }
+
+  private static Leader readLeader(FetchResponse response) {
+    if (response.errorCode() != ErrorCode.NONE.code()) {
+      throw new IllegalStateException(ErrorCode.forCode(response.errorCode()).toString());
+    }
+    var partition = response.responses().getFirst().partitions().getFirst();
+    if (partition.errorCode() == ErrorCode.UNKNOWN_TOPIC_ID.code()) {
+      throw new IllegalStateException("this is a broker's listener, expected a controller's");
+    }
+    var leader = partition.currentLeader();
+    var endpoint =
+        response.nodeEndpoints().stream()
+            .filter(node -> node.nodeId() == leader.leaderId())
+            .findFirst()
+            .orElseThrow(
+                () -> new IllegalStateException("no leader in epoch " + leader.leaderEpoch()));
+    return new Leader(
+        leader.leaderId(),
+        leader.leaderEpoch(),
+        InetSocketAddress.createUnresolved(endpoint.host(), endpoint.port()));
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+}

@@ -1,0 +1,173 @@
+package io.towline.server.demo;
+
+import io.towline.protocol.Uuid;
+import io.towline.server.cli.CommandException;
+import io.towline.server.cli.Main;
+import io.towline.server.client.BrokerClient;
+import io.towline.server.client.QuorumClient;
+import io.towline.server.client.Retry;
+import io.towline.server.client.ToolClient;
+import io.towline.server.local.ClusterLayout;
+import io.towline.server.local.LocalCluster;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+
+/** {@code towline demo}. */
+@Command(
+    name = "demo",
+    description =
+        "Starts a temporary cluster, streams shipment events with acks=all, kills the leading controller and a broker, and reads everything back. Exits with 1 on any loss.",
+    footer = {"", "Example:", "  towline demo"})
+public final class DemoCommand implements Callable<Integer> {
+  private static final int NODE_COUNT = 3;
+  private static final int PARTITION_COUNT = 6;
+  private static final int PROGRESS_LINES_PER_PHASE = 4;
+  private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(500);
+  private static final int MIN_PORT = 12_000;
+  private static final int MAX_PORT = 20_000;
+
+  private final long startNanos = System.nanoTime();
+  private volatile boolean keepsFiles;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    ClusterLayout layout = findFreeLayout(Files.createTempDirectory("towline-demo-"));
+    var cluster = new LocalCluster(layout);
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> cleanUp(cluster, layout.directory())));
+    boolean isSuccess = false;
+    try {
+      printLine(
+          "Starting %d controllers and %d brokers in %s"
+              .formatted(NODE_COUNT, NODE_COUNT, layout.directory()));
+      cluster.start(Uuid.generate(new SecureRandom()), Map.of());
+      EventTally tally = streamThroughFailures(layout, cluster);
+      System.out.printf(
+          "%nacknowledged %,d%nfound        %,d%nlost         %,d%nduplicated or out of order %,d%n",
+          tally.acknowledgedCount(),
+          tally.foundCount(),
+          tally.lostCount(),
+          tally.unexpectedCount());
+      isSuccess = tally.isSuccess();
+    } finally {
+      keepsFiles = !isSuccess && !cluster.isClosed();
+    }
+    return isSuccess ? 0 : Main.EXIT_FAILURE;
+  }
+
+  private EventTally streamThroughFailures(ClusterLayout layout, LocalCluster cluster)
+      throws IOException, InterruptedException {
+    List<InetSocketAddress> brokers = layout.getAddresses(layout.getBrokerIds());
+    List<ShipmentStream> streams =
+        IntStream.range(0, PARTITION_COUNT)
+            .mapToObj(index -> new ShipmentStream(index, brokers))
+            .toList();
+    try (var admin = new BrokerClient(brokers);
+        var quorum =
+            new QuorumClient(
+                ToolClient.openPlaintext(), layout.getAddresses(layout.getControllerIds()));
+        var executor = Executors.newCachedThreadPool()) {
+      Retry.runUntilSuccess(
+          ShipmentStream.TIMEOUT, () -> admin.createTopic(ShipmentStream.TOPIC, PARTITION_COUNT));
+      printLine(
+          "Streaming to topic %s: %d partitions, %d replicas, acks=all"
+              .formatted(ShipmentStream.TOPIC, PARTITION_COUNT, NODE_COUNT));
+      List<Future<EventTally>> tallies =
+          streams.stream().map(stream -> executor.submit(stream::produceAndVerify)).toList();
+      try {
+        printProgress(streams);
+        killLeadingController(cluster, quorum, admin);
+        printProgress(streams);
+        int brokerId =
+            Retry.runUntilSuccess(
+                    ShipmentStream.TIMEOUT, () -> admin.findLeader(ShipmentStream.TOPIC, 0))
+                .leaderId();
+        printLine("kill -9 broker %d, which leads partition 0".formatted(brokerId));
+        cluster.killNode(brokerId);
+        printProgress(streams);
+      } finally {
+        streams.forEach(ShipmentStream::stop);
+      }
+      printLine("Reading every partition back");
+      EventTally total = EventTally.EMPTY;
+      for (Future<EventTally> tally : tallies) {
+        total = total.add(tally.get());
+      }
+      return total;
+    } catch (ExecutionException e) {
+      throw new CommandException("A producer failed: " + e.getCause());
+    }
+  }
+
+  private void killLeadingController(LocalCluster cluster, QuorumClient quorum, BrokerClient admin)
+      throws IOException {
+    int leaderId = quorum.describeQuorum().leader().id();
+    printLine("kill -9 controller %d, the quorum's leader".formatted(leaderId));
+    long killNanos = System.nanoTime();
+    cluster.killNode(leaderId);
+    Retry.runUntilSuccess(ShipmentStream.TIMEOUT, () -> admin.createTopic("invoices", 1));
+    long elapsedMs = Duration.ofNanos(System.nanoTime() - killNanos).toMillis();
+    printLine(
+        "Controller %d leads; a new topic was committed %d ms after the kill"
+            .formatted(quorum.describeQuorum().leader().id(), elapsedMs));
+  }
+
+  private void printProgress(List<ShipmentStream> streams) throws IOException {
+    for (int index = 0; index < PROGRESS_LINES_PER_PHASE; index++) {
+      Retry.sleep(PROGRESS_INTERVAL);
+      printLine(
+          "  %,9d events acknowledged, slowest %d ms"
+              .formatted(
+                  streams.stream().mapToInt(ShipmentStream::getAcknowledgedCount).sum(),
+                  streams.stream()
+                      .mapToLong(stream -> stream.takeLongestLatency().toMillis())
+                      .max()
+                      .orElseThrow()));
+    }
+  }
+
+  private void printLine(String text) {
+    System.out.printf("%5.1f s  %s%n", (System.nanoTime() - startNanos) / 1e9, text);
+  }
+
+  private static ClusterLayout findFreeLayout(Path directory) {
+    return ThreadLocalRandom.current()
+        .ints(100, MIN_PORT, MAX_PORT)
+        .mapToObj(basePort -> new ClusterLayout(directory, NODE_COUNT, NODE_COUNT, basePort))
+        .filter(layout -> layout.findBusyPort().isEmpty())
+        .findFirst()
+        .orElseThrow(() ->
+            new CommandException(
+                "Found no free ports from %d to %d".formatted(MIN_PORT, MAX_PORT)));
+  }
+
+  private void cleanUp(LocalCluster cluster, Path directory) {
+    cluster.close();
+    if (keepsFiles) {
+      System.err.println("The nodes' logs and data are in " + directory);
+      return;
+    }
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(path);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,77 @@
+package io.towline.server.inspect;
+
+import io.towline.config.Config;
+import io.towline.metadata.MetadataImage;
+import io.towline.metadata.Topic;
+import io.towline.metadata.config.EffectiveConfigs;
+import io.towline.metadata.config.TopicConfigs;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/**
+ * Finds settings under which an acknowledged {@code acks=all} record may not survive one broker's
+ * failure.
+ */
+final class DurabilityChecks {
+  private static final int MAX_LISTED_TOPICS = 5;
+
+  private DurabilityChecks() {}
+
+  static List<String> findWeaknesses(Config config, MetadataImage image) {
+    var configs = new EffectiveConfigs(config);
+    var weaknesses = new ArrayList<String>();
+    if ("1".equals(config.values().get("default.replication.factor"))) {
+      weaknesses.add("default.replication.factor=1 keeps one copy of new topics; use 3");
+    }
+    if (configs.getValue(image, Map.of(), TopicConfigs.MIN_INSYNC_REPLICAS) < 2) {
+      weaknesses.add(
+          "The default min.insync.replicas is 1, so a leader may acknowledge alone; set the cluster default to 2");
+    }
+    if (configs.getValue(image, Map.of(), TopicConfigs.UNCLEAN_LEADER_ELECTION_ENABLE)) {
+      weaknesses.add(
+          "The default unclean.leader.election.enable is true, so a replica that lacks records may lead; set it to false");
+    }
+    if (image.features().isBootstrapped() && !image.features().isElrEnabled()) {
+      weaknesses.add(
+          "eligible.leader.replicas.version is 0, so the last in-sync replica leads again even if it lost data; upgrade the feature to 1");
+    }
+    addTopics(
+        weaknesses,
+        image,
+        "have a partition with one replica",
+        topic ->
+            IntStream.range(0, topic.partitionCount())
+                .anyMatch(index -> topic.requirePartition(index).replicas().length < 2));
+    addTopics(
+        weaknesses,
+        image,
+        "have min.insync.replicas=1",
+        topic -> configs.getTopicValue(image, topic.name(), TopicConfigs.MIN_INSYNC_REPLICAS) < 2);
+    addTopics(
+        weaknesses,
+        image,
+        "allow unclean elections",
+        topic ->
+            configs.getTopicValue(
+                image, topic.name(), TopicConfigs.UNCLEAN_LEADER_ELECTION_ENABLE));
+    return weaknesses;
+  }
+
+  private static void addTopics(
+      List<String> weaknesses, MetadataImage image, String problem, Predicate<Topic> condition) {
+    var names = new ArrayList<String>();
+    for (Topic topic : image.getTopics()) {
+      if (condition.test(topic)) {
+        names.add(topic.name());
+      }
+    }
+    if (!names.isEmpty()) {
+      weaknesses.add(
+          "%,d topics %s, such as %s"
+              .formatted(names.size(), problem, names.stream().limit(MAX_LISTED_TOPICS).toList()));
+    }
+  }
+}

@@ -1,0 +1,58 @@
+package io.towline.server.inspect;
+
+import io.towline.config.ConfigException;
+import io.towline.metadata.ReplayException;
+import io.towline.protocol.MalformedInputException;
+import io.towline.server.cli.CommandException;
+import io.towline.server.cli.Main;
+import java.io.IOException;
+
+/** Prints the results of {@code towline preflight} as they arrive, and counts the failures. */
+final class Findings {
+  /** A check, which fails by throwing. */
+  interface Check {
+    void run() throws IOException;
+  }
+
+  private String checkName = "";
+  private int failureCount;
+  private int warningCount;
+
+  /** Runs {@code check}, and returns whether it found no failure. */
+  boolean runCheck(String name, Check check) {
+    checkName = name;
+    int previousCount = failureCount;
+    try {
+      check.run();
+    } catch (ConfigException | CommandException | ReplayException | MalformedInputException e) {
+      reportFailure(String.valueOf(e.getMessage()));
+    } catch (IOException e) {
+      reportFailure(Main.describeFailure(e));
+    }
+    return failureCount == previousCount;
+  }
+
+  void reportSuccess(String text) {
+    print("ok", text);
+  }
+
+  void reportWarning(String text) {
+    warningCount++;
+    print("WARN", text);
+  }
+
+  void reportFailure(String text) {
+    failureCount++;
+    print("FAIL", text);
+  }
+
+  /** Prints the totals and returns the exit status. */
+  int finish() {
+    System.out.printf("%n%d failures, %d warnings%n", failureCount, warningCount);
+    return failureCount == 0 ? 0 : Main.EXIT_FAILURE;
+  }
+
+  private void print(String level, String text) {
+    System.out.printf("%-4s  %-12s  %s%n", level, checkName, text);
+  }
+}

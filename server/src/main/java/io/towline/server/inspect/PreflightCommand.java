@@ -1,0 +1,174 @@
+package io.towline.server.inspect;
+
+import io.towline.config.Config;
+import io.towline.config.ConfigFile;
+import io.towline.config.NodeSettings;
+import io.towline.metadata.MetadataImage;
+import io.towline.metadata.config.EffectiveConfigs;
+import io.towline.metadata.feature.Feature;
+import io.towline.network.Listeners;
+import io.towline.network.transport.NettyNetwork;
+import io.towline.node.security.ClusterSecurity;
+import io.towline.protocol.message.common.ApiVersionsRequestBuilder;
+import io.towline.protocol.message.common.ApiVersionsResponse;
+import io.towline.server.NodeDirectories;
+import io.towline.server.SettingCatalog;
+import io.towline.server.client.QuorumClient;
+import io.towline.server.client.RequestException;
+import io.towline.server.client.ToolClient;
+import io.towline.storage.MetaProperties;
+import io.towline.storage.disk.LocalDisk;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+/** {@code towline preflight}. */
+@Command(
+    name = "preflight",
+    description =
+        "Checks whether Towline can take over a node, while stock Kafka still runs on it. Changes nothing. Exits with 1 if a check fails.",
+    footer = {"", "Example:", "  towline preflight /etc/kafka/controller.properties"})
+public final class PreflightCommand implements Callable<Integer> {
+  private static final Duration CERTIFICATE_WARNING_PERIOD = Duration.ofDays(30);
+
+  @Parameters(paramLabel = "FILE", description = "The node's properties file.")
+  private Path configFile;
+
+  private final Findings findings = new Findings();
+  private MetadataImage image = MetadataImage.EMPTY;
+  private @Nullable String clusterId;
+
+  @Override
+  public Integer call() {
+    Config config = ConfigFile.load(configFile);
+    if (findings.runCheck("config", () -> checkConfig(config))) {
+      if (findings.runCheck("directories", () -> checkIdentity(config))) {
+        findings.runCheck("replay", () -> checkReplay(config));
+        for (Path directory : NodeSettings.getAllDirectories(config)) {
+          findings.runCheck("disk space", () -> DirectoryChecks.checkSpace(directory, findings));
+          findings.runCheck("disk latency", () -> DirectoryChecks.measureSync(directory, findings));
+        }
+      }
+      if (findings.runCheck("security", () -> checkSecurity(config))) {
+        findings.runCheck("peers", () -> checkPeers(config));
+      }
+      findings.runCheck("durability", () -> checkDurability(config));
+    }
+    return findings.finish();
+  }
+
+  private void checkConfig(Config config) {
+    List<String> ignoredKeys = SettingCatalog.validate(config);
+    var _ = new Listeners(config);
+    var _ = new EffectiveConfigs(config);
+    findings.reportSuccess(
+        "node %d, process.roles=%s"
+            .formatted(
+                config.get(NodeSettings.NODE_ID),
+                config.values().get(NodeSettings.PROCESS_ROLES.name())));
+    if (!ignoredKeys.isEmpty()) {
+      findings.reportWarning("Towline ignores " + String.join(", ", ignoredKeys));
+    }
+  }
+
+  private void checkIdentity(Config config) throws IOException {
+    NodeDirectories.requireNoStockPartitions(config);
+    MetaProperties.readAll(
+            LocalDisk.INSTANCE,
+            NodeSettings.getAllDirectories(config),
+            config.get(NodeSettings.NODE_ID))
+        .forEach((directory, identity) -> {
+          clusterId = identity.clusterId();
+          findings.reportSuccess("%s belongs to cluster %s".formatted(directory, clusterId));
+        });
+  }
+
+  private void checkReplay(Config config) throws IOException {
+    image = DirectoryChecks.replayMetadata(NodeSettings.getMetadataDirectory(config));
+    findings.reportSuccess(
+        "to offset %,d: %,d brokers, %,d topics, %,d partitions"
+            .formatted(
+                image.endOffset(),
+                image.getBrokers().size(),
+                image.topicCount(),
+                image.partitionCount()));
+  }
+
+  private void checkSecurity(Config config) {
+    try (var network = new NettyNetwork(config, new ClusterSecurity(config))) {
+      findings.reportSuccess(
+          "connects to controllers with "
+              + network.listeners().getOutboundProtocol(NodeSettings.Role.CONTROLLER));
+      network
+          .getStatus()
+          .certificateExpiries()
+          .forEach((listenerName, expiry) -> {
+            String text =
+                "the certificate of listener %s is valid until %s".formatted(listenerName, expiry);
+            if (expiry.isBefore(Instant.now())) {
+              findings.reportFailure(text + "; replace it");
+            } else if (expiry.isBefore(Instant.now().plus(CERTIFICATE_WARNING_PERIOD))) {
+              findings.reportWarning(text + "; renew it soon");
+            } else {
+              findings.reportSuccess(text);
+            }
+          });
+    }
+  }
+
+  private void checkPeers(Config config) throws IOException {
+    List<InetSocketAddress> addresses = QuorumOptions.getControllerAddresses(config);
+    try (var quorum =
+        new QuorumClient(ToolClient.openWithNodeConfig(config), addresses, clusterId)) {
+      for (InetSocketAddress address : addresses) {
+        try {
+          checkFeatures(
+              address,
+              quorum
+                  .client()
+                  .send(
+                      address,
+                      new ApiVersionsRequestBuilder()
+                          .setClientSoftwareName("towline")
+                          .setClientSoftwareVersion("preflight")
+                          .build()));
+        } catch (RequestException e) {
+          findings.reportWarning(String.valueOf(e.getMessage()));
+        }
+      }
+      QuorumClient.Leader leader = quorum.describeQuorum().leader();
+      findings.reportSuccess("node %d leads epoch %d".formatted(leader.id(), leader.epoch()));
+    }
+  }
+
+  private void checkFeatures(InetSocketAddress address, ApiVersionsResponse response) {
+    var levels = new TreeMap<String, Short>();
+    response
+        .finalizedFeatures()
+        .forEach(feature -> levels.put(feature.name(), feature.maxVersionLevel()));
+    String text = "%s has feature levels %s".formatted(ToolClient.formatAddress(address), levels);
+    if (levels.entrySet().stream()
+        .allMatch(level ->
+            Feature.isSupported(Feature.getSupportedRanges(), level.getKey(), level.getValue()))) {
+      findings.reportSuccess(text);
+    } else {
+      findings.reportFailure(text + "; Towline supports " + Feature.getSupportedRanges());
+    }
+  }
+
+  private void checkDurability(Config config) {
+    List<String> weaknesses = DurabilityChecks.findWeaknesses(config, image);
+    weaknesses.forEach(findings::reportWarning);
+    if (weaknesses.isEmpty()) {
+      findings.reportSuccess("no setting weakens acks=all");
+    }
+  }
+}

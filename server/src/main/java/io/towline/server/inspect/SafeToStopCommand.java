@@ -1,0 +1,111 @@
+package io.towline.server.inspect;
+
+import io.towline.config.Config;
+import io.towline.config.ConfigException;
+import io.towline.metadata.MetadataImage;
+import io.towline.metadata.config.EffectiveConfigs;
+import io.towline.metadata.config.TopicConfigs;
+import io.towline.protocol.message.quorum.DescribeQuorumResponse.ReplicaState;
+import io.towline.server.cli.Main;
+import io.towline.server.client.QuorumClient;
+import io.towline.server.client.QuorumClient.Description;
+import io.towline.server.client.RequestException;
+import io.towline.server.client.Retry;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** {@code towline quorum safe-to-stop}. */
+@Command(
+    name = "safe-to-stop",
+    description =
+        "Exits with 0 if the cluster stays writable without a node: the other voters that are caught up form a majority, and no partition falls below its minimum ISR. Exits with 1 otherwise, or if that cannot be determined.",
+    footer = {
+      "",
+      "Example:",
+      "  towline quorum safe-to-stop 3 --config controller.properties && systemctl stop towline"
+    })
+public final class SafeToStopCommand implements Callable<Integer> {
+  private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(3);
+  private static final int MAX_LISTED_PARTITIONS = 5;
+
+  @Mixin private QuorumOptions quorumOptions = new QuorumOptions();
+
+  @Parameters(paramLabel = "ID", description = "The id of a voter or a broker.")
+  private int nodeId;
+
+  @Override
+  public Integer call() throws IOException {
+    try (QuorumClient quorum = quorumOptions.connect()) {
+      MetadataImage image = ImageReader.readRemote(quorum);
+      Description start = quorum.describeQuorum();
+      boolean isVoter =
+          start.partition().currentVoters().stream().anyMatch(voter -> voter.replicaId() == nodeId);
+      if (!isVoter && image.getBroker(nodeId) == null) {
+        throw new ConfigException(
+            "Node %d is neither a voter nor a registered broker.".formatted(nodeId));
+      }
+      try {
+        if (isVoter) {
+          Retry.runUntilSuccess(
+              FETCH_TIMEOUT, () -> requireMajority(start, quorum.describeQuorum()));
+        }
+        requireSpareReplicas(image);
+      } catch (RequestException e) {
+        System.out.printf("Not safe to stop node %d. %s%n", nodeId, e.getMessage());
+        return Main.EXIT_FAILURE;
+      }
+      System.out.printf("Safe to stop node %d.%n", nodeId);
+      return 0;
+    }
+  }
+
+  /**
+   * A voter that died a moment ago still looks caught up, so only fetches after {@code start}
+   * count.
+   */
+  private List<Integer> requireMajority(Description start, Description current)
+      throws RequestException {
+    ReplicaState leaderAtStart = start.getLeaderState();
+    List<ReplicaState> voters = current.partition().currentVoters();
+    List<Integer> caughtUpIds =
+        voters.stream()
+            .filter(voter ->
+                voter.replicaId() != nodeId
+                    && voter.lastFetchTimestamp() > leaderAtStart.lastFetchTimestamp()
+                    && voter.logEndOffset() >= leaderAtStart.logEndOffset())
+            .map(ReplicaState::replicaId)
+            .sorted()
+            .toList();
+    int majority = voters.size() / 2 + 1;
+    if (caughtUpIds.size() < majority) {
+      throw new RequestException(
+          "The quorum needs %d of its %d voters, and the others that are caught up are %s."
+              .formatted(majority, voters.size(), caughtUpIds));
+    }
+    return caughtUpIds;
+  }
+
+  private void requireSpareReplicas(MetadataImage image) throws RequestException {
+    var configs = new EffectiveConfigs(new Config("defaults", Map.of()));
+    List<String> names =
+        image.getPartitionsOfBroker(nodeId).stream()
+            .filter(entry ->
+                entry.partition().isInIsr(nodeId)
+                    && entry.partition().isr().length
+                        <= configs.getTopicValue(
+                            image, entry.topic().name(), TopicConfigs.MIN_INSYNC_REPLICAS))
+            .map(entry -> entry.topic().name() + "-" + entry.index())
+            .toList();
+    if (!names.isEmpty()) {
+      throw new RequestException(
+          "%,d partitions would refuse acks=all writes, such as %s."
+              .formatted(names.size(), names.stream().limit(MAX_LISTED_PARTITIONS).toList()));
+    }
+  }
+}

@@ -1,0 +1,125 @@
+package io.towline.server.inspect;
+
+import io.towline.server.client.QuorumClient;
+import io.towline.server.client.RemoteLogReader;
+import io.towline.server.client.RequestException;
+import io.towline.server.client.Retry;
+import io.towline.server.status.ClusterStatus;
+import io.towline.server.status.ClusterStatus.BrokerStatus;
+import io.towline.server.status.ClusterStatus.Lag;
+import io.towline.server.status.Json;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.concurrent.Callable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code towline status}. */
+@Command(
+    name = "status",
+    description =
+        "Shows the quorum's leader and voters, lagging or fenced brokers, and unhealthy partitions. Works on stock and mixed quorums.",
+    footer = {"", "Example:", "  towline status --bootstrap-controller controller-1:9093 --watch"})
+public final class StatusCommand implements Callable<Integer> {
+  private static final Duration WATCH_INTERVAL = Duration.ofSeconds(1);
+  private static final String CLEAR_SCREEN = "\033[H\033[2J";
+
+  @Mixin private QuorumOptions quorumOptions = new QuorumOptions();
+
+  @Option(names = "--json", description = "Print one line of JSON, with every broker.")
+  private boolean printsJson;
+
+  @Option(names = "--watch", description = "Repeat every second until Ctrl-C.")
+  private boolean watches;
+
+  @Override
+  public Integer call() throws IOException {
+    try (QuorumClient quorum = quorumOptions.connect()) {
+      var images = new ImageReader();
+      var log = new RemoteLogReader(quorum, images);
+      do {
+        try {
+          log.readToHighWatermark();
+          print(ClusterStatus.create(quorum.describeQuorum().partition(), images.getImage()));
+        } catch (RequestException e) {
+          if (!watches) {
+            throw e;
+          }
+          System.err.println(e.getMessage());
+        }
+        if (watches) {
+          Retry.sleep(WATCH_INTERVAL);
+        }
+      } while (watches && !System.out.checkError());
+      return 0;
+    }
+  }
+
+  private void print(ClusterStatus status) {
+    boolean clearsScreen = watches && !printsJson && CommandLine.Help.Ansi.AUTO.enabled();
+    System.out.println(
+        (clearsScreen ? CLEAR_SCREEN : "")
+            + (printsJson ? Json.format(status) : formatText(status)));
+  }
+
+  static String formatText(ClusterStatus status) {
+    var lines = new StringJoiner("\n");
+    lines.add(
+        "Leader %d, epoch %d, high watermark %,d, metadata.version %s"
+            .formatted(
+                status.leaderId(),
+                status.epoch(),
+                status.highWatermark(),
+                status.metadataVersion()));
+    lines.add("").add("VOTER  KIND     ROLE      LAG");
+    status
+        .voters()
+        .forEach(voter ->
+            lines.add(
+                "%-6d %-8s %-9s %s"
+                    .formatted(
+                        voter.id(),
+                        voter.kind(),
+                        voter.id() == status.leaderId() ? "leader" : "follower",
+                        formatLag(voter.lag()))));
+    List<BrokerStatus> unhealthy =
+        status.brokers().stream().filter(BrokerStatus::hasProblem).toList();
+    lines
+        .add("")
+        .add(
+            "Brokers: %,d registered, %,d active and caught up"
+                .formatted(status.brokers().size(), status.brokers().size() - unhealthy.size()));
+    unhealthy.forEach(broker ->
+        lines.add(
+            "  %-6d %-14s %s".formatted(broker.id(), broker.state(), formatLag(broker.lag()))));
+    var partitions = status.partitions();
+    return lines
+        .add(
+            "Partitions: %,d in %,d topics, %,d offline, %,d under-replicated, %,d reassigning"
+                .formatted(
+                    partitions.total(),
+                    partitions.topicCount(),
+                    partitions.offline(),
+                    partitions.underReplicated(),
+                    partitions.reassigning()))
+        .toString();
+  }
+
+  private static String formatLag(Lag lag) {
+    if (lag.recordCount() < 0) {
+      return "has not fetched from this leader";
+    }
+    String records = "%,d records".formatted(lag.recordCount());
+    if (!lag.lagging()) {
+      return records;
+    }
+    return records
+        + (lag.timeMs() < 0
+            ? ", catching up"
+            : ", lagging for %,d s".formatted(lag.timeMs() / 1000));
+  }
+}

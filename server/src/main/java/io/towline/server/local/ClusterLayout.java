@@ -1,0 +1,108 @@
+package io.towline.server.local;
+
+import io.towline.server.client.ToolClient;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The ids, ports and files of a local cluster. Ports count up from {@code basePort}: brokers, then
+ * controllers, then each node's HTTP port.
+ */
+public record ClusterLayout(Path directory, int controllerCount, int brokerCount, int basePort) {
+  public static final String HOST = "127.0.0.1";
+  public static final int FIRST_BROKER_ID = 101;
+
+  public List<Integer> getControllerIds() {
+    return IntStream.rangeClosed(1, controllerCount).boxed().toList();
+  }
+
+  public List<Integer> getBrokerIds() {
+    return IntStream.range(FIRST_BROKER_ID, FIRST_BROKER_ID + brokerCount).boxed().toList();
+  }
+
+  public List<Integer> getNodeIds() {
+    return Stream.concat(getControllerIds().stream(), getBrokerIds().stream()).toList();
+  }
+
+  public int getPortCount() {
+    return 2 * (brokerCount + controllerCount);
+  }
+
+  public InetSocketAddress getAddress(int nodeId) {
+    return InetSocketAddress.createUnresolved(
+        HOST, basePort + (isBroker(nodeId) ? nodeId - FIRST_BROKER_ID : brokerCount + nodeId - 1));
+  }
+
+  public List<InetSocketAddress> getAddresses(List<Integer> nodeIds) {
+    return nodeIds.stream().map(this::getAddress).toList();
+  }
+
+  public String getHttpAddress(int nodeId) {
+    return HOST + ":" + (getAddress(nodeId).getPort() + brokerCount + controllerCount);
+  }
+
+  public String getName(int nodeId) {
+    return getRole(nodeId) + "-" + nodeId;
+  }
+
+  public Path getConfigFile(int nodeId) {
+    return directory.resolve(getName(nodeId) + ".properties");
+  }
+
+  public Path getLogFile(int nodeId) {
+    return directory.resolve(getName(nodeId) + ".log");
+  }
+
+  /** Returns the first port of the layout that another socket holds. */
+  public OptionalInt findBusyPort() {
+    return IntStream.range(basePort, basePort + getPortCount())
+        .filter(port -> !isFree(port))
+        .findFirst();
+  }
+
+  Map<String, String> buildConfig(int nodeId) {
+    var values = new HashMap<String, String>();
+    values.put("process.roles", getRole(nodeId));
+    values.put("node.id", Integer.toString(nodeId));
+    values.put("controller.listener.names", "CONTROLLER");
+    values.put(
+        "controller.quorum.voters",
+        getControllerIds().stream()
+            .map(id -> id + "@" + ToolClient.formatAddress(getAddress(id)))
+            .collect(Collectors.joining(",")));
+    values.put(
+        "listeners",
+        (isBroker(nodeId) ? "PLAINTEXT://" : "CONTROLLER://")
+            + ToolClient.formatAddress(getAddress(nodeId)));
+    values.put("log.dirs", directory.resolve(getName(nodeId)).toString());
+    values.put("towline.witness.dir", directory.resolve("witness").toString());
+    values.put("towline.http.listener", getHttpAddress(nodeId));
+    return values;
+  }
+
+  private static String getRole(int nodeId) {
+    return isBroker(nodeId) ? "broker" : "controller";
+  }
+
+  private static boolean isBroker(int nodeId) {
+    return nodeId >= FIRST_BROKER_ID;
+  }
+
+  private static boolean isFree(int port) {
+    try (var _ = new ServerSocket(port, 1, InetAddress.ofLiteral(HOST))) {
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+}

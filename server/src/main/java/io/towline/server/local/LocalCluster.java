@@ -1,0 +1,161 @@
+package io.towline.server.local;
+
+import io.towline.config.ConfigFile;
+import io.towline.protocol.Uuid;
+import io.towline.server.cli.CommandException;
+import io.towline.server.client.BrokerClient;
+import io.towline.server.client.RequestException;
+import io.towline.server.client.Retry;
+import io.towline.server.format.FormatOptions;
+import io.towline.server.format.NodeFormatter;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Properties;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+
+/** Runs one {@code towline server} process for each node of a layout. */
+public final class LocalCluster implements AutoCloseable {
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
+  private static final int STOP_TIMEOUT_S = 30;
+
+  private final ClusterLayout layout;
+  private final Map<Integer, Process> processes = new HashMap<>();
+  private boolean isClosed;
+
+  public LocalCluster(ClusterLayout layout) {
+    this.layout = layout;
+  }
+
+  /**
+   * Writes each node's properties, formats new nodes, starts all, and returns once every broker
+   * serves.
+   */
+  public void start(Uuid clusterId, Map<String, String> overrides) throws IOException {
+    layout
+        .findBusyPort()
+        .ifPresent(port -> {
+          throw new CommandException(
+              "Port %d is in use. Stop its owner, or choose %d free ports with --base-port."
+                  .formatted(port, layout.getPortCount()));
+        });
+    for (int nodeId : layout.getNodeIds()) {
+      var properties = new Properties();
+      properties.putAll(layout.buildConfig(nodeId));
+      properties.putAll(overrides);
+      try (OutputStream output = Files.newOutputStream(layout.getConfigFile(nodeId))) {
+        properties.store(
+            output, "Rewritten at each start. Add keys with: towline up --set KEY=VALUE");
+      }
+      new NodeFormatter(ConfigFile.load(layout.getConfigFile(nodeId)))
+          .format(FormatOptions.createDefault(clusterId.toString()));
+    }
+    for (int nodeId : layout.getNodeIds()) {
+      startNode(nodeId);
+    }
+    waitUntilServing();
+  }
+
+  /** Sends SIGKILL to a node and waits for its exit. */
+  public synchronized void killNode(int nodeId) {
+    Objects.requireNonNull(processes.remove(nodeId)).destroyForcibly().onExit().join();
+  }
+
+  /** Returns the process of each node that was started and not killed. */
+  public synchronized Map<Integer, Process> getProcesses() {
+    return new TreeMap<>(processes);
+  }
+
+  public synchronized boolean isClosed() {
+    return isClosed;
+  }
+
+  /** Stops the brokers first, since their shutdown needs the controllers. */
+  @Override
+  public synchronized void close() {
+    isClosed = true;
+    stopNodes(layout.getBrokerIds());
+    stopNodes(layout.getControllerIds());
+  }
+
+  private synchronized void startNode(int nodeId) throws IOException {
+    if (isClosed) {
+      throw new CommandException("Stopped during start-up.");
+    }
+    // Nodes ignore the terminal's SIGINT, so that close() decides their order. If this process is
+    // killed, their standard input ends.
+    var builder =
+        new ProcessBuilder(
+            "sh",
+            "-c",
+            "trap '' INT; exec \"$@\"",
+            "sh",
+            Path.of(System.getProperty("towline.home"), "bin", "towline").toString(),
+            "server",
+            "--stop-at-end-of-input",
+            layout.getConfigFile(nodeId).toString());
+    builder
+        .redirectErrorStream(true)
+        .redirectOutput(ProcessBuilder.Redirect.appendTo(layout.getLogFile(nodeId).toFile()));
+    builder
+        .environment()
+        .merge(
+            "TOWLINE_JAVA_OPTS",
+            "-Xmx1g",
+            (userOptions, heapOption) -> heapOption + " " + userOptions);
+    processes.put(nodeId, builder.start());
+  }
+
+  private void waitUntilServing() throws IOException {
+    try (var client = new BrokerClient(layout.getAddresses(layout.getBrokerIds()))) {
+      Retry.runUntilSuccess(
+          START_TIMEOUT,
+          () -> {
+            requireNodesAlive();
+            for (int index = 0; index < layout.brokerCount(); index++) {
+              if (client.countLiveBrokers() < layout.brokerCount()) {
+                throw new RequestException(
+                    "Not every broker has started. See the logs in " + layout.directory());
+              }
+            }
+            return true;
+          });
+    }
+  }
+
+  private void requireNodesAlive() throws IOException {
+    for (var entry : getProcesses().entrySet()) {
+      if (!entry.getValue().isAlive()) {
+        Path logFile = layout.getLogFile(entry.getKey());
+        throw new CommandException(
+            "%s exited with status %d. The last line of %s is:\n%s"
+                .formatted(
+                    layout.getName(entry.getKey()),
+                    entry.getValue().exitValue(),
+                    logFile,
+                    Files.readAllLines(logFile).stream().reduce("", (_, line) -> line)));
+      }
+    }
+  }
+
+  private void stopNodes(List<Integer> nodeIds) {
+    List<Process> stopping = nodeIds.stream().map(processes::get).filter(Objects::nonNull).toList();
+    stopping.forEach(process -> process.toHandle().destroy());
+    for (Process process : stopping) {
+      process
+          .onExit()
+          .completeOnTimeout(process, STOP_TIMEOUT_S, TimeUnit.SECONDS)
+          .join()
+          .destroyForcibly()
+          .onExit()
+          .join();
+    }
+  }
+}

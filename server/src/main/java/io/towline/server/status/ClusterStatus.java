@@ -1,0 +1,151 @@
+package io.towline.server.status;
+
+import io.towline.metadata.Broker;
+import io.towline.metadata.MetadataImage;
+import io.towline.metadata.Partition;
+import io.towline.metadata.PartitionCondition;
+import io.towline.metadata.Topic;
+import io.towline.node.IncarnationIds;
+import io.towline.protocol.message.quorum.DescribeQuorumResponse;
+import io.towline.protocol.message.quorum.DescribeQuorumResponse.ReplicaState;
+import io.towline.protocol.metadata.RegisterControllerRecord;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The health of a cluster, from its leader's quorum description and its committed metadata. This is
+ * the JSON of {@code towline status}.
+ */
+public record ClusterStatus(
+    int leaderId,
+    int epoch,
+    long highWatermark,
+    String metadataVersion,
+    List<Voter> voters,
+    List<BrokerStatus> brokers,
+    Partitions partitions) {
+  /**
+   * A replica that has not reached the commit point for this long is lagging. Healthy ones fetch at
+   * least twice a second.
+   */
+  private static final long LAG_THRESHOLD_MS = 2000;
+
+  /**
+   * How far a node's copy of the metadata log is behind. Both values are -1 if it has not fetched
+   * from this leader.
+   *
+   * @param timeMs the time since it was last caught up
+   */
+  public record Lag(long recordCount, long timeMs, boolean lagging) {
+    static final Lag UNKNOWN = new Lag(-1, -1, true);
+  }
+
+  /**
+   * A voter of the quorum.
+   *
+   * @param kind {@code towline}, {@code stock}, or {@code unknown} if it has not registered
+   */
+  public record Voter(int id, String kind, Lag lag) {}
+
+  /**
+   * A registered broker.
+   *
+   * @param state {@code active}, {@code fenced} or {@code shutting-down}
+   */
+  public record BrokerStatus(int id, String state, @Nullable String rack, Lag lag) {
+    public boolean hasProblem() {
+      return !state.equals("active") || lag.lagging();
+    }
+  }
+
+  /**
+   * Partition counts. Replicas that a reassignment is adding do not make a partition
+   * under-replicated.
+   */
+  public record Partitions(
+      int topicCount, int total, int offline, int underReplicated, int reassigning) {
+    public static Partitions count(MetadataImage image) {
+      int underReplicated = 0;
+      for (Topic topic : image.getTopics()) {
+        for (int index = 0; index < topic.partitionCount(); index++) {
+          Partition partition = topic.requirePartition(index);
+          underReplicated +=
+              partition.isr().length
+                      < partition.replicas().length - partition.addingReplicas().length
+                  ? 1
+                  : 0;
+        }
+      }
+      return new Partitions(
+          image.topicCount(),
+          image.partitionCount(),
+          image.countPartitions(PartitionCondition.LEADERLESS),
+          underReplicated,
+          image.countPartitions(PartitionCondition.REASSIGNING));
+    }
+  }
+
+  public static ClusterStatus create(DescribeQuorumResponse.Partition quorum, MetadataImage image) {
+    // A node with a replaced disk appears twice; its latest fetch describes it.
+    var replicas = new HashMap<Integer, ReplicaState>();
+    Stream.concat(quorum.currentVoters().stream(), quorum.observers().stream())
+        .sorted(Comparator.comparingLong(ReplicaState::lastFetchTimestamp))
+        .forEach(replica -> replicas.put(replica.replicaId(), replica));
+    long nowMs =
+        replicas.values().stream().mapToLong(ReplicaState::lastFetchTimestamp).max().orElse(0);
+    return new ClusterStatus(
+        quorum.leaderId(),
+        quorum.leaderEpoch(),
+        quorum.highWatermark(),
+        image.metadataVersion().toString(),
+        quorum.currentVoters().stream()
+            .sorted(Comparator.comparingInt(ReplicaState::replicaId))
+            .map(voter ->
+                new Voter(
+                    voter.replicaId(),
+                    getKind(image, voter.replicaId()),
+                    computeLag(voter, quorum.highWatermark(), nowMs)))
+            .toList(),
+        image.getBrokers().stream()
+            .map(broker ->
+                new BrokerStatus(
+                    broker.id(),
+                    getState(broker),
+                    broker.rack(),
+                    computeLag(replicas.get(broker.id()), quorum.highWatermark(), nowMs)))
+            .toList(),
+        Partitions.count(image));
+  }
+
+  private static Lag computeLag(@Nullable ReplicaState replica, long highWatermark, long nowMs) {
+    if (replica == null || replica.logEndOffset() < 0) {
+      return Lag.UNKNOWN;
+    }
+    long timeMs =
+        replica.lastCaughtUpTimestamp() < 0
+            ? -1
+            : Math.max(0, nowMs - replica.lastCaughtUpTimestamp());
+    return new Lag(
+        Math.max(0, highWatermark - replica.logEndOffset()),
+        timeMs,
+        timeMs < 0 || timeMs > LAG_THRESHOLD_MS);
+  }
+
+  private static String getKind(MetadataImage image, int controllerId) {
+    RegisterControllerRecord registration = image.cluster().controllers().get(controllerId);
+    if (registration == null) {
+      return "unknown";
+    }
+    return IncarnationIds.isFromTowline(registration.incarnationId()) ? "towline" : "stock";
+  }
+
+  private static String getState(Broker broker) {
+    if (broker.isFenced()) {
+      return "fenced";
+    }
+    return broker.isInControlledShutdown() ? "shutting-down" : "active";
+  }
+}
