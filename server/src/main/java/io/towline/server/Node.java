@@ -7,10 +7,12 @@ import io.towline.controller.ControllerServer;
 import io.towline.network.Network;
 import io.towline.network.transport.NettyNetwork;
 import io.towline.node.NetworkReconfigurer;
+import io.towline.node.admin.LocalAdminApis;
 import io.towline.node.follower.MetadataPublisher;
 import io.towline.node.security.ClusterSecurity;
 import io.towline.raft.RaftNode;
 import io.towline.raft.driver.RaftDriver;
+import io.towline.server.logging.LogbackLevels;
 import io.towline.storage.MetaProperties;
 import java.io.IOException;
 import java.util.List;
@@ -54,10 +56,13 @@ public final class Node implements AutoCloseable {
     // First, so that no other listener acts on metadata whose ACLs are not in force yet.
     publisher.addListener(security);
     publisher.addListener(new NetworkReconfigurer(config, network));
+    var adminApis =
+        new LocalAdminApis(
+            config, SettingCatalog.getSettings(), new LogbackLevels(), publisher::getImage);
     controller =
         roles.contains(Role.CONTROLLER)
             ? new ControllerServer(
-                config, identity, network, raft, publisher, security.getAuthorizer())
+                config, identity, network, raft, publisher, security.getAuthorizer(), adminApis)
             : null;
   }
 

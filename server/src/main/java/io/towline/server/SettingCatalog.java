@@ -7,6 +7,7 @@ import io.towline.config.ConfigException;
 import io.towline.config.ConfigProviders;
 import io.towline.config.NodeSettings;
 import io.towline.config.Setting;
+import io.towline.controller.admin.TokenSettings;
 import io.towline.controller.cluster.ClusterSettings;
 import io.towline.controller.engine.EngineSettings;
 import io.towline.controller.partition.PartitionSettings;
@@ -53,7 +54,8 @@ public final class SettingCatalog {
                   EngineSettings.class,
                   ClusterSettings.class,
                   TopicSettings.class,
-                  PartitionSettings.class)),
+                  PartitionSettings.class,
+                  TokenSettings.class)),
           Map.entry("Broker", List.of(LifecycleSettings.class, AdminSettings.class)));
 
   /**
