@@ -102,7 +102,10 @@ public final class SettingCatalog {
     var knownKeys = new TreeSet<String>();
     for (Setting<?> setting : getSettings()) {
       knownKeys.add(setting.name());
-      var _ = config.find(setting);
+      // A listener checks the SASL keys that it uses. Elsewhere they may name any mechanism.
+      if (config.isSet(setting) && !setting.name().startsWith("sasl.")) {
+        var _ = config.find(setting);
+      }
     }
     var ignoredKeys = new ArrayList<String>();
     new TreeMap<>(config.values())
