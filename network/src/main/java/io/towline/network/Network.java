@@ -33,6 +33,9 @@ public interface Network extends AutoCloseable {
    */
   void reconfigure(Config config);
 
+  /** Blocks to check that {@link #reconfigure} would succeed; throws {@code ConfigException}. */
+  void validate(Config config);
+
   NetworkStatus getStatus();
 
   /** Closes every connection and stops every event loop. */

@@ -29,6 +29,11 @@ public final class NetworkReconfigurer implements MetadataListener {
     this.network = network;
   }
 
+  /** Returns whether a change of the network key {@code key} takes effect without a restart. */
+  public static boolean isDynamic(String key) {
+    return DYNAMIC_KEY.matcher(key).matches();
+  }
+
   @Override
   @SuppressWarnings("ReferenceEquality") // Images share the configs that did not change.
   public void handleUpdate(MetadataUpdate update) {
@@ -39,7 +44,7 @@ public final class NetworkReconfigurer implements MetadataListener {
     examined = configs;
     var overrides = new HashMap<>(configs.get(ConfigResource.CLUSTER_DEFAULT));
     overrides.putAll(configs.get(ConfigResource.ofBroker(config.get(NodeSettings.NODE_ID))));
-    overrides.keySet().removeIf(key -> !DYNAMIC_KEY.matcher(key).matches());
+    overrides.keySet().removeIf(key -> !isDynamic(key));
     if (!overrides.equals(applied)) {
       applied = overrides;
       network.reconfigure(config.withOverrides(overrides));

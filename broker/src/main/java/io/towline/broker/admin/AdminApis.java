@@ -10,36 +10,43 @@ import io.towline.network.Network;
 import io.towline.network.VersionRange;
 import io.towline.node.ActiveControllerChannel;
 import io.towline.node.ApiVersionsHandler;
+import io.towline.node.admin.LocalAdminApis;
+import io.towline.node.admin.TokenAccess;
 import io.towline.protocol.Api;
 import io.towline.protocol.ApiKey;
+import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
+import io.towline.protocol.message.admin.AlterConfigsRequest;
+import io.towline.protocol.message.admin.CreateDelegationTokenRequest;
+import io.towline.protocol.message.admin.CreateDelegationTokenResponseBuilder;
+import io.towline.protocol.message.admin.ExpireDelegationTokenRequest;
+import io.towline.protocol.message.admin.ExpireDelegationTokenResponseBuilder;
+import io.towline.protocol.message.admin.IncrementalAlterConfigsRequest;
+import io.towline.protocol.message.admin.RenewDelegationTokenRequest;
+import io.towline.protocol.message.admin.RenewDelegationTokenResponseBuilder;
 import io.towline.protocol.message.client.DescribeClusterRequest;
 import io.towline.protocol.message.client.DescribeTopicPartitionsRequest;
 import io.towline.protocol.message.client.MetadataRequest;
 import io.towline.raft.RaftNode;
 import java.util.EnumMap;
 import java.util.Map;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 
 /** Serves a broker's control-plane APIs: those answered from metadata and those forwarded. */
 public final class AdminApis implements AutoCloseable {
-  private static final int BACKGROUND_THREAD_COUNT = 2;
 
   private final Config config;
   private final int brokerId;
   private final String clusterId;
+  private final Network network;
+  private final LocalAdminApis localAdmin;
   private final RaftNode raft;
   private final Supplier<MetadataImage> images;
   private final Forwarder forwarder;
   private final TopicCreator topicCreator;
 
-  /** Builds large responses. Its queue holds at most one request for each connection. */
-  private final ExecutorService backgroundExecutor =
-      Executors.newFixedThreadPool(
-          BACKGROUND_THREAD_COUNT, Thread.ofPlatform().name("broker-admin-", 0).daemon().factory());
+  private final BackgroundResponder background = new BackgroundResponder();
 
   public AdminApis(
       Config config,
@@ -47,7 +54,10 @@ public final class AdminApis implements AutoCloseable {
       Network network,
       RaftNode raft,
       Supplier<MetadataImage> images,
-      MetadataApplier applier) {
+      MetadataApplier applier,
+      LocalAdminApis localAdmin) {
+    this.network = network;
+    this.localAdmin = localAdmin;
     this.config = config;
     this.clusterId = clusterId;
     this.raft = raft;
@@ -81,19 +91,21 @@ public final class AdminApis implements AutoCloseable {
             request -> clusterId.equals(request.clusterId()) && request.nodeId() == brokerId);
     registry.register(
         MetadataRequest.class,
-        new MetadataHandler(config, clusterId, images, topicCreator, backgroundExecutor)::handle);
+        new MetadataHandler(config, clusterId, images, topicCreator, background)::handle);
     registry.register(
         DescribeClusterRequest.class,
         new DescribeClusterHandler(brokerId, clusterId, images)::handle);
     var topicPartitions = new TopicPartitionsHandler(config, images);
     registry.register(
         DescribeTopicPartitionsRequest.class,
-        exchange ->
-            backgroundExecutor.execute(
-                () -> exchange.sendResponse(topicPartitions.describe(exchange))));
+        exchange -> background.respond(exchange, () -> topicPartitions.describe(exchange)));
+    localAdmin.registerBrokerApis(registry);
+    registerCheckedApis(registry);
     for (ApiKey key : ApiKey.values()) {
       // AllocateProducerIds may travel in an Envelope, but clients cannot send it.
-      if (Envelopes.isForwardable(key) && key != ApiKey.ALLOCATE_PRODUCER_IDS) {
+      if (Envelopes.isForwardable(key)
+          && key != ApiKey.ALLOCATE_PRODUCER_IDS
+          && !localVersions.get().containsKey(key)) {
         registerForwarded(registry, Api.forKey(key));
       }
     }
@@ -102,7 +114,56 @@ public final class AdminApis implements AutoCloseable {
   @Override
   public void close() {
     forwarder.close();
-    backgroundExecutor.shutdownNow();
+    background.close();
+  }
+
+  /** Registers the forwarded APIs that the broker checks first. */
+  private void registerCheckedApis(ApiRegistry registry) {
+    var configs =
+        new AlterConfigsHandler(
+            images,
+            new BrokerConfigChecks(config, network, localAdmin.getSettings()),
+            localAdmin.getLoggers(),
+            forwarder);
+    registry.register(
+        AlterConfigsRequest.class,
+        exchange -> background.execute(exchange, () -> configs.handleReplacement(exchange)));
+    registry.register(
+        IncrementalAlterConfigsRequest.class,
+        exchange -> background.execute(exchange, () -> configs.handleIncremental(exchange)));
+    short refusal = ErrorCode.DELEGATION_TOKEN_REQUEST_NOT_ALLOWED.code();
+    registerTokenApi(
+        registry,
+        CreateDelegationTokenRequest.class,
+        new CreateDelegationTokenResponseBuilder().setErrorCode(refusal).build());
+    registerTokenApi(
+        registry,
+        RenewDelegationTokenRequest.class,
+        new RenewDelegationTokenResponseBuilder()
+            .setErrorCode(refusal)
+            .setExpiryTimestampMs(-1)
+            .build());
+    registerTokenApi(
+        registry,
+        ExpireDelegationTokenRequest.class,
+        new ExpireDelegationTokenResponseBuilder()
+            .setErrorCode(refusal)
+            .setExpiryTimestampMs(-1)
+            .build());
+  }
+
+  /** The controller cannot see how the client connected, so the broker checks that. */
+  private <Q extends Request<R>, R extends Response> void registerTokenApi(
+      ApiRegistry registry, Class<Q> type, R refusal) {
+    registry.register(
+        type,
+        exchange -> {
+          if (TokenAccess.isAllowed(exchange.principal(), exchange.listener(), false)) {
+            forwarder.forward(exchange);
+          } else {
+            exchange.sendResponse(refusal);
+          }
+        });
   }
 
   private <Q extends Request<R>, R extends Response> void registerForwarded(

@@ -2,7 +2,6 @@ package io.towline.broker.admin;
 
 import static java.util.Objects.requireNonNull;
 
-import io.netty.buffer.Unpooled;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
 import io.towline.metadata.MetadataImage;
@@ -18,12 +17,10 @@ import io.towline.protocol.acl.ResourceType;
 import io.towline.protocol.message.client.MetadataRequest;
 import io.towline.protocol.message.client.MetadataResponse;
 import io.towline.protocol.message.client.MetadataResponseBuilder;
-import io.towline.protocol.message.client.MetadataResponseCodec;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -40,18 +37,18 @@ final class MetadataHandler {
   private final boolean createsTopics;
   private final Supplier<MetadataImage> images;
   private final TopicCreator topicCreator;
-  private final Executor backgroundExecutor;
+  private final BackgroundResponder background;
 
   MetadataHandler(
       Config config,
       String clusterId,
       Supplier<MetadataImage> images,
       TopicCreator topicCreator,
-      Executor backgroundExecutor) {
+      BackgroundResponder background) {
     this.clusterId = clusterId;
     this.images = images;
     this.topicCreator = topicCreator;
-    this.backgroundExecutor = backgroundExecutor;
+    this.background = background;
     brokerId = config.get(NodeSettings.NODE_ID);
     createsTopics = config.get(AdminSettings.AUTO_CREATE_TOPICS);
   }
@@ -65,11 +62,7 @@ final class MetadataHandler {
       exchange.sendResponse(createResponse(exchange, view, selection));
       return;
     }
-    backgroundExecutor.execute(() ->
-        exchange.sendEncodedResponse(
-            Unpooled.wrappedBuffer(
-                MetadataResponseCodec.INSTANCE.encode(
-                    createResponse(exchange, view, selection), exchange.version()))));
+    background.respond(exchange, () -> createResponse(exchange, view, selection));
   }
 
   private static long estimatePartitionCount(

@@ -65,7 +65,7 @@ public final class BrokerLifecycle implements AutoCloseable {
     void start(long brokerEpoch) throws IOException;
 
     /** Called from one thread, first with an image that holds this incarnation's registration. */
-    void applyMetadata(MetadataChanges changes);
+    void applyMetadata(MetadataImage image);
 
     /** Opens the listeners. Called once the first image is applied, before unfencing. */
     void startServing();
@@ -218,7 +218,8 @@ public final class BrokerLifecycle implements AutoCloseable {
     }
   }
 
-  private void triggerHeartbeat() {
+  /** Sends the next heartbeat without waiting for the interval. */
+  public void triggerHeartbeat() {
     Heartbeats started = heartbeats;
     if (started != null) {
       started.trigger();

@@ -40,7 +40,7 @@ public final class MetadataApplier implements MetadataListener, AutoCloseable {
    */
   public void start(
       Predicate<MetadataImage> isStartImage,
-      Consumer<MetadataChanges> apply,
+      Consumer<MetadataImage> apply,
       Consumer<MetadataChanges> afterApply) {
     thread =
         Thread.ofPlatform()
@@ -85,7 +85,7 @@ public final class MetadataApplier implements MetadataListener, AutoCloseable {
 
   private void run(
       Predicate<MetadataImage> isStartImage,
-      Consumer<MetadataChanges> apply,
+      Consumer<MetadataImage> apply,
       Consumer<MetadataChanges> afterApply) {
     boolean hasStarted = false;
     for (updates.acquireUninterruptibly(); !isClosed; updates.acquireUninterruptibly()) {
@@ -94,7 +94,7 @@ public final class MetadataApplier implements MetadataListener, AutoCloseable {
       hasStarted = hasStarted || (update.isCaughtUp() && isStartImage.test(update.image()));
       if (hasStarted) {
         var changes = new MetadataChanges(applied, update.image());
-        apply.accept(changes);
+        apply.accept(update.image());
         publish(update.image());
         afterApply.accept(changes);
       }

@@ -103,6 +103,11 @@ public final class TlsContext {
     return Optional.ofNullable(contexts.expiry());
   }
 
+  /** Throws {@link ConfigException} if the stores of {@code config} cannot be loaded. */
+  public void validate(Config config) {
+    load(config);
+  }
+
   /** Reloads if a TLS key or a store's file has changed. On failure the old stores stay in use. */
   public synchronized void reloadIfChanged(Config config) {
     List<Object> revision = getRevision(config);

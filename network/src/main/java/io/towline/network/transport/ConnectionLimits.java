@@ -34,6 +34,11 @@ final class ConnectionLimits {
     limits = readLimits(config, endpoints);
   }
 
+  /** Throws {@code ConfigException} if a limit is invalid. It may resolve host names. */
+  static void validate(Config config) {
+    readLimits(config, List.of());
+  }
+
   /** Applies new limits to later connections. It may resolve host names. */
   void reconfigure(Config config) {
     Limits next = readLimits(config, endpoints);

@@ -145,6 +145,12 @@ public final class NettyNetwork implements Network {
   }
 
   @Override
+  public void validate(Config next) {
+    ConnectionLimits.validate(next);
+    security.validateStores(next);
+  }
+
+  @Override
   public NetworkStatus getStatus() {
     return counters.getStatus(security.getCertificateExpiries());
   }

@@ -89,6 +89,10 @@ final class NetworkSecurity {
     config = next;
   }
 
+  void validateStores(Config next) {
+    tlsContexts.values().forEach(tls -> tls.validate(next));
+  }
+
   /** Reloads each key store and trust store whose settings or file have changed. */
   synchronized void reloadChangedStores() {
     tlsContexts.values().forEach(tls -> tls.reloadIfChanged(config));

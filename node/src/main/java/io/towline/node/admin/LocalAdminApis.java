@@ -17,6 +17,7 @@ import java.util.function.Supplier;
 /** The admin APIs that need no active controller. A process has one. Thread-safe. */
 public final class LocalAdminApis {
   private final Supplier<MetadataImage> images;
+  private final List<Setting<?>> settings;
   private final ConfigDescriber configs;
   private final LoggerConfigs loggers;
   private final CredentialDescriber credentials;
@@ -32,6 +33,7 @@ public final class LocalAdminApis {
       LogLevels logLevels,
       Supplier<MetadataImage> images) {
     this.images = images;
+    this.settings = settings;
     this.loggers = new LoggerConfigs(config.get(NodeSettings.NODE_ID), logLevels);
     this.configs = new ConfigDescriber(config, settings, loggers);
     this.credentials = new CredentialDescriber(config);
@@ -81,5 +83,10 @@ public final class LocalAdminApis {
 
   public LoggerConfigs getLoggers() {
     return loggers;
+  }
+
+  /** Returns every key that the process reads. */
+  public List<Setting<?>> getSettings() {
+    return settings;
   }
 }

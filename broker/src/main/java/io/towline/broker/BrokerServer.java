@@ -1,0 +1,139 @@
+package io.towline.broker;
+
+import io.towline.broker.admin.AdminApis;
+import io.towline.broker.lifecycle.BrokerLifecycle;
+import io.towline.broker.lifecycle.MetadataApplier;
+import io.towline.broker.manager.ReplicaManager;
+import io.towline.broker.quota.ClientQuotas;
+import io.towline.config.Config;
+import io.towline.config.NodeSettings.Role;
+import io.towline.metadata.MetadataImage;
+import io.towline.network.ApiRegistry;
+import io.towline.network.Authorizer;
+import io.towline.network.Network;
+import io.towline.network.Server;
+import io.towline.node.ActiveControllerChannel;
+import io.towline.node.ControllerChannel;
+import io.towline.node.admin.LocalAdminApis;
+import io.towline.node.follower.MetadataPublisher;
+import io.towline.protocol.Uuid;
+import io.towline.raft.RaftNode;
+import io.towline.storage.MetaProperties;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** The broker role of a process: its partitions, its listeners and its place in the cluster. */
+public final class BrokerServer implements Closeable {
+  /** After a controlled shutdown, clients get this long to learn their new leaders from here. */
+  private static final int REDIRECTION_PERIOD_MS = 200;
+
+  private final Map<Path, MetaProperties> identities;
+  private final ControllerChannel dataPlaneChannel;
+  private final ReplicaManager replicas;
+  private final Server server;
+  private final AdminApis admin;
+  private final BrokerLifecycle lifecycle;
+
+  /**
+   * Recovers the log directories, and accepts no connection yet.
+   *
+   * @param identities the locked log directories
+   */
+  public BrokerServer(
+      Config config,
+      Map<Path, MetaProperties> identities,
+      Network network,
+      RaftNode raft,
+      MetadataPublisher publisher,
+      Authorizer authorizer,
+      LocalAdminApis localAdmin)
+      throws IOException {
+    this.identities = identities;
+    MetaProperties identity = identities.values().iterator().next();
+    var applier = new MetadataApplier();
+    dataPlaneChannel =
+        new ActiveControllerChannel(network, raft, Integer.toString(identity.nodeId()));
+    replicas = ReplicaManager.open(config, identities, network, dataPlaneChannel);
+    server = network.createServer(Role.BROKER, authorizer);
+    admin =
+        new AdminApis(
+            config, identity.clusterId(), network, raft, publisher::getImage, applier, localAdmin);
+    lifecycle =
+        new BrokerLifecycle(config, identity.clusterId(), network, raft, applier, new Member());
+    replicas.getDataPlane().setDirectoryFailureListener(lifecycle::triggerHeartbeat);
+
+    ApiRegistry registry = new ClientQuotas(config, server, publisher::getImage);
+    replicas.registerApis(registry);
+    admin.registerApis(registry, server::getApiVersions);
+    publisher.addListener(applier);
+  }
+
+  /** Registers, catches up and blocks until the broker is unfenced. {@link #close} aborts it. */
+  public void start() throws IOException, InterruptedException {
+    lifecycle.start();
+  }
+
+  public BrokerLifecycle.State getState() {
+    return lifecycle.getState();
+  }
+
+  public ReplicaManager getReplicaManager() {
+    return replicas;
+  }
+
+  /** Shuts down in a controlled way and syncs every log. Call it before the Raft node closes. */
+  @Override
+  public void close() throws IOException {
+    boolean wasServing = lifecycle.getState() == BrokerLifecycle.State.RUNNING;
+    lifecycle.close();
+    try {
+      Thread.sleep(wasServing ? REDIRECTION_PERIOD_MS : 0);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+    server.close();
+    admin.close();
+    dataPlaneChannel.close();
+    replicas.close();
+  }
+
+  private final class Member implements BrokerLifecycle.Member {
+    @Override
+    public Map<Path, Uuid> getDirectoryIds() {
+      List<Uuid> online = replicas.getOnlineDirectoryIds();
+      return identities.entrySet().stream()
+          .filter(directory -> online.contains(directory.getValue().directoryId()))
+          .collect(
+              Collectors.toMap(Map.Entry::getKey, directory -> directory.getValue().directoryId()));
+    }
+
+    @Override
+    public List<Uuid> getOfflineDirectoryIds() {
+      return replicas.getOfflineDirectoryIds();
+    }
+
+    @Override
+    public long getPreviousEpoch() {
+      return replicas.getPreviousBrokerEpoch();
+    }
+
+    @Override
+    public void start(long brokerEpoch) throws IOException {
+      replicas.start(brokerEpoch);
+    }
+
+    @Override
+    public void applyMetadata(MetadataImage image) {
+      replicas.applyMetadata(image);
+    }
+
+    @Override
+    public void startServing() {
+      server.start();
+    }
+  }
+}

@@ -1,0 +1,152 @@
+package io.towline.broker.quota;
+
+import io.netty.util.AttributeKey;
+import io.towline.config.Config;
+import io.towline.metadata.MetadataImage;
+import io.towline.metadata.QuotaEntity;
+import io.towline.network.ApiRegistry;
+import io.towline.network.Exchange;
+import io.towline.network.Server;
+import io.towline.protocol.ApiKey;
+import io.towline.protocol.Request;
+import io.towline.protocol.Response;
+import io.towline.protocol.message.data.OffsetForLeaderEpochRequest;
+import io.towline.protocol.message.fetch.FetchRequest;
+import java.net.InetAddress;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Enforces client quotas around a server's handlers. A client over its quota is told for how long
+ * to pause, and its connection is not read meanwhile. Without quotas a request pays for one check.
+ */
+public final class ClientQuotas implements ApiRegistry {
+  private static final double NANOS_PER_TIME_UNIT = 1e7;
+
+  /** A connection that would wait longer for its address's quota is closed. */
+  private static final int MAX_CONNECTION_DELAY_MS = 1000;
+
+  private static final AttributeKey<Limits> LIMITS =
+      AttributeKey.valueOf(ClientQuotas.class, "limits");
+
+  private final Server server;
+  private final Supplier<MetadataImage> images;
+  private final QuotaLedger ledger;
+  private final QuotaLedger.@Nullable Limit brokerConnectionLimit;
+
+  /** One client's limits, cached on its connection until the quotas or its client id change. */
+  private record Limits(
+      Object quotas,
+      String clientId,
+      QuotaLedger.@Nullable Limit produce,
+      QuotaLedger.@Nullable Limit fetch,
+      QuotaLedger.@Nullable Limit time) {}
+
+  public ClientQuotas(Config config, Server server, Supplier<MetadataImage> images) {
+    this.server = server;
+    this.images = images;
+    ledger =
+        new QuotaLedger(
+            (double) Math.max(1, config.get(QuotaSettings.WINDOW_COUNT) - 1)
+                * config.get(QuotaSettings.WINDOW_SECONDS));
+    brokerConnectionLimit =
+        config
+            .find(QuotaSettings.MAX_CONNECTION_RATE)
+            .map(rate ->
+                new QuotaLedger.Limit(
+                    new QuotaLedger.Account(QuotaLedger.Kind.CONNECTIONS, null, null), rate))
+            .orElse(null);
+    server.setConnectionThrottle(this::chargeConnection);
+  }
+
+  @Override
+  public <Q extends Request<R>, R extends Response> void register(
+      Class<Q> requestType, Consumer<Exchange<Q, R>> handler) {
+    server.register(
+        requestType,
+        exchange -> {
+          var quotas = images.get().quotas();
+          if (quotas.isEmpty() || isReplication(exchange.request())) {
+            handler.accept(exchange);
+          } else {
+            handleWithLimits(exchange, handler, getLimits(exchange, quotas));
+          }
+        });
+  }
+
+  private <Q extends Request<R>, R extends Response> void handleWithLimits(
+      Exchange<Q, R> exchange, Consumer<Exchange<Q, R>> handler, Limits limits) {
+    QuotaLedger.Limit produceLimit = exchange.api() == ApiKey.PRODUCE ? limits.produce() : null;
+    QuotaLedger.Limit fetchLimit = exchange.api() == ApiKey.FETCH ? limits.fetch() : null;
+    if (produceLimit == null && fetchLimit == null && limits.time() == null) {
+      handler.accept(exchange);
+      return;
+    }
+    long startNanos = System.nanoTime();
+    // A request's own time is known only afterwards, so it delays the client's next one.
+    int throttleMs =
+        Math.max(
+            ledger.charge(produceLimit, exchange.frame().limit(), startNanos),
+            ledger.charge(limits.time(), 0, startNanos));
+    if (throttleMs > 0) {
+      exchange.connection().throttle(throttleMs);
+    }
+    handler.accept(
+        new ThrottledExchange<>(
+            exchange,
+            throttleMs,
+            sizeBytes -> ledger.charge(fetchLimit, sizeBytes, System.nanoTime())));
+    long endNanos = System.nanoTime();
+    ledger.charge(limits.time(), (double) (endNanos - startNanos) / NANOS_PER_TIME_UNIT, endNanos);
+  }
+
+  private static boolean isReplication(Request<?> request) {
+    return switch (request) {
+      case FetchRequest fetch -> fetch.replicaId() >= 0 || fetch.replicaState().replicaId() >= 0;
+      case OffsetForLeaderEpochRequest query -> query.replicaId() >= 0;
+      default -> false;
+    };
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Images share the quotas that did not change.
+  private static Limits getLimits(
+      Exchange<?, ?> exchange, Map<QuotaEntity, SortedMap<String, Double>> quotas) {
+    String clientId = Objects.toString(exchange.clientId(), "");
+    // Before SASL the principal is still anonymous, so the limits of that time are not kept.
+    var attribute = exchange.connection().attributes().attr(LIMITS);
+    Limits limits = attribute.get();
+    if (limits == null || limits.quotas() != quotas || !limits.clientId().equals(clientId)) {
+      String user = exchange.principal().name();
+      limits =
+          new Limits(
+              quotas,
+              clientId,
+              QuotaLedger.findLimit(quotas, QuotaLedger.Kind.PRODUCED_BYTES, user, clientId),
+              QuotaLedger.findLimit(quotas, QuotaLedger.Kind.FETCHED_BYTES, user, clientId),
+              QuotaLedger.findLimit(quotas, QuotaLedger.Kind.REQUEST_TIME, user, clientId));
+      attribute.set(exchange.api() == ApiKey.API_VERSIONS ? null : limits);
+    }
+    return limits;
+  }
+
+  private int chargeConnection(InetAddress address) {
+    var quotas = images.get().quotas();
+    QuotaLedger.Limit addressLimit =
+        quotas.isEmpty() ? null : QuotaLedger.findConnectionLimit(quotas, address);
+    long nowNanos = System.nanoTime();
+    int delayMs =
+        Math.max(
+            ledger.charge(addressLimit, 1, nowNanos),
+            ledger.charge(brokerConnectionLimit, 1, nowNanos));
+    if (delayMs <= MAX_CONNECTION_DELAY_MS) {
+      return delayMs;
+    }
+    ledger.charge(addressLimit, -1, nowNanos);
+    ledger.charge(brokerConnectionLimit, -1, nowNanos);
+    return -1;
+  }
+}

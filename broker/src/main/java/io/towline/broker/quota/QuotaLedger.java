@@ -1,0 +1,119 @@
+package io.towline.broker.quota;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.util.NetUtil;
+import io.towline.metadata.QuotaEntity;
+import io.towline.protocol.metadata.QuotaEntityPart;
+import java.net.InetAddress;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the quota that applies to a client and accounts for its use. Thread-safe. */
+final class QuotaLedger {
+  /** Clients choose their ids, so the number of buckets needs a bound. */
+  private static final int MAX_BUCKETS = 200_000;
+
+  private static final long SWEEP_INTERVAL_NANOS = SECONDS.toNanos(1);
+
+  /** What a quota limits, by its key in the metadata. */
+  enum Kind {
+    PRODUCED_BYTES("producer_byte_rate"),
+    FETCHED_BYTES("consumer_byte_rate"),
+    /** A unit is a hundredth of a second. */
+    REQUEST_TIME("request_percentage"),
+    CONNECTIONS("connection_creation_rate");
+
+    private final String key;
+
+    Kind(String key) {
+      this.key = key;
+    }
+  }
+
+  /** A rate, and the clients that share it: a null part is shared by all users or client ids. */
+  record Limit(Account account, double ratePerSecond) {}
+
+  record Account(Kind kind, @Nullable String userOrAddress, @Nullable String clientId) {}
+
+  private final double burstSeconds;
+  private final Map<Account, TokenBucket> buckets = new ConcurrentHashMap<>();
+  private final AtomicLong lastSweepNanos = new AtomicLong();
+
+  QuotaLedger(double burstSeconds) {
+    this.burstSeconds = burstSeconds;
+  }
+
+  /** Returns the most specific quota: a user's before a client id's, a name before the default. */
+  static @Nullable Limit findLimit(
+      Map<QuotaEntity, SortedMap<String, Double>> quotas, Kind kind, String user, String clientId) {
+    for (List<QuotaEntityPart> userPart : listCandidates(QuotaEntity.USER, user)) {
+      for (List<QuotaEntityPart> clientPart : listCandidates(QuotaEntity.CLIENT_ID, clientId)) {
+        Double rate =
+            findRate(quotas, kind, Stream.concat(userPart.stream(), clientPart.stream()).toList());
+        if (rate != null) {
+          return new Limit(
+              new Account(
+                  kind, userPart.isEmpty() ? null : user, clientPart.isEmpty() ? null : clientId),
+              rate);
+        }
+      }
+    }
+    return null;
+  }
+
+  static @Nullable Limit findConnectionLimit(
+      Map<QuotaEntity, SortedMap<String, Double>> quotas, InetAddress address) {
+    for (String name :
+        Arrays.asList(address.getHostAddress(), NetUtil.toAddressString(address), null)) {
+      Double rate =
+          findRate(quotas, Kind.CONNECTIONS, List.of(new QuotaEntityPart(QuotaEntity.IP, name)));
+      if (rate != null) {
+        return new Limit(new Account(Kind.CONNECTIONS, address.getHostAddress(), null), rate);
+      }
+    }
+    return null;
+  }
+
+  /** Returns the milliseconds for which the client must pause; 0 if {@code limit} is null. */
+  int charge(@Nullable Limit limit, double units, long nowNanos) {
+    return limit == null
+        ? 0
+        : getBucket(limit.account(), nowNanos).charge(units, limit.ratePerSecond(), nowNanos);
+  }
+
+  private TokenBucket getBucket(Account account, long nowNanos) {
+    TokenBucket bucket = buckets.get(account);
+    if (bucket != null) {
+      return bucket;
+    }
+    if (buckets.size() >= MAX_BUCKETS
+        && Math.abs(nowNanos - lastSweepNanos.get()) > SWEEP_INTERVAL_NANOS) {
+      lastSweepNanos.set(nowNanos);
+      buckets.values().removeIf(candidate -> candidate.isFull(nowNanos));
+    }
+    // Past the bound, further clients share one bucket rather than escape their quota.
+    return buckets.computeIfAbsent(
+        buckets.size() < MAX_BUCKETS ? account : new Account(account.kind(), "", ""),
+        _ -> new TokenBucket(burstSeconds, nowNanos));
+  }
+
+  private static List<List<QuotaEntityPart>> listCandidates(String type, String name) {
+    return List.of(
+        List.of(new QuotaEntityPart(type, name)),
+        List.of(new QuotaEntityPart(type, null)),
+        List.of());
+  }
+
+  private static @Nullable Double findRate(
+      Map<QuotaEntity, SortedMap<String, Double>> quotas, Kind kind, List<QuotaEntityPart> parts) {
+    SortedMap<String, Double> values = quotas.get(new QuotaEntity(parts));
+    return values == null ? null : values.get(kind.key);
+  }
+}

@@ -1,0 +1,169 @@
+package io.towline.broker.quota;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.EventLoop;
+import io.towline.network.Caller;
+import io.towline.network.Connection;
+import io.towline.network.Endpoint;
+import io.towline.network.Exchange;
+import io.towline.protocol.Api;
+import io.towline.protocol.ApiKey;
+import io.towline.protocol.Codec;
+import io.towline.protocol.Request;
+import io.towline.protocol.Response;
+import io.towline.protocol.message.fetch.FetchResponse;
+import java.lang.reflect.RecordComponent;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An exchange whose response is charged to a quota and reports the client's pause.
+ *
+ * @param requestThrottleMs the pause that the request has already caused
+ * @param responseCharger charges a response's size in bytes, and returns the pause for that
+ */
+record ThrottledExchange<Q extends Request<R>, R extends Response>(
+    Exchange<Q, R> delegate, int requestThrottleMs, IntUnaryOperator responseCharger)
+    implements Exchange<Q, R> {
+  private static final String THROTTLE_FIELD = "throttleTimeMs";
+
+  @Override
+  public void sendResponse(R response) {
+    int throttleMs =
+        chargeResponse(response instanceof FetchResponse fetch ? measureRecords(fetch) : 0);
+    delegate.sendResponse(throttleMs == 0 ? response : setThrottleTime(response, throttleMs));
+  }
+
+  @Override
+  public void sendEncodedResponse(ByteBuf body) {
+    int throttleMs = chargeResponse(body.readableBytes());
+    if (throttleMs == 0) {
+      delegate.sendEncodedResponse(body);
+      return;
+    }
+    var bytes = ByteBuffer.wrap(ByteBufUtil.getBytes(body));
+    body.release();
+    delegate.sendResponse(setThrottleTime(getCodec().decode(bytes, version()), throttleMs));
+  }
+
+  private int chargeResponse(int sizeBytes) {
+    int throttleMs = responseCharger.applyAsInt(sizeBytes);
+    if (throttleMs > 0) {
+      connection().throttle(throttleMs);
+    }
+    return Math.max(throttleMs, requestThrottleMs);
+  }
+
+  private static int measureRecords(FetchResponse response) {
+    int sizeBytes = 0;
+    for (var topic : response.responses()) {
+      for (var partition : topic.partitions()) {
+        sizeBytes += partition.records() == null ? 0 : partition.records().sizeBytes();
+      }
+    }
+    return sizeBytes;
+  }
+
+  /** Copies any response. Reflection is cheap enough for a client that is about to pause. */
+  private R setThrottleTime(R response, int throttleMs) {
+    Class<R> type = getCodec().type();
+    RecordComponent[] components = type.getRecordComponents();
+    var values = new Object[components.length];
+    try {
+      for (int index = 0; index < values.length; index++) {
+        Object value = components[index].getAccessor().invoke(response);
+        values[index] =
+            components[index].getName().equals(THROTTLE_FIELD)
+                ? (Object) Math.max(throttleMs, (int) value)
+                : value;
+      }
+      return type.getConstructor(
+              Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new))
+          .newInstance(values);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError(type + " is not a public record", e);
+    }
+  }
+
+  private Codec<R> getCodec() {
+    return Api.forRequest(request()).responseCodec();
+  }
+
+  @Override
+  public Q request() {
+    return delegate.request();
+  }
+
+  @Override
+  public ApiKey api() {
+    return delegate.api();
+  }
+
+  @Override
+  public short version() {
+    return delegate.version();
+  }
+
+  @Override
+  public int correlationId() {
+    return delegate.correlationId();
+  }
+
+  @Override
+  public @Nullable String clientId() {
+    return delegate.clientId();
+  }
+
+  @Override
+  public ByteBuffer frame() {
+    return delegate.frame();
+  }
+
+  @Override
+  public Caller caller() {
+    return delegate.caller();
+  }
+
+  @Override
+  public Endpoint listener() {
+    return delegate.listener();
+  }
+
+  @Override
+  public Connection connection() {
+    return delegate.connection();
+  }
+
+  @Override
+  public boolean isForwarded() {
+    return delegate.isForwarded();
+  }
+
+  @Override
+  public EventLoop eventLoop() {
+    return delegate.eventLoop();
+  }
+
+  @Override
+  public void sendNotController(R response) {
+    delegate.sendNotController(response);
+  }
+
+  @Override
+  public void setWriteListener(Runnable listener) {
+    delegate.setWriteListener(listener);
+  }
+
+  @Override
+  public void sendNoResponse() {
+    delegate.sendNoResponse();
+  }
+
+  @Override
+  public void closeConnection() {
+    delegate.closeConnection();
+  }
+}

@@ -1,0 +1,41 @@
+package io.towline.broker.quota;
+
+/** A rate limit that may go into debt. Time is an input. Thread-safe. */
+final class TokenBucket {
+  private static final double NANOS_PER_SECOND = 1e9;
+  private static final double MILLIS_PER_SECOND = 1e3;
+
+  private final double burstSeconds;
+
+  /** The units that have been used and not yet paid off at the quota's rate. */
+  private double usedUnits;
+
+  private double unitsPerSecond;
+  private long updateTimeNanos;
+
+  TokenBucket(double burstSeconds, long nowNanos) {
+    this.burstSeconds = burstSeconds;
+    updateTimeNanos = nowNanos;
+  }
+
+  /** Uses {@code units}, or returns them if negative, and gives the time until the debt is paid. */
+  synchronized int charge(double units, double ratePerSecond, long nowNanos) {
+    unitsPerSecond = ratePerSecond;
+    refill(nowNanos);
+    usedUnits += units;
+    return (int)
+        Math.ceil(Math.max(0, usedUnits / unitsPerSecond - burstSeconds) * MILLIS_PER_SECOND);
+  }
+
+  /** Whether a new bucket would behave the same. */
+  synchronized boolean isFull(long nowNanos) {
+    refill(nowNanos);
+    return usedUnits <= 0;
+  }
+
+  private void refill(long nowNanos) {
+    long elapsedNanos = Math.max(0, nowNanos - updateTimeNanos);
+    usedUnits = Math.max(0, usedUnits - unitsPerSecond * (double) elapsedNanos / NANOS_PER_SECOND);
+    updateTimeNanos += elapsedNanos;
+  }
+}

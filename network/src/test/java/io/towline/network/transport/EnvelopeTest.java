@@ -1,0 +1,121 @@
+package io.towline.network.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.network.Authorizer;
+import io.towline.network.Caller;
+import io.towline.network.Envelopes;
+import io.towline.network.RequestSender;
+import io.towline.network.sasl.CredentialStore;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Principal;
+import io.towline.protocol.acl.AclOperation;
+import io.towline.protocol.acl.ResourceType;
+import io.towline.protocol.message.client.DescribeClusterRequestBuilder;
+import io.towline.protocol.message.common.EnvelopeRequest;
+import io.towline.protocol.message.common.EnvelopeRequestBuilder;
+import io.towline.protocol.message.topic.CreateTopicsRequest;
+import io.towline.protocol.message.topic.CreateTopicsRequestBuilder;
+import io.towline.protocol.message.topic.CreateTopicsResponse;
+import java.net.InetAddress;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+final class EnvelopeTest {
+  private static final Caller CLIENT =
+      new Caller(
+          new Principal("User", "alice", true),
+          InetAddress.ofLiteral("192.0.2.7"),
+          Authorizer.DISABLED);
+  private static final byte[] CREATE_TOPICS =
+      RawClient.encode(new CreateTopicsRequestBuilder().build(), 7, 42);
+
+  @Test
+  void handlesTheInnerRequestAsTheForwardedCaller() throws Exception {
+    try (var node = new TestNode(Map.of())) {
+      var requests = node.collect(CreateTopicsRequest.class);
+      node.server.serveEnvelopes();
+      RequestSender sender = node.start().createSender();
+      var response = sender.send(wrap(CREATE_TOPICS), TestNode.TIMEOUT_MS);
+      var inner = requests.take();
+      assertThat(inner.caller()).isEqualTo(CLIENT);
+      assertThat(inner.isForwarded()).isTrue();
+      inner.sendResponse(new CreateTopicsResponse(5, List.of()));
+      assertThat(HexFormat.of().formatHex(response.join().responseData()))
+          .isEqualTo("0000002a00" + "000000050100");
+
+      response = sender.send(wrap(CREATE_TOPICS), TestNode.TIMEOUT_MS);
+      requests.take().sendNotController(new CreateTopicsResponse(0, List.of()));
+      assertThat(response.join().errorCode()).isEqualTo(ErrorCode.NOT_CONTROLLER.code());
+      assertThat(response.join().responseData()).isNull();
+    }
+  }
+
+  @Test
+  void refusesInvalidEnvelopes() {
+    try (var node = new TestNode(Map.of())) {
+      var requests = node.collect(CreateTopicsRequest.class);
+      node.server.serveEnvelopes();
+      RequestSender sender = node.start().createSender();
+      EnvelopeRequest valid = wrap(CREATE_TOPICS);
+      assertThat(
+              getError(
+                  sender,
+                  wrap(RawClient.encode(new DescribeClusterRequestBuilder().build(), 0, 0))))
+          .isEqualTo(ErrorCode.INVALID_REQUEST);
+      assertThat(getError(sender, wrap(Arrays.copyOf(CREATE_TOPICS, 20))))
+          .isEqualTo(ErrorCode.UNSUPPORTED_VERSION);
+      assertThat(
+              getError(sender, new EnvelopeRequestBuilder(valid).setRequestPrincipal(null).build()))
+          .isEqualTo(ErrorCode.PRINCIPAL_DESERIALIZATION_FAILURE);
+      assertThat(
+              getError(
+                  sender,
+                  new EnvelopeRequestBuilder(valid).setClientHostAddress(new byte[3]).build()))
+          .isEqualTo(ErrorCode.INVALID_REQUEST);
+      assertThat(requests).isEmpty();
+    }
+  }
+
+  @Test
+  void needsClusterActionForTheConnectionItself() {
+    var onlyAlice =
+        new Authorizer() {
+          @Override
+          public boolean isAllowed(
+              Principal principal,
+              InetAddress address,
+              AclOperation operation,
+              ResourceType type,
+              String name) {
+            return principal.name().equals("alice");
+          }
+
+          @Override
+          public boolean isAllowedOnAny(
+              Principal principal, InetAddress address, AclOperation operation, ResourceType type) {
+            return false;
+          }
+        };
+    try (var node = new TestNode(Map.of(), CredentialStore.EMPTY, onlyAlice)) {
+      node.collect(CreateTopicsRequest.class);
+      node.server.serveEnvelopes();
+      assertThat(getError(node.start().createSender(), wrap(CREATE_TOPICS)))
+          .isEqualTo(ErrorCode.CLUSTER_AUTHORIZATION_FAILED);
+    }
+  }
+
+  private static EnvelopeRequest wrap(byte[] frame) {
+    return Envelopes.wrap(ByteBuffer.wrap(frame).position(Integer.BYTES), CLIENT);
+  }
+
+  private static ErrorCode getError(RequestSender sender, EnvelopeRequest request) {
+    return ErrorCode.forCode(sender.send(request, TestNode.TIMEOUT_MS).join().errorCode());
+  }
+}

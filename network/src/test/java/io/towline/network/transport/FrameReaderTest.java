@@ -1,0 +1,55 @@
+package io.towline.network.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.towline.protocol.MalformedInputException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Optional;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class FrameReaderTest {
+  private static final int MAX_BYTES = 100 << 20;
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 1000, 1 << 20})
+  void reassemblesFramesFromAnySplit(int chunkBytes) {
+    var random = new Random(chunkBytes);
+    var expected = new ArrayList<ByteBuffer>();
+    ByteBuf stream = Unpooled.buffer();
+    for (int size : new int[] {0, 1, 70_000, 5, 9000}) {
+      byte[] frame = new byte[size];
+      random.nextBytes(frame);
+      expected.add(ByteBuffer.wrap(frame));
+      stream.writeInt(size).writeBytes(frame);
+    }
+    var reader = new FrameReader(new MemoryBudget(70_000));
+    var frames = new ArrayList<ByteBuffer>();
+    while (stream.isReadable()) {
+      for (ByteBuf chunk = stream.readSlice(Math.min(chunkBytes, stream.readableBytes()));
+          chunk.isReadable(); ) {
+        Optional.ofNullable(reader.readFrame(chunk, MAX_BYTES)).ifPresent(frames::add);
+      }
+    }
+    assertThat(frames).isEqualTo(expected);
+  }
+
+  @Test
+  void reservesMemoryForTheBytesReceivedAndNotTheDeclaredSize() {
+    var budget = new MemoryBudget(100_000);
+    var reader = new FrameReader(budget);
+    assertThat(reader.readFrame(Unpooled.buffer().writeInt(MAX_BYTES).writeZero(10_000), MAX_BYTES))
+        .isNull();
+    assertThatThrownBy(() -> reader.readFrame(Unpooled.buffer().writeZero(50_000), MAX_BYTES))
+        .isInstanceOf(MalformedInputException.class)
+        .hasMessageContaining("towline.network.max.incomplete.request.bytes");
+    reader.reset();
+    assertThat(budget.tryReserve(100_000)).isTrue();
+  }
+}

@@ -1,0 +1,110 @@
+package io.towline.network.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.config.NodeSettings.Role;
+import io.towline.network.ConnectionException;
+import io.towline.network.ConnectionException.Reason;
+import io.towline.network.RequestSender;
+import io.towline.network.VersionRange;
+import io.towline.protocol.message.client.MetadataRequestBuilder;
+import io.towline.protocol.message.data.ProduceRequest;
+import io.towline.protocol.message.data.ProduceRequestBuilder;
+import java.io.DataInputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+final class SenderTest {
+  private static final ProduceRequest PRODUCE = new ProduceRequestBuilder().build();
+
+  @Test
+  void reportsRefusalAndConnectsOnceTheServerIsUp() {
+    try (var node = new TestNode(Map.of())) {
+      RequestSender sender = node.createSender();
+      assertThat(TestNode.getFailure(sender).reason()).isEqualTo(Reason.REFUSED);
+      assertThat(
+              TestNode.getFailure(node.network.probe(TestNode.HOST, node.port, TestNode.TIMEOUT_MS))
+                  .reason())
+          .isEqualTo(Reason.REFUSED);
+      node.start().network.probe(TestNode.HOST, node.port, TestNode.TIMEOUT_MS).join();
+      assertThat(TestNode.getPrincipal(sender)).isEqualTo("User:ANONYMOUS");
+    }
+  }
+
+  @Test
+  void reportsAResetWithNoRequestInFlight() throws Exception {
+    try (var node = new TestNode(Map.of()).start()) {
+      var failures = new LinkedBlockingQueue<ConnectionException>();
+      TestNode.getPrincipal(
+          node.network
+              .createClient(Role.CONTROLLER, "test")
+              .createSender(
+                  "localhost", node.port, node.network.eventLoops().next(), failures::add));
+      node.server.close();
+      assertThat(failures.take().reason()).isEqualTo(Reason.RESET);
+    }
+  }
+
+  @Test
+  void failsEveryRequestOfAConnectionOnATimeoutAndReconnects() {
+    try (var node = new TestNode(Map.of())) {
+      node.collect(ProduceRequest.class);
+      RequestSender sender = node.start().createSender();
+      var longWait = sender.send(PRODUCE, Integer.MAX_VALUE);
+      assertThat(TestNode.getFailure(sender.send(PRODUCE, 50)).reason())
+          .isEqualTo(Reason.TIMED_OUT);
+      assertThat(TestNode.getFailure(longWait).reason()).isEqualTo(Reason.TIMED_OUT);
+      assertThat(TestNode.getPrincipal(sender)).isEqualTo("User:ANONYMOUS");
+    }
+  }
+
+  @Test
+  void selectsTheHighestAcceptableVersionOrFailsLocally() throws Exception {
+    try (var node = new TestNode(Map.of())) {
+      var produces = node.collect(ProduceRequest.class);
+      RequestSender sender = node.start().createSender();
+      assertThat(
+              TestNode.getFailure(
+                      sender.send(PRODUCE, VersionRange.atLeast(99), TestNode.TIMEOUT_MS))
+                  .reason())
+          .isEqualTo(Reason.UNSUPPORTED_VERSION);
+      assertThat(
+              TestNode.getFailure(
+                      sender.send(new MetadataRequestBuilder().build(), TestNode.TIMEOUT_MS))
+                  .reason())
+          .isEqualTo(Reason.UNSUPPORTED_VERSION);
+      var response = sender.send(PRODUCE, new VersionRange(0, 8), TestNode.TIMEOUT_MS);
+      assertThat(produces.take().version()).isEqualTo((short) 8);
+      sender.close();
+      assertThat(TestNode.getFailure(response).reason()).isEqualTo(Reason.CLOSED);
+    }
+  }
+
+  @Test
+  void repeatsApiVersionsInTheVersionThatAnOlderServerNames() throws Exception {
+    try (var node = new TestNode(Map.of());
+        var oldServer = new ServerSocket(node.port, 1, InetAddress.getLoopbackAddress())) {
+      var _ = node.createSender().send(PRODUCE, TestNode.TIMEOUT_MS);
+      try (Socket socket = oldServer.accept()) {
+        var input = new DataInputStream(socket.getInputStream());
+        assertThat(ByteBuffer.wrap(input.readNBytes(input.readInt())).getShort(2))
+            .isEqualTo((short) 5);
+        socket
+            .getOutputStream()
+            .write(
+                HexFormat.of()
+                    .parseHex("00000010" + "00000000" + "0023" + "00000001" + "001200000004"));
+        assertThat(ByteBuffer.wrap(input.readNBytes(input.readInt())).getShort(2))
+            .isEqualTo((short) 4);
+      }
+    }
+  }
+}

@@ -1,0 +1,263 @@
+package io.towline.network.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.EventLoop;
+import io.towline.config.ConfigException;
+import io.towline.network.ConnectionException.Reason;
+import io.towline.network.Exchange;
+import io.towline.network.RequestSender;
+import io.towline.protocol.ApiKey;
+import io.towline.protocol.message.client.DescribeClusterRequest;
+import io.towline.protocol.message.client.DescribeClusterRequestBuilder;
+import io.towline.protocol.message.client.MetadataRequest;
+import io.towline.protocol.message.client.MetadataRequestBuilder;
+import io.towline.protocol.message.client.MetadataResponseBuilder;
+import io.towline.protocol.message.data.ProduceRequest;
+import io.towline.protocol.message.data.ProduceRequestBuilder;
+import io.towline.protocol.message.data.ProduceResponse;
+import io.towline.protocol.message.data.ProduceResponseBuilder;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(60)
+final class ServerTest {
+  private static final ProduceRequest PRODUCE = new ProduceRequestBuilder().build();
+  private static final ProduceResponse PRODUCED = new ProduceResponseBuilder().build();
+  private static final DescribeClusterRequest DESCRIBE =
+      new DescribeClusterRequestBuilder().build();
+
+  @Test
+  void handlesPipelinedProducesTogetherAndAnswersInOrder() throws Exception {
+    try (var node = new TestNode(Map.of())) {
+      var produces = node.collect(ProduceRequest.class);
+      try (var client = new RawClient(node.start().port)) {
+        client.write(
+            RawClient.encode(PRODUCE, 9, 1),
+            RawClient.encode(PRODUCE, 9, 2),
+            RawClient.encode(PRODUCE, 9, 3),
+            RawClient.encode(DESCRIBE, 0, 4));
+        var first = produces.take();
+        var second = produces.take();
+        produces.take().sendResponse(PRODUCED);
+        second.sendNoResponse();
+        assertThat(node.network.getStatus().requestCounts())
+            .containsEntry(ApiKey.DESCRIBE_CLUSTER, 0L);
+        first.sendResponse(PRODUCED);
+        assertThat(
+                List.of(
+                    client.readFrame().getInt(),
+                    client.readFrame().getInt(),
+                    client.readFrame().getInt()))
+            .containsExactly(1, 3, 4);
+      }
+    }
+  }
+
+  @Test
+  void holdsProducesBeyondThePipelineLimit() throws Exception {
+    try (var node = new TestNode(Map.of("towline.network.max.pipelined.requests", "2"))) {
+      var produces = node.collect(ProduceRequest.class);
+      try (var client = new RawClient(node.start().port)) {
+        client.write(
+            RawClient.encode(PRODUCE, 9, 1),
+            RawClient.encode(PRODUCE, 9, 2),
+            RawClient.encode(PRODUCE, 9, 3));
+        var first = produces.take();
+        produces.take().eventLoop().submit(() -> {}).sync();
+        assertThat(produces).isEmpty();
+        first.sendResponse(PRODUCED);
+        assertThat(produces.take().correlationId()).isEqualTo(3);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ffffffff", // A negative size.
+        "7fffffff", // A size above the limit.
+        "00000000", // No header.
+        "0000000a7fff000000000001ffff", // An unknown API.
+        "0000000b003c006300000001ffff00", // An unknown version.
+        "0000000b003c000000000001ffff00" // No body.
+      })
+  void closesOnlyTheConnectionOfAMalformedRequest(String hex) throws Exception {
+    try (var node = new TestNode(Map.of()).start();
+        var healthy = new RawClient(node.port);
+        var broken = new RawClient(node.port)) {
+      broken.write(HexFormat.of().parseHex(hex));
+      assertThat(broken.isClosedByServer()).isTrue();
+      assertThat(healthy.send(DESCRIBE, 2).clusterId()).isEqualTo("User:ANONYMOUS");
+      assertThat(node.network.getStatus().malformedRequestCount()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void answersATooNewApiVersionsInVersionZero() throws Exception { // franz-go#1011
+    try (var node = new TestNode(Map.of()).start();
+        var client = new RawClient(node.port)) {
+      client.write(HexFormat.of().parseHex("0000000c0012006300000007ffff0055"));
+      assertThat(HexFormat.of().formatHex(client.readFrame().array()))
+          .isEqualTo("00000007" + "0023" + "00000001" + "001200000005");
+      assertThat(client.send(RequestSender.VERSIONS_REQUEST, 5).errorCode()).isZero();
+    }
+  }
+
+  @Test
+  void closesTheConnectionWhenAHandlerThrows() throws Exception {
+    try (var node = new TestNode(Map.of())) {
+      node.server.register(
+          ProduceRequest.class,
+          _ -> {
+            throw new IllegalStateException("expected by the test");
+          });
+      RequestSender sender = node.start().createSender();
+      assertThat(TestNode.getFailure(sender.send(PRODUCE, TestNode.TIMEOUT_MS)).reason())
+          .isEqualTo(Reason.RESET);
+      assertThat(TestNode.getPrincipal(sender)).isEqualTo("User:ANONYMOUS");
+    }
+  }
+
+  @Test
+  void sendsAFileRegionAndLeavesTheFileOpen(@TempDir Path directory) throws Exception {
+    try (var node = new TestNode(Map.of())) {
+      FileTransfer.verify(node, directory);
+    }
+  }
+
+  @Test
+  void stopsHandlingRequestsOfAClientThatDoesNotRead() throws Exception {
+    try (var node = new TestNode(Map.of())) {
+      var requests = node.collect(MetadataRequest.class);
+      byte[] request = RawClient.encode(new MetadataRequestBuilder().build(), 1, 0);
+      ByteBuf body = Unpooled.directBuffer().writeZero(64 << 20);
+      var written = new CountDownLatch(1);
+      try (var client = new RawClient(node.start().port)) {
+        client.write(request, request);
+        var first = requests.take();
+        first.setWriteListener(written::countDown);
+        first.sendEncodedResponse(body);
+        first.eventLoop().submit(() -> {}).sync();
+        first.eventLoop().submit(() -> {}).sync();
+        assertThat(requests).isEmpty();
+        assertThat(written.getCount()).isEqualTo(1);
+        client.readFrame();
+        written.await();
+        assertThat(requests.take()).isNotNull();
+        assertThat(body.refCnt()).isZero();
+      }
+    }
+  }
+
+  @Test
+  void releasesAResponseWhoseConnectionHasClosed() throws Exception {
+    try (var node = new TestNode(Map.of())) {
+      var produces = node.collect(ProduceRequest.class);
+      var closed = new CountDownLatch(1);
+      Exchange<ProduceRequest, ProduceResponse> exchange;
+      try (var client = new RawClient(node.start().port)) {
+        client.write(RawClient.encode(PRODUCE, 9, 1));
+        exchange = produces.take();
+        exchange.connection().addCloseListener(closed::countDown);
+      }
+      closed.await();
+      var written = new CountDownLatch(1);
+      ByteBuf body = Unpooled.buffer().writeInt(0);
+      exchange.setWriteListener(written::countDown);
+      exchange.sendEncodedResponse(body);
+      written.await();
+      assertThat(body.refCnt()).isZero();
+    }
+  }
+
+  @Test
+  void movesAConnectionBetweenEventLoopsWithoutLosingRequests() throws Exception {
+    try (var node = new TestNode(Map.of())) {
+      List<EventLoop> loops =
+          List.of(
+              node.network.createEventLoops("first", 1).next(),
+              node.network.createEventLoops("second", 1).next());
+      var threadNames = new CopyOnWriteArrayList<String>();
+      node.server.register(
+          MetadataRequest.class,
+          exchange -> {
+            threadNames.add(Thread.currentThread().getName());
+            exchange.connection().moveTo(loops.get(threadNames.size() % 2));
+            exchange.sendResponse(new MetadataResponseBuilder().build());
+          });
+      RequestSender sender = node.start().createSender();
+      IntStream.range(0, 500)
+          .mapToObj(_ -> sender.send(new MetadataRequestBuilder().build(), TestNode.TIMEOUT_MS))
+          .toList()
+          .forEach(CompletableFuture::join);
+      for (int index = 0; index < 100; index++) {
+        sender.send(new MetadataRequestBuilder().build(), TestNode.TIMEOUT_MS).join();
+      }
+      assertThat(threadNames.subList(1, 600))
+          .isEqualTo(
+              IntStream.range(1, 600)
+                  .mapToObj(index -> index % 2 == 0 ? "first-0" : "second-0")
+                  .toList());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "max.connections",
+        "max.connections.per.ip",
+        "listener.name.controller.max.connections"
+      })
+  void rejectsConnectionsBeyondALimit(String key) throws Exception {
+    try (var node = new TestNode(Map.of(key, "1")).start();
+        var admitted = new RawClient(node.port)) {
+      admitted.send(DESCRIBE, 2);
+      try (var rejected = new RawClient(node.port)) {
+        assertThat(rejected.isClosedByServer()).isTrue();
+      }
+      assertThat(admitted.send(DESCRIBE, 2).errorCode()).isZero();
+      assertThat(node.network.getStatus().rejectedConnectionCount()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void closesAnIdleConnectionButNotOneThatAwaitsAResponse() throws Exception {
+    try (var node = new TestNode(Map.of("connections.max.idle.ms", "1000"))) {
+      var produces = node.collect(ProduceRequest.class);
+      try (var waiting = new RawClient(node.start().port)) {
+        waiting.write(RawClient.encode(PRODUCE, 9, 1));
+        var exchange = produces.take();
+        try (var idle = new RawClient(node.port)) {
+          assertThat(idle.isClosedByServer()).isTrue();
+        }
+        exchange.sendResponse(PRODUCED);
+        assertThat(waiting.readFrame().getInt()).isEqualTo(1);
+      }
+    }
+  }
+
+  @Test
+  void namesTheListenerThatCannotBeBound() {
+    try (var first = new TestNode(Map.of()).start();
+        var second = new TestNode(Map.of("listeners", "CONTROLLER://127.0.0.1:" + first.port))) {
+      assertThatThrownBy(second::start)
+          .isInstanceOf(ConfigException.class)
+          .hasMessageContaining("cannot bind CONTROLLER://127.0.0.1:" + first.port);
+    }
+  }
+}

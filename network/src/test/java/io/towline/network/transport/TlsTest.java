@@ -1,0 +1,260 @@
+package io.towline.network.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.channel.EventLoop;
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.X509Bundle;
+import io.towline.config.Config;
+import io.towline.config.ConfigException;
+import io.towline.network.ConnectionException.Reason;
+import io.towline.network.RequestSender;
+import io.towline.protocol.ApiKey;
+import io.towline.protocol.message.client.MetadataRequest;
+import io.towline.protocol.message.client.MetadataRequestBuilder;
+import io.towline.protocol.message.client.MetadataResponseBuilder;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.KeyStore;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(60)
+final class TlsTest {
+  private static final String PASSWORD = "store-secret";
+  private final Instant expiry =
+      Instant.now().plus(Duration.ofDays(1)).truncatedTo(ChronoUnit.SECONDS);
+
+  private final X509Bundle authority = createAuthority();
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"JKS", "PKCS12", "PEM", "inline"})
+  void authenticatesBothSidesWithEveryStoreFormat(String format) throws Exception {
+    try (var node = new TestNode(createConfig(format, issue("node", TestNode.HOST))).start()) {
+      assertThat(TestNode.getPrincipal(node.createSender())).isEqualTo("User:CN=node,O=Towline");
+      assertThat(node.network.getStatus().certificateExpiries())
+          .isEqualTo(Map.of("CONTROLLER", expiry));
+    }
+  }
+
+  @Test
+  void sendsFileRegionsThroughTls() throws Exception {
+    try (var node = new TestNode(createConfig("PEM", issue("node", TestNode.HOST)))) {
+      FileTransfer.verify(node, directory);
+    }
+  }
+
+  @Test
+  void keepsItsSessionWhenAConnectionMoves() throws Exception {
+    try (var node = new TestNode(createConfig("PEM", issue("node", TestNode.HOST)))) {
+      EventLoop target = node.network.createEventLoops("target", 1).next();
+      node.server.register(
+          MetadataRequest.class,
+          exchange -> {
+            exchange.connection().moveTo(target);
+            exchange.sendResponse(
+                new MetadataResponseBuilder()
+                    .setClusterId(Thread.currentThread().getName())
+                    .build());
+          });
+      RequestSender sender = node.start().createSender();
+      sender.send(new MetadataRequestBuilder().build(), TestNode.TIMEOUT_MS).join();
+      assertThat(
+              sender
+                  .send(new MetadataRequestBuilder().build(), TestNode.TIMEOUT_MS)
+                  .join()
+                  .clusterId())
+          .isEqualTo("target-0");
+    }
+  }
+
+  @Test
+  void appliesListenerPrefixedMappingRules() throws Exception {
+    Map<String, String> config = createConfig("PEM", issue("node", TestNode.HOST));
+    config.put("ssl.principal.mapping.rules", "RULE:.*/unprefixed/");
+    config.put("listener.name.controller.ssl.principal.mapping.rules", "RULE:^CN=(.*?),.*$/$1/U");
+    try (var node = new TestNode(config).start()) {
+      assertThat(TestNode.getPrincipal(node.createSender())).isEqualTo("User:NODE");
+    }
+  }
+
+  @Test
+  void closesAConnectionWhoseSubjectMatchesNoRule() throws Exception {
+    Map<String, String> config = createConfig("PEM", issue("node", TestNode.HOST));
+    config.put("ssl.principal.mapping.rules", "RULE:^CN=other$/other/");
+    try (var node = new TestNode(config).start()) {
+      TestNode.getFailure(node.createSender());
+      assertThat(node.network.getStatus().requestCounts()).containsEntry(ApiKey.API_VERSIONS, 0L);
+    }
+  }
+
+  @Test
+  void checksTheHostNameUnlessThatIsTurnedOff() throws Exception {
+    Map<String, String> config = createConfig("PEM", issue("node", "127.0.0.2"));
+    try (var node = new TestNode(config).start()) {
+      assertThat(TestNode.getFailure(node.createSender()).reason())
+          .isEqualTo(Reason.AUTHENTICATION_FAILED);
+    }
+    config.put("ssl.endpoint.identification.algorithm", "");
+    try (var node = new TestNode(config).start()) {
+      assertThat(TestNode.getPrincipal(node.createSender())).startsWith("User:CN=node");
+    }
+  }
+
+  @Test
+  void servesNeitherPlaintextNorAClientWithoutATrustedCertificate() throws Exception {
+    X509Bundle stranger =
+        new CertificateBuilder().subject("CN=stranger").buildIssuedBy(createAuthority());
+    var trusting =
+        Map.of(
+            "security.protocol",
+            "SSL",
+            "ssl.truststore.certificates",
+            authority.getCertificatePEM());
+    var clients =
+        List.of(
+            new Config("plaintext", Map.of()),
+            new Config("anonymous", trusting),
+            new Config("stranger", trusting)
+                .withOverrides(
+                    Map.of(
+                        "ssl.keystore.key",
+                        stranger.getPrivateKeyPEM(),
+                        "ssl.keystore.certificate.chain",
+                        stranger.getCertificatePEM())));
+    try (var node = new TestNode(createConfig("PEM", issue("node", TestNode.HOST))).start()) {
+      for (Config config : clients) {
+        try (var client = new ClientNetwork(config)) {
+          TestNode.getFailure(client.createClient("test").createSender(TestNode.HOST, node.port));
+        }
+      }
+      assertThat(node.network.getStatus().requestCounts()).containsEntry(ApiKey.API_VERSIONS, 0L);
+    }
+  }
+
+  @Test
+  void reloadsAChangedKeyStoreAndSurvivesABrokenOne() throws Exception {
+    Map<String, String> config = createConfig("PKCS12", issue("old", TestNode.HOST));
+    config.put("towline.ssl.reload.check.interval.ms", "10");
+    try (var node = new TestNode(config).start()) {
+      RequestSender established = node.createSender();
+      TestNode.getPrincipal(established);
+      Files.writeString(Path.of(config.get("ssl.keystore.location")), "truncated");
+      assertThatThrownBy(() -> node.network.validate(node.createConfig(config)))
+          .hasMessageContaining("ssl.keystore.location");
+      assertThat(TestNode.getPrincipal(node.createSender())).startsWith("User:CN=old");
+      createConfig("PKCS12", issue("new", TestNode.HOST));
+      while (!TestNode.getPrincipal(node.createSender()).startsWith("User:CN=new")) {
+        Thread.sleep(10);
+      }
+      assertThat(TestNode.getPrincipal(established)).startsWith("User:CN=old");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "ssl.keystore.password, wrong, ssl.keystore.location",
+    "ssl.keystore.location, '', needs a key store",
+    "ssl.truststore.location, /nonexistent, ssl.truststore.location",
+    "ssl.enabled.protocols, TLSv9, TLSv9",
+    "ssl.client.auth, yes, expected required",
+    "listener.name.controller.ssl.engine.factory.class, example.Factory, plug-ins",
+    "principal.builder.class, example.Builder, plug-ins"
+  })
+  void refusesToStartWithAnUnusableSetting(String key, String value, String expectedMessage)
+      throws Exception {
+    Map<String, String> config = createConfig("JKS", issue("node", TestNode.HOST));
+    config.put(key, value);
+    assertThatThrownBy(() -> new TestNode(config))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContaining(expectedMessage)
+        .hasMessageNotContaining(PASSWORD);
+  }
+
+  private X509Bundle createAuthority() {
+    try {
+      return new CertificateBuilder()
+          .subject("CN=authority")
+          .setIsCertificateAuthority(true)
+          .notAfter(expiry.plusSeconds(1000))
+          .buildSelfSigned();
+    } catch (Exception e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private X509Bundle issue(String name, String address) throws Exception {
+    return new CertificateBuilder()
+        .subject("CN=" + name + ",O=Towline")
+        .addSanIpAddress(address)
+        .notAfter(expiry)
+        .buildIssuedBy(authority);
+  }
+
+  private Map<String, String> createConfig(String format, X509Bundle identity) throws Exception {
+    var config =
+        new HashMap<>(
+            Map.of(
+                "listener.security.protocol.map", "CONTROLLER:SSL", "ssl.client.auth", "required"));
+    if (format.equals("inline")) {
+      // A properties file with continued lines yields the text without line breaks.
+      config.putAll(
+          Map.of(
+              "ssl.keystore.key",
+              identity.getPrivateKeyPEM().replaceAll("\\R", " "),
+              "ssl.keystore.certificate.chain",
+              identity.getCertificatePathPEM().replaceAll("\\R", ""),
+              "ssl.truststore.certificates",
+              authority.getCertificatePEM()));
+      return config;
+    }
+    Path keyStore = directory.resolve("keystore");
+    Path trustStore = directory.resolve("truststore");
+    if (format.equals("PEM")) {
+      Files.writeString(keyStore, identity.getPrivateKeyPEM() + identity.getCertificatePathPEM());
+      Files.writeString(trustStore, authority.getCertificatePEM());
+    } else {
+      KeyStore store = KeyStore.getInstance(format);
+      store.load(null, null);
+      store.setCertificateEntry("authority", authority.getCertificate());
+      writeStore(store, trustStore);
+      store.setKeyEntry(
+          "node",
+          identity.getKeyPair().getPrivate(),
+          PASSWORD.toCharArray(),
+          identity.getCertificatePath());
+      writeStore(store, keyStore);
+      config.putAll(Map.of("ssl.keystore.password", PASSWORD, "ssl.truststore.password", PASSWORD));
+    }
+    config.putAll(
+        Map.of(
+            "ssl.keystore.type",
+            format,
+            "ssl.keystore.location",
+            keyStore.toString(),
+            "ssl.truststore.type",
+            format,
+            "ssl.truststore.location",
+            trustStore.toString()));
+    return config;
+  }
+
+  private static void writeStore(KeyStore store, Path path) throws Exception {
+    try (OutputStream output = Files.newOutputStream(path)) {
+      store.store(output, PASSWORD.toCharArray());
+    }
+  }
+}
