@@ -46,9 +46,7 @@ import io.towline.raft.core.voters.MembershipClient;
 import io.towline.raft.core.voters.QuorumDescriber;
 import io.towline.raft.core.voters.VoterChanges;
 import io.towline.raft.core.voters.VoterUpdates;
-import io.towline.raft.core.wire.QuorumRequests;
 import java.nio.ByteBuffer;
-import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,17 +89,9 @@ public final class RaftCore implements QuorumReplica {
       long wallClockMs) {
     this.effects = effects;
     var clock = new ReplicaClock(monotonicMs, wallClockMs);
-    var disk = new DiskQueue(effects, clock);
-    var log = new ReplicaLog(config, disk, stored);
-    context =
-        new ReplicaContext(
-            config,
-            clock,
-            new SplittableRandom(seed),
-            disk,
-            new Outbox(effects, disk, config.timeouts().requestMs()),
-            new QuorumRequests(config),
-            log);
+    context = ReplicaContext.create(config, stored, effects, seed, clock);
+    DiskQueue disk = context.disk();
+    ReplicaLog log = context.log();
     replica = new Replica(context, stored.election());
     delivery = new CommitDelivery(log, disk, listener);
     maintenance = new DiskMaintenance(log, disk, clock, config.canVote());

@@ -84,6 +84,14 @@ public final class MemoryDisk implements Disk {
     capacityBytes = sizeBytes;
   }
 
+  /** Cancels the injected faults that have not happened yet, and the capacity limit. */
+  public synchronized void clearFaults() {
+    remainingOperationCount = Long.MAX_VALUE;
+    capacityBytes = Long.MAX_VALUE;
+    failsNextSync = false;
+    losesNextSync = false;
+  }
+
   public synchronized void flipBit(Path path, long bitIndex) throws IOException {
     getFile(path).flipBit(bitIndex);
   }

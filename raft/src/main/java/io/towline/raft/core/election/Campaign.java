@@ -52,7 +52,8 @@ public final class Campaign {
     if (ballot.isWon() && replica.canCampaign()) {
       if (isPreVote) {
         replica.becomeCandidate("pre-votes from " + ballot.getGrantingIds());
-      } else {
+      } else if (!context.outbox().isWithholding()) {
+        // A sole voter wins at once, but a restart must not find this epoch unused.
         leadership.begin(ballot);
       }
     } else if (ballot.isLost() || replica.getTimer().hasExpired() || !replica.canCampaign()) {
@@ -99,14 +100,7 @@ public final class Campaign {
             && answer.leaderEpoch() == replica.getEpoch()
             && answer.voteGranted();
     recordAnswer(ballot, voterId, isGranted);
-    if (answer != null) {
-      replica.observeLeader(
-          LeaderHint.read(
-              answer.leaderEpoch(),
-              answer.leaderId(),
-              response.nodeEndpoints(),
-              context.config().listenerName()));
-    }
+    replica.observeLeader(LeaderHint.read(response, context.config().listenerName()));
   }
 
   /**
@@ -124,9 +118,7 @@ public final class Campaign {
             response -> {
               LeaderHint hint = LeaderHint.read(response, context.config().listenerName());
               recordAnswer(ballot, voterId, hint != null && hint.leaderId() < 0);
-              if (hint != null) {
-                replica.observeLeader(hint);
-              }
+              replica.observeLeader(hint);
             },
             _ -> ballot.recordAnswer(voterId, false));
   }

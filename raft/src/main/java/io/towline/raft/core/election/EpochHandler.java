@@ -13,6 +13,7 @@ import io.towline.raft.core.model.ReplicaKey;
 import io.towline.raft.core.state.Follower;
 import io.towline.raft.core.state.Replica;
 import io.towline.raft.core.state.ReplicaContext;
+import io.towline.raft.core.wire.EpochResponses;
 import io.towline.raft.core.wire.LeaderHint;
 import io.towline.raft.core.wire.Listeners;
 import io.towline.raft.core.wire.MetadataPartition;
@@ -56,15 +57,7 @@ public final class EpochHandler {
     if (error == ErrorCode.NONE) {
       error = RequestChecks.checkVoterKey(config, request.voterId(), begin.voterDirectoryId());
     }
-    QuorumView view = replica.getView();
-    var partition =
-        new BeginQuorumEpochResponse.Partition(
-            MetadataPartition.INDEX, error.code(), view.leaderId(), view.epoch());
-    return new BeginQuorumEpochResponse(
-        ErrorCode.NONE.code(),
-        List.of(
-            new BeginQuorumEpochResponse.Topic(MetadataPartition.TOPIC_NAME, List.of(partition))),
-        LeaderHint.listLeaderEndpoint(view, listenerName));
+    return EpochResponses.buildBegin(replica.getView(), error, listenerName);
   }
 
   public EndQuorumEpochResponse handleEnd(EndQuorumEpochRequest request, String listenerName) {
@@ -90,13 +83,7 @@ public final class EpochHandler {
     if (error == ErrorCode.NONE && !isTransfer) {
       handleResignation(end.leaderId(), successors);
     }
-    var partition =
-        new EndQuorumEpochResponse.Partition(
-            MetadataPartition.INDEX, error.code(), view.leaderId(), view.epoch());
-    return new EndQuorumEpochResponse(
-        ErrorCode.NONE.code(),
-        List.of(new EndQuorumEpochResponse.Topic(MetadataPartition.TOPIC_NAME, List.of(partition))),
-        LeaderHint.listLeaderEndpoint(view, listenerName));
+    return EpochResponses.buildEnd(view, error, listenerName);
   }
 
   private ErrorCode adoptLeader(int epoch, int leaderId, List<Listener> listeners) {

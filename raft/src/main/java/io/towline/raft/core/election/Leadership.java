@@ -19,7 +19,6 @@ import io.towline.raft.core.state.Replica;
 import io.towline.raft.core.state.ReplicaContext;
 import io.towline.raft.core.state.VoterProgress;
 import io.towline.raft.core.wire.LeaderHint;
-import io.towline.raft.core.wire.MetadataPartition;
 import io.towline.raft.core.wire.RequestChecks;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -168,16 +167,7 @@ public final class Leadership {
 
   private void handleBeginResponse(VoterProgress voter, BeginQuorumEpochResponse response) {
     voter.setNextAnnouncementMs(context.clock().getNowMs() + timeouts.fetchMs() / 2);
-    BeginQuorumEpochResponse.Partition answer =
-        MetadataPartition.findOnly(response.topics(), BeginQuorumEpochResponse.Topic::partitions);
-    if (answer != null) {
-      replica.observeLeader(
-          LeaderHint.read(
-              answer.leaderEpoch(),
-              answer.leaderId(),
-              response.nodeEndpoints(),
-              context.config().listenerName()));
-    }
+    replica.observeLeader(LeaderHint.read(response, context.config().listenerName()));
   }
 
   /** Lists {@code ids} in hash order, as stock does. */

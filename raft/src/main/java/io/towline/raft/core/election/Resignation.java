@@ -9,7 +9,6 @@ import io.towline.raft.core.state.Replica;
 import io.towline.raft.core.state.ReplicaContext;
 import io.towline.raft.core.state.Role;
 import io.towline.raft.core.wire.LeaderHint;
-import io.towline.raft.core.wire.MetadataPartition;
 import java.util.List;
 
 /** Tells the other voters of a resignation, and judges when a shutdown may end. */
@@ -86,15 +85,6 @@ public final class Resignation {
       Role.Resigned resigned, int voterId, EndQuorumEpochResponse response) {
     resigned.notifiedIds().add(voterId);
     resigned.unreachableIds().remove(voterId);
-    EndQuorumEpochResponse.Partition answer =
-        MetadataPartition.findOnly(response.topics(), EndQuorumEpochResponse.Topic::partitions);
-    if (answer != null) {
-      replica.observeLeader(
-          LeaderHint.read(
-              answer.leaderEpoch(),
-              answer.leaderId(),
-              response.nodeEndpoints(),
-              context.config().listenerName()));
-    }
+    replica.observeLeader(LeaderHint.read(response, context.config().listenerName()));
   }
 }

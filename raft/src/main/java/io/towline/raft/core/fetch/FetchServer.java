@@ -1,12 +1,10 @@
 package io.towline.raft.core.fetch;
 
 import io.towline.protocol.ErrorCode;
-import io.towline.protocol.Records;
+import io.towline.protocol.Uuid;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.message.quorum.FetchSnapshotRequest;
-import io.towline.protocol.message.quorum.FetchSnapshotResponse;
-import io.towline.raft.core.io.DiskTask;
 import io.towline.raft.core.io.InboundRequest;
 import io.towline.raft.core.io.ObserverRegistry;
 import io.towline.raft.core.model.QuorumView;
@@ -17,17 +15,15 @@ import io.towline.raft.core.state.Replica;
 import io.towline.raft.core.state.ReplicaContext;
 import io.towline.raft.core.state.VoterProgress;
 import io.towline.raft.core.wire.MetadataPartition;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the Fetch and FetchSnapshot requests that reach the core, and records their progress. */
 public final class FetchServer {
-  private static final int MAX_CHUNK_BYTES = 8 << 20;
+
   private static final int MAX_TRACKED_SENDER_COUNT = 10_000;
 
   private record ParkedFetch(InboundRequest inbound, FetchCall call, long deadlineMs) {}
@@ -36,7 +32,7 @@ public final class FetchServer {
   private final Replica replica;
   private final ObserverRegistry observers;
   private final FetchPolicy fetchPolicy;
-  private final SnapshotPolicy snapshotPolicy;
+  private final ResponseReader reader;
   private final List<ParkedFetch> parked = new ArrayList<>();
 
   /** By node id, for senders whose Fetch version does not carry their high watermark. */
@@ -47,7 +43,7 @@ public final class FetchServer {
     this.replica = replica;
     this.observers = observers;
     fetchPolicy = new FetchPolicy(context.config());
-    snapshotPolicy = new SnapshotPolicy(context.config());
+    reader = new ResponseReader(context);
   }
 
   /** Records the sender's progress. {@link #poll} answers, after the high watermark has moved. */
@@ -57,8 +53,7 @@ public final class FetchServer {
     FetchDecision decision = fetchPolicy.decide(view, call, Long.MAX_VALUE, true);
     int waitMs = call.maxWaitMs();
     long wallClockMs = context.clock().getWallClockMs();
-    VoterProgress voter =
-        isAccepted(decision) ? recordVoterContact(call.replicaKey(), call.epoch()) : null;
+    VoterProgress voter = isAccepted(decision) ? recordVoterContact(call.replicaKey()) : null;
     if (voter != null && decision.isValid()) {
       voter.recordValidFetch(call.fetchOffset(), view.log().endOffset(), wallClockMs);
       waitMs = Math.min(waitMs, getVoterWaitMs(voter, call, view, decision));
@@ -77,31 +72,10 @@ public final class FetchServer {
   }
 
   public void handleFetchSnapshot(InboundRequest inbound, FetchSnapshotRequest request) {
-    QuorumView view = replica.getView();
-    FetchSnapshotResponse error = snapshotPolicy.findError(view, request, inbound.listenerName());
-    if (error != null) {
-      context.outbox().respond(inbound, error);
-      return;
+    if (reader.serveSnapshot(replica.getView(), inbound, request)) {
+      Uuid directoryId = SnapshotPolicy.getPartition(request).replicaDirectoryId();
+      recordVoterContact(new ReplicaKey(request.replicaId(), directoryId));
     }
-    FetchSnapshotRequest.Partition partition = SnapshotPolicy.getPartition(request);
-    recordVoterContact(
-        new ReplicaKey(request.replicaId(), partition.replicaDirectoryId()), view.epoch());
-    var task =
-        new DiskTask.ReadSnapshot(
-            SnapshotPolicy.getSnapshotId(request),
-            partition.position(),
-            Math.clamp(request.maxBytes(), 0, MAX_CHUNK_BYTES));
-    context
-        .disk()
-        .read(
-            task,
-            chunk ->
-                context
-                    .outbox()
-                    .respond(
-                        inbound,
-                        snapshotPolicy.buildResponse(
-                            view, request, inbound.listenerName(), new Records.Memory(chunk))));
   }
 
   /** Answers every parked Fetch that has something to learn or has reached its deadline. */
@@ -122,7 +96,8 @@ public final class FetchServer {
         return false;
       }
       case FetchDecision.Reply reply -> context.outbox().respond(fetch.inbound, reply.response());
-      case FetchDecision.Serve(long toOffset) -> serveRecords(view, fetch, toOffset);
+      case FetchDecision.Serve(long toOffset) ->
+          reader.serveRecords(view, fetch.inbound, call, toOffset);
     }
     if (call.version() < FetchCall.HIGH_WATERMARK_VERSION) {
       if (sentHighWatermarks.size() >= MAX_TRACKED_SENDER_COUNT) {
@@ -131,19 +106,6 @@ public final class FetchServer {
       sentHighWatermarks.put(senderId, view.role() == RoleName.LEADER ? view.highWatermark() : -1);
     }
     return true;
-  }
-
-  /** The read is ordered before any later truncation, so the response matches {@code view}. */
-  private void serveRecords(QuorumView view, ParkedFetch fetch, long toOffset) {
-    FetchCall call = fetch.call;
-    Consumer<ByteBuffer> sendRecords =
-        batches ->
-            context
-                .outbox()
-                .respond(
-                    fetch.inbound,
-                    fetchPolicy.buildResponse(view, call, new Records.Memory(batches)));
-    context.log().read(call.fetchOffset(), toOffset, fetchPolicy.getReadBytes(call), sendRecords);
   }
 
   /**
@@ -173,8 +135,8 @@ public final class FetchServer {
     return decision.isValid();
   }
 
-  private @Nullable VoterProgress recordVoterContact(ReplicaKey key, int epoch) {
-    if (!(replica.getRole() instanceof Leader leader) || epoch != replica.getEpoch()) {
+  private @Nullable VoterProgress recordVoterContact(ReplicaKey key) {
+    if (!(replica.getRole() instanceof Leader leader)) {
       return null;
     }
     VoterProgress voter = leader.findVoter(key);

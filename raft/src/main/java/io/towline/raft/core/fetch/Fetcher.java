@@ -16,7 +16,6 @@ import io.towline.raft.core.state.Follower;
 import io.towline.raft.core.state.Replica;
 import io.towline.raft.core.state.ReplicaContext;
 import io.towline.raft.core.wire.LeaderHint;
-import io.towline.raft.core.wire.MetadataPartition;
 import io.towline.raft.core.wire.QuorumRequests;
 import java.nio.ByteBuffer;
 import java.util.Objects;
@@ -185,20 +184,15 @@ public final class Fetcher {
   }
 
   private void handleSnapshotResponse(Follower follower, FetchSnapshotResponse response) {
-    FetchSnapshotResponse.Partition partition =
-        MetadataPartition.findOnly(response.topics(), FetchSnapshotResponse.Topic::partitions);
-    if (partition == null) {
+    LeaderHint hint = LeaderHint.read(response, context.config().listenerName());
+    if (hint == null) {
       // Stock reports a deleted snapshot or a lost leadership this way; a Fetch tells which.
       download.abandon();
       handleRequestError(follower, response.errorCode());
       return;
     }
-    LeaderHint hint =
-        LeaderHint.read(
-            partition.currentLeader().leaderEpoch(),
-            partition.currentLeader().leaderId(),
-            response.nodeEndpoints(),
-            context.config().listenerName());
+    FetchSnapshotResponse.Partition partition =
+        response.topics().getFirst().partitions().getFirst();
     if (!acceptResponse(follower, hint, partition.errorCode())) {
       download.abandon();
     } else if (!download.addChunk(partition)) {

@@ -72,7 +72,9 @@ public final class LeaderDiscovery {
     return switch (replica.getRole()) {
       case Role.Unattached _ -> true;
       case Follower follower -> follower.isLeaderSuspected();
-      case Role.Prospective _, Role.Candidate _, Role.Resigned _, Leader _ -> false;
+      // A leader that has removed itself gets no BeginQuorumEpoch from its successor.
+      case Role.Resigned _ -> !replica.canCampaign();
+      case Role.Prospective _, Role.Candidate _, Leader _ -> false;
     };
   }
 

@@ -19,7 +19,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Receives one snapshot at a time, and streams it to the disk and the listener together. */
-final class SnapshotDownload {
+public final class SnapshotDownload {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotDownload.class);
 
   private final ReplicaContext context;
@@ -27,12 +27,12 @@ final class SnapshotDownload {
   private @Nullable SnapshotAssembler assembler;
   private long unwrittenBytes;
 
-  SnapshotDownload(ReplicaContext context, CommitDelivery delivery) {
+  public SnapshotDownload(ReplicaContext context, CommitDelivery delivery) {
     this.context = context;
     this.delivery = delivery;
   }
 
-  boolean isActive() {
+  public boolean isActive() {
     return assembler != null;
   }
 
@@ -41,7 +41,7 @@ final class SnapshotDownload {
   }
 
   /** Starts to download {@code id}, unless it is not ahead of the local log. */
-  boolean begin(LogPosition id) {
+  public boolean begin(LogPosition id) {
     if (id.compareTo(context.log().getEnd()) <= 0) {
       return false;
     }
@@ -50,12 +50,12 @@ final class SnapshotDownload {
     return true;
   }
 
-  void abandon() {
+  public void abandon() {
     assembler = null;
     delivery.abandonDownload();
   }
 
-  FetchSnapshotRequest buildRequest(ReplicaKey sender, int epoch) {
+  public FetchSnapshotRequest buildRequest(ReplicaKey sender, int epoch) {
     SnapshotAssembler active = requireNonNull(assembler);
     return context
         .requests()
@@ -63,7 +63,7 @@ final class SnapshotDownload {
   }
 
   /** Stores a chunk and installs the snapshot after the last. An invalid one ends the download. */
-  boolean addChunk(FetchSnapshotResponse.Partition partition) {
+  public boolean addChunk(FetchSnapshotResponse.Partition partition) {
     SnapshotAssembler active = requireNonNull(assembler);
     LogPosition id = active.getId();
     long position = active.getPosition();

@@ -208,14 +208,7 @@ final class RecoveryAttempt {
           if (answer != null && answer.voteGranted()) {
             survey.recordLogEndBound(voter.nodeId(), logEnd);
           }
-          if (answer != null) {
-            replica.observeLeader(
-                LeaderHint.read(
-                    answer.leaderEpoch(),
-                    answer.leaderId(),
-                    response.nodeEndpoints(),
-                    listenerName));
-          }
+          replica.observeLeader(LeaderHint.read(response, listenerName));
         },
         _ -> requests.delay(voter.nodeId(), PUBLICATION_INTERVAL_MS));
   }

@@ -47,6 +47,10 @@ public final class Outbox {
     disk.write(task, () -> withheld.remove().forEach(Runnable::run));
   }
 
+  public boolean isWithholding() {
+    return !withheld.isEmpty();
+  }
+
   public void respond(InboundRequest request, Response response) {
     dispatch(() -> request.sendResponse(response));
   }

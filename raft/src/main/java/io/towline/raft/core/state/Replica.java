@@ -153,8 +153,11 @@ public final class Replica {
     }
   }
 
-  /** Adopts a higher epoch or a leader that was unknown. A hint of a lower epoch is ignored. */
-  public void observeLeader(LeaderHint hint) {
+  /** Adopts a higher epoch or a leader that was unknown. A null or older hint is ignored. */
+  public void observeLeader(@Nullable LeaderHint hint) {
+    if (hint == null) {
+      return;
+    }
     int leaderId = hint.leaderId();
     boolean isNewEpoch = hint.epoch() > election.epoch();
     if (hint.epoch() < election.epoch() || (leaderId < 0 && !isNewEpoch)) {

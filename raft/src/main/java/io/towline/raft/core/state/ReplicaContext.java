@@ -3,6 +3,8 @@ package io.towline.raft.core.state;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.raft.core.io.OutboundRequest;
+import io.towline.raft.core.io.RaftEffects;
+import io.towline.raft.core.io.StoredState;
 import io.towline.raft.core.log.ReplicaLog;
 import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.RaftConfig;
@@ -13,6 +15,7 @@ import io.towline.raft.core.runtime.Outbox;
 import io.towline.raft.core.runtime.ReplicaClock;
 import io.towline.raft.core.runtime.RequestTracker;
 import io.towline.raft.core.wire.QuorumRequests;
+import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +28,19 @@ public record ReplicaContext(
     Outbox outbox,
     QuorumRequests requests,
     ReplicaLog log) {
+
+  public static ReplicaContext create(
+      RaftConfig config, StoredState stored, RaftEffects effects, long seed, ReplicaClock clock) {
+    var disk = new DiskQueue(effects, clock);
+    return new ReplicaContext(
+        config,
+        clock,
+        new SplittableRandom(seed),
+        disk,
+        new Outbox(effects, disk, config.timeouts().requestMs()),
+        new QuorumRequests(config),
+        new ReplicaLog(config, disk, stored));
+  }
 
   public RequestTracker createTracker(OutboundRequest.Lane lane) {
     return new RequestTracker(outbox, clock, lane, config.timeouts().retryBackoffMs());

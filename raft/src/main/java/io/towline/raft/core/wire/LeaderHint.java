@@ -1,7 +1,11 @@
 package io.towline.raft.core.wire;
 
 import io.towline.protocol.message.fetch.FetchResponse;
+import io.towline.protocol.message.quorum.BeginQuorumEpochResponse;
+import io.towline.protocol.message.quorum.EndQuorumEpochResponse;
+import io.towline.protocol.message.quorum.FetchSnapshotResponse;
 import io.towline.protocol.message.quorum.NodeEndpoint;
+import io.towline.protocol.message.quorum.VoteResponse;
 import io.towline.raft.core.model.ElectionState;
 import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.QuorumView;
@@ -9,37 +13,59 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The epoch and leader that a message reports, with any addresses of that leader. */
+/**
+ * The epoch and leader that a message reports, with any addresses of that leader. Each {@code read}
+ * method takes the listener to which the request was sent, and returns null for a top-level error.
+ */
 public record LeaderHint(int epoch, int leaderId, List<Endpoint> endpoints) {
   public static LeaderHint createLeaderless(int epoch) {
     return new LeaderHint(epoch, ElectionState.NO_LEADER, List.of());
   }
 
-  /** Reads a response to a request that was sent to the listener {@code listenerName}. */
-  public static LeaderHint read(
-      int epoch, int leaderId, List<NodeEndpoint> nodes, String listenerName) {
-    for (NodeEndpoint node : nodes) {
-      if (node.nodeId() == leaderId) {
-        return new LeaderHint(
-            epoch, leaderId, List.of(new Endpoint(listenerName, node.host(), node.port())));
-      }
-    }
-    return new LeaderHint(epoch, leaderId, List.of());
+  public static @Nullable LeaderHint read(VoteResponse response, String listenerName) {
+    var answer = MetadataPartition.findOnly(response.topics(), VoteResponse.Topic::partitions);
+    return answer == null
+        ? null
+        : create(answer.leaderEpoch(), answer.leaderId(), response.nodeEndpoints(), listenerName);
   }
 
-  /** Returns the hint of a Fetch response, or null if the response has a top-level error. */
+  public static @Nullable LeaderHint read(BeginQuorumEpochResponse response, String listenerName) {
+    var answer =
+        MetadataPartition.findOnly(response.topics(), BeginQuorumEpochResponse.Topic::partitions);
+    return answer == null
+        ? null
+        : create(answer.leaderEpoch(), answer.leaderId(), response.nodeEndpoints(), listenerName);
+  }
+
+  public static @Nullable LeaderHint read(EndQuorumEpochResponse response, String listenerName) {
+    var answer =
+        MetadataPartition.findOnly(response.topics(), EndQuorumEpochResponse.Topic::partitions);
+    return answer == null
+        ? null
+        : create(answer.leaderEpoch(), answer.leaderId(), response.nodeEndpoints(), listenerName);
+  }
+
+  public static @Nullable LeaderHint read(FetchSnapshotResponse response, String listenerName) {
+    var answer =
+        MetadataPartition.findOnly(response.topics(), FetchSnapshotResponse.Topic::partitions);
+    if (answer == null) {
+      return null;
+    }
+    FetchSnapshotResponse.CurrentLeader leader = answer.currentLeader();
+    return create(leader.leaderEpoch(), leader.leaderId(), response.nodeEndpoints(), listenerName);
+  }
+
   public static @Nullable LeaderHint read(FetchResponse response, String listenerName) {
-    FetchResponse.Partition partition =
-        MetadataPartition.findOnly(response.responses(), FetchResponse.Topic::partitions);
-    if (partition == null) {
+    var answer = MetadataPartition.findOnly(response.responses(), FetchResponse.Topic::partitions);
+    if (answer == null) {
       return null;
     }
     var nodes = new ArrayList<NodeEndpoint>(1);
     for (FetchResponse.NodeEndpoint node : response.nodeEndpoints()) {
       nodes.add(new NodeEndpoint(node.nodeId(), node.host(), node.port()));
     }
-    FetchResponse.CurrentLeader leader = partition.currentLeader();
-    return read(leader.leaderEpoch(), leader.leaderId(), nodes, listenerName);
+    FetchResponse.CurrentLeader leader = answer.currentLeader();
+    return create(leader.leaderEpoch(), leader.leaderId(), nodes, listenerName);
   }
 
   /** Returns the leader's address on {@code listenerName}, if known, for a response. */
@@ -48,5 +74,16 @@ public record LeaderHint(int epoch, int leaderId, List<Endpoint> endpoints) {
     return endpoint == null
         ? List.of()
         : List.of(new NodeEndpoint(view.leaderId(), endpoint.host(), endpoint.port()));
+  }
+
+  private static LeaderHint create(
+      int epoch, int leaderId, List<NodeEndpoint> nodes, String listenerName) {
+    for (NodeEndpoint node : nodes) {
+      if (node.nodeId() == leaderId) {
+        return new LeaderHint(
+            epoch, leaderId, List.of(new Endpoint(listenerName, node.host(), node.port())));
+      }
+    }
+    return new LeaderHint(epoch, leaderId, List.of());
   }
 }

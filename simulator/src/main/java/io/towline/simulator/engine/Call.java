@@ -1,0 +1,46 @@
+package io.towline.simulator.engine;
+
+import io.towline.protocol.Request;
+import io.towline.protocol.Response;
+import io.towline.raft.core.io.OutboundRequest;
+import java.util.function.Consumer;
+
+/** One request in transit, and the means to answer it. */
+public final class Call {
+  private final Connection connection;
+  private final Request<?> request;
+  final long deadlineUs;
+  final Consumer<Response> onResponse;
+  final Consumer<OutboundRequest.Failure> onFailure;
+  short version;
+  private boolean isAnswered;
+
+  Call(
+      Connection connection,
+      Request<?> request,
+      long deadlineUs,
+      Consumer<Response> onResponse,
+      Consumer<OutboundRequest.Failure> onFailure) {
+    this.connection = connection;
+    this.request = request;
+    this.deadlineUs = deadlineUs;
+    this.onResponse = onResponse;
+    this.onFailure = onFailure;
+  }
+
+  public Request<?> getRequest() {
+    return request;
+  }
+
+  public short getVersion() {
+    return version;
+  }
+
+  public void sendResponse(Response response) {
+    if (isAnswered) {
+      throw new IllegalStateException("Second response to " + request);
+    }
+    isAnswered = true;
+    connection.sendResponse(this, response);
+  }
+}

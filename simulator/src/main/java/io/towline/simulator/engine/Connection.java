@@ -1,0 +1,157 @@
+package io.towline.simulator.engine;
+
+import io.towline.protocol.Request;
+import io.towline.protocol.Response;
+import io.towline.raft.core.io.OutboundRequest;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A client's TCP connection to one machine, reopened on demand. The server reads one request at a
+ * time, and may still receive a request whose sender has timed out.
+ */
+public final class Connection {
+  private final SimulatedNetwork network;
+  private final SimulatedProcess client;
+  private final Machine destination;
+  private final Deque<Call> calls = new ArrayDeque<>();
+  private @Nullable SimulatedProcess server;
+  private boolean isTimerSet;
+
+  Connection(SimulatedNetwork network, SimulatedProcess client, Machine destination) {
+    this.network = network;
+    this.client = client;
+    this.destination = destination;
+  }
+
+  /** Sends {@code request}. Exactly one callback runs in the client, if that is still alive. */
+  public void send(
+      Request<?> request,
+      int timeoutMs,
+      Consumer<Response> onResponse,
+      Consumer<OutboundRequest.Failure> onFailure) {
+    long deadlineUs = getScheduler().getNowUs() + timeoutMs * Scheduler.MICROS_PER_MS;
+    calls.add(new Call(this, request, deadlineUs, onResponse, onFailure));
+    if (calls.size() == 1) {
+      transmitNext();
+    }
+  }
+
+  void sendResponse(Call call, Response response) {
+    network.transmit(
+        destination,
+        client.getMachine(),
+        response,
+        () -> complete(call, () -> call.onResponse.accept(response)));
+  }
+
+  void resetByServer() {
+    SimulatedProcess resetting = server;
+    if (resetting != null) {
+      resetting.getInboundConnections().remove(this);
+      network.transmit(
+          destination,
+          client.getMachine(),
+          null,
+          () -> {
+            if (resetting.equals(server)) {
+              close(OutboundRequest.Failure.DISCONNECTED);
+            }
+          });
+    }
+  }
+
+  private void transmitNext() {
+    Call call = calls.peek();
+    if (call != null && client.isAlive()) {
+      SimulatedProcess connected = server;
+      network.transmit(
+          client.getMachine(), destination, call.getRequest(), () -> receive(call, connected));
+      startTimer(call);
+    }
+  }
+
+  /** Handles the arrival of {@code call}; {@code connected} is null if it opens the connection. */
+  private void receive(Call call, @Nullable SimulatedProcess connected) {
+    boolean isCurrent = call.equals(calls.peek()) && client.isAlive();
+    if (destination.isPoweredOff() || (connected == null && !isCurrent)) {
+      return;
+    }
+    SimulatedProcess process = connected == null ? destination.findProcess() : connected;
+    SimulatedProcess.Server handler = process == null ? null : process.findServer();
+    if (process == null || handler == null || !process.isAlive()) {
+      OutboundRequest.Failure failure =
+          connected == null
+              ? OutboundRequest.Failure.REFUSED
+              : OutboundRequest.Failure.DISCONNECTED;
+      replyFromKernel(call, () -> close(failure));
+      return;
+    }
+    if (connected == null) {
+      server = process;
+      process.getInboundConnections().add(this);
+    }
+    call.version = handler.negotiateVersion(call.getRequest());
+    if (call.version < 0) {
+      Runnable fail = () -> call.onFailure.accept(OutboundRequest.Failure.UNSUPPORTED_VERSION);
+      replyFromKernel(call, () -> complete(call, fail));
+    } else {
+      process.execute(() -> handler.handleRequest(call));
+    }
+  }
+
+  private void replyFromKernel(Call call, Runnable action) {
+    network.transmit(
+        destination,
+        client.getMachine(),
+        null,
+        () -> {
+          if (call.equals(calls.peek())) {
+            action.run();
+          }
+        });
+  }
+
+  private void complete(Call call, Runnable callback) {
+    if (call.equals(calls.peek())) {
+      calls.remove();
+      transmitNext();
+      client.execute(callback);
+    }
+  }
+
+  private void close(OutboundRequest.Failure failure) {
+    if (server != null) {
+      server.getInboundConnections().remove(this);
+      server = null;
+    }
+    List<Call> failed = List.copyOf(calls);
+    calls.clear();
+    failed.forEach(call -> client.execute(() -> call.onFailure.accept(failure)));
+  }
+
+  /** Keeps one timer for the connection, so that a completed call costs no event. */
+  private void startTimer(Call call) {
+    if (!isTimerSet) {
+      isTimerSet = true;
+      client.scheduleUs(call.deadlineUs - getScheduler().getNowUs(), this::handleTimer);
+    }
+  }
+
+  private void handleTimer() {
+    isTimerSet = false;
+    Call call = calls.peek();
+    if (call != null && call.deadlineUs <= getScheduler().getNowUs()) {
+      close(OutboundRequest.Failure.UNREACHABLE);
+    } else if (call != null) {
+      startTimer(call);
+    }
+  }
+
+  private Scheduler getScheduler() {
+    return destination.getScheduler();
+  }
+}

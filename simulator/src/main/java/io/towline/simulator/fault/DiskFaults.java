@@ -1,0 +1,196 @@
+package io.towline.simulator.fault;
+
+import static java.util.Objects.requireNonNull;
+
+import io.towline.raft.core.model.RecoveryPhase;
+import io.towline.raft.core.model.ReplicaKey;
+import io.towline.raft.core.model.VoterSet;
+import io.towline.raft.disk.MetadataPaths;
+import io.towline.simulator.disk.MemoryDisk;
+import io.towline.simulator.engine.Scheduler;
+import io.towline.simulator.quorum.ClusterSpec;
+import io.towline.simulator.quorum.Implementation;
+import io.towline.simulator.quorum.QuorumCluster;
+import io.towline.simulator.quorum.QuorumNode;
+import io.towline.simulator.quorum.ReplicaHost;
+import io.towline.storage.disk.DiskFile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * The faults that make a node lose data or doubt its disk. They stay within what the quorum
+ * promises to survive: a minority of voters at a time, none of them stock, and no rollback that a
+ * power loss hides from the witness.
+ */
+final class DiskFaults {
+  private static final int LOST_WRITE_WINDOW_MS = 300;
+  private static final int FAULT_WINDOW_MS = 1000;
+
+  private record SavedDirectory(ReplicaKey key, MemoryDisk.Backup backup) {}
+
+  private final QuorumCluster cluster;
+  private final Scheduler scheduler;
+  private final RandomGenerator random;
+  private final Consumer<QuorumNode> restarter;
+  private final Map<Integer, SavedDirectory> backups = new HashMap<>();
+
+  /** Nodes whose fault has begun but not yet ended their process. */
+  private final Set<QuorumNode> reserved = new LinkedHashSet<>();
+
+  /** Controllers that have not recovered from their last fault. */
+  private final Set<QuorumNode> damaged = new LinkedHashSet<>();
+
+  DiskFaults(QuorumCluster cluster, Consumer<QuorumNode> restarter) {
+    this.cluster = cluster;
+    this.restarter = restarter;
+    scheduler = cluster.getScheduler();
+    random = scheduler.getRandom();
+  }
+
+  boolean isReserved(QuorumNode node) {
+    return reserved.contains(node);
+  }
+
+  /** Returns whether every controller has recovered, under a key that the voter set knows. */
+  boolean isEveryNodeRepaired() {
+    QuorumNode leader = cluster.findLeader();
+    if (leader != null
+        && leader.getView().voterHistory().offset() < leader.getView().highWatermark()) {
+      VoterSet voterSet = leader.getView().voterSet();
+      damaged.removeIf(node ->
+          !reserved.contains(node)
+              && node.hasView(view -> view.recoveryPhase() == RecoveryPhase.CURRENT)
+              && (voterSet.contains(node.getKey()) || voterSet.find(node.getId()) == null));
+    }
+    return damaged.isEmpty();
+  }
+
+  void losePower(QuorumNode node) {
+    ReplicaHost host = node.findHost();
+    // A lost write within the witness's last second is indistinguishable from a torn tail.
+    if (host != null && reserved.contains(node)) {
+      host.syncWitness();
+    }
+    if (host != null || !reserved.contains(node)) {
+      node.losePower();
+    }
+  }
+
+  /** Injects {@code kind} and returns true, unless that would exceed the promised limits. */
+  boolean inject(FaultKind kind, QuorumNode node, ReplicaHost host) {
+    if (kind == FaultKind.ALL_WITNESSES_LOST) {
+      return deleteAllWitnesses();
+    }
+    SavedDirectory saved = backups.get(node.getId());
+    if (kind == FaultKind.RESTORED_DISK && (saved == null || !saved.key.equals(node.getKey()))) {
+      MemoryDisk.Backup backup = node.createBackup(QuorumNode.METADATA_DIRECTORY);
+      backups.put(node.getId(), new SavedDirectory(node.getKey(), backup));
+      return false;
+    }
+    if (!canDamage(node)) {
+      return false;
+    }
+    if (node.isController()) {
+      damaged.add(node);
+    }
+    MemoryDisk disk = node.getMachine().getDisk();
+    switch (kind) {
+      case FAILED_SYNC -> injectWhileRunning(node, disk::failNextSync, FAULT_WINDOW_MS);
+      case FULL_DISK -> injectWhileRunning(node, () -> disk.setCapacityBytes(0), FAULT_WINDOW_MS);
+      case LOST_WRITE ->
+          injectWhileRunning(node, host.getStore()::loseNextSync, LOST_WRITE_WINDOW_MS);
+      case BIT_FLIP -> node.changeDisk("flip a bit", _ -> damageFile(disk, true));
+      case TRUNCATED_FILE -> node.changeDisk("truncate a file", _ -> damageFile(disk, false));
+      case WIPED_DISK -> node.reformat(random.nextBoolean());
+      case RESTORED_DISK -> node.restore(requireNonNull(saved).backup);
+      case LOST_WITNESS -> node.deleteWitness();
+      default -> throw new IllegalArgumentException("kind=" + kind + " is not a disk fault");
+    }
+    if (node.findHost() == null) {
+      restarter.accept(node);
+    }
+    return true;
+  }
+
+  void stop() {
+    List.copyOf(reserved).forEach(this::endRunningFault);
+    for (QuorumNode node : cluster.getNodes()) {
+      node.getMachine().getDisk().clearFaults();
+    }
+  }
+
+  private boolean canDamage(QuorumNode node) {
+    if (!node.isController()) {
+      return true;
+    }
+    ClusterSpec spec = cluster.getSpec();
+    isEveryNodeRepaired();
+    // Voter changes keep at least 3 voters, of which 1 is a minority.
+    int voterCount = spec.spareCount() > 0 || spec.isDynamic() ? 3 : spec.voters().size();
+    int limit = (Math.min(voterCount, spec.voters().size()) - 1) / 2;
+    return node.getImplementation() == Implementation.TOWLINE
+        && (damaged.contains(node) ? damaged.size() <= limit : damaged.size() < limit);
+  }
+
+  private boolean deleteAllWitnesses() {
+    if (!isEveryNodeRepaired()) {
+      return false;
+    }
+    for (QuorumNode node : cluster.getNodes()) {
+      if (node.isController() && node.getImplementation() == Implementation.TOWLINE) {
+        damaged.add(node);
+        node.deleteWitness();
+        restarter.accept(node);
+      }
+    }
+    return true;
+  }
+
+  private void injectWhileRunning(QuorumNode node, Runnable fault, int windowMs) {
+    reserved.add(node);
+    cluster.getChecker().recordDiskLoss(node.getId());
+    fault.run();
+    scheduler.scheduleMs(windowMs, () -> endRunningFault(node));
+  }
+
+  /** Cuts the power, which exposes whatever the device has not stored. */
+  private void endRunningFault(QuorumNode node) {
+    if (reserved.contains(node)) {
+      node.getMachine().getDisk().clearFaults();
+      losePower(node);
+      reserved.remove(node);
+      restarter.accept(node);
+    }
+  }
+
+  private void damageFile(MemoryDisk disk, boolean isBitFlip) throws IOException {
+    Path partitionDirectory = MetadataPaths.getPartitionDirectory(QuorumNode.METADATA_DIRECTORY);
+    Path bootstrap = MetadataPaths.getSnapshotPath(partitionDirectory, MetadataPaths.BOOTSTRAP_ID);
+    List<Path> paths =
+        disk.list(partitionDirectory).stream()
+            .filter(path -> path.toString().matches(".*\\.(log|checkpoint)"))
+            .filter(path -> !path.equals(bootstrap))
+            .toList();
+    if (paths.isEmpty()) {
+      return;
+    }
+    Path path = scheduler.pickRandom(paths);
+    try (DiskFile file = disk.openForWrite(path)) {
+      long bitIndex = random.nextLong(file.getSize() * Byte.SIZE + 1);
+      scheduler.trace(() -> "damage " + path + " at bit " + bitIndex);
+      if (isBitFlip) {
+        disk.flipBit(path, bitIndex);
+      } else {
+        file.truncate(bitIndex / Byte.SIZE);
+        file.sync();
+      }
+    }
+  }
+}

@@ -1,0 +1,33 @@
+package io.towline.simulator.fault;
+
+/** The faults that a simulation can inject. */
+public enum FaultKind {
+  KILL,
+  CLEAN_SHUTDOWN,
+  POWER_LOSS,
+  POWER_LOSS_ON_ALL,
+  /** A kill or power loss between two file operations. */
+  CRASH_DURING_WRITE,
+  PAUSE,
+  PARTITION,
+  ONE_WAY_PARTITION,
+  SINGLE_LINK_FAILURE,
+  MESSAGE_LOSS,
+  DELAY_SPIKES,
+  CONNECTION_RESET,
+  DISK_STALL,
+  SLOW_STATE_MACHINE,
+  WALL_CLOCK_JUMP,
+  LEADER_TRANSFER,
+  VOTER_CHANGE,
+  FAILED_SYNC,
+  FULL_DISK,
+  /** A sync that reports success without storing its bytes, followed by a power loss. */
+  LOST_WRITE,
+  BIT_FLIP,
+  TRUNCATED_FILE,
+  WIPED_DISK,
+  RESTORED_DISK,
+  LOST_WITNESS,
+  ALL_WITNESSES_LOST
+}

@@ -1,0 +1,179 @@
+package io.towline.simulator.quorum;
+
+import static java.util.Objects.requireNonNull;
+
+import io.towline.protocol.Uuid;
+import io.towline.protocol.record.RecordBatchBuilder;
+import io.towline.raft.core.log.VoterRecords;
+import io.towline.raft.core.model.Endpoint;
+import io.towline.raft.core.model.QuorumView;
+import io.towline.raft.core.model.ReplicaKey;
+import io.towline.raft.core.model.VoterSet;
+import io.towline.raft.disk.BootstrapSnapshot;
+import io.towline.simulator.disk.MemoryDisk;
+import io.towline.simulator.engine.Machine;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** One machine of a simulated quorum: its identity, its directories and its current process. */
+public final class QuorumNode {
+  public static final Path METADATA_DIRECTORY = Path.of("/metadata");
+  public static final Path WITNESS_DIRECTORY = Path.of("/witness");
+
+  private final QuorumCluster cluster;
+  private final Machine machine;
+  private final Implementation implementation;
+  private Uuid directoryId;
+  private @Nullable ReplicaHost host;
+
+  QuorumNode(QuorumCluster cluster, Machine machine, Implementation implementation) {
+    this.cluster = cluster;
+    this.machine = machine;
+    this.implementation = implementation;
+    directoryId = Uuid.generate(machine.getScheduler().getRandom());
+  }
+
+  public int getId() {
+    return machine.getId();
+  }
+
+  public ReplicaKey getKey() {
+    return new ReplicaKey(getId(), directoryId);
+  }
+
+  public Endpoint getEndpoint() {
+    return new Endpoint(QuorumCluster.LISTENER_NAME, machine.getHostName(), 9093);
+  }
+
+  public Machine getMachine() {
+    return machine;
+  }
+
+  public Implementation getImplementation() {
+    return implementation;
+  }
+
+  public boolean isController() {
+    return getId() <= cluster.getSpec().getControllerCount();
+  }
+
+  /** Returns the running process, or null. */
+  public @Nullable ReplicaHost findHost() {
+    return host != null && host.getProcess().isAlive() ? host : null;
+  }
+
+  public ReplicaHost getHost() {
+    return requireNonNull(findHost(), "the node is not running");
+  }
+
+  public QuorumView getView() {
+    return getHost().getView();
+  }
+
+  public boolean hasView(Predicate<QuorumView> condition) {
+    ReplicaHost running = findHost();
+    return running != null && condition.test(running.getView());
+  }
+
+  /** Starts the process unless it runs. A disk failure during start-up halts it again. */
+  public void start() {
+    if (machine.findProcess() == null) {
+      trace("start");
+      try {
+        host = new ReplicaHost(cluster, this, machine.startProcess());
+        host.start();
+      } catch (IOException e) {
+        halt(e);
+      }
+    }
+  }
+
+  public void kill() {
+    trace("kill");
+    machine.killProcess();
+  }
+
+  public void losePower() {
+    trace("power loss");
+    machine.losePower();
+  }
+
+  /** Kills the process and replaces the metadata directory with a newly formatted one. */
+  public void reformat(boolean hasNewDirectoryId) {
+    changeDisk("reformat", disk -> disk.wipe(METADATA_DIRECTORY));
+    if (hasNewDirectoryId) {
+      directoryId = Uuid.generate(machine.getScheduler().getRandom());
+    }
+    format(!hasNewDirectoryId);
+  }
+
+  public void deleteWitness() {
+    changeDisk("delete witness", disk -> disk.wipe(WITNESS_DIRECTORY));
+  }
+
+  public MemoryDisk.Backup createBackup(Path directory) {
+    try {
+      return machine.getDisk().createBackup(directory);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public void restore(MemoryDisk.Backup backup) {
+    changeDisk("restore", disk -> disk.restore(backup));
+  }
+
+  /** A change to the files of a stopped node. */
+  public interface DiskChange {
+    void apply(MemoryDisk disk) throws IOException;
+  }
+
+  /** Kills the process, and applies a change that may make it forget its promises. */
+  public void changeDisk(String description, DiskChange change) {
+    kill();
+    trace(description);
+    cluster.getChecker().recordDiskLoss(getId());
+    try {
+      change.apply(machine.getDisk());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Ends the process after an I/O error, as the server does. */
+  void halt(IOException cause) {
+    trace("halt: " + cause.getMessage());
+    machine.getScheduler().count("halted by an I/O error");
+    machine.killProcess();
+    cluster.handleExit(this);
+  }
+
+  void format(boolean hasInitialVoters) {
+    try {
+      machine.getDisk().createDirectories(METADATA_DIRECTORY);
+      machine.getDisk().createDirectories(WITNESS_DIRECTORY);
+      if (cluster.getSpec().isDynamic() && isController()) {
+        boolean isListed = hasInitialVoters && cluster.getInitialVoters().contains(getKey());
+        VoterSet voters = isListed ? cluster.getInitialVoters() : VoterSet.EMPTY;
+        ByteBuffer batch =
+            new RecordBatchBuilder().append(0, null, ByteBuffer.allocate(1)).build(0, 0);
+        BootstrapSnapshot.write(
+            machine.getDisk(),
+            METADATA_DIRECTORY,
+            true,
+            VoterRecords.toRecord(voters).voters(),
+            batch);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void trace(String event) {
+    machine.getScheduler().trace(() -> getId() + ": " + event);
+  }
+}

@@ -1,0 +1,142 @@
+package io.towline.simulator.quorum;
+
+import static java.util.Objects.requireNonNull;
+
+import io.towline.protocol.Api;
+import io.towline.protocol.Records;
+import io.towline.protocol.Request;
+import io.towline.protocol.Response;
+import io.towline.protocol.Uuid;
+import io.towline.protocol.message.common.ApiVersionsRequest;
+import io.towline.protocol.message.common.ApiVersionsResponse;
+import io.towline.protocol.message.common.ApiVersionsResponseBuilder;
+import io.towline.protocol.message.fetch.FetchRequest;
+import io.towline.protocol.message.fetch.FetchResponse;
+import io.towline.protocol.message.quorum.VoteRequest;
+import io.towline.protocol.message.quorum.VoteResponse;
+import io.towline.raft.core.io.InboundRequest;
+import io.towline.raft.core.io.QuorumReplica;
+import io.towline.simulator.engine.Call;
+import io.towline.simulator.engine.SimulatedProcess;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Receives the requests of one process, and checks the promises that its responses make. */
+public final class QuorumServer implements SimulatedProcess.Server {
+  private static final ApiVersionsResponse API_VERSIONS =
+      new ApiVersionsResponseBuilder()
+          .setSupportedFeatures(
+              List.of(
+                  new ApiVersionsResponse.SupportedFeature("kraft.version", (short) 0, (short) 1)))
+          .build();
+  private static final short STOCK_3_9_FETCH_VERSION = 17;
+
+  private final QuorumCluster cluster;
+  private final QuorumNode node;
+  private final Consumer<Consumer<QuorumReplica>> replicaInputs;
+  private final Map<Class<?>, Consumer<Call>> applicationHandlers = new HashMap<>();
+  private final List<Runnable> pendingChecks = new ArrayList<>();
+
+  private final class Inbound implements InboundRequest {
+    private final Call call;
+
+    Inbound(Call call) {
+      this.call = call;
+    }
+
+    @Override
+    public Request<?> request() {
+      return call.getRequest();
+    }
+
+    @Override
+    public short version() {
+      return call.getVersion();
+    }
+
+    @Override
+    public String listenerName() {
+      return QuorumCluster.LISTENER_NAME;
+    }
+
+    @Override
+    public void sendResponse(Response response) {
+      pendingChecks.add(() -> checkResponse(call.getRequest(), response));
+      call.sendResponse(response);
+    }
+  }
+
+  QuorumServer(
+      QuorumCluster cluster, QuorumNode node, Consumer<Consumer<QuorumReplica>> replicaInputs) {
+    this.cluster = cluster;
+    this.node = node;
+    this.replicaInputs = replicaInputs;
+    addHandler(ApiVersionsRequest.class, call -> call.sendResponse(API_VERSIONS));
+  }
+
+  /** Routes requests of {@code requestType} to {@code handler} instead of the replica. */
+  public void addHandler(Class<? extends Request<?>> requestType, Consumer<Call> handler) {
+    applicationHandlers.put(requestType, handler);
+  }
+
+  @Override
+  public short negotiateVersion(Request<?> request) {
+    if (node.getImplementation() == Implementation.STOCK_3_9) {
+      if (request instanceof VoteRequest vote && getPartition(vote).preVote()) {
+        return -1;
+      }
+      if (request instanceof FetchRequest) {
+        return STOCK_3_9_FETCH_VERSION;
+      }
+    }
+    // A 3.9 sender is recognized by the default in place of its high watermark.
+    if (request instanceof FetchRequest fetch
+        && !fetch.topics().isEmpty()
+        && fetch.topics().getFirst().topicId().equals(Uuid.METADATA_TOPIC_ID)
+        && fetch.topics().getFirst().partitions().getFirst().highWatermark() == Long.MAX_VALUE) {
+      return STOCK_3_9_FETCH_VERSION;
+    }
+    return Api.forRequest(request).maxVersion();
+  }
+
+  @Override
+  public void handleRequest(Call call) {
+    Consumer<Call> handler = applicationHandlers.get(call.getRequest().getClass());
+    if (handler != null) {
+      handler.accept(call);
+    } else {
+      replicaInputs.accept(replica -> replica.handleRequest(new Inbound(call)));
+    }
+  }
+
+  /** Checks the responses of the last step, now that its view has been published. */
+  void checkResponses() {
+    pendingChecks.forEach(Runnable::run);
+    pendingChecks.clear();
+  }
+
+  private void checkResponse(Request<?> request, Response response) {
+    if (request instanceof VoteRequest vote && response instanceof VoteResponse answer) {
+      VoteRequest.Partition asked = getPartition(vote);
+      if (!asked.preVote() && answer.topics().getFirst().partitions().getFirst().voteGranted()) {
+        cluster.getChecker().checkVote(node.getId(), asked.replicaEpoch(), asked.replicaId());
+      }
+    } else if (request instanceof FetchRequest fetch
+        && response instanceof FetchResponse fetched
+        && fetch.getSenderId() > cluster.getSpec().getControllerCount()
+        && node.getImplementation() == Implementation.TOWLINE
+        && !cluster.getSpec().isStrict()) {
+      Records records = fetched.responses().getFirst().partitions().getFirst().records();
+      cluster
+          .getChecker()
+          .checkObserverRecords(fetch.getSenderId(), requireNonNull(records).toBuffer());
+    }
+  }
+
+  private static VoteRequest.Partition getPartition(VoteRequest request) {
+    return request.topics().getFirst().partitions().getFirst();
+  }
+}
