@@ -1,5 +1,6 @@
 package io.towline.server;
 
+import io.towline.broker.BrokerServer;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
 import io.towline.config.NodeSettings.Role;
@@ -31,6 +32,7 @@ public final class Node implements AutoCloseable {
   private final RaftNode raft;
   private final MetadataPublisher publisher;
   private final @Nullable ControllerServer controller;
+  private final @Nullable BrokerServer broker;
 
   /** Opens the directories and checks the configuration. It binds no port and sends nothing. */
   public Node(Config config) throws IOException {
@@ -64,14 +66,28 @@ public final class Node implements AutoCloseable {
             ? new ControllerServer(
                 config, identity, network, raft, publisher, security.getAuthorizer(), adminApis)
             : null;
+    broker =
+        roles.contains(Role.BROKER)
+            ? new BrokerServer(
+                config,
+                directories.getLogIdentities(),
+                network,
+                raft,
+                publisher,
+                security.getAuthorizer(),
+                adminApis)
+            : null;
   }
 
   /** Binds the listeners and joins the cluster. A broker returns once it serves clients. */
-  public void start() throws IOException {
+  public void start() throws IOException, InterruptedException {
     if (controller != null) {
       controller.start();
     }
     raft.start(publisher);
+    if (broker != null) {
+      broker.start();
+    }
     LOG.info("Started");
   }
 
@@ -79,6 +95,9 @@ public final class Node implements AutoCloseable {
   @Override
   public void close() throws IOException {
     LOG.info("Stopping");
+    if (broker != null) {
+      broker.close();
+    }
     raft.close();
     if (controller != null) {
       controller.close();

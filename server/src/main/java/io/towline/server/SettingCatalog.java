@@ -2,6 +2,8 @@ package io.towline.server;
 
 import io.towline.broker.admin.AdminSettings;
 import io.towline.broker.lifecycle.LifecycleSettings;
+import io.towline.broker.manager.ReplicaSettings;
+import io.towline.broker.quota.QuotaSettings;
 import io.towline.config.Config;
 import io.towline.config.ConfigException;
 import io.towline.config.ConfigProviders;
@@ -21,6 +23,7 @@ import io.towline.node.follower.SnapshotSettings;
 import io.towline.node.security.SecuritySettings;
 import io.towline.raft.QuorumSettings;
 import io.towline.server.http.HttpSettings;
+import io.towline.storage.StorageSettings;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
@@ -56,7 +59,14 @@ public final class SettingCatalog {
                   TopicSettings.class,
                   PartitionSettings.class,
                   TokenSettings.class)),
-          Map.entry("Broker", List.of(LifecycleSettings.class, AdminSettings.class)));
+          Map.entry(
+              "Broker",
+              List.of(
+                  LifecycleSettings.class,
+                  AdminSettings.class,
+                  ReplicaSettings.class,
+                  StorageSettings.class,
+                  QuotaSettings.class)));
 
   /**
    * Stock keys that change what is allowed or stored. Ignoring one would make behavior depend on
