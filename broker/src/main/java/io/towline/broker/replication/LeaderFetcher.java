@@ -82,6 +82,7 @@ final class LeaderFetcher {
   private final DeadlineTimer timer = new DeadlineTimer(this::sendFetch);
   private final Runnable durabilityCallback = this::handleDurable;
   private @Nullable RequestSender sender;
+  private long connectedBrokerEpoch;
   private int sessionId;
   private int sessionEpoch;
   private boolean isInFlight;
@@ -118,6 +119,11 @@ final class LeaderFetcher {
     // A broker that has just been elected is probably reachable again.
     reconnectBackoffMs = 0;
     reconnectMs = Long.MIN_VALUE;
+    Broker leader = broker.getImage().getBroker(leaderId);
+    if (leader != null && leader.epoch() != connectedBrokerEpoch) {
+      // A machine that lost power never closed the connection, so a poll on it would time out.
+      disconnect();
+    }
   }
 
   void remove(PartitionId id) {
@@ -193,7 +199,10 @@ final class LeaderFetcher {
     }
     if (sender == null) {
       Broker leader = broker.getImage().getBroker(leaderId);
-      sender = leader == null ? null : peers.connect(leader);
+      if (leader != null) {
+        sender = peers.connect(leader);
+        connectedBrokerEpoch = leader.epoch();
+      }
     }
     if (sender == null) {
       handleFailure("it has registered no inter-broker listener");

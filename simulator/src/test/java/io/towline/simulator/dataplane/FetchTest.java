@@ -1,0 +1,212 @@
+package io.towline.simulator.dataplane;
+
+import static io.towline.simulator.dataplane.Batches.buildFetch;
+import static io.towline.simulator.dataplane.Batches.createBatch;
+import static io.towline.simulator.dataplane.Batches.createPosition;
+import static io.towline.simulator.dataplane.Batches.readValues;
+import static io.towline.simulator.dataplane.ScriptedBroker.CALLER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.broker.fetch.OffsetLookups;
+import io.towline.network.Authorizer;
+import io.towline.network.Caller;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Principal;
+import io.towline.protocol.Records;
+import io.towline.protocol.Uuid;
+import io.towline.protocol.acl.AclOperation;
+import io.towline.protocol.acl.ResourceType;
+import io.towline.protocol.message.data.ListOffsetsRequest;
+import io.towline.protocol.message.data.ListOffsetsResponse;
+import io.towline.protocol.message.fetch.FetchRequest;
+import io.towline.protocol.message.fetch.FetchRequestBuilder;
+import io.towline.protocol.message.fetch.FetchResponse;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class FetchTest {
+  private final ScriptedCluster cluster;
+  private final ScriptedBroker first;
+  private final Uuid topicId;
+
+  FetchTest() throws IOException {
+    cluster = ScriptedCluster.createWithTopic(3);
+    first = cluster.getBroker(1);
+    topicId = cluster.getTopicId();
+  }
+
+  @Test
+  void longPollEndsAtMinBytesOrAtItsDeadline() {
+    var poll =
+        first.fetch(
+            buildFetch(topicId, createPosition(0, 0)).setMinBytes(500).setMaxWaitMs(1000).build(),
+            CALLER);
+    var expiring =
+        first.fetch(
+            buildFetch(topicId, createPosition(0, 0)).setMinBytes(5000).setMaxWaitMs(1000).build(),
+            CALLER);
+    cluster.write("a");
+    assertThat(poll).isNotDone();
+    cluster.write("x".repeat(500));
+    assertThat(readValues(getPartitions(poll).getFirst())).hasSize(2);
+    assertThat(expiring).isNotDone();
+    cluster.run(1000);
+    assertThat(readValues(getPartitions(expiring).getFirst())).hasSize(2);
+  }
+
+  @Test
+  void longPollEndsWithTheNewLeadersAddress() {
+    var poll =
+        first.fetch(buildFetch(topicId, createPosition(0, 0)).setMaxWaitMs(1000).build(), CALLER);
+    cluster.elect(2, 2, 3);
+    assertThat(getPartitions(poll).getFirst().currentLeader())
+        .isEqualTo(new FetchResponse.CurrentLeader(2, 1));
+    assertThat(cluster.await(poll).nodeEndpoints())
+        .containsExactly(new FetchResponse.NodeEndpoint(2, "broker-2", 9092, null));
+  }
+
+  // KAFKA-18646, sarama#1905
+  @Test
+  void listsATopicOnceAndNeverSendsNullRecords() {
+    var interleaved =
+        List.of(
+            new FetchRequest.Topic("", topicId, List.of(createPosition(0, 0))),
+            new FetchRequest.Topic("", new Uuid(9, 9), List.of(createPosition(0, 0))),
+            new FetchRequest.Topic("", topicId, List.of(createPosition(1, 5))));
+    FetchResponse response =
+        cluster.await(
+            first.fetch(new FetchRequestBuilder().setTopics(interleaved).build(), CALLER));
+    assertThat(response.responses()).hasSize(2);
+    assertThat(response.responses().stream().flatMap(topic -> topic.partitions().stream()))
+        .allMatch(partition -> Records.EMPTY.equals(partition.records()))
+        .map(partition -> ErrorCode.forCode(partition.errorCode()))
+        .containsExactly(ErrorCode.NONE, ErrorCode.OFFSET_OUT_OF_RANGE, ErrorCode.UNKNOWN_TOPIC_ID);
+  }
+
+  @Test
+  void sessionListsOnlyPartitionsWithNewsAndChecksItsEpoch() {
+    FetchResponse full =
+        cluster.await(
+            first.fetch(
+                buildFetch(
+                        topicId, createPosition(0, 0), createPosition(1, 0), createPosition(2, 0))
+                    .setSessionEpoch(0)
+                    .build(),
+                CALLER));
+    assertThat(full.responses().getFirst().partitions()).hasSize(3);
+    var next = buildFetch(topicId).setSessionId(full.sessionId()).setMaxWaitMs(1000);
+    var poll =
+        first.fetch(
+            next.setSessionEpoch(1)
+                .setForgottenTopicsData(
+                    List.of(new FetchRequest.ForgottenTopic("", topicId, new int[] {2})))
+                .build(),
+            CALLER);
+    cluster.await(first.produce(2, -1, createBatch("forgotten")));
+    assertThat(poll).isNotDone();
+    cluster.await(first.produce(1, -1, createBatch("a")));
+    assertThat(getPartitions(poll)).map(FetchResponse.Partition::partitionIndex).containsExactly(1);
+
+    assertThat(cluster.await(first.fetch(next.build(), CALLER)).errorCode())
+        .isEqualTo(ErrorCode.INVALID_FETCH_SESSION_EPOCH.code());
+    var stranger =
+        new Caller(new Principal("User", "other", false), CALLER.address(), CALLER.authorizer());
+    assertThat(cluster.await(first.fetch(next.setSessionEpoch(2).build(), stranger)).errorCode())
+        .isEqualTo(ErrorCode.FETCH_SESSION_ID_NOT_FOUND.code());
+  }
+
+  @Test
+  void maxBytesStarvesNoPartitionAndNoLargeBatch() {
+    for (int count = 0; count < 4; count++) {
+      cluster.await(first.produce(count % 2, -1, createBatch("x".repeat(1000))));
+    }
+    FetchResponse full =
+        cluster.await(
+            first.fetch(
+                buildFetch(topicId, createPosition(0, 0), createPosition(1, 0))
+                    .setSessionEpoch(0)
+                    .setMaxBytes(100)
+                    .build(),
+                CALLER));
+    assertThat(full.responses().getFirst().partitions())
+        .map(partition -> readValues(partition).size())
+        .containsExactly(1, 0);
+    var next =
+        first.fetch(
+            buildFetch(topicId, createPosition(0, 1))
+                .setSessionId(full.sessionId())
+                .setSessionEpoch(1)
+                .setMaxBytes(100)
+                .build(),
+            CALLER);
+    assertThat(getPartitions(next)).map(FetchResponse.Partition::partitionIndex).containsExactly(1);
+  }
+
+  @Test
+  void deniedCallerNeitherReadsNorPosesAsAFollower() {
+    cluster.write("secret");
+    var denied = new Caller(CALLER.principal(), CALLER.address(), new DenyingAuthorizer());
+    for (int replicaId : new int[] {-1, 2}) {
+      FetchResponse.Partition result =
+          getPartitions(
+                  first.fetch(
+                      buildFetch(topicId, createPosition(0, 0)).setReplicaId(replicaId).build(),
+                      denied))
+              .getFirst();
+      assertThat(result.errorCode()).isEqualTo(ErrorCode.TOPIC_AUTHORIZATION_FAILED.code());
+      assertThat(readValues(result)).isEmpty();
+    }
+  }
+
+  @Test
+  void latestOffsetNeverDecreasesAcrossAnElection() {
+    cluster.write("a");
+    assertThat(listOffset(1, ListOffsetsRequest.LATEST).offset()).isEqualTo(1);
+    cluster.getBroker(3).isIsolated = true;
+    cluster.elect(2, 2, 3);
+    assertThat(listOffset(2, ListOffsetsRequest.LATEST).errorCode())
+        .isEqualTo(ErrorCode.OFFSET_NOT_AVAILABLE.code());
+    cluster.getBroker(3).isIsolated = false;
+    cluster.run(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
+    assertThat(listOffset(2, ListOffsetsRequest.LATEST).offset()).isEqualTo(1);
+    assertThat(listOffset(2, Batches.TIMESTAMP).offset()).isZero();
+    assertThat(listOffset(2, Batches.TIMESTAMP + 1).offset()).isEqualTo(-1);
+  }
+
+  private ListOffsetsResponse.Partition listOffset(int brokerId, long timestamp) {
+    var topic =
+        new ListOffsetsRequest.Topic(
+            ScriptedCluster.TOPIC, List.of(new ListOffsetsRequest.Partition(0, -1, timestamp)));
+    return new OffsetLookups(cluster.getBroker(brokerId).getPlane().getReplicas())
+        .listOffsets(new ListOffsetsRequest(-1, (byte) 0, List.of(topic), 0), (short) 11, CALLER)
+        .topics()
+        .getFirst()
+        .partitions()
+        .getFirst();
+  }
+
+  private List<FetchResponse.Partition> getPartitions(CompletableFuture<FetchResponse> response) {
+    return cluster.await(response).responses().getFirst().partitions();
+  }
+
+  private static final class DenyingAuthorizer implements Authorizer {
+    @Override
+    public boolean isAllowed(
+        Principal principal,
+        InetAddress address,
+        AclOperation operation,
+        ResourceType type,
+        String name) {
+      return false;
+    }
+
+    @Override
+    public boolean isAllowedOnAny(
+        Principal principal, InetAddress address, AclOperation operation, ResourceType type) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package io.towline.simulator.dataplane;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.message.data.AlterReplicaLogDirsRequest;
+import io.towline.protocol.message.data.AlterReplicaLogDirsResponse;
+import io.towline.protocol.message.data.DescribeLogDirsRequest;
+import io.towline.protocol.message.data.DescribeLogDirsResponse;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LogDirectoriesTest {
+  private final ScriptedCluster cluster;
+  private final ScriptedBroker first;
+
+  LogDirectoriesTest() throws IOException {
+    cluster = new ScriptedCluster(2);
+    cluster.createTopic(2, 1, 2, 3);
+    first = cluster.getBroker(1);
+  }
+
+  @Test
+  void failedSyncTakesOnlyItsDirectoryOfflineAndAcknowledgesNothing() {
+    assertThat(cluster.getPartition().getDirectory(1)).isEqualTo(first.getDirectoryId(0));
+    var pending = first.produce(-1, Batches.createBatch("a"));
+    first.disk.failNextSync();
+    assertThatThrownBy(first.getReplica(0).getStore()::checkpoint).isInstanceOf(IOException.class);
+    first.getScheduler().tick();
+
+    assertThat(cluster.awaitError(pending)).isEqualTo(ErrorCode.KAFKA_STORAGE_ERROR);
+    assertThat(cluster.awaitError(first.produce(1, -1, Batches.createBatch("b"))))
+        .isEqualTo(ErrorCode.NONE);
+    assertThat(first.getPlane().getStatus().offlineDirectoryCount()).isEqualTo(1);
+    assertThatThrownBy(() -> cluster.run(31_000))
+        .hasMessageContaining("has not recorded the failure");
+  }
+
+  @Test
+  void fullDiskAcknowledgesNothing() {
+    first.disk.setCapacityBytes(0);
+    var pending = first.produce(-1, Batches.createBatch("x".repeat(900_000)));
+    assertThatThrownBy(() -> cluster.run(ScriptedCluster.SETTLE_MS))
+        .isInstanceOf(UncheckedIOException.class);
+    first.isDiskStalled = true;
+    cluster.run(ScriptedCluster.SETTLE_MS);
+    assertThat(pending.isDone() && pending.join().errorCode() == ErrorCode.NONE.code()).isFalse();
+  }
+
+  @Test
+  void movesALeaderUnderLoadAndKeepsItsProducers() throws IOException {
+    cluster.write(Batches.createIdempotentBatch(0, 0, "a"));
+    var pending = first.produce(-1, Batches.createIdempotentBatch(0, 1, "b"));
+    startMove();
+    assertThat(cluster.awaitError(pending)).isEqualTo(ErrorCode.NONE);
+    assertThat(cluster.getPartition().getDirectory(1)).isEqualTo(first.getDirectoryId(1));
+    assertThat(cluster.write(Batches.createIdempotentBatch(0, 0, "a"))).isZero();
+    assertThat(first.readLog()).containsExactly("a", "b");
+    DescribeLogDirsResponse description =
+        first
+            .getPlane()
+            .createLogDirsHandler()
+            .describe(new DescribeLogDirsRequest(null), ScriptedBroker.CALLER);
+    assertThat(description.results())
+        .map(directory -> directory.topics().size())
+        .containsExactly(0, 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 5, 11, 12, 20})
+  void losesNothingWhenPowerFailsDuringAMove(int elapsedMs) throws IOException {
+    cluster.write("a");
+    cluster.write("b");
+    startMove();
+    cluster.run(elapsedMs);
+    first.losePower();
+    cluster.elect(-1, 1, 2, 3);
+    cluster.start(1);
+    assertThat(first.readLog()).containsExactly("a", "b");
+  }
+
+  private void startMove() {
+    var topics =
+        List.of(new AlterReplicaLogDirsRequest.Topic(ScriptedCluster.TOPIC, new int[] {0}));
+    var request =
+        new AlterReplicaLogDirsRequest(
+            List.of(
+                new AlterReplicaLogDirsRequest.Directory(first.paths.get(1).toString(), topics)));
+    AlterReplicaLogDirsResponse response =
+        first.getPlane().createLogDirsHandler().alter(request, ScriptedBroker.CALLER);
+    assertThat(response.results().getFirst().partitions().getFirst().errorCode()).isZero();
+  }
+}

@@ -1,0 +1,167 @@
+package io.towline.simulator.dataplane;
+
+import static io.towline.simulator.dataplane.Batches.createBatch;
+import static io.towline.simulator.dataplane.Batches.createIdempotentBatch;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.message.data.ProduceResponse;
+import io.towline.protocol.record.Compression;
+import io.towline.protocol.record.RecordBatch;
+import io.towline.protocol.record.RecordBatchBuilder;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class ProduceTest {
+  private final ScriptedCluster cluster;
+  private final ScriptedBroker first;
+
+  ProduceTest() throws IOException {
+    cluster = ScriptedCluster.createWithTopic(1);
+    first = cluster.getBroker(1);
+  }
+
+  // Jepsen, Redpanda 21.10.1 and Bufstream 0.1.0
+  @Test
+  void retryGetsItsOriginalOffsetFromTheNextLeader() throws IOException {
+    for (int sequence = 0; sequence < 5; sequence++) {
+      cluster.write(createIdempotentBatch(0, sequence, "v" + sequence));
+    }
+    first.losePower();
+    cluster.elect(2, 2, 3);
+    for (int sequence = 0; sequence < 6; sequence++) {
+      assertThat(cluster.write(createIdempotentBatch(0, sequence, "v" + sequence)))
+          .isEqualTo(sequence);
+    }
+    assertThat(cluster.getBroker(3).readLog()).hasSize(6);
+  }
+
+  @Test
+  void remembersProducersAcrossACheckpointAndARestart() throws IOException {
+    cluster.write(createIdempotentBatch(0, 0, "a"));
+    first.getReplica(0).getStore().checkpoint();
+    cluster.write(createIdempotentBatch(0, 1, "b"));
+    first.losePower();
+    cluster.elect(-1, 1, 2, 3);
+    cluster.start(1);
+    cluster.elect(1, 1, 2, 3);
+    assertThat(cluster.write(createIdempotentBatch(0, 0, "a"))).isZero();
+    assertThat(cluster.write(createIdempotentBatch(0, 1, "b"))).isEqualTo(1);
+    assertThat(first.readLog()).containsExactly("a", "b");
+  }
+
+  @Test
+  void appendsARetryWhoseFirstAttemptWasTruncated() throws IOException {
+    cluster.write(createIdempotentBatch(0, 0, "a"));
+    first.isIsolated = true;
+    var lost = first.produce(-1, createIdempotentBatch(0, 1, "b"));
+    cluster.elect(2, 2, 3);
+    cluster.write("other");
+    first.isIsolated = false;
+    cluster.run(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
+    cluster.elect(1, 1, 2, 3);
+
+    assertThat(cluster.awaitError(lost)).isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER);
+    assertThat(cluster.write(createIdempotentBatch(0, 1, "b"))).isEqualTo(2);
+    assertThat(first.readLog()).containsExactly("a", "other", "b");
+  }
+
+  @Test
+  void retryWaitsUntilTheFirstAttemptIsReplicated() {
+    cluster.getBroker(3).isDiskStalled = true;
+    var attempt = first.produce(-1, createIdempotentBatch(0, 0, "a"));
+    var retry = first.produce(-1, createIdempotentBatch(0, 0, "a"));
+    cluster.run(ScriptedCluster.SETTLE_MS);
+    assertThat(retry).isNotDone();
+    cluster.getBroker(3).isDiskStalled = false;
+    assertThat(cluster.await(retry)).isEqualTo(cluster.await(attempt));
+  }
+
+  @Test
+  void refusesGapsAndOldEpochsAndWrapsSequences() {
+    cluster.write(createIdempotentBatch(1, Integer.MAX_VALUE, "a", "b"));
+    assertThat(produce(createIdempotentBatch(1, 2, "gap")))
+        .isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    assertThat(produce(createIdempotentBatch(0, 1, "old")))
+        .isEqualTo(ErrorCode.INVALID_PRODUCER_EPOCH);
+    assertThat(produce(createIdempotentBatch(2, 1, "new")))
+        .isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    assertThat(produce(createIdempotentBatch(1, 1, "c"))).isEqualTo(ErrorCode.NONE);
+  }
+
+  @Test
+  void secondBatchDoesNotOvertakeAFirstThatArrivedBeforeTheElection() {
+    ScriptedBroker second = cluster.getBroker(2);
+    ProduceResponse.Partition refused =
+        cluster.await(second.produce(-1, createIdempotentBatch(0, 0, "a")));
+    assertThat(refused.currentLeader()).isEqualTo(new ProduceResponse.CurrentLeader(1, 0));
+    cluster.elect(2, 1, 2, 3);
+    assertThat(cluster.awaitError(second.produce(-1, createIdempotentBatch(0, 1, "b"))))
+        .isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
+  }
+
+  @Test
+  void acksOneWaitsForTheLeadersDiskAlone() {
+    cluster.getBroker(2).isDiskStalled = true;
+    first.isDiskStalled = true;
+    var result = first.produce(1, createBatch("a"));
+    cluster.run(ScriptedCluster.SETTLE_MS);
+    assertThat(result).isNotDone();
+    first.isDiskStalled = false;
+    assertThat(cluster.awaitError(result)).isEqualTo(ErrorCode.NONE);
+  }
+
+  @Test
+  void refusesInvalidBatchesAndStoresNone() throws IOException {
+    ByteBuffer corrupt = createBatch("a");
+    corrupt.put(corrupt.limit() - 2, (byte) 'b');
+    ByteBuffer two = ByteBuffer.allocate(1000).put(createBatch("a")).put(createBatch("b")).flip();
+    ByteBuffer future =
+        new RecordBatchBuilder()
+            .append(Batches.TIMESTAMP + Duration.ofHours(2).toMillis(), null, null)
+            .build(0, -1);
+
+    assertThat(produce(corrupt)).isEqualTo(ErrorCode.CORRUPT_MESSAGE);
+    assertThat(produce(two)).isEqualTo(ErrorCode.INVALID_RECORD);
+    assertThat(produce(future)).isEqualTo(ErrorCode.INVALID_TIMESTAMP);
+    assertThat(produce(Batches.build(new RecordBatchBuilder().setControl(true), "a")))
+        .isEqualTo(ErrorCode.INVALID_RECORD);
+    assertThat(produce(createBatch("x".repeat(2 << 20)))).isEqualTo(ErrorCode.MESSAGE_TOO_LARGE);
+    assertThat(cluster.awaitError(first.produce(2, createBatch("a"))))
+        .isEqualTo(ErrorCode.INVALID_REQUIRED_ACKS);
+    assertThat(cluster.awaitError(first.produce(1, -1, createBatch("a"))))
+        .isEqualTo(ErrorCode.UNKNOWN_TOPIC_OR_PARTITION);
+    cluster.setTopicConfig("max.decompressed.message.bytes", "1000");
+    assertThat(
+            produce(
+                Batches.build(
+                    new RecordBatchBuilder().setCompression(Compression.GZIP),
+                    "x".repeat(100_000))))
+        .isEqualTo(ErrorCode.MESSAGE_TOO_LARGE);
+    cluster.setTopicConfig("cleanup.policy", "compact");
+    assertThat(cluster.await(first.produce(-1, createBatch("a", "b"))).recordErrors()).hasSize(2);
+    assertThat(first.readLog()).isEmpty();
+  }
+
+  @Test
+  void appliesTheTopicsCodecAndTimestampType() {
+    cluster.setTopicConfig("compression.type", "gzip");
+    cluster.setTopicConfig("message.timestamp.type", "LogAppendTime");
+    long appendTimeMs = first.getScheduler().getWallClockMs();
+    assertThat(cluster.await(first.produce(-1, createBatch("a"))).logAppendTimeMs())
+        .isEqualTo(appendTimeMs);
+
+    RecordBatch stored =
+        RecordBatch.wrap(requireNonNull(cluster.consume(1, 0).records()).toBuffer());
+    assertThat(stored.isValid()).isTrue();
+    assertThat(stored.compression()).isEqualTo(Compression.GZIP);
+    assertThat(stored.maxTimestamp()).isEqualTo(appendTimeMs);
+  }
+
+  private ErrorCode produce(ByteBuffer batch) {
+    return cluster.awaitError(first.produce(-1, batch));
+  }
+}

@@ -1,0 +1,282 @@
+package io.towline.simulator.dataplane;
+
+import static io.towline.simulator.dataplane.Batches.createBatch;
+import static io.towline.simulator.dataplane.Batches.readValues;
+import static io.towline.simulator.dataplane.ScriptedCluster.FETCH_TIMEOUT_MS;
+import static io.towline.simulator.dataplane.ScriptedCluster.MAX_LAG_MS;
+import static io.towline.simulator.dataplane.ScriptedCluster.SETTLE_MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.broker.manager.ReplicaAdmin;
+import io.towline.metadata.ConfigResource;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.message.data.DeleteRecordsRequest;
+import io.towline.protocol.message.data.DeleteRecordsResponse;
+import io.towline.protocol.metadata.BrokerRegistrationChangeRecord;
+import io.towline.protocol.metadata.BrokerRegistrationChangeRecordBuilder;
+import io.towline.protocol.metadata.ConfigRecord;
+import io.towline.protocol.metadata.RemoveTopicRecord;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ReplicationTest {
+  private final ScriptedCluster cluster;
+  private final ScriptedBroker first;
+  private final ScriptedBroker second;
+  private final ScriptedBroker third;
+
+  ReplicationTest() throws IOException {
+    cluster = ScriptedCluster.createWithTopic(1);
+    first = cluster.getBroker(1);
+    second = cluster.getBroker(2);
+    third = cluster.getBroker(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void acknowledgesOnlyAfterEveryInSyncReplicaHasSynced(int stalledId) throws IOException {
+    cluster.getBroker(stalledId).isDiskStalled = true;
+    var result = first.produce(-1, createBatch("a"));
+    cluster.run(MAX_LAG_MS / 2);
+    assertThat(result).isNotDone();
+    assertThat(readValues(cluster.consume(1, 0))).isEmpty();
+    assertThat(third.readLog()).as("replication overlaps the syncs").containsExactly("a");
+
+    cluster.getBroker(stalledId).isDiskStalled = false;
+    assertThat(cluster.awaitError(result)).isEqualTo(ErrorCode.NONE);
+    assertThat(readValues(cluster.consume(1, 0))).containsExactly("a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void keepsAcknowledgedRecordsWhenAllBrokersLosePower(int nextLeaderId) throws IOException {
+    cluster.write("a");
+    cluster.write("b");
+    List.of(first, second, third).forEach(ScriptedBroker::losePower);
+    cluster.elect(-1, nextLeaderId);
+    for (int id = 1; id <= 3; id++) {
+      cluster.start(id);
+      assertThat(cluster.getBroker(id).getDirectories().getPreviousBrokerEpoch()).isEqualTo(id);
+    }
+    cluster.elect(nextLeaderId, nextLeaderId);
+    cluster.run(FETCH_TIMEOUT_MS);
+
+    assertThat(cluster.getPartition().isr()).containsExactlyInAnyOrder(1, 2, 3);
+    assertThat(readValues(cluster.consume(nextLeaderId, 0))).containsExactly("a", "b");
+  }
+
+  @Test
+  void acknowledgesNothingWhileTheLeaderIsAloneInTheIsr() throws IOException {
+    cluster.write("a");
+    second.isIsolated = true;
+    third.isIsolated = true;
+    var pending = first.produce(-1, createBatch("b"));
+    cluster.run(2 * MAX_LAG_MS);
+    assertThat(cluster.getPartition().isr()).containsExactly(1);
+    assertThat(pending).isNotDone();
+    assertThat(cluster.awaitError(first.produce(-1, createBatch("c"))))
+        .isEqualTo(ErrorCode.NOT_ENOUGH_REPLICAS);
+    assertThat(readValues(cluster.consume(1, 0))).containsExactly("a");
+
+    first.losePower();
+    first.disk.wipe(first.paths.getFirst());
+    second.isIsolated = false;
+    cluster.elect(2, 2);
+    cluster.start(1);
+    assertThat(first.getDirectories().getPreviousBrokerEpoch()).isEqualTo(-1);
+    cluster.run(FETCH_TIMEOUT_MS);
+    assertThat(readValues(cluster.consume(2, 0))).containsExactly("a");
+    assertThat(first.readLog()).containsExactly("a");
+  }
+
+  @Test
+  void doesNotClaimItsEpochOnADirectoryRestoredFromABackup() throws IOException {
+    var backup = second.disk.createBackup(second.paths.getFirst());
+    cluster.write("a");
+    second.disk.killProcess();
+    second.disk.restore(backup);
+    cluster.elect(1, 1, 3);
+    cluster.start(2);
+    assertThat(second.getDirectories().getPreviousBrokerEpoch()).isEqualTo(-1);
+    cluster.run(SETTLE_MS);
+    assertThat(second.readLog()).containsExactly("a");
+  }
+
+  // KAFKA-14704, KAFKA-13141
+  @Test
+  void formerLeaderTruncatesBeforeItCountsOrExposesAnything() throws IOException {
+    cluster.write("a");
+    first.isIsolated = true;
+    var lost = first.produce(-1, createBatch("lost-1", "lost-2", "lost-3"));
+    cluster.run(SETTLE_MS);
+    cluster.elect(2, 1, 2, 3);
+    assertThat(cluster.awaitError(lost)).isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER);
+    var pending = second.produce(-1, createBatch("b"));
+    first.isDiskStalled = true;
+    first.isIsolated = false;
+    cluster.run(2 * FETCH_TIMEOUT_MS);
+    assertThat(pending).as("the diverged offset 4 is no acknowledgement").isNotDone();
+    assertThat(first.readLog()).containsExactly("a", "b");
+    assertThat(first.getReplica(0).getLog().getHighWatermark()).isEqualTo(1);
+
+    first.isDiskStalled = false;
+    assertThat(cluster.awaitError(pending)).isEqualTo(ErrorCode.NONE);
+  }
+
+  @Test
+  void truncatesThroughEpochsThatTheLeaderNeverHad() throws IOException {
+    cluster.setTopicConfig("min.insync.replicas", "1");
+    third.isIsolated = true;
+    second.isIsolated = true;
+    for (int round = 0; round < 4; round++) {
+      int leaderId = 1 + round % 2;
+      cluster.elect(leaderId, leaderId);
+      cluster.write("from-%d-%d".formatted(leaderId, round));
+    }
+    second.isIsolated = false;
+    cluster.run(3 * FETCH_TIMEOUT_MS);
+    assertThat(first.readLog()).containsExactly("from-2-1", "from-2-3");
+  }
+
+  @Test
+  void waitsForALaggingFollowerUntilItsRemovalIsCommitted() {
+    third.isIsolated = true;
+    cluster.controller.isUnreachable = true;
+    var pending = first.produce(-1, createBatch("a"));
+    cluster.run(2 * MAX_LAG_MS);
+    assertThat(pending).isNotDone();
+
+    cluster.controller.isUnreachable = false;
+    cluster.run(FETCH_TIMEOUT_MS);
+    assertThat(cluster.getPartition().isr()).containsExactly(1, 2);
+    assertThat(cluster.awaitError(pending)).isEqualTo(ErrorCode.NONE);
+  }
+
+  @Test
+  void waitsForAFollowerFromTheMomentItsAdditionIsProposed() {
+    cluster.controller.isUnreachable = true;
+    cluster.apply(cluster.buildChange().setIsr(new int[] {1, 2}).build());
+    cluster.run(FETCH_TIMEOUT_MS);
+    third.isIsolated = true;
+    var pending = first.produce(-1, createBatch("a"));
+    cluster.run(2 * MAX_LAG_MS);
+    assertThat(pending).isNotDone();
+    cluster.run(ScriptedCluster.PRODUCE_TIMEOUT_MS);
+    assertThat(cluster.awaitError(pending)).isEqualTo(ErrorCode.REQUEST_TIMED_OUT);
+  }
+
+  @Test
+  void keepsIdleFollowersInTheIsrAndReadmitsOneWithoutNewRecords() {
+    cluster.run(3 * MAX_LAG_MS);
+    assertThat(cluster.getPartition().isr()).hasSize(3);
+    cluster.apply(cluster.buildChange().setIsr(new int[] {1, 2}).build());
+    cluster.run(FETCH_TIMEOUT_MS);
+    assertThat(cluster.getPartition().isr()).hasSize(3);
+  }
+
+  @Test
+  void doesNotAdmitAFencedBroker() {
+    cluster.apply(
+        new BrokerRegistrationChangeRecordBuilder()
+            .setBrokerId(3)
+            .setBrokerEpoch(3)
+            .setFenced(BrokerRegistrationChangeRecord.FENCE)
+            .build());
+    cluster.apply(cluster.buildChange().setIsr(new int[] {1, 2}).build());
+    cluster.write("a");
+    cluster.run(MAX_LAG_MS);
+    assertThat(cluster.getPartition().isr()).containsExactly(1, 2);
+  }
+
+  @Test
+  void needsOneRoundTripPerFollowerForARecord() {
+    cluster.run(MAX_LAG_MS);
+    cluster.write("a");
+    int fetchCount = first.followerFetchCount;
+    cluster.write("b");
+    assertThat(first.followerFetchCount - fetchCount).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void followsANewLeaderWithoutWaitingForALongPoll(int lateBrokerId) throws IOException {
+    var other = ScriptedCluster.createWithTopic(2);
+    other.elect(2, 1, 2, 3);
+    other.run(MAX_LAG_MS);
+    other.write("a");
+    other.run(MAX_LAG_MS);
+    // Partition 1 keeps broker 3 in a long poll on broker 1.
+    other.getBroker(lateBrokerId).isMetadataDelayed = true;
+    other.elect(1, 1, 3);
+    other.run(10);
+    other.getBroker(lateBrokerId).isMetadataDelayed = false;
+    other.publish();
+    assertThat(other.write("b")).isEqualTo(1);
+  }
+
+  // KAFKA-17190
+  @Test
+  void servesNoOldRecordUnderARecreatedTopic() throws IOException {
+    cluster.write("old");
+    third.losePower();
+    second.isMetadataDelayed = true;
+    cluster.apply(new RemoveTopicRecord(cluster.getTopicId()));
+    cluster.createTopic(1, 1, 2, 3);
+    second.isMetadataDelayed = false;
+    cluster.start(3);
+
+    assertThat(cluster.write("new")).isZero();
+    for (ScriptedBroker broker : List.of(first, second, third)) {
+      assertThat(broker.readLog()).containsExactly("new");
+    }
+  }
+
+  @Test
+  void newReplicaStartsAtTheLeadersStartOffsetInsideABatch() throws IOException {
+    cluster.write("a");
+    cluster.write(createBatch("b", "c"));
+    var response = new CompletableFuture<DeleteRecordsResponse>();
+    var deletion =
+        new DeleteRecordsRequest.Topic(
+            ScriptedCluster.TOPIC, List.of(new DeleteRecordsRequest.Partition(0, 2)));
+    new ReplicaAdmin(first.getPlane().getReplicas())
+        .deleteRecords(
+            new DeleteRecordsRequest(List.of(deletion), 1000),
+            ScriptedBroker.CALLER,
+            response::complete);
+    assertThat(cluster.await(response).topics().getFirst().partitions())
+        .containsExactly(new DeleteRecordsResponse.Partition(0, 2, (short) 0));
+    assertThat(cluster.consume(1, 1).errorCode()).isEqualTo(ErrorCode.OFFSET_OUT_OF_RANGE.code());
+
+    third.losePower();
+    third.disk.wipe(third.paths.getFirst());
+    cluster.elect(1, 1, 2);
+    cluster.start(3);
+    cluster.write("d");
+    assertThat(third.getReplica(0).getLog().getStartOffset()).isEqualTo(2);
+    assertThat(third.readLog()).containsExactly("b", "c", "d");
+    assertThat(cluster.getPartition().isr()).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"leader", "follower"})
+  void limitsTheRateOfAReplicaOutsideTheIsr(String side) throws IOException {
+    third.isIsolated = true;
+    cluster.elect(1, 1, 2);
+    for (int count = 0; count < 10; count++) {
+      cluster.write("x".repeat(9_000));
+    }
+    cluster.setTopicConfig(side + ".replication.throttled.replicas", "0:1,0:3");
+    cluster.apply(
+        new ConfigRecord(ConfigResource.BROKER, "", side + ".replication.throttled.rate", "10000"));
+    third.isIsolated = false;
+    cluster.run(5_000);
+    assertThat(third.readLog()).hasSizeBetween(3, 8);
+    cluster.run(7_000);
+    assertThat(cluster.getPartition().isr()).hasSize(3);
+  }
+}

@@ -1,0 +1,244 @@
+package io.towline.simulator.dataplane;
+
+import static java.util.Objects.requireNonNull;
+
+import io.towline.broker.directory.DataDirectory;
+import io.towline.broker.directory.LogDirectories;
+import io.towline.broker.fetch.Fetcher;
+import io.towline.broker.manager.DataPlane;
+import io.towline.broker.manager.Environment;
+import io.towline.broker.partition.Futures;
+import io.towline.broker.partition.Replica;
+import io.towline.broker.partition.Scheduler;
+import io.towline.broker.produce.Producer;
+import io.towline.broker.replication.Peers;
+import io.towline.config.Config;
+import io.towline.metadata.Broker;
+import io.towline.network.Authorizer;
+import io.towline.network.Caller;
+import io.towline.network.RequestSender;
+import io.towline.network.VersionRange;
+import io.towline.protocol.Api;
+import io.towline.protocol.Principal;
+import io.towline.protocol.Records;
+import io.towline.protocol.Request;
+import io.towline.protocol.Response;
+import io.towline.protocol.Uuid;
+import io.towline.protocol.message.data.ProduceRequest;
+import io.towline.protocol.message.data.ProduceResponse;
+import io.towline.protocol.message.fetch.FetchRequest;
+import io.towline.protocol.message.fetch.FetchResponse;
+import io.towline.protocol.message.fetch.FetchResponseCodec;
+import io.towline.simulator.disk.MemoryDisk;
+import io.towline.storage.log.LogStore;
+import io.towline.storage.log.PartitionLog;
+import io.towline.storage.log.StoreConfig;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** One broker's production data plane on a memory disk, with a client that calls it directly. */
+final class ScriptedBroker {
+  static final Caller CALLER =
+      new Caller(Principal.ANONYMOUS, InetAddress.getLoopbackAddress(), Authorizer.DISABLED);
+  static final String LISTENER = "PLAINTEXT";
+
+  final int id;
+  final MemoryDisk disk = new MemoryDisk();
+  final List<Path> paths;
+  boolean isDiskStalled;
+  boolean isIsolated;
+  boolean isMetadataDelayed;
+  int followerFetchCount;
+  private final ScriptedCluster cluster;
+  private final Config config;
+  private @Nullable DataPlane plane;
+  private @Nullable LogDirectories directories;
+  private ManualScheduler scheduler = new ManualScheduler();
+
+  ScriptedBroker(ScriptedCluster cluster, int id, int directoryCount) {
+    this.cluster = cluster;
+    this.id = id;
+    paths =
+        IntStream.range(0, directoryCount).mapToObj(index -> Path.of("/data-" + index)).toList();
+    config =
+        new Config(
+            "test",
+            Map.of(
+                "node.id",
+                "" + id,
+                "towline.log.sync.threads",
+                "1",
+                "replica.lag.time.max.ms",
+                "" + ScriptedCluster.MAX_LAG_MS));
+  }
+
+  DataPlane getPlane() {
+    return requireNonNull(plane);
+  }
+
+  LogDirectories getDirectories() {
+    return requireNonNull(directories);
+  }
+
+  ManualScheduler getScheduler() {
+    return scheduler;
+  }
+
+  boolean isRunning() {
+    return plane != null;
+  }
+
+  Uuid getDirectoryId(int index) {
+    return new Uuid(id, index);
+  }
+
+  Replica getReplica(int partition) {
+    return getPlane().getReplicas().require(ScriptedCluster.TOPIC, partition);
+  }
+
+  void start(long brokerEpoch) throws IOException {
+    var opened = new ArrayList<DataDirectory>();
+    for (Path path : paths) {
+      disk.createDirectories(path);
+      Path witness = Path.of("/witness").resolve(path.getFileName());
+      opened.add(
+          new DataDirectory(
+              getDirectoryId(opened.size()),
+              path,
+              LogStore.open(disk, path, witness, StoreConfig.from(config))));
+    }
+    scheduler = new ManualScheduler();
+    directories = new LogDirectories(opened, scheduler.getWallClockMs());
+    plane =
+        new DataPlane(
+            config,
+            directories,
+            new Environment(
+                scheduler,
+                scheduler,
+                new DirectPeers(),
+                cluster.controller,
+                new Random(brokerEpoch)));
+    plane.start(brokerEpoch);
+  }
+
+  void losePower() {
+    plane = null;
+    disk.losePower(new Random(id));
+  }
+
+  void tick() throws IOException {
+    scheduler.tick();
+    if (!isDiskStalled) {
+      for (DataDirectory directory : getDirectories().getOnline()) {
+        requireNonNull(directory.store()).commit();
+      }
+    }
+  }
+
+  /** Sends one batch to partition 0. */
+  CompletableFuture<ProduceResponse.Partition> produce(int acks, ByteBuffer batch) {
+    return produce(0, acks, batch);
+  }
+
+  CompletableFuture<ProduceResponse.Partition> produce(int partition, int acks, ByteBuffer batch) {
+    var topic =
+        new ProduceRequest.Topic(
+            ScriptedCluster.TOPIC,
+            Uuid.ZERO,
+            List.of(new ProduceRequest.Partition(partition, new Records.Memory(batch))));
+    var result = new CompletableFuture<ProduceResponse.Partition>();
+    getPlane()
+        .getProduceHandler()
+        .handle(
+            new ProduceRequest(
+                null, (short) acks, ScriptedCluster.PRODUCE_TIMEOUT_MS, List.of(topic)),
+            new Producer(
+                CALLER,
+                (short) 12,
+                LISTENER,
+                scheduler,
+                () -> {},
+                response ->
+                    result.complete(
+                        response.responses().getFirst().partitionResponses().getFirst())));
+    return result;
+  }
+
+  CompletableFuture<FetchResponse> fetch(FetchRequest request, Caller caller) {
+    var result = new CompletableFuture<FetchResponse>();
+    getPlane()
+        .getFetchHandler()
+        .handle(request, new Fetcher(caller, (short) 17, LISTENER, scheduler, result::complete));
+    return result;
+  }
+
+  /** Returns the values in this broker's log of partition 0, committed or not. */
+  List<String> readLog() throws IOException {
+    var values = new ArrayList<String>();
+    PartitionLog log = getReplica(0).getLog();
+    log.forEachBatch(log.getStartOffset(), batch -> values.addAll(Batches.readValues(batch)));
+    return values;
+  }
+
+  /** Delivers fetches to the other brokers' handlers, and loses those of an isolated broker. */
+  private final class DirectPeers implements Peers {
+    private final ManualScheduler ownScheduler = scheduler;
+
+    @Override
+    public Scheduler getScheduler(int brokerId) {
+      return ownScheduler;
+    }
+
+    @Override
+    public RequestSender connect(Broker registration) {
+      ScriptedBroker leader = cluster.getBroker(registration.id());
+      return new RequestSender() {
+        private CompletableFuture<?> lastResult = new CompletableFuture<>();
+
+        @Override
+        public <R extends Response> CompletableFuture<R> send(
+            Request<R> request, VersionRange versions, int timeoutMs) {
+          var result = new CompletableFuture<R>();
+          lastResult = result;
+          ownScheduler.schedule(
+              () -> result.completeExceptionally(new IOException("Timed out")),
+              ScriptedCluster.FETCH_TIMEOUT_MS);
+          if (canReach(leader)) {
+            leader.followerFetchCount++;
+            var codec = Api.forRequest(request).responseCodec();
+            Futures.handleResult(
+                leader.fetch((FetchRequest) request, CALLER),
+                (response, _) -> {
+                  ByteBuffer encoded =
+                      FetchResponseCodec.INSTANCE.encode(requireNonNull(response), (short) 17);
+                  if (canReach(leader)) {
+                    ownScheduler.execute(() -> result.complete(codec.decode(encoded, (short) 17)));
+                  }
+                });
+          }
+          return result;
+        }
+
+        @Override
+        public void close() {
+          CompletableFuture<?> pending = lastResult;
+          ownScheduler.execute(() -> pending.completeExceptionally(new IOException("Closed")));
+        }
+      };
+    }
+
+    private boolean canReach(ScriptedBroker leader) {
+      return leader.isRunning() && !leader.isIsolated && !isIsolated;
+    }
+  }
+}
