@@ -23,6 +23,7 @@ public final class AdminHandlers {
         new CreateAclsHandler(),
         new DeleteAclsHandler(),
         new AlterClientQuotasHandler(),
+        new AlterScramCredentialsHandler(),
         new CreateTokenHandler(tokens),
         new RenewTokenHandler(tokens),
         new ExpireTokenHandler(tokens),

@@ -1,0 +1,123 @@
+package io.towline.metadata;
+
+import static io.towline.metadata.TestRecords.beginPartition;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.metadata.feature.MetadataVersion;
+import io.towline.metadata.log.BatchReplay;
+import io.towline.metadata.log.SnapshotBatches;
+import io.towline.protocol.Uuid;
+import io.towline.protocol.metadata.PartitionChangeRecordBuilder;
+import io.towline.protocol.metadata.RemoveTopicRecord;
+import io.towline.protocol.metadata.TopicRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Checks the indexes, differences and snapshots of images from a random sequence of changes. */
+class RandomHistoryTest {
+  private static final int BROKER_COUNT = 6;
+
+  private final Random random = new Random(11);
+
+  @Test
+  void indexesEqualAFullScanInEveryImage() {
+    for (MetadataImage image : createHistory()) {
+      List<PartitionEntry> all = listPartitions(image);
+      assertThat(image.partitionCount()).isEqualTo(all.size());
+      IntStream.range(0, BROKER_COUNT)
+          .forEach(id ->
+              assertThat(image.getPartitionsOfBroker(id))
+                  .isEqualTo(
+                      all.stream().filter(entry -> entry.partition().hasReplica(id)).toList()));
+      for (PartitionCondition condition : PartitionCondition.values()) {
+        assertThat(image.getPartitions(condition))
+            .isEqualTo(all.stream().filter(entry -> condition.matches(entry.partition())).toList());
+      }
+    }
+  }
+
+  @Test
+  void changesLeadFromAnyImageToAnyOtherAlsoAcrossASnapshot() {
+    List<MetadataImage> history = createHistory();
+    for (int round = 0; round < 100; round++) {
+      MetadataImage previous = history.get(random.nextInt(history.size()));
+      MetadataImage source = history.get(random.nextInt(history.size()));
+      MetadataImage current = round % 2 == 0 ? source : reloadFromSnapshot(source);
+      Map<String, Partition> partitions = mapPartitions(previous);
+
+      new MetadataChanges(previous, current)
+          .visitPartitions((topic, index, before, after) -> {
+            String key = topic.name() + "-" + index;
+            assertThat(before).isEqualTo(partitions.get(key)).isNotEqualTo(after);
+            partitions.compute(key, (_, _) -> after);
+          });
+
+      assertThat(partitions).isEqualTo(mapPartitions(source));
+    }
+  }
+
+  private static MetadataImage reloadFromSnapshot(MetadataImage image) {
+    MetadataImageBuilder builder = MetadataImage.EMPTY.toBuilder();
+    new SnapshotBatches(image, 0)
+        .forEachRemaining(
+            batch -> BatchReplay.replaySnapshotBatches(builder, batch, image.endOffset()));
+    return builder.build();
+  }
+
+  private static List<PartitionEntry> listPartitions(MetadataImage image) {
+    List<PartitionEntry> entries = new ArrayList<>();
+    for (Topic topic : image.getTopics()) {
+      IntStream.range(0, topic.partitionCount())
+          .forEach(index ->
+              entries.add(new PartitionEntry(topic, index, topic.requirePartition(index))));
+    }
+    return entries;
+  }
+
+  private static Map<String, Partition> mapPartitions(MetadataImage image) {
+    return listPartitions(image).stream()
+        .collect(
+            Collectors.toMap(
+                entry -> entry.topic().name() + "-" + entry.index(), PartitionEntry::partition));
+  }
+
+  private List<MetadataImage> createHistory() {
+    List<MetadataImage> history = new ArrayList<>();
+    MetadataImageBuilder builder = TestRecords.createImage(MetadataVersion.LATEST).toBuilder();
+    for (int step = 0; step < 4_000; step++) {
+      String name = "topic" + random.nextInt(40);
+      Topic topic = builder.getTopic(name);
+      if (topic == null) {
+        builder.replay(new TopicRecord(name, Uuid.generate(random)));
+      } else if (random.nextInt(40) == 0) {
+        builder.replay(new RemoveTopicRecord(topic.id()));
+      } else if (topic.partitionCount() == 0 || random.nextBoolean()) {
+        builder.replay(beginPartition(topic.id(), topic.partitionCount(), pickBrokers(1)).build());
+      } else {
+        builder.replay(
+            new PartitionChangeRecordBuilder()
+                .setTopicId(topic.id())
+                .setPartitionId(random.nextInt(topic.partitionCount()))
+                .setReplicas(pickBrokers(1))
+                .setAddingReplicas(pickBrokers(0))
+                .setEligibleLeaderReplicas(pickBrokers(0))
+                .setLeader(random.nextInt(-2, 3))
+                .build());
+      }
+      if (random.nextInt(50) == 0) {
+        history.add(builder.build());
+        builder = random.nextBoolean() ? builder : history.getLast().toBuilder();
+      }
+    }
+    return history;
+  }
+
+  private int[] pickBrokers(int minimumCount) {
+    return random.ints(0, BROKER_COUNT).distinct().limit(random.nextInt(minimumCount, 4)).toArray();
+  }
+}

@@ -1,0 +1,105 @@
+package io.towline.metadata.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.towline.config.Config;
+import io.towline.config.ConfigException;
+import io.towline.metadata.ConfigResource;
+import io.towline.metadata.MetadataImage;
+import io.towline.metadata.TestRecords;
+import io.towline.protocol.ApiException;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.metadata.ConfigRecord;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ConfigRulesTest {
+  private static final Config NODE = new Config("node.properties", Map.of("node.id", "1"));
+
+  @Test
+  void firstValidSourceWins() {
+    var configs = new EffectiveConfigs(NODE.withOverrides(Map.of("log.retention.hours", "2")));
+    MetadataImage image = MetadataImage.EMPTY;
+    List<Long> values = new ArrayList<>();
+
+    for (ConfigRecord record :
+        List.of(
+            new ConfigRecord(ConfigResource.BROKER, "2", "log.retention.ms", "9"),
+            new ConfigRecord(ConfigResource.BROKER, "", "log.retention.ms", "3"),
+            new ConfigRecord(ConfigResource.BROKER, "1", "log.retention.ms", "soon"),
+            new ConfigRecord(ConfigResource.BROKER, "1", "log.retention.ms", "2"),
+            new ConfigRecord(ConfigResource.TOPIC, "orders", "retention.ms", " 1"))) {
+      image = TestRecords.replay(image, record);
+      values.add(configs.getTopicValue(image, "orders", TopicConfigs.RETENTION_MS));
+    }
+
+    assertThat(values).containsExactly(7_200_000L, 3L, 3L, 2L, 1L);
+  }
+
+  @Test
+  void negativeRetentionHoursMeanNoLimit() {
+    assertThat(
+            new EffectiveConfigs(NODE.withOverrides(Map.of("log.retention.hours", "-1")))
+                .getStaticValue(TopicConfigs.RETENTION_MS))
+        .isEqualTo(-1);
+  }
+
+  @Test
+  void invalidDefaultInTheFileStopsStartUp() {
+    assertThatThrownBy(
+            () -> new EffectiveConfigs(NODE.withOverrides(Map.of("log.cleanup.policy", "shred"))))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContaining("node.properties: log.cleanup.policy=shred");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "retention.ms=100 local.retention.ms=100, true",
+    "retention.ms=100 local.retention.ms=101, false",
+    "retention.bytes=100 local.retention.bytes=-1, false",
+    "retention.ms=-1 local.retention.ms=5 remote.copy.lag.ms=5, true",
+    "retention.ms=-1 local.retention.ms=5 remote.copy.lag.ms=6, false",
+    "remote.log.copy.disable=true, true",
+    "remote.log.copy.disable=true local.retention.ms=5, false",
+    "cleanup.policy=compact, false",
+    "remote.storage.enable=false, false",
+    "remote.storage.enable=false remote.log.delete.on.disable=true, true"
+  })
+  void checksChangesToATopicWithTieredStorage(String change, boolean isValid) {
+    var validator =
+        new ConfigValidator(NODE.withOverrides(Map.of("remote.log.storage.system.enable", "true")));
+    Map<String, String> previous = Map.of("remote.storage.enable", "true");
+    var next = new HashMap<>(previous);
+    Arrays.stream(change.split(" ", -1))
+        .map(entry -> entry.split("=", -1))
+        .forEach(entry -> next.put(entry[0], entry[1]));
+
+    Throwable failure =
+        catchThrowable(() -> validator.validateTopic(MetadataImage.EMPTY, previous, next));
+
+    assertThat(failure == null ? ErrorCode.NONE : ((ApiException) failure).error())
+        .isEqualTo(isValid ? ErrorCode.NONE : ErrorCode.INVALID_CONFIG);
+  }
+
+  @Test
+  void controllerFileSetsTheBoundsOfGroupConfigs() {
+    Map<String, String> values = Map.of("streams.num.standby.replicas", "3");
+
+    assertThatThrownBy(() -> new ConfigValidator(NODE).validateGroup(values))
+        .hasMessageContaining("0 to 2");
+    assertThatCode(() ->
+            new ConfigValidator(
+                    NODE.withOverrides(Map.of("group.streams.max.standby.replicas", "3")))
+                .validateGroup(values))
+        .doesNotThrowAnyException();
+  }
+}

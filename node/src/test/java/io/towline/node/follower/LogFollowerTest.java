@@ -1,0 +1,225 @@
+package io.towline.node.follower;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.towline.config.Config;
+import io.towline.metadata.MetadataImage;
+import io.towline.metadata.MetadataImageBuilder;
+import io.towline.metadata.ReplayException;
+import io.towline.metadata.Topic;
+import io.towline.metadata.feature.MetadataVersion;
+import io.towline.metadata.log.MetadataBatchBuilder;
+import io.towline.protocol.Uuid;
+import io.towline.protocol.metadata.BeginTransactionRecord;
+import io.towline.protocol.metadata.EndTransactionRecord;
+import io.towline.protocol.metadata.FeatureLevelRecord;
+import io.towline.protocol.metadata.MetadataRecord;
+import io.towline.protocol.metadata.NoOpRecord;
+import io.towline.protocol.metadata.ProducerIdsRecord;
+import io.towline.protocol.metadata.TopicRecord;
+import io.towline.protocol.record.RecordBatch;
+import io.towline.raft.LogPosition;
+import io.towline.raft.ReplicatedLog;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class LogFollowerTest {
+  private static final FeatureLevelRecord VERSION =
+      new FeatureLevelRecord("metadata.version", MetadataVersion.LATEST.level());
+
+  private final List<MetadataUpdate> updates = new ArrayList<>();
+  private final List<Long> ownCommitOffsets = new ArrayList<>();
+  private final Map<LogPosition, List<ByteBuffer>> snapshots = new LinkedHashMap<>();
+  private LogFollower follower = createFollower(Map.of());
+  private long endOffset;
+  private long timestampMs;
+  private boolean isDiskFull;
+
+  // KAFKA-14618
+  @Test
+  void followerThatResumesFromASnapshotAppliesEachRecordOnce() {
+    follower = createFollower(Map.of("metadata.log.max.record.bytes.between.snapshots", "1"));
+    commit(1, VERSION, createTopic("a"), new ProducerIdsRecord(1, 1, 1000));
+    var id = new LogPosition(3, 1);
+    List<ByteBuffer> batches = snapshots.get(id);
+
+    follower = createFollower(Map.of());
+    follower.handleSnapshotChunk(id, batches.getFirst(), true, true);
+    commit(1, createTopic("b"), new ProducerIdsRecord(1, 1, 2000));
+
+    assertThat(getImage().getTopics()).extracting(Topic::name).containsExactly("a", "b");
+    assertThat(getImage().endOffset()).isEqualTo(5);
+  }
+
+  // KAFKA-17713
+  @Test
+  void snapshotWaitsForABatchBoundaryOutsideTheTransaction() {
+    follower = createFollower(Map.of("metadata.log.max.record.bytes.between.snapshots", "1"));
+
+    commit(1, VERSION, createTopic("a"), new BeginTransactionRecord(null), createTopic("b"));
+    commit(1, createTopic("c"));
+    assertThat(snapshots).isEmpty();
+    assertThat(getImage().getTopics()).extracting(Topic::name).containsExactly("a");
+
+    commit(2, new EndTransactionRecord(), createTopic("d"));
+    assertThat(snapshots).containsOnlyKeys(new LogPosition(7, 2));
+    assertThat(getImage().topicCount()).isEqualTo(4);
+  }
+
+  @Test
+  void snapshotIsDueAfterTheIntervalAndAgainAfterAFailedWrite() {
+    follower = createFollower(Map.of("metadata.log.max.snapshot.interval.ms", "100"));
+    isDiskFull = true;
+
+    for (timestampMs = 0; timestampMs <= 300; timestampMs += 50) {
+      commit(1, VERSION);
+      isDiskFull = timestampMs < 100;
+    }
+
+    assertThat(snapshots).containsOnlyKeys(new LogPosition(6, 1));
+  }
+
+  @Test
+  void incompleteSnapshotIsNeverPublished() {
+    commit(1, VERSION, createTopic("old"));
+
+    follower.handleSnapshotChunk(
+        new LogPosition(50, 1), encode(VERSION, createTopic("abandoned")), true, false);
+    follower.handleSnapshotChunk(
+        new LogPosition(90, 2), encode(VERSION, createTopic("a")), true, false);
+    assertThat(updates).hasSize(1);
+    follower.handleSnapshotChunk(new LogPosition(90, 2), encode(createTopic("b")), false, true);
+
+    assertThat(getImage().getTopics()).extracting(Topic::name).containsExactly("a", "b");
+    assertThat(getImage().endOffset()).isEqualTo(90);
+  }
+
+  @Test
+  void bootstrapSnapshotIsNotState() {
+    follower.handleSnapshotChunk(new LogPosition(0, 0), encode(VERSION), true, true);
+    commit(1, new NoOpRecord());
+
+    assertThat(getImage().features().isBootstrapped()).isFalse();
+  }
+
+  // KAFKA-14644, KAFKA-14275
+  @Test
+  void failedReplayPropagatesAndPublishesNothingOfItsBatch() {
+    commit(1, VERSION);
+
+    assertThatThrownBy(() -> commit(1, createTopic("a"), createTopic("a")))
+        .isInstanceOf(ReplayException.class)
+        .hasMessageContaining("offset 2");
+    assertThat(getImage().topicCount()).isZero();
+  }
+
+  @Test
+  void refusesAGapInTheLog() {
+    endOffset = 1;
+
+    assertThatThrownBy(() -> commit(1, VERSION)).isInstanceOf(ReplayException.class);
+  }
+
+  @Test
+  void leaderReusesPendingImagesOfItsOwnEpochOnly() {
+    commit(1, VERSION);
+    MetadataImageBuilder pending = getImage().toBuilder();
+    pending.replay(createTopic("a"));
+    follower.addPendingImage(1, pending.build());
+    follower.addPendingImage(1, null);
+    pending.replay(createTopic("lost"));
+    follower.addPendingImage(1, pending.build());
+
+    commit(1, createTopic("a"));
+    assertThat(getImage().getTopic("a")).isSameAs(pending.getTopic("a"));
+    commit(1, createTopic("b"));
+    commit(2, createTopic("c"));
+
+    assertThat(getImage().getTopics()).extracting(Topic::name).containsExactly("a", "b", "c");
+    assertThat(ownCommitOffsets).containsExactly(2L, 3L);
+  }
+
+  @Test
+  void reportsCaughtUpOnceReplayHasReachedTheHighWatermark() {
+    follower.handleCommit(encode(VERSION), 2);
+    endOffset = 1;
+    commit(1, new NoOpRecord());
+
+    assertThat(updates).extracting(MetadataUpdate::isCaughtUp).containsExactly(false, true);
+  }
+
+  private MetadataImage getImage() {
+    return updates.getLast().image();
+  }
+
+  private static TopicRecord createTopic(String name) {
+    return new TopicRecord(name, new Uuid(1, name.hashCode()));
+  }
+
+  private ByteBuffer encode(MetadataRecord... records) {
+    return MetadataBatchBuilder.encode(List.of(records), MetadataVersion.LATEST, timestampMs);
+  }
+
+  private void commit(int epoch, MetadataRecord... records) {
+    ByteBuffer bytes = encode(records);
+    RecordBatch batch = RecordBatch.wrap(bytes);
+    batch.setBaseOffset(endOffset);
+    batch.setLeaderEpoch(epoch);
+    endOffset = batch.endOffset();
+    follower.handleCommit(bytes, endOffset);
+  }
+
+  private LogFollower createFollower(Map<String, String> settings) {
+    var listener =
+        new MetadataListener() {
+          @Override
+          public void handleUpdate(MetadataUpdate update) {
+            updates.add(update);
+          }
+
+          @Override
+          public void handleBatchCommit(int epoch, long batchEndOffset) {
+            assertThat(getImage().endOffset()).isGreaterThanOrEqualTo(batchEndOffset);
+            ownCommitOffsets.add(batchEndOffset);
+          }
+        };
+    return new LogFollower(
+        listener,
+        new SnapshotScheduler(new Config("test", settings), new SnapshotRecorder(), Runnable::run));
+  }
+
+  private final class SnapshotRecorder implements ReplicatedLog {
+    @Override
+    public void append(int epoch, ByteBuffer batch) {
+      throw new AssertionError("A follower must not append");
+    }
+
+    @Override
+    public void resign(int epoch) {
+      throw new AssertionError("A follower must not resign");
+    }
+
+    @Override
+    public long getObserverBacklogBytes() {
+      return 0;
+    }
+
+    @Override
+    public void writeSnapshot(
+        LogPosition snapshotId, long lastTimestampMs, Iterator<ByteBuffer> dataBatches)
+        throws IOException {
+      if (isDiskFull) {
+        throw new IOException("No space left on device");
+      }
+      dataBatches.forEachRemaining(
+          snapshots.computeIfAbsent(snapshotId, _ -> new ArrayList<>())::add);
+    }
+  }
+}
