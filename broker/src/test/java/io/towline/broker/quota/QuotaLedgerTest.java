@@ -1,0 +1,74 @@
+package io.towline.broker.quota;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.metadata.QuotaEntity;
+import io.towline.protocol.metadata.QuotaEntityPart;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+final class QuotaLedgerTest {
+  private static final QuotaLedger.Kind KIND = QuotaLedger.Kind.PRODUCED_BYTES;
+
+  private final Map<QuotaEntity, SortedMap<String, Double>> quotas = new HashMap<>();
+  private final QuotaLedger ledger = new QuotaLedger(10);
+
+  @Test
+  void prefersAUsersQuotaToAClientIdsAndANameToTheDefault() {
+    List<List<QuotaEntityPart>> ascendingPrecedence =
+        List.of(
+            List.of(createClient(null)),
+            List.of(createClient("app")),
+            List.of(createUser(null)),
+            List.of(createUser(null), createClient(null)),
+            List.of(createUser(null), createClient("app")),
+            List.of(createUser("alice")),
+            List.of(createUser("alice"), createClient(null)),
+            List.of(createUser("alice"), createClient("app")));
+    assertThat(findLimit("alice", "app")).isNull();
+    for (int index = 0; index < ascendingPrecedence.size(); index++) {
+      setQuota(ascendingPrecedence.get(index), index + 1);
+      assertThat(findLimit("alice", "app").ratePerSecond()).isEqualTo(index + 1);
+    }
+  }
+
+  @Test
+  void sharesAUsersQuotaAmongItsClientsButNotWithOtherUsers() {
+    setQuota(List.of(createUser(null)), 1000);
+    assertThat(ledger.charge(findLimit("alice", "first"), 10_000, 0)).isZero();
+    assertThat(ledger.charge(findLimit("alice", "second"), 500, 0)).isEqualTo(500);
+    assertThat(ledger.charge(findLimit("bob", "first"), 500, 0)).isZero();
+  }
+
+  @Test
+  void holdsAClientThatObeysItsPausesToTheRate() {
+    setQuota(List.of(createClient("app")), 1000);
+    long nowNanos = SECONDS.toNanos(500);
+    for (int count = 0; count < 1100; count++) {
+      nowNanos += MILLISECONDS.toNanos(ledger.charge(findLimit("alice", "app"), 100, nowNanos));
+    }
+    assertThat(nowNanos).isBetween(SECONDS.toNanos(600), SECONDS.toNanos(601));
+  }
+
+  private QuotaLedger.Limit findLimit(String user, String clientId) {
+    return QuotaLedger.findLimit(quotas, KIND, user, clientId);
+  }
+
+  private void setQuota(List<QuotaEntityPart> parts, double rate) {
+    quotas.put(new QuotaEntity(parts), new TreeMap<>(Map.of("producer_byte_rate", rate)));
+  }
+
+  private static QuotaEntityPart createUser(String name) {
+    return new QuotaEntityPart(QuotaEntity.USER, name);
+  }
+
+  private static QuotaEntityPart createClient(String name) {
+    return new QuotaEntityPart(QuotaEntity.CLIENT_ID, name);
+  }
+}
