@@ -22,5 +22,11 @@ public interface Connection {
   /** Stops reading requests for {@code durationMs}, to enforce a quota. Thread-safe. */
   void throttle(int durationMs);
 
+  /**
+   * Returns an upper bound on the bytes that have left the socket and that the peer's TCP has not
+   * acknowledged, or 0 once closed. It costs a system call. Thread-safe.
+   */
+  long getUnacknowledgedBytes();
+
   void close();
 }

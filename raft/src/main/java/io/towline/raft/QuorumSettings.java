@@ -145,6 +145,13 @@ public final class QuorumSettings {
           1,
           "The number of threads that answer observers. Default: a third of the processors, from 1 to 4.");
 
+  public static final Setting<Long> OBSERVER_IN_FLIGHT_BYTES =
+      Setting.defineLong(
+          "towline.quorum.observer.in.flight.bytes",
+          4L << 20,
+          64 << 10,
+          "The log bytes that a leader has on the network to observers at once. It should exceed the link's bandwidth times the round trip to the brokers; any excess delays commits during a burst.");
+
   public static final Setting<Path> WITNESS_DIR =
       Setting.defineString(
               "towline.witness.dir",

@@ -44,6 +44,11 @@ class BrokerExitDetectorTest {
     }
 
     @Override
+    public long getUnacknowledgedBytes() {
+      return 0;
+    }
+
+    @Override
     public void moveTo(EventLoop eventLoop) {
       throw new AssertionError("Unexpected move");
     }

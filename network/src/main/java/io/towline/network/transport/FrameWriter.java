@@ -50,7 +50,10 @@ final class FrameWriter {
     endFrame(writer, Unpooled.EMPTY_BUFFER);
   }
 
-  /** Queues the content of {@code writer}, then {@code body}, which is released but not copied. */
+  /**
+   * Queues the content of {@code writer}, then {@code body}, which is released but not copied.
+   * Records in a direct buffer are not copied either, so they must stay valid until written.
+   */
   void endFrame(WireWriter writer, ByteBuf body) {
     int remainingBytes = writer.sizeBytes();
     writer.setInt(0, Math.addExact(remainingBytes - Integer.BYTES, body.readableBytes()));
@@ -58,6 +61,10 @@ final class FrameWriter {
     for (int start = 0; start < segments.size(); ) {
       if (segments.get(start) instanceof Records.File file) {
         write(createRegion(file));
+        start++;
+      } else if (segments.get(start) instanceof Records.Memory(ByteBuffer buffer)
+          && buffer.isDirect()) {
+        write(Unpooled.wrappedBuffer(buffer));
         start++;
       } else {
         start = writeMemoryRun(segments, start);
@@ -79,11 +86,15 @@ final class FrameWriter {
     channel.write(Unpooled.EMPTY_BUFFER).addListener(_ -> listener.run());
   }
 
-  /** Copies consecutive memory segments into one direct buffer, and returns the next index. */
+  /** Copies consecutive heap segments into one direct buffer, and returns the next index. */
   private int writeMemoryRun(List<Records> segments, int start) {
     int end = start;
     int sizeBytes = 0;
-    for (; end < segments.size() && segments.get(end) instanceof Records.Memory memory; end++) {
+    for (;
+        end < segments.size()
+            && segments.get(end) instanceof Records.Memory memory
+            && !memory.buffer().isDirect();
+        end++) {
       sizeBytes += memory.sizeBytes();
     }
     ByteBuf output = channel.alloc().directBuffer(sizeBytes);

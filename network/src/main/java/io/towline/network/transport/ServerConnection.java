@@ -4,11 +4,13 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
@@ -177,6 +179,17 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
     }
     pauseCount++;
     schedule(this::resume, durationMs);
+  }
+
+  @Override
+  public long getUnacknowledgedBytes() {
+    try {
+      EpollTcpInfo info = channel.tcpInfo();
+      return info.unacked() * info.sndMss();
+    } catch (ChannelException e) {
+      LOG.debug("No TCP state for {}: it has closed", channel, e);
+      return 0;
+    }
   }
 
   @Override

@@ -9,7 +9,6 @@ import io.towline.protocol.message.quorum.Listener;
 import io.towline.raft.LatencyListener;
 import io.towline.raft.LogPosition;
 import io.towline.raft.MonotonicClock;
-import io.towline.raft.QuorumSettings;
 import io.towline.raft.RaftListener;
 import io.towline.raft.RaftNode;
 import io.towline.raft.RaftStatus;
@@ -54,8 +53,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link RaftNode} of a process: the consensus core with its threads, sockets and files. */
 public final class RaftDriver implements RaftNode {
-  private static final int MAX_DEFAULT_FAN_OUT_THREADS = 4;
-
   private final RaftConfig raftConfig;
   private final MetadataDirectory directory;
   private final ByteBuffer bootstrapBatches;
@@ -98,17 +95,10 @@ public final class RaftDriver implements RaftNode {
             network.createClient(
                 NodeSettings.Role.CONTROLLER, "raft-client-" + raftConfig.localId()),
             raftThread);
-    int threadCount =
-        config
-            .find(QuorumSettings.FAN_OUT_THREADS)
-            .orElse(
-                Math.clamp(
-                    Runtime.getRuntime().availableProcessors() / 3,
-                    1,
-                    MAX_DEFAULT_FAN_OUT_THREADS));
+
     fanOut =
         raftConfig.canVote()
-            ? new FanOut(raftConfig, view, raftThread, directory, observers, network, threadCount)
+            ? new FanOut(config, raftConfig, view, raftThread, directory, observers, network)
             : null;
   }
 

@@ -2,7 +2,10 @@ package io.towline.raft.fanout;
 
 import io.netty.channel.EventLoop;
 import io.towline.network.Exchange;
+import io.towline.raft.MonotonicClock;
 import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -13,31 +16,64 @@ import org.slf4j.LoggerFactory;
 final class CatchUpLoop {
   private static final Logger LOG = LoggerFactory.getLogger(CatchUpLoop.class);
 
-  /** Reads bytes and sends the response. */
+  /** All waiting observers share this, so that each is answered within 0.3 s at 1 Gbit/s. */
+  private static final int ROUND_BYTES = 32 << 20;
+
+  private static final int MIN_REPLY_BYTES = 32 << 10;
+  private static final int MAX_REPLY_BYTES = 8 << 20;
+
+  /** Reads bytes and sends one response. */
   @FunctionalInterface
   interface Transfer {
-    void run() throws IOException;
+    /** Sends about {@code maxBytes} at most, and returns how many bytes it sent. */
+    int send(int maxBytes) throws IOException;
   }
 
-  private final EventLoop eventLoop;
+  private record Entry(Exchange<?, ?> exchange, ObserverSession session, Transfer transfer) {}
 
-  CatchUpLoop(EventLoop eventLoop) {
+  private final EventLoop eventLoop;
+  private final LinkBudget budget;
+  private final ArrayDeque<Entry> queue = new ArrayDeque<>();
+  private boolean isRetryScheduled;
+
+  CatchUpLoop(EventLoop eventLoop, LinkBudget budget) {
     this.eventLoop = eventLoop;
+    this.budget = budget;
   }
 
   EventLoop eventLoop() {
     return eventLoop;
   }
 
-  /** Runs {@code transfer}. If it fails, the connection closes and the observer asks again. */
-  void submit(Exchange<?, ?> exchange, Transfer transfer) {
+  /** Queues {@code transfer}. If it fails, the connection closes and the observer asks again. */
+  void submit(Exchange<?, ?> exchange, ObserverSession session, Transfer transfer) {
     eventLoop.execute(() -> {
-      try {
-        transfer.run();
-      } catch (IOException | RuntimeException e) {
-        LOG.warn("Cannot read the metadata log or a snapshot for {}", exchange.clientAddress(), e);
-        exchange.closeConnection();
-      }
+      queue.add(new Entry(exchange, session, transfer));
+      sendQueued();
     });
+  }
+
+  private void sendQueued() {
+    while (!queue.isEmpty() && budget.hasCapacity(MonotonicClock.getMs())) {
+      int maxBytes = Math.clamp(ROUND_BYTES / queue.size(), MIN_REPLY_BYTES, MAX_REPLY_BYTES);
+      Entry entry = queue.remove();
+      try {
+        // The connection is on this thread, so its next request cannot be counted before this.
+        budget.addTransfer(entry.session, entry.transfer.send(maxBytes), MonotonicClock.getMs());
+      } catch (IOException e) {
+        LOG.warn(
+            "Cannot read the metadata log or a snapshot for {}", entry.exchange.clientAddress(), e);
+        entry.exchange.closeConnection();
+      }
+    }
+    if (!queue.isEmpty() && !isRetryScheduled) {
+      isRetryScheduled = true;
+      var _ = eventLoop.schedule(this::retry, LinkBudget.RETRY_MS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private void retry() {
+    isRetryScheduled = false;
+    sendQueued();
   }
 }

@@ -3,33 +3,62 @@ package io.towline.raft.fanout;
 import io.netty.channel.EventLoop;
 import io.towline.raft.MonotonicClock;
 import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.PriorityQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The parked fetches of one fan-out thread. Only {@link #wake} and {@link #answerOrPark} are
- * thread-safe.
+ * The waiting fetches of one fan-out thread: parked ones wait for records, and throttled ones for
+ * the link. Only {@link #wake} and {@link #submit} are thread-safe.
  */
 final class ObserverLoop {
-  /** Answers a fetch if the current view allows it. */
-  @FunctionalInterface
+  /** Answers fetches from the current view. */
   interface Responder {
-    /** Returns false if {@code fetch} must stay parked, which requires {@code canWait}. */
-    boolean tryAnswer(PendingFetch fetch, boolean canWait);
+    /**
+     * Answers {@code fetch} if it can.
+     *
+     * @param canWait false once the fetch must not stay parked
+     * @param budget counts the records that are sent; null if the link has no capacity for any
+     */
+    Outcome tryAnswer(PendingFetch fetch, boolean canWait, @Nullable LinkBudget budget);
+
+    /** Answers without the records that the link had no capacity for. */
+    void answerWithoutRecords(PendingFetch fetch);
+  }
+
+  /** The state of a fetch after an attempt to answer it. */
+  enum Outcome {
+    ANSWERED,
+    PARKED,
+    THROTTLED
   }
 
   /** Long polls expire together in steps of this size, so that an idle loop rarely wakes. */
   private static final long EXPIRY_STEP_MS = 10;
 
+  /** With the usual 500 ms wait, leaves half of an observer's 2 s timeout for the transfer. */
+  private static final long MAX_THROTTLE_MS = 500;
+
   private final EventLoop eventLoop;
   private final Responder responder;
+  private final LinkBudget budget;
   private final AtomicBoolean isWakeQueued = new AtomicBoolean();
   private final ArrayDeque<PendingFetch> parkedFetches = new ArrayDeque<>();
-  private long timerDeadlineMs = Long.MAX_VALUE;
 
-  ObserverLoop(EventLoop eventLoop, Responder responder) {
+  /** The observer that is furthest behind goes first, since the last one decides propagation. */
+  private final PriorityQueue<PendingFetch> throttledFetches =
+      new PriorityQueue<>(Comparator.comparingLong(fetch -> fetch.call().fetchOffset()));
+
+  private long timerDeadlineMs = Long.MAX_VALUE;
+  private boolean isRetryScheduled;
+
+  ObserverLoop(EventLoop eventLoop, Responder responder, LinkBudget budget) {
     this.eventLoop = eventLoop;
     this.responder = responder;
+    this.budget = budget;
   }
 
   EventLoop eventLoop() {
@@ -37,14 +66,16 @@ final class ObserverLoop {
   }
 
   /**
-   * Answers {@code fetch} now or after a later {@link #wake}, and at its deadline at the latest.
+   * Answers {@code fetch} now or after a later {@link #wake}, and soon after its deadline at most.
    */
-  void answerOrPark(PendingFetch fetch) {
-    if (eventLoop.inEventLoop()) {
-      process(fetch, MonotonicClock.getMs());
-    } else {
-      eventLoop.execute(() -> process(fetch, MonotonicClock.getMs()));
+  void submit(PendingFetch fetch) {
+    if (!eventLoop.inEventLoop()) {
+      eventLoop.execute(() -> submit(fetch));
+      return;
     }
+    long nowMs = MonotonicClock.getMs();
+    process(fetch, nowMs, throttledFetches.isEmpty() && budget.hasCapacity(nowMs));
+    sendThrottledFetches(nowMs);
   }
 
   /** Reconsiders every parked fetch. Calls that arrive while one is queued share it. */
@@ -60,17 +91,53 @@ final class ObserverLoop {
   private void processParkedFetches() {
     long nowMs = MonotonicClock.getMs();
     for (int count = parkedFetches.size(); count > 0; count--) {
-      process(parkedFetches.removeFirst(), nowMs);
+      process(
+          parkedFetches.removeFirst(),
+          nowMs,
+          throttledFetches.isEmpty() && budget.hasCapacity(nowMs));
+    }
+    sendThrottledFetches(nowMs);
+  }
+
+  private void process(PendingFetch fetch, long nowMs, boolean canSendRecords) {
+    if (!fetch.session().connection.isOpen()) {
+      fetch.exchange().closeConnection();
+      return;
+    }
+    switch (responder.tryAnswer(
+        fetch, nowMs < fetch.deadlineMs(), canSendRecords ? budget : null)) {
+      case ANSWERED -> {}
+      case THROTTLED -> throttledFetches.add(fetch);
+      case PARKED -> {
+        parkedFetches.addLast(fetch);
+        scheduleExpiry(fetch.deadlineMs(), nowMs);
+      }
     }
   }
 
-  private void process(PendingFetch fetch, long nowMs) {
-    if (!fetch.exchange().connection().isOpen()) {
-      fetch.exchange().closeConnection();
-    } else if (!responder.tryAnswer(fetch, nowMs < fetch.deadlineMs())) {
-      parkedFetches.addLast(fetch);
-      scheduleExpiry(fetch.deadlineMs(), nowMs);
+  private void sendThrottledFetches(long nowMs) {
+    while (!throttledFetches.isEmpty() && budget.hasCapacity(nowMs)) {
+      process(throttledFetches.remove(), nowMs, true);
     }
+    if (!throttledFetches.isEmpty() && !isRetryScheduled) {
+      isRetryScheduled = true;
+      var _ =
+          eventLoop.schedule(
+              this::retryThrottledFetches, LinkBudget.RETRY_MS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private void retryThrottledFetches() {
+    isRetryScheduled = false;
+    long nowMs = MonotonicClock.getMs();
+    for (Iterator<PendingFetch> fetches = throttledFetches.iterator(); fetches.hasNext(); ) {
+      PendingFetch fetch = fetches.next();
+      if (nowMs >= fetch.deadlineMs() + MAX_THROTTLE_MS) {
+        fetches.remove();
+        responder.answerWithoutRecords(fetch);
+      }
+    }
+    sendThrottledFetches(nowMs);
   }
 
   private void scheduleExpiry(long deadlineMs, long nowMs) {

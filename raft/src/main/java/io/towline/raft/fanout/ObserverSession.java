@@ -1,8 +1,17 @@
 package io.towline.raft.fanout;
 
+import io.towline.network.Connection;
+import java.util.concurrent.atomic.AtomicInteger;
+
 /** What the fan-out remembers about one observer's connection, which has one request at a time. */
 final class ObserverSession {
+  static final long NEVER = Long.MAX_VALUE;
+
+  final Connection connection;
   final ObserverLoop loop;
+
+  /** A new request shows that the previous reply has arrived. */
+  final AtomicInteger requestCount = new AtomicInteger();
 
   /** Before Fetch v18 a request does not say which high watermark its sender has. */
   volatile long lastSentHighWatermark = -1;
@@ -10,10 +19,11 @@ final class ObserverSession {
   /** The offset of the last valid Fetch; -1 while the observer is not following the tail. */
   volatile long fetchOffset = -1;
 
-  /** When the observer's last request was answered; {@link Long#MAX_VALUE} while it is pending. */
-  volatile long answeredMs = Long.MAX_VALUE;
+  /** When the last Fetch was answered; {@link #NEVER} while it is pending. */
+  volatile long answeredMs = NEVER;
 
-  ObserverSession(ObserverLoop loop) {
+  ObserverSession(Connection connection, ObserverLoop loop) {
+    this.connection = connection;
     this.loop = loop;
   }
 }

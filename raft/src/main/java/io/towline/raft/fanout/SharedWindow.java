@@ -24,8 +24,8 @@ final class SharedWindow {
 
   private static final int INITIAL_BATCH_CAPACITY = 1024;
 
-  /** Whole batches up to {@code endOffset}. The holder must release {@code owner}. */
-  record Slice(ByteBuffer batches, long endOffset, ByteBuf owner) {}
+  /** Whole batches. The holder must release {@code owner}. */
+  record Slice(ByteBuffer batches, ByteBuf owner) {}
 
   private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
 
@@ -68,9 +68,7 @@ final class SharedWindow {
                         batchCount + 1,
                         Math.clamp((long) positions[first] + maxBytes, 0, Integer.MAX_VALUE)))));
     return new Slice(
-        buffer.nioBuffer(positions[first], positions[end] - positions[first]),
-        offsets[end],
-        buffer.retain());
+        buffer.nioBuffer(positions[first], positions[end] - positions[first]), buffer.retain());
   }
 
   /** Frees the buffer once no reply uses it. A later read allocates another. */

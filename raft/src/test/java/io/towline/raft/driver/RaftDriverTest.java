@@ -3,9 +3,13 @@ package io.towline.raft.driver;
 import static io.towline.raft.driver.TestQuorum.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.protocol.Uuid;
 import io.towline.protocol.control.VotersRecord;
 import io.towline.protocol.message.quorum.DescribeQuorumResponse;
+import io.towline.protocol.message.quorum.VoteRequest;
+import io.towline.raft.RaftStatus;
 import io.towline.raft.TestBatches;
+import io.towline.raft.core.wire.MetadataPartition;
 import io.towline.raft.core.wire.QuorumRequests;
 import io.towline.raft.disk.BootstrapSnapshot;
 import java.io.IOException;
@@ -109,9 +113,32 @@ class RaftDriverTest {
 
     TestNode wiped = quorum.start(wipedId);
     TestNode lagging = quorum.start(laggingId);
-    waitUntil(
-        "the lagging voter campaigns",
-        () -> lagging.driver.getStatus().state().equals("prospective"));
+    RaftStatus status = lagging.driver.getStatus();
+    var vote =
+        new VoteRequest.Partition(
+            0,
+            status.epoch() + 1,
+            laggingId,
+            Uuid.ZERO,
+            Uuid.ZERO,
+            status.logEnd().epoch(),
+            status.logEnd().endOffset(),
+            false);
+    var request =
+        new VoteRequest(
+            TestQuorum.CLUSTER_ID,
+            wipedId,
+            List.of(new VoteRequest.Topic(MetadataPartition.TOPIC_NAME, List.of(vote))));
+    assertThat(
+            quorum
+                .send(wipedId, request)
+                .join()
+                .topics()
+                .getFirst()
+                .partitions()
+                .getFirst()
+                .voteGranted())
+        .isFalse();
     assertThat(wiped.driver.getStatus().recoveryReason()).isNotNull();
     quorum.start(leaderId);
     quorum.commit("after");

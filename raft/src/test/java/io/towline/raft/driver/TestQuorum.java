@@ -135,6 +135,9 @@ final class TestQuorum implements AutoCloseable {
       waitUntil(
           "node %d has every value".formatted(node.id),
           () -> node.getValues().equals(committedValues));
+      waitUntil(
+          "node %d has recovered".formatted(node.id),
+          () -> node.driver.getStatus().recoveryReason() == null);
     }
   }
 

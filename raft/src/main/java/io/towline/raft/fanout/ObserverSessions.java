@@ -1,0 +1,86 @@
+package io.towline.raft.fanout;
+
+import io.netty.util.AttributeKey;
+import io.towline.network.Connection;
+import io.towline.raft.MonotonicClock;
+import io.towline.raft.core.model.QuorumView;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The sessions of all open observer connections. Thread-safe. */
+final class ObserverSessions {
+  private static final Logger LOG = LoggerFactory.getLogger(ObserverSessions.class);
+  private static final AttributeKey<ObserverSession> SESSION =
+      AttributeKey.valueOf(ObserverSessions.class, "session");
+
+  /** An observer that has not fetched again this long after a reply must not slow the others. */
+  private static final long LIVENESS_TIMEOUT_MS = 1000;
+
+  /** An unread reply holds its buffer. Observers give up on a request after 2 s by default. */
+  static final long STALL_TIMEOUT_MS = 30_000;
+
+  private final List<ObserverLoop> loops;
+  private final AtomicInteger nextLoopIndex = new AtomicInteger();
+  private final List<ObserverSession> sessions = new CopyOnWriteArrayList<>();
+
+  ObserverSessions(List<ObserverLoop> loops) {
+    this.loops = loops;
+  }
+
+  /** Counts a request on {@code connection}, and returns its session. */
+  ObserverSession recordRequest(Connection connection) {
+    ObserverSession session = connection.attributes().attr(SESSION).get();
+    if (session == null) {
+      session = createSession(connection);
+    }
+    session.requestCount.incrementAndGet();
+    session.fetchOffset = -1;
+    session.answeredMs = ObserverSession.NEVER;
+    return session;
+  }
+
+  /** Returns the committed bytes that the median live observer has not acknowledged. */
+  long getBacklogBytes(QuorumView view) {
+    long oldestLiveMs = MonotonicClock.getMs() - LIVENESS_TIMEOUT_MS;
+    var offsets = new long[sessions.size()];
+    int count = 0;
+    for (ObserverSession session : sessions) {
+      long offset = session.fetchOffset;
+      if (count < offsets.length && offset >= 0 && session.answeredMs > oldestLiveMs) {
+        offsets[count++] = offset;
+      }
+    }
+    Arrays.sort(offsets, 0, count);
+    return count == 0
+        ? 0
+        : view.log().tail().getSizeBytes(offsets[count / 2], view.highWatermark());
+  }
+
+  /** Closes the connections of observers that stopped following in the middle of the log. */
+  void closeStalledConnections() {
+    long oldestMs = MonotonicClock.getMs() - STALL_TIMEOUT_MS;
+    for (ObserverSession session : sessions) {
+      if (session.fetchOffset >= 0 && session.answeredMs < oldestMs) {
+        LOG.info(
+            "Closing the connection of an observer at offset {}: no Fetch for {} ms",
+            session.fetchOffset,
+            STALL_TIMEOUT_MS);
+        session.connection.close();
+      }
+    }
+  }
+
+  private ObserverSession createSession(Connection connection) {
+    var session =
+        new ObserverSession(
+            connection, loops.get(Math.floorMod(nextLoopIndex.getAndIncrement(), loops.size())));
+    connection.attributes().attr(SESSION).set(session);
+    sessions.add(session);
+    connection.addCloseListener(() -> sessions.remove(session));
+    return session;
+  }
+}
