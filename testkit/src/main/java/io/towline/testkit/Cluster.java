@@ -1,0 +1,178 @@
+package io.towline.testkit;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeClusterOptions;
+import org.apache.kafka.clients.admin.DescribeMetadataQuorumOptions;
+import org.apache.kafka.clients.admin.QuorumInfo;
+import org.jspecify.annotations.Nullable;
+
+/** Controller and broker processes on loopback, in any mix of distributions. */
+public final class Cluster implements AutoCloseable {
+  private static final int QUERY_TIMEOUT_MS = 5000;
+
+  private final Path directory;
+  private final String clusterId;
+  private final PortBlock ports;
+  private final List<Node> controllers;
+  private final List<Node> brokers;
+  private final @Nullable Security security;
+  private final Admin admin;
+
+  Cluster(
+      Path directory,
+      String clusterId,
+      PortBlock ports,
+      List<Node> controllers,
+      List<Node> brokers,
+      @Nullable Security security) {
+    this.directory = directory;
+    this.clusterId = clusterId;
+    this.ports = ports;
+    this.controllers = controllers;
+    this.brokers = brokers;
+    this.security = security;
+    admin = Admin.create(Map.copyOf(buildClientProperties(Security.NODE_USER)));
+  }
+
+  public Path getDirectory() {
+    return directory;
+  }
+
+  public String getClusterId() {
+    return clusterId;
+  }
+
+  public List<Node> getControllers() {
+    return controllers;
+  }
+
+  public List<Node> getBrokers() {
+    return brokers;
+  }
+
+  public List<Node> getNodes() {
+    return Stream.concat(controllers.stream(), brokers.stream()).toList();
+  }
+
+  public Node getNode(int id) {
+    return getNodes().stream().filter(node -> node.getId() == id).findFirst().orElseThrow();
+  }
+
+  public String getBootstrapServers() {
+    return ClusterBuilder.joinNodes(brokers, Node::getAddress);
+  }
+
+  public String getBootstrapControllers() {
+    return ClusterBuilder.joinNodes(controllers, Node::getAddress);
+  }
+
+  /** Returns a super user's client, which the cluster closes. */
+  public Admin getAdmin() {
+    return admin;
+  }
+
+  /**
+   * Returns the settings of a client of the brokers, or of the controllers if there is no broker.
+   */
+  public Map<String, String> buildClientProperties(String user) {
+    var properties = buildSecurityProperties(user);
+    if (brokers.isEmpty()) {
+      properties.put("bootstrap.controllers", getBootstrapControllers());
+    } else {
+      properties.put("bootstrap.servers", getBootstrapServers());
+    }
+    return properties;
+  }
+
+  /** Returns the credentials of {@code user}, which are empty in a plaintext cluster. */
+  public Map<String, String> buildSecurityProperties(String user) {
+    return security == null ? new HashMap<>() : security.buildClientProperties(user);
+  }
+
+  /** Like {@link Waits#waitUntil}, but fails at once if a node exits by itself. */
+  public void waitUntil(String description, Callable<Boolean> condition) {
+    Waits.waitUntil(
+        description,
+        () -> {
+          requireNoCrash();
+          return condition.call();
+        });
+  }
+
+  /** Waits until every started broker is unfenced and every started controller is caught up. */
+  public void waitUntilServing() {
+    Set<Integer> expectedIds =
+        brokers.stream().filter(Node::isStarted).map(Node::getId).collect(Collectors.toSet());
+    if (!expectedIds.isEmpty()) {
+      waitUntil("live brokers " + expectedIds, () -> listLiveBrokerIds().equals(expectedIds));
+    }
+    waitUntilCaughtUp();
+  }
+
+  /**
+   * Waits until every started controller has fetched a record that is committed after this call.
+   */
+  public void waitUntilCaughtUp() {
+    long highWatermark = describeQuorum().highWatermark();
+    waitUntil(
+        "voters past highWatermark=" + highWatermark,
+        () ->
+            describeQuorum().voters().stream()
+                .filter(voter -> getNode(voter.replicaId()).isStarted())
+                .allMatch(voter -> voter.logEndOffset() > highWatermark));
+  }
+
+  /** Returns the view of a started leader that has committed a record in its epoch. */
+  public QuorumInfo describeQuorum() {
+    var options = new DescribeMetadataQuorumOptions().timeoutMs(QUERY_TIMEOUT_MS);
+    return Waits.retryUntilSuccess(
+        "a quorum leader",
+        () -> {
+          requireNoCrash();
+          QuorumInfo quorum = admin.describeMetadataQuorum(options).quorumInfo().get();
+          if (quorum.highWatermark() < 0 || !getNode(quorum.leaderId()).isStarted()) {
+            throw new IllegalStateException("No established leader in " + quorum);
+          }
+          return quorum;
+        });
+  }
+
+  public Node findLeader() {
+    return getNode(describeQuorum().leaderId());
+  }
+
+  /** Fails if a node has exited by itself. */
+  public void requireNoCrash() {
+    getNodes().forEach(Node::requireNoCrash);
+  }
+
+  public List<String> findStockFaults() {
+    return getNodes().stream().flatMap(node -> node.findStockFaults().stream()).toList();
+  }
+
+  /** Kills every node. The files stay. */
+  @Override
+  public void close() throws IOException {
+    getNodes().forEach(Node::close);
+    admin.close(Duration.ZERO);
+    ports.close();
+  }
+
+  private Set<Integer> listLiveBrokerIds() throws ExecutionException, InterruptedException {
+    var options = new DescribeClusterOptions().timeoutMs(QUERY_TIMEOUT_MS);
+    return admin.describeCluster(options).nodes().get().stream()
+        .map(broker -> broker.id())
+        .collect(Collectors.toSet());
+  }
+}

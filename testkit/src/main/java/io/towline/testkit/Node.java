@@ -1,0 +1,184 @@
+package io.towline.testkit;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One controller or broker. Its properties file and data outlive its processes. */
+public final class Node {
+  /** What stock's fault handlers, fatal exits and uncaught-exception handlers log. */
+  private static final Pattern STOCK_FAULT =
+      Pattern.compile(
+          "\\] FATAL |Encountered .*fault|Uncaught exception in thread|Exception in thread");
+
+  private final int id;
+  private final int port;
+  private final int httpPort;
+  private final Path directory;
+  private final List<ChildProcess> stockProcesses = new ArrayList<>();
+  private volatile Distribution distribution;
+  private volatile @Nullable ChildProcess process;
+  private int startCount;
+
+  Node(int id, int port, int httpPort, Path directory, Distribution distribution) {
+    this.id = id;
+    this.port = port;
+    this.httpPort = httpPort;
+    this.directory = directory;
+    this.distribution = distribution;
+  }
+
+  public int getId() {
+    return id;
+  }
+
+  public int getPort() {
+    return port;
+  }
+
+  public String getAddress() {
+    return PortBlock.HOST + ":" + port;
+  }
+
+  /** Returns the address of the status pages, which only Towline serves. */
+  public String getHttpAddress() {
+    return PortBlock.HOST + ":" + httpPort;
+  }
+
+  public Distribution getDistribution() {
+    return distribution;
+  }
+
+  /** Returns the directory of the properties file, the data, the witness and the logs. */
+  public Path getDirectory() {
+    return directory;
+  }
+
+  public Path getConfigFile() {
+    return directory.resolve("node.properties");
+  }
+
+  public Path getDataDirectory() {
+    return directory.resolve("data");
+  }
+
+  /** Returns the files of the metadata log whose names end in {@code suffix}, in offset order. */
+  public List<Path> listMetadataFiles(String suffix) throws IOException {
+    try (Stream<Path> files = Files.list(getDataDirectory().resolve("__cluster_metadata-0"))) {
+      return files.filter(file -> file.toString().endsWith(suffix)).sorted().toList();
+    }
+  }
+
+  /** Returns the offset in the name of a segment or snapshot. */
+  public static long parseOffset(Path file) {
+    return Long.parseLong(file.toFile().getName().replaceFirst("\\D.*", ""));
+  }
+
+  /** Whether the node was started, and not stopped through this class since. */
+  public boolean isStarted() {
+    return process != null;
+  }
+
+  public void start() {
+    start(distribution);
+  }
+
+  /** Starts {@code next} on the node's unchanged properties file and data. */
+  public void start(Distribution next) {
+    if (isStarted()) {
+      throw new IllegalStateException(this + " is already started");
+    }
+    distribution = next;
+    Path logFile = directory.resolve("run-%02d-%s.log".formatted(++startCount, next));
+    var started =
+        ChildProcess.start(next.createCommand("server", getConfigFile().toString()), logFile);
+    if (next.isStock()) {
+      stockProcesses.add(started);
+    }
+    process = started;
+  }
+
+  /** Sends SIGKILL and waits for the exit. */
+  public void kill() {
+    detachProcess().close();
+  }
+
+  /** Sends SIGTERM and waits for the exit. */
+  public void terminate() {
+    terminate(() -> {});
+  }
+
+  /** Sends SIGTERM, runs {@code duringShutdown} and waits for the exit. */
+  public void terminate(Runnable duringShutdown) {
+    try (ChildProcess stopping = detachProcess()) {
+      stopping.sendSignal("TERM");
+      duringShutdown.run();
+      stopping.waitForExit();
+    }
+  }
+
+  public void pause() {
+    getProcess().sendSignal("STOP");
+  }
+
+  public void resume() {
+    getProcess().sendSignal("CONT");
+  }
+
+  /** Stops the node gracefully and starts {@code next} in place. */
+  public void swap(Distribution next) {
+    terminate();
+    start(next);
+  }
+
+  /** Returns the output of the running process. */
+  public String readLog() {
+    return getProcess().readOutput();
+  }
+
+  /** Returns the lines in which any stock process of this node has reported a fault. */
+  public List<String> findStockFaults() {
+    return stockProcesses.stream()
+        .flatMap(stock -> stock.readOutput().lines())
+        .filter(STOCK_FAULT.asPredicate())
+        .map(line -> "node " + id + ": " + line)
+        .toList();
+  }
+
+  @Override
+  public String toString() {
+    return "node " + id + " (" + distribution + ")";
+  }
+
+  /** Fails if the node's process has exited by itself. */
+  void requireNoCrash() {
+    ChildProcess current = process;
+    if (current != null) {
+      current.requireAlive();
+    }
+  }
+
+  void close() {
+    ChildProcess current = process;
+    if (current != null) {
+      current.close();
+    }
+  }
+
+  private ChildProcess detachProcess() {
+    requireNoCrash();
+    ChildProcess current = getProcess();
+    process = null;
+    return current;
+  }
+
+  private ChildProcess getProcess() {
+    return Objects.requireNonNull(process, () -> this + " is not started");
+  }
+}

@@ -1,0 +1,52 @@
+package io.towline.testkit;
+
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+
+/** Polling for conditions that other processes bring about. */
+public final class Waits {
+  /** Bounds a hang. It is not a speed requirement, so it allows for a slow, loaded machine. */
+  public static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+
+  private Waits() {}
+
+  /** Polls until {@code condition} is true. An exception counts as false. */
+  public static void waitUntil(String description, Callable<Boolean> condition) {
+    waitForValue(description, () -> condition.call() ? Optional.of(true) : Optional.empty());
+  }
+
+  /** Repeats {@code action} until it throws no exception, and returns its result. */
+  public static <T> T retryUntilSuccess(String description, Callable<T> action) {
+    return waitForValue(description, () -> Optional.of(action.call()));
+  }
+
+  public static void sleep(Duration duration) {
+    try {
+      Thread.sleep(duration);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new AssertionError("Interrupted", e);
+    }
+  }
+
+  private static <T> T waitForValue(String description, Callable<Optional<T>> poll) {
+    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+    Exception lastFailure = null;
+    while (System.nanoTime() - deadlineNanos < 0) {
+      try {
+        Optional<T> value = poll.call();
+        if (value.isPresent()) {
+          return value.get();
+        }
+      } catch (Exception e) {
+        lastFailure = e;
+      }
+      sleep(POLL_INTERVAL);
+    }
+    throw new AssertionError(
+        "Timed out after " + TIMEOUT + " waiting for: " + description, lastFailure);
+  }
+}

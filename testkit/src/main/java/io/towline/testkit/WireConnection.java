@@ -1,0 +1,77 @@
+package io.towline.testkit;
+
+import io.towline.protocol.Api;
+import io.towline.protocol.Request;
+import io.towline.protocol.Response;
+import io.towline.protocol.ResponseHeader;
+import io.towline.protocol.WireReader;
+import io.towline.protocol.WireWriter;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.SocketException;
+import java.nio.ByteBuffer;
+
+/** A blocking plaintext connection on which a test chooses every byte and version. */
+public final class WireConnection implements AutoCloseable {
+  private final Socket socket;
+  private final DataInputStream input;
+  private int correlationId;
+
+  public WireConnection(Node node) throws IOException {
+    socket = new Socket(InetAddress.ofLiteral(PortBlock.HOST), node.getPort());
+    socket.setSoTimeout((int) Waits.TIMEOUT.toMillis());
+    socket.setTcpNoDelay(true);
+    input = new DataInputStream(socket.getInputStream());
+  }
+
+  /** Sends {@code request} in {@code version} and returns the response. */
+  public <R extends Response> R send(Request<R> request, int version) throws IOException {
+    Api<Request<R>, R> api = Api.forRequest(request);
+    var writer = new WireWriter();
+    api.writeRequest(writer, (short) version, ++correlationId, "testkit", request);
+    writeFrame(writer.toBuffer());
+    var reader = new WireReader(readFrame());
+    ResponseHeader header = api.readResponseHeader(reader, (short) version);
+    if (header.correlationId() != correlationId) {
+      throw new AssertionError("Expected correlationId=" + correlationId + ", found " + header);
+    }
+    return api.responseCodec().read(reader, (short) version);
+  }
+
+  /** Sends the remaining bytes of {@code content} after a size prefix. */
+  public void writeFrame(ByteBuffer content) throws IOException {
+    writeBytes(
+        ByteBuffer.allocate(Integer.BYTES + content.remaining())
+            .putInt(content.remaining())
+            .put(content.slice())
+            .array());
+  }
+
+  public void writeBytes(byte[] bytes) throws IOException {
+    socket.getOutputStream().write(bytes);
+  }
+
+  /** Returns the next frame without its size prefix. */
+  public ByteBuffer readFrame() throws IOException {
+    byte[] content = new byte[input.readInt()];
+    input.readFully(content);
+    return ByteBuffer.wrap(content);
+  }
+
+  /** Blocks until the peer closes the connection (true) or sends a byte (false). */
+  public boolean waitForClose() throws IOException {
+    try {
+      return input.read() < 0;
+    } catch (SocketException _) {
+      // A peer that closes with unread input resets the connection.
+      return true;
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    socket.close();
+  }
+}
