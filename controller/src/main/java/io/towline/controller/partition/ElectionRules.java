@@ -46,8 +46,9 @@ public final class ElectionRules {
   }
 
   /** Consecutive changes mostly concern one topic, so the last answer is kept. */
+  @SuppressWarnings("ReferenceEquality") // Configs.equals would compare the configs of every topic.
   int getMinIsr(MetadataView image, Topic topic) {
-    if (!image.configs().equals(cachedConfigs) || !topic.name().equals(cachedTopicName)) {
+    if (image.configs() != cachedConfigs || !topic.name().equals(cachedTopicName)) {
       cachedConfigs = image.configs();
       cachedTopicName = topic.name();
       cachedMinIsr =
