@@ -57,6 +57,10 @@ public final class ImageBenchmark {
 
     printTimes(
         name,
+        "50,000 scattered ISR changes",
+        () -> replayEach(image, workload.scatteredIsrChanges(), replay));
+    printTimes(
+        name,
         "1,000 one-record batches",
         () -> replayEach(image, workload.singleChanges(), replay));
   }

@@ -17,29 +17,34 @@ import io.towline.protocol.metadata.TopicRecord;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * The encoded input of {@link ImageBenchmark}.
  *
- * @param reassignments 50,000 changes that each add a replica, in batches of 500
- * @param isrChanges 50,000 changes of ISR and leader, in batches of 500
+ * @param reassignments 50,000 changes that each add a replica, in topic order and batches of 500
+ * @param isrChanges 50,000 changes of ISR and leader, in topic order and batches of 500
+ * @param scatteredIsrChanges as many in random order, where each one misses the CPU caches
  * @param singleChanges 1,000 batches of one ISR change
  */
 record ImageWorkload(
     List<ByteBuffer> snapshot,
     List<ByteBuffer> reassignments,
     List<ByteBuffer> isrChanges,
+    List<ByteBuffer> scatteredIsrChanges,
     List<ByteBuffer> singleChanges) {
   private static final MetadataVersion VERSION = MetadataVersion.LATEST;
   private static final int REPLICATION_FACTOR = 3;
+  private static final int CHANGE_COUNT = 50_000;
 
   static ImageWorkload generate(int brokerCount, int topicCount, int partitionsPerTopic) {
     var random = new SplittableRandom(1);
@@ -79,19 +84,31 @@ record ImageWorkload(
           int index = random.nextInt(partitionsPerTopic);
           return new PartitionEntry(topic, index, topic.requirePartition(index));
         };
+    Comparator<PartitionEntry> tableOrder =
+        Comparator.<PartitionEntry>comparingInt(entry -> entry.topic().slot())
+            .thenComparingInt(PartitionEntry::index);
     return new ImageWorkload(
         snapshot,
-        encode(100, 500, () -> addReplica(picker.get(), random, brokerCount)),
-        encode(100, 500, () -> removeLeader(picker.get())),
-        encode(1_000, 1, () -> removeLeader(picker.get())));
+        encode(
+            500,
+            Stream.generate(picker)
+                .limit(CHANGE_COUNT)
+                .sorted(tableOrder)
+                .map(entry -> addReplica(entry, random, brokerCount))),
+        encode(
+            500,
+            Stream.generate(picker)
+                .limit(CHANGE_COUNT)
+                .sorted(tableOrder)
+                .map(ImageWorkload::removeLeader)),
+        encode(500, Stream.generate(picker).limit(CHANGE_COUNT).map(ImageWorkload::removeLeader)),
+        encode(1, Stream.generate(picker).limit(1_000).map(ImageWorkload::removeLeader)));
   }
 
-  private static List<ByteBuffer> encode(
-      int batchCount, int recordsPerBatch, Supplier<MetadataRecord> records) {
-    return Stream.generate(() ->
-            MetadataBatchBuilder.encode(
-                Stream.generate(records).limit(recordsPerBatch).toList(), VERSION, 0))
-        .limit(batchCount)
+  private static List<ByteBuffer> encode(int recordsPerBatch, Stream<MetadataRecord> records) {
+    return records
+        .gather(Gatherers.windowFixed(recordsPerBatch))
+        .map(batch -> MetadataBatchBuilder.encode(batch, VERSION, 0))
         .toList();
   }
 
