@@ -14,6 +14,7 @@ import io.towline.node.security.ClusterSecurity;
 import io.towline.raft.RaftNode;
 import io.towline.raft.driver.RaftDriver;
 import io.towline.server.logging.LogbackLevels;
+import io.towline.server.status.NodeComponents;
 import io.towline.storage.MetaProperties;
 import java.io.IOException;
 import java.util.List;
@@ -33,6 +34,7 @@ public final class Node implements AutoCloseable {
   private final MetadataPublisher publisher;
   private final @Nullable ControllerServer controller;
   private final @Nullable BrokerServer broker;
+  private final Monitoring monitoring;
 
   /** Opens the directories and checks the configuration. It binds no port and sends nothing. */
   public Node(Config config) throws IOException {
@@ -77,6 +79,9 @@ public final class Node implements AutoCloseable {
                 security.getAuthorizer(),
                 adminApis)
             : null;
+    monitoring =
+        new Monitoring(
+            config, new NodeComponents(identity, network, raft, publisher, controller, broker));
   }
 
   /** Binds the listeners and joins the cluster. A broker returns once it serves clients. */
@@ -85,6 +90,7 @@ public final class Node implements AutoCloseable {
       controller.start();
     }
     raft.start(publisher);
+    monitoring.start();
     if (broker != null) {
       broker.start();
     }
@@ -98,6 +104,7 @@ public final class Node implements AutoCloseable {
     if (broker != null) {
       broker.close();
     }
+    monitoring.close();
     raft.close();
     if (controller != null) {
       controller.close();

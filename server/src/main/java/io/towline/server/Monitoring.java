@@ -1,0 +1,95 @@
+package io.towline.server;
+
+import io.towline.config.Config;
+import io.towline.raft.RaftStatus;
+import io.towline.server.client.ToolClient;
+import io.towline.server.http.HttpEndpoints;
+import io.towline.server.http.HttpSettings;
+import io.towline.server.metrics.MBeanExporter;
+import io.towline.server.metrics.NodeMetrics;
+import io.towline.server.metrics.QuorumHistory;
+import io.towline.server.status.NodeComponents;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import javax.management.JMException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's HTTP endpoints and MBeans. */
+final class Monitoring implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Monitoring.class);
+
+  /** The MBean server takes about 100 ms to load, so it starts after the node has. */
+  private static final int FIRST_UPDATE_DELAY_S = 1;
+
+  private static final int UPDATE_INTERVAL_S = 5;
+
+  private final Config config;
+  private final NodeComponents node;
+  private final QuorumHistory history = new QuorumHistory();
+  private final NodeMetrics metrics;
+  private final MBeanExporter beans;
+  private final ScheduledExecutorService timer =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().daemon().name("metrics").factory());
+  private volatile @Nullable HttpEndpoints http;
+
+  Monitoring(Config config, NodeComponents node) {
+    this.config = config;
+    this.node = node;
+    metrics = new NodeMetrics(config, node, history);
+    beans = new MBeanExporter(metrics);
+    node.raft().setLatencyListener(history);
+    node.raft()
+        .addLeaderListener(() -> {
+          RaftStatus status = node.raft().getStatus();
+          history.recordLeader(status.leaderId(), status.epoch());
+        });
+  }
+
+  void start() {
+    config.get(HttpSettings.LISTENER).ifPresent(this::startHttp);
+    var _ =
+        timer.scheduleWithFixedDelay(
+            this::updateMetrics, FIRST_UPDATE_DELAY_S, UPDATE_INTERVAL_S, TimeUnit.SECONDS);
+  }
+
+  @Override
+  public void close() {
+    timer.shutdownNow();
+    HttpEndpoints endpoints = http;
+    if (endpoints != null) {
+      endpoints.close();
+    }
+  }
+
+  private void startHttp(InetSocketAddress address) {
+    try {
+      http = new HttpEndpoints(address, node, metrics, history);
+      LOG.info("Status page at http://{}/", ToolClient.formatAddress(address));
+    } catch (IOException e) {
+      if (config.isSet(HttpSettings.LISTENER)) {
+        throw config.createError(HttpSettings.LISTENER, "cannot listen: " + e.getMessage());
+      }
+      // A stock properties file must keep working where several nodes share a machine.
+      LOG.warn(
+          "No HTTP endpoints: {} is unavailable ({}). Set {}.",
+          ToolClient.formatAddress(address),
+          e.getMessage(),
+          HttpSettings.LISTENER.name());
+    }
+  }
+
+  private void updateMetrics() {
+    history.startInterval();
+    try {
+      beans.updateRegistrations();
+    } catch (JMException | RuntimeException e) {
+      LOG.warn("Cannot update the MBeans", e);
+    }
+  }
+}

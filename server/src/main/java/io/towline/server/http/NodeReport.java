@@ -1,0 +1,67 @@
+package io.towline.server.http;
+
+import io.towline.protocol.Uuid;
+import io.towline.protocol.message.quorum.DescribeQuorumResponse;
+import io.towline.protocol.message.quorum.DescribeQuorumResponseBuilder;
+import io.towline.raft.RaftStatus;
+import io.towline.server.metrics.QuorumHistory;
+import io.towline.server.status.ClusterStatus;
+import io.towline.server.status.NodeComponents;
+import java.util.List;
+import java.util.Optional;
+import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The JSON behind the status page.
+ *
+ * @param cluster on a node that does not lead, every lag is unknown
+ */
+record NodeReport(
+    int nodeId,
+    String clusterId,
+    String state,
+    @Nullable String unreadyReason,
+    boolean leading,
+    ClusterStatus cluster,
+    @Nullable Latency commitLatency,
+    @Nullable Latency syncLatency,
+    List<QuorumHistory.Election> elections) {
+  /** Percentiles over the last minute. */
+  record Latency(double medianMs, double p99Ms) {
+    static @Nullable Latency summarize(Histogram nanos) {
+      return nanos.getTotalCount() == 0
+          ? null
+          : new Latency(nanos.getValueAtPercentile(50) / 1e6, nanos.getValueAtPercentile(99) / 1e6);
+    }
+  }
+
+  static NodeReport create(NodeComponents node, QuorumHistory history) {
+    RaftStatus status = node.raft().getStatus();
+    Optional<DescribeQuorumResponse.Partition> description = node.describeQuorum();
+    return new NodeReport(
+        node.identity().nodeId(),
+        node.identity().clusterId(),
+        status.state(),
+        node.findUnreadyReason().orElse(null),
+        description.isPresent(),
+        ClusterStatus.create(
+            description.orElseGet(() -> describeWithoutProgress(status)),
+            node.publisher().getImage()),
+        Latency.summarize(history.getCommitLatenciesNanos()),
+        Latency.summarize(history.getSyncLatenciesNanos()),
+        history.getElections());
+  }
+
+  private static DescribeQuorumResponse.Partition describeWithoutProgress(RaftStatus status) {
+    return new DescribeQuorumResponseBuilder.Partition()
+        .setLeaderId(status.leaderId())
+        .setLeaderEpoch(status.epoch())
+        .setHighWatermark(status.highWatermark())
+        .setCurrentVoters(
+            status.voters().keySet().stream()
+                .map(id -> new DescribeQuorumResponse.ReplicaState(id, Uuid.ZERO, -1, -1, -1))
+                .toList())
+        .build();
+  }
+}

@@ -1,0 +1,165 @@
+package io.towline.server.metrics;
+
+import io.towline.broker.BrokerServer;
+import io.towline.broker.manager.ReplicaStatus;
+import io.towline.config.Config;
+import io.towline.network.NetworkStatus;
+import io.towline.raft.QuorumSettings;
+import io.towline.raft.RaftStatus;
+import io.towline.server.status.NodeComponents;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** Collects every metric of a process. Thread-safe. */
+public final class NodeMetrics {
+  private static final String REPLICAS = "kafka.server:type=ReplicaManager,name=";
+  private static final String TOPICS = "kafka.server:type=BrokerTopicMetrics,name=";
+
+  /** A JMX scrape reads hundreds of attributes, which share one collection. */
+  private static final long MAX_AGE_NANOS = Duration.ofMillis(250).toNanos();
+
+  private final NodeComponents node;
+  private final QuorumHistory history;
+  private final boolean hasStaticVoters;
+  private final ControllerMetrics controllerMetrics = new ControllerMetrics();
+  private final long startTimeMs = System.currentTimeMillis();
+  private @Nullable Samples latestSamples;
+  private long collectionNanos;
+
+  public NodeMetrics(Config config, NodeComponents node, QuorumHistory history) {
+    this.node = node;
+    this.history = history;
+    hasStaticVoters = !config.get(QuorumSettings.VOTERS).isEmpty();
+  }
+
+  public synchronized Samples getSamples() {
+    if (latestSamples == null || System.nanoTime() - collectionNanos > MAX_AGE_NANOS) {
+      latestSamples = collectSamples();
+      collectionNanos = System.nanoTime();
+    }
+    return latestSamples;
+  }
+
+  private Samples collectSamples() {
+    var samples = new Samples();
+    RaftStatus quorum = node.raft().getStatus();
+    samples.addGauge(
+        "ready",
+        "1 if /ready succeeds.",
+        node.findUnreadyReason().isEmpty() ? 1 : 0,
+        "node",
+        Integer.toString(node.identity().nodeId()));
+    QuorumMetrics.addReplica(samples, quorum, history);
+    QuorumMetrics.addReplay(samples, node.publisher(), quorum.kraftVersion(), startTimeMs);
+    if (node.controller() != null) {
+      controllerMetrics.addActivity(samples, node.controller().getStatus());
+      ControllerMetrics.addClusterState(
+          samples, node.publisher().getLatestUpdate(), quorum, hasStaticVoters);
+      node.describeQuorum()
+          .ifPresent(description ->
+              QuorumMetrics.addLeader(samples, description, node.publisher().getImage()));
+    }
+    if (node.broker() != null) {
+      addBroker(samples, node.broker());
+    }
+    addNetwork(samples, node.network().getStatus());
+    addProcess(samples);
+    return samples;
+  }
+
+  private static void addBroker(Samples samples, BrokerServer broker) {
+    ReplicaStatus status = broker.getReplicaManager().getDataPlane().getStatus();
+    samples
+        .addGauge(
+            "broker_state",
+            "Stock's code of the broker's state; 3 is running.",
+            broker.getState().code())
+        .exportAs("kafka.server:type=KafkaServer,name=BrokerState");
+    samples
+        .addGauge("broker_replicas", "Replicas on this broker.", status.replicaCount())
+        .exportAs(REPLICAS + "PartitionCount");
+    samples
+        .addGauge("broker_leaders", "Partitions that this broker leads.", status.leaderCount())
+        .exportAs(REPLICAS + "LeaderCount");
+    samples
+        .addGauge(
+            "broker_under_replicated_partitions",
+            "Led partitions with a replica outside the ISR.",
+            status.underReplicatedCount())
+        .exportAs(REPLICAS + "UnderReplicatedPartitions");
+    samples
+        .addGauge(
+            "broker_under_min_isr_partitions",
+            "Led partitions that refuse acks=all.",
+            status.underMinIsrCount())
+        .exportAs(REPLICAS + "UnderMinIsrPartitionCount");
+    samples
+        .addGauge(
+            "broker_offline_directories", "Failed log directories.", status.offlineDirectoryCount())
+        .exportAs("kafka.log:type=LogManager,name=OfflineLogDirectoryCount");
+    samples.addGauge("broker_fetch_sessions", "Open fetch sessions.", status.fetchSessionCount());
+    samples.addGauge("broker_log_bytes", "The size of all partition logs.", status.logBytes());
+    samples
+        .addCounter(
+            "broker_produced_records",
+            "Records appended by producers.",
+            status.producedRecordCount())
+        .exportAs(TOPICS + "MessagesInPerSec", "Count");
+    samples
+        .addCounter(
+            "broker_produced_bytes", "Bytes appended by producers.", status.producedByteCount())
+        .exportAs(TOPICS + "BytesInPerSec", "Count");
+    samples
+        .addCounter(
+            "broker_produce_errors", "Batches that were refused.", status.produceErrorCount())
+        .exportAs(TOPICS + "FailedProduceRequestsPerSec", "Count");
+  }
+
+  private static void addNetwork(Samples samples, NetworkStatus status) {
+    samples.addGauge("connections", "Open inbound connections.", status.openConnectionCount());
+    samples.addCounter(
+        "accepted_connections", "Connections accepted.", status.acceptedConnectionCount());
+    samples.addCounter(
+        "rejected_connections", "Connections closed by a limit.", status.rejectedConnectionCount());
+    samples.addCounter(
+        "failed_authentications",
+        "Failed TLS or SASL handshakes.",
+        status.failedAuthenticationCount());
+    samples.addCounter(
+        "malformed_requests",
+        "Requests that could not be decoded.",
+        status.malformedRequestCount());
+    status
+        .requestCounts()
+        .forEach((api, count) ->
+            samples.addCounter("requests", "Requests received.", count, "api", api.name()));
+    status
+        .certificateExpiries()
+        .forEach((listenerName, expiry) ->
+            samples.addGauge(
+                "certificate_expiry_timestamp_seconds",
+                "When a listener's certificate expires.",
+                expiry.getEpochSecond(),
+                "listener",
+                listenerName));
+  }
+
+  private static void addProcess(Samples samples) {
+    var heap = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage();
+    samples.addGauge("heap_used_bytes", "Heap in use.", heap.getUsed());
+    samples.addGauge("heap_max_bytes", "The heap's limit.", heap.getMax());
+    samples.addCounter(
+        "cpu_seconds",
+        "User and system time of the process.",
+        ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis() / 1e3);
+    ManagementFactory.getGarbageCollectorMXBeans()
+        .forEach(collector ->
+            samples.addCounter(
+                "gc_seconds",
+                "Time spent in garbage collection.",
+                Math.max(0, collector.getCollectionTime()) / 1e3,
+                "collector",
+                collector.getName()));
+  }
+}

@@ -1,0 +1,39 @@
+package io.towline.server.metrics;
+
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.List;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.Recorder;
+
+/** Durations in nanoseconds over the last few intervals. Recording never blocks. */
+final class RecentLatencies {
+  private static final int SIGNIFICANT_DIGITS = 2;
+  private static final int INTERVAL_COUNT = 12;
+
+  private final Recorder recorder = new Recorder(SIGNIFICANT_DIGITS);
+  private final ArrayDeque<Histogram> intervals =
+      new ArrayDeque<>(List.of(new Histogram(SIGNIFICANT_DIGITS)));
+
+  void record(long nanos) {
+    recorder.recordValue(Math.max(0, nanos));
+  }
+
+  synchronized void startInterval() {
+    intervals.add(recorder.getIntervalHistogram().copy());
+    if (intervals.size() > INTERVAL_COUNT) {
+      intervals.removeFirst();
+    }
+  }
+
+  synchronized Histogram getHistogram() {
+    intervals.add(merge(List.of(intervals.removeLast(), recorder.getIntervalHistogram())));
+    return merge(intervals);
+  }
+
+  private static Histogram merge(Collection<Histogram> histograms) {
+    var total = new Histogram(SIGNIFICANT_DIGITS);
+    histograms.forEach(total::add);
+    return total;
+  }
+}
