@@ -69,7 +69,8 @@ final class Compactor {
   private boolean selectSegments() {
     synchronized (log) {
       Segment last = log.segments.getLast();
-      if (isOverdue(last)) {
+      // A restart reopens the last segment that has a file, even if it was sealed and compacted.
+      if (isOverdue(last) || last.baseOffset < log.compaction.cleanOffset()) {
         log.roll();
       }
       progress = log.compaction;

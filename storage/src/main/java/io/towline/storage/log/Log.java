@@ -330,7 +330,11 @@ public sealed class Log implements Closeable permits PartitionLog {
   }
 
   final Revision getRevision() {
-    return new Revision(version, segments.startOffset, segments.endOffset);
+    return new Revision(
+        version,
+        segments.startOffset,
+        segments.endOffset,
+        segments.epochs.getEpochAt(segments.endOffset - 1));
   }
 
   private synchronized Changes collectChanges(boolean syncs) {

@@ -20,6 +20,7 @@ final class LogReplay {
   // The result of fold(): the segments up to keptEndOffset, then the batches.
   private long startOffset;
   private long keptEndOffset;
+  private int keptEpoch;
   private final List<ByteBuffer> batches = new ArrayList<>();
 
   /** Why the log lacks durable records. */
@@ -77,6 +78,7 @@ final class LogReplay {
   private void fold(Revision base) {
     startOffset = base.startOffset();
     keptEndOffset = base.endOffset();
+    keptEpoch = base.lastEpoch();
     // Appends that bypassed the write-ahead log leave a gap in the versions. None of those after
     // the gap was acknowledged, but a removal may have reached the files, so removals still apply.
     long version = base.version();
@@ -99,7 +101,10 @@ final class LogReplay {
       batches.clear();
       return;
     }
-    keptEndOffset = Math.min(keptEndOffset, result.endOffset());
+    if (result.endOffset() < keptEndOffset) {
+      keptEndOffset = result.endOffset();
+      keptEpoch = result.lastEpoch();
+    }
     while (!batches.isEmpty()) {
       ByteBuffer last = batches.removeLast();
       int keptBytes = Batches.skipBatches(last, 0, result.endOffset(), Integer.MAX_VALUE);
@@ -113,27 +118,42 @@ final class LogReplay {
   private void apply(PartitionLog log) throws IOException {
     if (keptEndOffset <= startOffset) {
       log.restartAt(keptEndOffset);
-    } else if (log.getStartOffset() > startOffset || log.getEndOffset() < keptEndOffset) {
-      damage =
-          "%s holds offsets %d to %d, expected %d to %d"
-              .formatted(
-                  log.directory,
-                  log.getStartOffset(),
-                  log.getEndOffset(),
-                  startOffset,
-                  keptEndOffset);
-      if (log.getStartOffset() > startOffset) {
-        // A replica only fetches at its end, so it must start over to get the missing beginning.
-        log.restartAt(startOffset);
-      }
-      batches.clear();
     } else {
       log.truncate(keptEndOffset);
+      verifySegments(log);
     }
     batches.forEach(log::append);
     if (log.getEndOffset() < startOffset) {
       log.restartAt(startOffset);
     }
     log.deletePrefix(startOffset);
+  }
+
+  /** Compares the segments with the recovery point, and discards what a mismatch puts in doubt. */
+  private void verifySegments(PartitionLog log) throws IOException {
+    if (log.getStartOffset() <= startOffset
+        && log.getEndOffset() == keptEndOffset
+        && log.getEpochs().getLastEpoch() == keptEpoch) {
+      return;
+    }
+    damage =
+        "%s holds offsets %d to %d, ending in epoch %d; expected %d to %d, ending in epoch %d"
+            .formatted(
+                log.directory,
+                log.getStartOffset(),
+                log.getEndOffset(),
+                log.getEpochs().getLastEpoch(),
+                startOffset,
+                keptEndOffset,
+                keptEpoch);
+    batches.clear();
+    if (log.getStartOffset() > startOffset) {
+      // A replica only fetches at its end, so it must start over to get the missing beginning.
+      log.restartAt(startOffset);
+    } else if (log.getEndOffset() > log.getStartOffset()) {
+      // No checksum covers the offset and the epoch of the last batch, and no later batch confirms
+      // them.
+      log.truncate(log.getEndOffset() - 1);
+    }
   }
 }

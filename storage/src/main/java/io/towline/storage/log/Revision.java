@@ -2,22 +2,25 @@ package io.towline.storage.log;
 
 import io.towline.protocol.WireReader;
 import io.towline.protocol.WireWriter;
+import io.towline.storage.EpochCache;
 
 /**
  * The extent of a log after a number of changes.
  *
  * @param version the number of changes
+ * @param lastEpoch the epoch of the last record
  */
-record Revision(long version, long startOffset, long endOffset) {
-  static final Revision INITIAL = new Revision(0, 0, 0);
+record Revision(long version, long startOffset, long endOffset, int lastEpoch) {
+  static final Revision INITIAL = new Revision(0, 0, 0, EpochCache.NO_EPOCH);
 
   void write(WireWriter writer) {
     writer.writeLong(version);
     writer.writeLong(startOffset);
     writer.writeLong(endOffset);
+    writer.writeInt(lastEpoch);
   }
 
   static Revision read(WireReader reader) {
-    return new Revision(reader.readLong(), reader.readLong(), reader.readLong());
+    return new Revision(reader.readLong(), reader.readLong(), reader.readLong(), reader.readInt());
   }
 }

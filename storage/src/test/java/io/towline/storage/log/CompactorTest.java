@@ -1,0 +1,121 @@
+package io.towline.storage.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.protocol.record.Compression;
+import io.towline.protocol.record.RecordBatch;
+import io.towline.protocol.record.RecordBatchBuilder;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class CompactorTest {
+  private static final long TOMBSTONE_MS = 1000;
+
+  @TempDir Path root;
+  private LogStore store;
+  private PartitionLog log;
+
+  @AfterEach
+  void closeStore() throws IOException {
+    store.close();
+  }
+
+  @ParameterizedTest
+  @EnumSource(Compression.class)
+  void keepsTheLatestRecordOfEachKeyAtItsOffset(Compression compression) throws IOException {
+    createLog(1 << 20, 0, Long.MAX_VALUE);
+    TestLogs.append(
+        log, new RecordBatchBuilder().setCompression(compression), 0, "a=1", "b=1", "c=1");
+    TestLogs.append(log, 0, "a=2");
+    TestLogs.append(log, 0, "a=3", "c=2");
+    seal();
+    TestLogs.append(log, 0, "b=2");
+    store.compact(0);
+    assertThat(TestLogs.readRecords(log)).containsExactly("1:b=1", "4:a=3", "5:c=2", "6:b=2");
+    RecordBatch first = TestLogs.readBatches(log).getFirst();
+    assertThat(first.compression()).isEqualTo(compression);
+    assertThat(first.endOffset()).isEqualTo(3);
+    assertThat(RecordBatch.wrap(log.read(3, 7, 0, true)).baseOffset()).isEqualTo(4);
+  }
+
+  @Test
+  void ignoresRecordsAboveTheHighWatermarkOrWithinTheMinimumLag() throws IOException {
+    createLog(1 << 20, 500, Long.MAX_VALUE);
+    TestLogs.append(log, 0, "a=1");
+    seal();
+    TestLogs.append(log, 1000, "a=2");
+    log.roll();
+    store.compact(2000);
+    seal();
+    store.compact(1400);
+    assertThat(TestLogs.readRecords(log)).containsExactly("0:a=1", "1:a=2");
+    store.compact(1500);
+    assertThat(TestLogs.readRecords(log)).containsExactly("1:a=2");
+    assertThat(TestLogs.listNames(log.directory))
+        .containsExactly("00000000000000000000.log", "partition.metadata");
+  }
+
+  @Test
+  void keepsATombstoneForItsRetentionAcrossARestart() throws IOException {
+    createLog(1 << 20, 0, Long.MAX_VALUE);
+    TestLogs.append(log, 0, "a=1", "a");
+    seal();
+    store.compact(5000);
+    LogPolicy policy = log.getPolicy();
+    store.close(1);
+    store = TestLogs.openStore(root, 1 << 20);
+    log = store.getLogs().getFirst();
+    log.setPolicy(policy);
+    store.compact(5000 + TOMBSTONE_MS - 1);
+    assertThat(TestLogs.readRecords(log)).containsExactly("1:a");
+    store.compact(5000 + TOMBSTONE_MS);
+    assertThat(TestLogs.readRecords(log)).isEmpty();
+  }
+
+  @Test
+  void keepsTheLastHeaderOfEachProducer() throws IOException {
+    createLog(1 << 20, 0, Long.MAX_VALUE);
+    TestLogs.append(log, new RecordBatchBuilder().setProducer(8, (short) 0, 0), 0, "a=1");
+    TestLogs.append(log, new RecordBatchBuilder().setProducer(8, (short) 0, 1), 0, "a=2", "a=3");
+    TestLogs.append(log, 0, "a=4");
+    seal();
+    store.compact(0);
+    assertThat(TestLogs.readBatches(log))
+        .hasSize(2)
+        .first()
+        .extracting(RecordBatch::recordCount, RecordBatch::lastSequence)
+        .containsExactly(0, 2);
+  }
+
+  @Test
+  void finishesInSeveralPassesWhenKeysExceedTheBuffer() throws IOException {
+    createLog(1, 0, 100);
+    for (String record : List.of("a=1", "b=1", "a=2", "b=2")) {
+      TestLogs.append(log, 0, record);
+    }
+    log.setHighWatermark(4);
+    for (int pass = 0; pass < 4; pass++) {
+      store.compact(101);
+    }
+    assertThat(TestLogs.readRecords(log)).containsExactly("2:a=2", "3:b=2");
+  }
+
+  private void createLog(long bufferBytes, long minLagMs, long maxLagMs) throws IOException {
+    store = TestLogs.openStore(root, bufferBytes);
+    log = store.create(TestLogs.TOPIC_ID, "table", 0);
+    log.setPolicy(
+        new LogPolicy(
+            1 << 20, Long.MAX_VALUE, false, -1, -1, true, TOMBSTONE_MS, minLagMs, maxLagMs, 0.1));
+  }
+
+  private void seal() {
+    log.roll();
+    log.setHighWatermark(log.getEndOffset());
+  }
+}

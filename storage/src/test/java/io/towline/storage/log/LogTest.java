@@ -1,0 +1,158 @@
+package io.towline.storage.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.towline.protocol.WireWriter;
+import io.towline.protocol.record.RecordBatchBuilder;
+import io.towline.storage.EpochCache;
+import io.towline.storage.disk.DiskFile;
+import io.towline.storage.disk.LocalDisk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LogTest {
+  private static final String FIRST_SEGMENT = "00000000000000000000.log";
+
+  @TempDir Path directory;
+
+  @Test
+  void opensAStockDirectoryAndRemovesOnlyFilesThatStockRebuilds() throws IOException {
+    Path fixture =
+        Path.of(
+            System.getProperty("towline.root"),
+            "fixtures/disk/4.4.0/controller-after-broker-scenario/__cluster_metadata-0");
+    for (String name : TestLogs.listNames(fixture)) {
+      Files.copy(fixture.resolve(name), directory.resolve(name));
+    }
+    try (Log log = TestLogs.openLog(directory)) {
+      assertThat(log.getDamage()).isEmpty();
+      assertThat(log.getEndOffset()).isEqualTo(147);
+      assertThat(log.getEpochs().entries())
+          .containsExactly(new EpochCache.Entry(1, 0), new EpochCache.Entry(2, 93));
+      assertThat(TestLogs.listNames(directory)).isEqualTo(TestLogs.listNames(fixture));
+      log.flush();
+    }
+    assertThat(directory.resolve(FIRST_SEGMENT))
+        .hasSameBinaryContentAs(fixture.resolve(FIRST_SEGMENT));
+    assertThat(TestLogs.listNames(fixture))
+        .filteredOn(name -> !Files.exists(directory.resolve(name)))
+        .containsExactly(
+            "00000000000000000000.index",
+            "00000000000000000000.timeindex",
+            "00000000000000000147.snapshot",
+            "leader-epoch-checkpoint");
+  }
+
+  @Test
+  void preallocatesOnlyTheLastSegmentOfAnOpenLog() throws IOException {
+    long batchBytes;
+    try (Log log = TestLogs.openLog(directory)) {
+      TestLogs.append(log, 0, "a=1");
+      batchBytes = log.getSizeBytes();
+      log.flush();
+      assertThat(directory.resolve(FIRST_SEGMENT))
+          .hasSize(batchBytes + TestLogs.CONFIG.preallocateBytes());
+      log.roll();
+      TestLogs.append(log, 0, "a=2");
+      log.flush();
+      assertThat(directory.resolve(FIRST_SEGMENT)).hasSize(batchBytes);
+    }
+    assertThat(directory.resolve("00000000000000000001.log")).hasSize(batchBytes);
+  }
+
+  @Test
+  void refusesAnOverlappingOrIncompleteAppendWhole() throws IOException {
+    try (Log log = TestLogs.openLog(directory)) {
+      TestLogs.append(log, 0, "a=1");
+      ByteBuffer first = log.read(0, 1, 0, true);
+      assertThatThrownBy(() -> log.append(first)).hasMessageContaining("below endOffset=1");
+      ByteBuffer next = new RecordBatchBuilder().append(0, null, null).build(1, 0);
+      assertThatThrownBy(
+              () -> log.append(ByteBuffer.allocate(next.remaining() + 5).put(next).clear()))
+          .hasMessageContaining("incomplete");
+      assertThat(TestLogs.readRecords(log)).containsExactly("0:a=1");
+    }
+  }
+
+  // KAFKA-18723
+  @Test
+  void keepsReturnedBytesUnchangedAcrossTruncation() throws IOException {
+    try (Log log = TestLogs.openLog(directory)) {
+      for (int count = 0; count < 3; count++) {
+        TestLogs.append(log, 0, "a=old");
+      }
+      ByteBuffer sending = log.read(2, 3, 1000, true);
+      log.truncate(2);
+      TestLogs.append(log, 0, "a=new");
+      assertThat(StandardCharsets.ISO_8859_1.decode(sending).toString()).contains("old");
+    }
+  }
+
+  @Test
+  void refusesToReturnABatchThatChangedOnDisk() throws IOException {
+    try (Log log = TestLogs.openLog(directory);
+        DiskFile file = openAfterFlush(log)) {
+      file.write(ByteBuffer.wrap(new byte[] {1}), 40);
+      assertThatThrownBy(() -> log.read(0, 1, 1000, true)).isInstanceOf(CorruptLogException.class);
+    }
+  }
+
+  @Test
+  void findsByTimestampAsALinearScanDoes() throws IOException {
+    var random = new SplittableRandom(1);
+    var timestamps = new ArrayList<Long>();
+    try (Log log = TestLogs.openLog(directory)) {
+      for (int offset = 0; offset < 3000; offset++) {
+        timestamps.add(offset + random.nextLong(400));
+        TestLogs.append(log, timestamps.getLast(), "a=" + "v".repeat(900));
+      }
+      log.flush();
+      log.truncate(2900);
+      log.deletePrefix(150);
+      for (int count = 0; count < 200; count++) {
+        long timestamp = random.nextLong(3500);
+        int maxOffset = random.nextInt(2901);
+        List<TimestampedOffset> visible =
+            IntStream.range(150, maxOffset)
+                .mapToObj(offset -> new TimestampedOffset(timestamps.get(offset), offset, 0))
+                .toList();
+        assertThat(log.findByTimestamp(timestamp, maxOffset))
+            .isEqualTo(
+                visible.stream().filter(record -> record.timestamp() >= timestamp).findFirst());
+        assertThat(log.findMaxTimestamp(maxOffset))
+            .isEqualTo(
+                visible.stream().max(Comparator.comparingLong(TimestampedOffset::timestamp)));
+      }
+    }
+  }
+
+  @Test
+  void boundsTheIndexOfALargeSegment() {
+    var index = new SegmentIndex(0);
+    for (int offset = 0; offset < 100_000; offset++) {
+      index.offer(offset, offset * 10_000, offset);
+    }
+    var writer = new WireWriter();
+    index.write(writer);
+    assertThat(writer.sizeBytes()).isLessThan(100_000);
+    Boundary floor = index.findFloor(50_000);
+    assertThat(floor.offset()).isBetween(49_900L, 50_000L).isEqualTo(floor.position() / 10_000);
+  }
+
+  private DiskFile openAfterFlush(Log log) throws IOException {
+    TestLogs.append(log, 0, "a=1");
+    log.flush();
+    return LocalDisk.INSTANCE.openForWrite(directory.resolve(FIRST_SEGMENT));
+  }
+}

@@ -1,0 +1,77 @@
+package io.towline.storage.log;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.towline.protocol.Uuid;
+import io.towline.protocol.record.RecordBatch;
+import io.towline.protocol.record.RecordBatchBuilder;
+import io.towline.protocol.record.RecordCursor;
+import io.towline.storage.disk.LocalDisk;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Builds and reads the logs of tests, whose records have the text form {@code key=value}. */
+final class TestLogs {
+  static final Uuid TOPIC_ID = new Uuid(7, 7);
+  static final LogConfig CONFIG = new LogConfig(1 << 20, Long.MAX_VALUE, 1 << 16, 0);
+
+  private TestLogs() {}
+
+  static Log openLog(Path directory) throws IOException {
+    return Log.open(LocalDisk.INSTANCE, directory, Uuid.METADATA_TOPIC_ID, CONFIG, 0);
+  }
+
+  /** Opens the store in {@code root/data}, with limits that small tests reach. */
+  static LogStore openStore(Path root, long compactionBufferBytes) throws IOException {
+    return LogStore.open(
+        LocalDisk.INSTANCE,
+        Files.createDirectories(root.resolve("data")),
+        root.resolve("witness"),
+        new StoreConfig(256 << 10, 8 << 10, 128 << 10, 6, 3, 20, 20, compactionBufferBytes));
+  }
+
+  /** Appends one batch. A record without {@code =} is a tombstone. */
+  static void append(Log log, RecordBatchBuilder builder, long timestamp, String... records) {
+    for (String record : records) {
+      String[] parts = record.split("=", 2);
+      builder.append(
+          timestamp, UTF_8.encode(parts[0]), parts.length == 1 ? null : UTF_8.encode(parts[1]));
+    }
+    log.append(builder.build(log.getEndOffset(), Math.max(0, log.getEpochs().getLastEpoch())));
+  }
+
+  static void append(Log log, long timestamp, String... records) {
+    append(log, new RecordBatchBuilder(), timestamp, records);
+  }
+
+  static List<RecordBatch> readBatches(Log log) throws IOException {
+    var batches = new ArrayList<RecordBatch>();
+    log.forEachBatch(0, bytes -> batches.add(RecordBatch.wrap(bytes)));
+    return batches;
+  }
+
+  /** Returns each record as {@code offset:key=value}. */
+  static List<String> readRecords(Log log) throws IOException {
+    var records = new ArrayList<String>();
+    for (RecordBatch batch : readBatches(log)) {
+      batch.ensureValid();
+      for (RecordCursor record = batch.openCursor(); record.next(); ) {
+        records.add(
+            record.offset()
+                + ":"
+                + UTF_8.decode(record.key())
+                + (record.value() == null ? "" : "=" + UTF_8.decode(record.value())));
+      }
+    }
+    return records;
+  }
+
+  static List<String> listNames(Path directory) throws IOException {
+    return LocalDisk.INSTANCE.list(directory).stream()
+        .map(path -> path.getFileName().toString())
+        .toList();
+  }
+}
