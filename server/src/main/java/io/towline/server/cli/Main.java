@@ -7,6 +7,7 @@ import io.towline.server.format.RandomUuidCommand;
 import io.towline.server.inspect.PreflightCommand;
 import io.towline.server.inspect.StatusCommand;
 import io.towline.server.local.UpCommand;
+import io.towline.server.training.TrainCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
@@ -33,6 +34,7 @@ import picocli.CommandLine.Command;
       PreflightCommand.class,
       QuorumCommand.class,
       LogCommand.class,
+      TrainCommand.class,
       AutoComplete.GenerateCompletion.class
     })
 public final class Main implements CommandLine.IVersionProvider {

@@ -12,20 +12,15 @@ import io.towline.server.local.LocalCluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 
 /** {@code towline demo}. */
@@ -39,17 +34,15 @@ public final class DemoCommand implements Callable<Integer> {
   private static final int PARTITION_COUNT = 6;
   private static final int PROGRESS_LINES_PER_PHASE = 4;
   private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(500);
-  private static final int MIN_PORT = 12_000;
-  private static final int MAX_PORT = 20_000;
 
   private final long startNanos = System.nanoTime();
   private volatile boolean keepsFiles;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    ClusterLayout layout = findFreeLayout(Files.createTempDirectory("towline-demo-"));
+    ClusterLayout layout = ClusterLayout.createTemporary("towline-demo-", NODE_COUNT);
     var cluster = new LocalCluster(layout);
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> cleanUp(cluster, layout.directory())));
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> cleanUp(cluster, layout)));
     boolean isSuccess = false;
     try {
       printLine(
@@ -145,27 +138,14 @@ public final class DemoCommand implements Callable<Integer> {
     System.out.printf("%5.1f s  %s%n", (System.nanoTime() - startNanos) / 1e9, text);
   }
 
-  private static ClusterLayout findFreeLayout(Path directory) {
-    return ThreadLocalRandom.current()
-        .ints(100, MIN_PORT, MAX_PORT)
-        .mapToObj(basePort -> new ClusterLayout(directory, NODE_COUNT, NODE_COUNT, basePort))
-        .filter(layout -> layout.findBusyPort().isEmpty())
-        .findFirst()
-        .orElseThrow(() ->
-            new CommandException(
-                "Found no free ports from %d to %d".formatted(MIN_PORT, MAX_PORT)));
-  }
-
-  private void cleanUp(LocalCluster cluster, Path directory) {
+  private void cleanUp(LocalCluster cluster, ClusterLayout layout) {
     cluster.close();
     if (keepsFiles) {
-      System.err.println("The nodes' logs and data are in " + directory);
+      System.err.println("The nodes' logs and data are in " + layout.directory());
       return;
     }
-    try (Stream<Path> paths = Files.walk(directory)) {
-      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-        Files.delete(path);
-      }
+    try {
+      layout.deleteDirectory();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

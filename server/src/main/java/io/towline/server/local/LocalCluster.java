@@ -1,15 +1,11 @@
 package io.towline.server.local;
 
-import io.towline.config.ConfigFile;
 import io.towline.protocol.Uuid;
 import io.towline.server.cli.CommandException;
 import io.towline.server.client.BrokerClient;
 import io.towline.server.client.RequestException;
 import io.towline.server.client.Retry;
-import io.towline.server.format.FormatOptions;
-import io.towline.server.format.NodeFormatter;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -17,7 +13,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Properties;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
@@ -46,17 +41,7 @@ public final class LocalCluster implements AutoCloseable {
               "Port %d is in use. Stop its owner, or choose %d free ports with --base-port."
                   .formatted(port, layout.getPortCount()));
         });
-    for (int nodeId : layout.getNodeIds()) {
-      var properties = new Properties();
-      properties.putAll(layout.buildConfig(nodeId));
-      properties.putAll(overrides);
-      try (OutputStream output = Files.newOutputStream(layout.getConfigFile(nodeId))) {
-        properties.store(
-            output, "Rewritten at each start. Add keys with: towline up --set KEY=VALUE");
-      }
-      new NodeFormatter(ConfigFile.load(layout.getConfigFile(nodeId)))
-          .format(FormatOptions.createDefault(clusterId.toString()));
-    }
+    layout.formatNodes(clusterId, overrides);
     for (int nodeId : layout.getNodeIds()) {
       startNode(nodeId);
     }

@@ -1,0 +1,25 @@
+package io.towline.server.training;
+
+import io.towline.server.local.ClusterLayout;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+
+/** {@code towline train}. The start script adds the JVM options that record the cache. */
+@Command(
+    name = "train",
+    description =
+        "Runs a temporary cluster for a few seconds and stores the JVM's classes and profiles, which makes every later start and failover faster. Repeat it after upgrading Towline or the JDK.",
+    footer = {"", "Example:", "  towline train"})
+public final class TrainCommand implements Callable<Integer> {
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    ClusterLayout layout = ClusterLayout.createTemporary("towline-train-", TrainingRun.NODE_COUNT);
+    try (var run = new TrainingRun(layout)) {
+      run.execute();
+    } finally {
+      layout.deleteDirectory();
+    }
+    return 0;
+  }
+}
