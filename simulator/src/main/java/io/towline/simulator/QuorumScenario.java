@@ -47,11 +47,16 @@ public final class QuorumScenario implements Scenario {
             drawFaultKinds(random),
             (int) scheduler.drawLogUniform(100, 800),
             random.nextDouble(0.3));
-    scheduler.runFor(random.nextInt(2000, 8000));
+    scheduler.runFor(random.nextInt(2000, 12_000));
     scheduler.trace(() -> "faults stop");
     faults.stop();
     long targetOffset = cluster.getChecker().getCommitOffset() + 1;
-    if (!scheduler.runUntil(() -> cluster.hasConverged(targetOffset), PROGRESS_TIMEOUT_MS)) {
+    if (scheduler.runUntil(() -> cluster.hasConverged(targetOffset), PROGRESS_TIMEOUT_MS)) {
+      return;
+    }
+    if (faults.mayNeedOperator()) {
+      scheduler.count("left waiting for an operator");
+    } else {
       throw new IllegalStateException(
           "Progress: offset %d has not reached every node %d ms after the faults stopped%n%s"
               .formatted(targetOffset, PROGRESS_TIMEOUT_MS, cluster.describeNodes()));

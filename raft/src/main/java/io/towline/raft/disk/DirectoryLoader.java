@@ -24,6 +24,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -73,9 +74,7 @@ final class DirectoryLoader {
     List<SnapshotStore.Entry> entries = snapshots.getEntries();
     LogPosition snapshotId =
         entries.isEmpty() ? MetadataPaths.BOOTSTRAP_ID : entries.getLast().id();
-    if (witness != null) {
-      compareWithWitness(log, witness, quorumState.election().epoch());
-    }
+    cutUnreliableBatches(log, entries, witness, quorumState.election().epoch());
     alignLog(log, snapshotId);
 
     List<ByteBuffer> snapshotControlBatches =
@@ -140,23 +139,25 @@ final class DirectoryLoader {
     return snapshots;
   }
 
-  /** Cuts off, in memory only, what the witness shows to be unreliable. */
-  private void compareWithWitness(Log log, Witness witness, int electionEpoch) throws IOException {
-    LogPosition witnessedEnd = witness.logEnd();
-    if (witness.status() == Witness.Status.WRITE_FAILED) {
+  /** Cuts off, in memory only, what a failed write or a wrong epoch makes unreliable. */
+  private void cutUnreliableBatches(
+      Log log, List<SnapshotStore.Entry> snapshots, @Nullable Witness witness, int electionEpoch)
+      throws IOException {
+    if (witness != null && witness.status() == Witness.Status.WRITE_FAILED) {
       // The page cache can still return bytes that the failed sync never wrote.
-      log.truncate(Math.max(log.getStartOffset(), witnessedEnd.endOffset()));
+      log.truncate(Math.max(log.getStartOffset(), witness.logEnd().endOffset()));
     }
-    // No checksum covers a batch's epoch, and a higher one would win elections.
-    for (EpochCache.Entry entry : log.getEpochs().entries()) {
-      int maxEpoch =
-          entry.startOffset() < witnessedEnd.endOffset() ? witnessedEnd.epoch() : electionEpoch;
-      if (entry.epoch() > maxEpoch) {
-        damage.add(
-            "the batch at offset %d has epoch %d, expected at most %d"
-                .formatted(entry.startOffset(), entry.epoch(), maxEpoch));
-        log.truncate(Math.max(log.getStartOffset(), entry.startOffset()));
-      }
+    int startEpoch =
+        snapshots.stream()
+            .map(SnapshotStore.Entry::id)
+            .filter(id -> id.endOffset() == log.getStartOffset())
+            .mapToInt(LogPosition::epoch)
+            .findFirst()
+            .orElse(-1);
+    EpochAudit.Finding finding = EpochAudit.findDamage(log, startEpoch, electionEpoch, witness);
+    if (finding != null) {
+      damage.add(finding.description());
+      log.truncate(finding.offset());
     }
   }
 

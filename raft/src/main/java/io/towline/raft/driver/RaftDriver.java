@@ -4,6 +4,7 @@ import io.towline.config.Config;
 import io.towline.config.NodeSettings;
 import io.towline.network.ApiRegistry;
 import io.towline.network.Network;
+import io.towline.protocol.Api;
 import io.towline.protocol.message.quorum.DescribeQuorumResponse;
 import io.towline.protocol.message.quorum.Listener;
 import io.towline.raft.LatencyListener;
@@ -14,6 +15,7 @@ import io.towline.raft.RaftNode;
 import io.towline.raft.RaftStatus;
 import io.towline.raft.core.RaftCore;
 import io.towline.raft.core.fetch.FetchPolicy;
+import io.towline.raft.core.io.DirectRequest;
 import io.towline.raft.core.io.DiskTask;
 import io.towline.raft.core.io.DiskWorker;
 import io.towline.raft.core.io.ObserverRegistry;
@@ -29,6 +31,7 @@ import io.towline.raft.core.model.RoleName;
 import io.towline.raft.core.model.SnapshotFile;
 import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.model.VoterHistory;
+import io.towline.raft.core.wire.QuorumRequests;
 import io.towline.raft.disk.BootstrapSnapshot;
 import io.towline.raft.disk.DirectoryConfig;
 import io.towline.raft.disk.MetadataDirectory;
@@ -229,9 +232,21 @@ public final class RaftDriver implements RaftNode {
 
   @Override
   public CompletableFuture<DescribeQuorumResponse.Partition> describeQuorum() {
-    var request = new LocalDescribeRequest(raftConfig.listenerName(), new CompletableFuture<>());
+    var result = new CompletableFuture<DescribeQuorumResponse.Partition>();
+    var request =
+        new DirectRequest(
+            QuorumRequests.DESCRIBE_QUORUM,
+            Api.forRequest(QuorumRequests.DESCRIBE_QUORUM).maxVersion(),
+            raftConfig.listenerName(),
+            response ->
+                result.complete(
+                    ((DescribeQuorumResponse) response)
+                        .topics()
+                        .getFirst()
+                        .partitions()
+                        .getFirst()));
     raftThread.submit(replica -> replica.handleRequest(request));
-    return request.result();
+    return result;
   }
 
   @Override

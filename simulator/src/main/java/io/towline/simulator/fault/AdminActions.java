@@ -1,14 +1,18 @@
 package io.towline.simulator.fault;
 
+import io.towline.protocol.Api;
 import io.towline.protocol.Request;
 import io.towline.protocol.message.quorum.AddRaftVoterResponse;
 import io.towline.protocol.message.quorum.RemoveRaftVoterResponse;
+import io.towline.raft.core.io.DirectRequest;
+import io.towline.raft.core.io.InboundRequest;
 import io.towline.raft.core.io.QuorumReplica;
 import io.towline.raft.core.model.QuorumView;
 import io.towline.raft.core.model.Voter;
 import io.towline.simulator.quorum.AdminRequests;
 import io.towline.simulator.quorum.QuorumCluster;
 import io.towline.simulator.quorum.QuorumNode;
+import io.towline.simulator.quorum.ReplicaHost;
 
 /** What an operator does to a running quorum. */
 final class AdminActions {
@@ -38,28 +42,30 @@ final class AdminActions {
     if (leader == null || cluster.getSpec().spareCount() == 0) {
       return false;
     }
-    QuorumView view = leader.getView();
-    if (view.voterHistory().kraftVersion() == 0) {
-      if (diskFaults.isEveryNodeRepaired()) {
-        leader.getHost().submit(replica -> upgrade(replica, view.epoch()));
-      }
-      return true;
-    }
-    // Removals leave 3 voters if the quorum began with as many, so that a disk can be lost.
-    int removableCount = view.voterSet().size() - Math.min(3, cluster.getSpec().voters().size());
+    ReplicaHost host = leader.getHost();
     for (int count = 0; count < 2; count++) {
-      int nodeId =
-          cluster.getScheduler().getRandom().nextInt(cluster.getSpec().getControllerCount()) + 1;
-      QuorumNode node = cluster.getNode(nodeId);
-      Voter listed = view.voterSet().find(nodeId);
-      if (listed == null) {
-        send(leader, AdminRequests.buildAddition(node));
-      } else if (!listed.key().equals(node.getKey())
-          || (diskFaults.isEveryNodeRepaired() && removableCount-- > 0)) {
-        send(leader, AdminRequests.buildRemoval(listed.key()));
-      }
+      host.submit(replica -> changeVoter(replica, host.getView()));
     }
     return true;
+  }
+
+  /** Decides on the leader's own thread, so that no delayed removal shrinks the set too far. */
+  private void changeVoter(QuorumReplica replica, QuorumView view) {
+    int controllerCount = cluster.getSpec().getControllerCount();
+    QuorumNode node =
+        cluster.getNode(cluster.getScheduler().getRandom().nextInt(controllerCount) + 1);
+    Voter listed = view.voterSet().find(node.getId());
+    if (view.voterHistory().kraftVersion() == 0) {
+      if (diskFaults.isEveryNodeRepaired()) {
+        upgrade(replica, view.epoch());
+      }
+    } else if (listed == null) {
+      replica.handleRequest(createInbound(AdminRequests.buildAddition(node)));
+    } else if (!listed.key().equals(node.getKey())
+        || (diskFaults.isEveryNodeRepaired()
+            && view.voterSet().size() > diskFaults.getMinVoterCount())) {
+      replica.handleRequest(createInbound(AdminRequests.buildRemoval(listed.key())));
+    }
   }
 
   private void upgrade(QuorumReplica replica, int epoch) {
@@ -68,10 +74,11 @@ final class AdminActions {
     }
   }
 
-  private void send(QuorumNode leader, Request<?> request) {
-    cluster.sendRequest(
-        leader,
+  private InboundRequest createInbound(Request<?> request) {
+    return new DirectRequest(
         request,
+        Api.forRequest(request).maxVersion(),
+        QuorumCluster.LISTENER_NAME,
         response -> {
           if (response instanceof AddRaftVoterResponse added && added.errorCode() == 0) {
             cluster.getScheduler().count("voter added");

@@ -2,6 +2,8 @@ package io.towline.simulator.fault;
 
 import static java.util.Objects.requireNonNull;
 
+import io.towline.protocol.MalformedInputException;
+import io.towline.protocol.record.RecordBatch;
 import io.towline.raft.core.model.RecoveryPhase;
 import io.towline.raft.core.model.ReplicaKey;
 import io.towline.raft.core.model.VoterSet;
@@ -15,6 +17,7 @@ import io.towline.simulator.quorum.QuorumNode;
 import io.towline.simulator.quorum.ReplicaHost;
 import io.towline.storage.disk.DiskFile;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -52,6 +55,8 @@ final class DiskFaults {
     this.restarter = restarter;
     scheduler = cluster.getScheduler();
     random = scheduler.getRandom();
+    // A new directory has no witness either.
+    cluster.getNodes().stream().filter(QuorumNode::isController).forEach(damaged::add);
   }
 
   boolean isReserved(QuorumNode node) {
@@ -62,7 +67,8 @@ final class DiskFaults {
   boolean isEveryNodeRepaired() {
     QuorumNode leader = cluster.findLeader();
     if (leader != null
-        && leader.getView().voterHistory().offset() < leader.getView().highWatermark()) {
+        && leader.getView().voterHistory().offset() < leader.getView().highWatermark()
+        && leader.getView().voterSet().size() >= getMinVoterCount()) {
       VoterSet voterSet = leader.getView().voterSet();
       damaged.removeIf(node ->
           !reserved.contains(node)
@@ -70,6 +76,12 @@ final class DiskFaults {
               && (voterSet.contains(node.getKey()) || voterSet.find(node.getId()) == null));
     }
     return damaged.isEmpty();
+  }
+
+  /** Returns the size below which no removal of a working voter takes the voter set. */
+  int getMinVoterCount() {
+    ClusterSpec spec = cluster.getSpec();
+    return spec.spareCount() > 0 ? Math.min(3, spec.voters().size()) : spec.voters().size();
   }
 
   void losePower(QuorumNode node) {
@@ -130,11 +142,8 @@ final class DiskFaults {
     if (!node.isController()) {
       return true;
     }
-    ClusterSpec spec = cluster.getSpec();
     isEveryNodeRepaired();
-    // Voter changes keep at least 3 voters, of which 1 is a minority.
-    int voterCount = spec.spareCount() > 0 || spec.isDynamic() ? 3 : spec.voters().size();
-    int limit = (Math.min(voterCount, spec.voters().size()) - 1) / 2;
+    int limit = (getMinVoterCount() - 1) / 2;
     return node.getImplementation() == Implementation.TOWLINE
         && (damaged.contains(node) ? damaged.size() <= limit : damaged.size() < limit);
   }
@@ -143,6 +152,7 @@ final class DiskFaults {
     if (!isEveryNodeRepaired()) {
       return false;
     }
+
     for (QuorumNode node : cluster.getNodes()) {
       if (node.isController() && node.getImplementation() == Implementation.TOWLINE) {
         damaged.add(node);
@@ -185,12 +195,35 @@ final class DiskFaults {
     try (DiskFile file = disk.openForWrite(path)) {
       long bitIndex = random.nextLong(file.getSize() * Byte.SIZE + 1);
       scheduler.trace(() -> "damage " + path + " at bit " + bitIndex);
-      if (isBitFlip) {
+      if (isBitFlip
+          && !isEpochOfSoleBatch(ByteBuffer.wrap(disk.readAll(path)), bitIndex / Byte.SIZE)) {
         disk.flipBit(path, bitIndex);
-      } else {
+      } else if (!isBitFlip) {
         file.truncate(bitIndex / Byte.SIZE);
         file.sync();
       }
+    }
+  }
+
+  /** The format has no redundancy for the epoch of a LeaderChange that no data batch follows. */
+  private static boolean isEpochOfSoleBatch(ByteBuffer file, long byteIndex) {
+    try {
+      int position = 0;
+      while (position + RecordBatch.wrap(file, position).sizeBytes() <= byteIndex) {
+        position += RecordBatch.wrap(file, position).sizeBytes();
+      }
+      if (byteIndex < position + RecordBatch.LEADER_EPOCH_INDEX
+          || byteIndex >= position + RecordBatch.MAGIC_INDEX
+          || !RecordBatch.wrap(file, position).isControl()) {
+        return false;
+      }
+      int nextPosition = position + RecordBatch.wrap(file, position).sizeBytes();
+      return nextPosition + RecordBatch.HEADER_BYTES > file.limit()
+          || file.get(nextPosition + RecordBatch.MAGIC_INDEX) != RecordBatch.MAGIC
+          || RecordBatch.wrap(file, nextPosition).isControl();
+    } catch (MalformedInputException e) {
+      // The byte is in the preallocated space after the last batch.
+      return false;
     }
   }
 }

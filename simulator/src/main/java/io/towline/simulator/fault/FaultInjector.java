@@ -3,6 +3,7 @@ package io.towline.simulator.fault;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.raft.core.io.QuorumReplica;
+import io.towline.raft.core.model.VoterSet;
 import io.towline.simulator.engine.Machine;
 import io.towline.simulator.engine.Scheduler;
 import io.towline.simulator.engine.SimulatedNetwork;
@@ -59,6 +60,21 @@ public final class FaultInjector {
     cluster.setElectionListener(node -> injector.handleElection(node, electionProbability));
     injector.scheduleNext();
     return injector;
+  }
+
+  /**
+   * Returns whether the quorum may be waiting for {@code towline quorum recover}: a recovering
+   * voter of a dynamic quorum does not vote for a healthy one whose longer log may name other
+   * voters.
+   */
+  public boolean mayNeedOperator() {
+    if (cluster.findLeader() != null) {
+      return false;
+    }
+    return cluster.getNodes().stream()
+        .map(QuorumNode::getView)
+        .filter(view -> view.voterHistory().kraftVersion() > 0)
+        .anyMatch(view -> lacksHealthyMajority(view.voterSet()));
   }
 
   /** Ends every fault and starts every node. */
@@ -196,5 +212,14 @@ public final class FaultInjector {
 
   private QuorumNode pickNode() {
     return scheduler.pickRandom(cluster.getNodes());
+  }
+
+  private boolean lacksHealthyMajority(VoterSet voterSet) {
+    long recoveringCount =
+        voterSet.voters().stream()
+            .filter(
+                voter -> cluster.getNode(voter.nodeId()).getView().recoveryPhase().isRecovering())
+            .count();
+    return recoveringCount > 0 && voterSet.size() - recoveringCount < voterSet.getMajoritySize();
   }
 }

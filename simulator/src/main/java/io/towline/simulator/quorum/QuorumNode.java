@@ -134,6 +134,11 @@ public final class QuorumNode {
 
   /** Kills the process, and applies a change that may make it forget its promises. */
   public void changeDisk(String description, DiskChange change) {
+    // Otherwise a later power loss could hide the change from the witness, which is a known limit.
+    ReplicaHost running = findHost();
+    if (running != null) {
+      running.syncWitness();
+    }
     kill();
     trace(description);
     cluster.getChecker().recordDiskLoss(getId());

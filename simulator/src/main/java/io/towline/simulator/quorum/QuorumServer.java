@@ -14,7 +14,7 @@ import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.message.quorum.VoteRequest;
 import io.towline.protocol.message.quorum.VoteResponse;
-import io.towline.raft.core.io.InboundRequest;
+import io.towline.raft.core.io.DirectRequest;
 import io.towline.raft.core.io.QuorumReplica;
 import io.towline.simulator.engine.Call;
 import io.towline.simulator.engine.SimulatedProcess;
@@ -39,35 +39,6 @@ public final class QuorumServer implements SimulatedProcess.Server {
   private final Consumer<Consumer<QuorumReplica>> replicaInputs;
   private final Map<Class<?>, Consumer<Call>> applicationHandlers = new HashMap<>();
   private final List<Runnable> pendingChecks = new ArrayList<>();
-
-  private final class Inbound implements InboundRequest {
-    private final Call call;
-
-    Inbound(Call call) {
-      this.call = call;
-    }
-
-    @Override
-    public Request<?> request() {
-      return call.getRequest();
-    }
-
-    @Override
-    public short version() {
-      return call.getVersion();
-    }
-
-    @Override
-    public String listenerName() {
-      return QuorumCluster.LISTENER_NAME;
-    }
-
-    @Override
-    public void sendResponse(Response response) {
-      pendingChecks.add(() -> checkResponse(call.getRequest(), response));
-      call.sendResponse(response);
-    }
-  }
 
   QuorumServer(
       QuorumCluster cluster, QuorumNode node, Consumer<Consumer<QuorumReplica>> replicaInputs) {
@@ -108,7 +79,15 @@ public final class QuorumServer implements SimulatedProcess.Server {
     if (handler != null) {
       handler.accept(call);
     } else {
-      replicaInputs.accept(replica -> replica.handleRequest(new Inbound(call)));
+      Consumer<Response> responder =
+          response -> {
+            pendingChecks.add(() -> checkResponse(call.getRequest(), response));
+            call.sendResponse(response);
+          };
+      var inbound =
+          new DirectRequest(
+              call.getRequest(), call.getVersion(), QuorumCluster.LISTENER_NAME, responder);
+      replicaInputs.accept(replica -> replica.handleRequest(inbound));
     }
   }
 

@@ -68,13 +68,15 @@ final class StockElections {
       throw state.createFatalError("a Vote under its own id");
     }
     ErrorCode error =
-        vote.lastOffsetEpoch() > vote.replicaEpoch() - (vote.preVote() ? 0 : 1)
+        vote.lastOffsetEpoch() > vote.replicaEpoch()
             ? ErrorCode.INVALID_REQUEST
             : RequestChecks.checkSender(state.getEpoch(), vote.replicaEpoch(), vote.replicaId());
     if (error == ErrorCode.NONE) {
       state.adopt(LeaderHint.createLeaderless(vote.replicaEpoch()));
     }
-    boolean isGranted = error == ErrorCode.NONE && grant(vote);
+    // Real stock halts another stock node's resumed candidacy here, which Towline cannot prevent.
+    boolean isResumed = !vote.preVote() && vote.lastOffsetEpoch() == vote.replicaEpoch();
+    boolean isGranted = error == ErrorCode.NONE && !isResumed && grant(vote);
     QuorumView view = state.getView();
     var answer =
         new VoteResponse.Partition(0, error.code(), view.leaderId(), view.epoch(), isGranted);

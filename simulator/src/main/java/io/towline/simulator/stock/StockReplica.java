@@ -60,6 +60,7 @@ public final class StockReplica implements QuorumReplica {
     leader = new StockLeader(state);
     elections = new StockElections(state, leader::begin);
     fetcher = new StockFetcher(state, delivery);
+    effects.publishView(state.getView());
   }
 
   @Override
@@ -82,7 +83,10 @@ public final class StockReplica implements QuorumReplica {
       fetcher.poll();
     } while (generation != state.generation);
     maintenance.poll();
-    effects.publishView(state.getView());
+    // Stock writes its state synchronously, so nothing can see a leadership that is not durable.
+    if (state.role != RoleName.LEADER || !context.outbox().isWithholding()) {
+      effects.publishView(state.getView());
+    }
     delivery.poll();
     boolean isLeading =
         state.role == RoleName.LEADER

@@ -64,6 +64,11 @@ public final class VoteHandler {
   private ErrorCode checkVote(VoteRequest.Partition vote) {
     // A pre-vote carries the sender's current epoch, which may have records.
     long maxLastEpoch = vote.preVote() ? vote.replicaEpoch() : vote.replicaEpoch() - 1L;
+    // After a restart, stock resumes a candidacy that it had lost even if it has since fetched from
+    // the winner. The error halts it unless the response names that leader, so it is only denied.
+    if (vote.replicaEpoch() == replica.getEpoch() && replica.getView().leaderId() < 0) {
+      maxLastEpoch = vote.replicaEpoch();
+    }
     if (vote.lastOffset() < 0
         || vote.lastOffsetEpoch() < 0
         || vote.lastOffsetEpoch() > maxLastEpoch) {
@@ -73,7 +78,8 @@ public final class VoteHandler {
   }
 
   private boolean decide(VoteRequest.Partition vote) {
-    if (vote.replicaId() == context.config().localId()) {
+    if (vote.replicaId() == context.config().localId()
+        || (!vote.preVote() && vote.lastOffsetEpoch() == vote.replicaEpoch())) {
       return false;
     }
     recovery.observeVoteRequest(vote);

@@ -41,6 +41,9 @@ final class RecoveryAttempt {
 
   private boolean hasEpochFloor;
 
+  /** Later commits do not raise it, so that constant load cannot postpone the recovery. */
+  private long firstLeaderHighWatermark = Long.MAX_VALUE;
+
   /** The log end of a leader, read during this attempt. */
   private LogPosition leaderEnd = new LogPosition(0, -1);
 
@@ -58,6 +61,11 @@ final class RecoveryAttempt {
 
   /** Advances the recovery, and returns what it is waiting for, or null once it is complete. */
   @Nullable String poll() {
+    Follower follower = replica.findFollower();
+    if (follower != null && follower.getLeaderHighWatermark() >= 0) {
+      firstLeaderHighWatermark =
+          Math.min(firstLeaderHighWatermark, follower.getLeaderHighWatermark());
+    }
     if (!hasEpochFloor) {
       String obstacle = surveyEpochs();
       if (obstacle != null) {
@@ -66,7 +74,6 @@ final class RecoveryAttempt {
       hasEpochFloor = true;
       replica.closeEpoch();
     }
-    Follower follower = replica.findFollower();
     String obstacle =
         follower != null && !follower.isLeaderSuspected() ? catchUp(follower) : surveyLogs();
     if (obstacle == null) {
@@ -97,7 +104,7 @@ final class RecoveryAttempt {
     boolean isStatic =
         context.log().getVoterHistory().kraftVersion() == 0
             && vote.voterDirectoryId().equals(Uuid.ZERO);
-    return isStatic || survey.isRecovering(vote.replicaId());
+    return isStatic || isVoterSetConfirmed() || survey.isRecovering(vote.replicaId());
   }
 
   private @Nullable String surveyEpochs() {
@@ -110,16 +117,22 @@ final class RecoveryAttempt {
           ? "waiting for the voter set from a leader"
           : "waiting for the epochs of voters " + survey.listMissing(survey::hasEpoch);
     }
-    // The voter set of an old dynamic log is old too, so the leader's committed log comes first.
+    // The voter set of an old dynamic log is old too, so the leader's committed log comes first. A
+    // leader that has committed nothing may need this node to do so.
     Follower follower = replica.findFollower();
     if (context.log().getVoterHistory().kraftVersion() > 0
         && follower != null
         && !follower.isLeaderSuspected()
-        && (!follower.hasLeaderContact()
-            || context.log().getHighWatermark() < follower.getLeaderHighWatermark())) {
+        && !isVoterSetConfirmed()
+        && (!follower.hasLeaderContact() || follower.getLeaderHighWatermark() >= 0)) {
       return "waiting for the voter set of leader " + follower.getLeaderId();
     }
     return null;
+  }
+
+  /** Returns whether the log holds every voter set that had committed when this attempt began. */
+  private boolean isVoterSetConfirmed() {
+    return context.log().getHighWatermark() >= firstLeaderHighWatermark;
   }
 
   private void sendProbe(int voterId, Endpoint endpoint, boolean isSettled) {
@@ -187,10 +200,16 @@ final class RecoveryAttempt {
     if (floor != null && context.log().getEnd().compareTo(floor) >= 0) {
       return null;
     }
-    sendToVoters(_ -> true, this::publishLogEnd);
+    // A Vote request counts as evidence only beside its sender's answer to a probe.
+    sendToVoters(
+        id -> !survey.hasEpoch(id),
+        (voter, endpoint) -> sendProbe(voter.nodeId(), endpoint, false));
+    sendToVoters(survey::hasEpoch, this::publishLogEnd);
     return floor == null
         ? "waiting for a leader, or the log ends of voters " + survey.listMissing(survey::hasLogEnd)
-        : "waiting for a leader whose log reaches " + floor;
+        : "waiting for a leader whose log reaches "
+            + floor
+            + "; if a majority of the voters is recovering, run towline quorum recover";
   }
 
   /** Sends a pre-vote: it shows this log's end, and a grant shows that the peer's is no higher. */
