@@ -13,6 +13,13 @@
       <groupId>io.towline</groupId>
       <artifactId>towline-server</artifactId>
       <scope>test</scope>
+      <exclusions>
+        <!-- Clients would log every injected fault. Their failures reach the tests as exceptions. -->
+        <exclusion>
+          <groupId>ch.qos.logback</groupId>
+          <artifactId>logback-classic</artifactId>
+        </exclusion>
+      </exclusions>
     </dependency>
     <dependency>
       <groupId>io.towline</groupId>
