@@ -11,8 +11,6 @@ import io.towline.simulator.quorum.MessageTrace;
 import io.towline.simulator.quorum.QuorumCluster;
 import io.towline.simulator.quorum.QuorumNode;
 import io.towline.simulator.quorum.Workload;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -44,7 +42,7 @@ public final class QuorumScenario implements Scenario {
     FaultInjector faults =
         FaultInjector.start(
             cluster,
-            drawFaultKinds(random),
+            FaultKind.drawSubset(random),
             (int) scheduler.drawLogUniform(100, 800),
             random.nextDouble(0.3));
     scheduler.runFor(random.nextInt(2000, 12_000));
@@ -88,14 +86,5 @@ public final class QuorumScenario implements Scenario {
         (int) scheduler.drawLogUniform(100, 4000),
         scheduler.drawLogUniform(100, 10_000),
         random.nextBoolean() ? 0 : 1 << 20);
-  }
-
-  /** Draws a subset, because a run with few kinds goes deeper into each than one with all. */
-  private static List<FaultKind> drawFaultKinds(RandomGenerator random) {
-    var kinds = new ArrayList<>(List.of(FaultKind.values()));
-    Collections.shuffle(kinds, random);
-    List<FaultKind> drawn = new ArrayList<>(kinds.subList(0, random.nextInt(2, 12)));
-    drawn.add(FaultKind.VOTER_CHANGE);
-    return drawn;
   }
 }

@@ -1,5 +1,10 @@
 package io.towline.simulator.fault;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
 /** The faults that a simulation can inject. */
 public enum FaultKind {
   KILL,
@@ -29,5 +34,14 @@ public enum FaultKind {
   WIPED_DISK,
   RESTORED_DISK,
   LOST_WITNESS,
-  ALL_WITNESSES_LOST
+  ALL_WITNESSES_LOST;
+
+  /** Draws a subset, because a run with few kinds goes deeper into each than one with all. */
+  public static List<FaultKind> drawSubset(RandomGenerator random) {
+    var kinds = new ArrayList<>(List.of(values()));
+    Collections.shuffle(kinds, random);
+    List<FaultKind> drawn = new ArrayList<>(kinds.subList(0, random.nextInt(2, 12)));
+    drawn.add(VOTER_CHANGE);
+    return drawn;
+  }
 }

@@ -150,7 +150,7 @@ public final class QuorumNode {
   }
 
   /** Ends the process after an I/O error, as the server does. */
-  void halt(IOException cause) {
+  public void halt(IOException cause) {
     trace("halt: " + cause.getMessage());
     machine.getScheduler().count("halted by an I/O error");
     machine.killProcess();

@@ -55,6 +55,7 @@ public final class EpochHandler {
     }
     error = adoptLeader(begin.leaderEpoch(), begin.leaderId(), request.leaderEndpoints());
     if (error == ErrorCode.NONE) {
+      replica.resumeFollowing();
       error = RequestChecks.checkVoterKey(config, request.voterId(), begin.voterDirectoryId());
     }
     return EpochResponses.buildBegin(replica.getView(), error, listenerName);

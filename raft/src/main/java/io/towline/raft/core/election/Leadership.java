@@ -105,6 +105,7 @@ public final class Leadership {
 
   public void updateHighWatermark() {
     if (replica.getRole() instanceof Leader leader) {
+      leader.setVoterSet(context.getVoterSet(), context.clock().getNowMs());
       leader.updateHighWatermark(log.getDurableOffset());
       log.advanceHighWatermark(leader.getHighWatermark());
     }

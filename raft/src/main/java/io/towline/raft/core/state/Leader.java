@@ -73,7 +73,10 @@ public final class Leader implements Role {
   }
 
   /** Replaces the voter set. Voters that keep their key keep their progress. */
-  void setVoterSet(VoterSet updated, long nowMs) {
+  public void setVoterSet(VoterSet updated, long nowMs) {
+    if (updated.equals(voterSet)) {
+      return;
+    }
     var tracked = new ArrayList<VoterProgress>();
     for (Voter voter : updated.voters()) {
       if (!voter.key().matches(localKey)) {

@@ -184,6 +184,14 @@ public final class Replica {
     }
   }
 
+  /** Fetches again from a leader that was reported to have resigned but still announces itself. */
+  public void resumeFollowing() {
+    Follower follower = findFollower();
+    if (follower != null && follower.isLeaderResigned()) {
+      becomeFollower(getEpoch(), follower.getLeaderId(), follower.getLeaderEndpoints());
+    }
+  }
+
   /** Records a successful response from the leader, which ends any suspicion. */
   public void confirmLeader(Follower follower) {
     follower.recordResponse();
