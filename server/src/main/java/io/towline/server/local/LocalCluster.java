@@ -23,7 +23,11 @@ public final class LocalCluster implements AutoCloseable {
 
   private final ClusterLayout layout;
   private final Map<Integer, Process> processes = new HashMap<>();
-  private boolean isClosed;
+
+  /**
+   * Read without the lock: an exit callback that waited for close() would starve the common pool.
+   */
+  private volatile boolean isClosed;
 
   public LocalCluster(ClusterLayout layout) {
     this.layout = layout;
@@ -58,7 +62,7 @@ public final class LocalCluster implements AutoCloseable {
     return new TreeMap<>(processes);
   }
 
-  public synchronized boolean isClosed() {
+  public boolean isClosed() {
     return isClosed;
   }
 
