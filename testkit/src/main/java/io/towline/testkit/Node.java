@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,7 @@ public final class Node {
   private final List<ChildProcess> stockProcesses = new ArrayList<>();
   private volatile Distribution distribution;
   private volatile @Nullable ChildProcess process;
+  private Consumer<ProcessBuilder> commandEditor = _ -> {};
   private int startCount;
 
   Node(int id, int port, int httpPort, Path directory, Distribution distribution) {
@@ -85,6 +87,15 @@ public final class Node {
     return process != null;
   }
 
+  /** Sets what changes the command of each later start, such as its JVM options. */
+  public void setCommandEditor(Consumer<ProcessBuilder> editor) {
+    commandEditor = editor;
+  }
+
+  public long getPid() {
+    return getProcess().getPid();
+  }
+
   public void start() {
     start(distribution);
   }
@@ -96,8 +107,9 @@ public final class Node {
     }
     distribution = next;
     Path logFile = directory.resolve("run-%02d-%s.log".formatted(++startCount, next));
-    var started =
-        ChildProcess.start(next.createCommand("server", getConfigFile().toString()), logFile);
+    ProcessBuilder command = next.createCommand("server", getConfigFile().toString());
+    commandEditor.accept(command);
+    var started = ChildProcess.start(command, logFile);
     if (next.isStock()) {
       stockProcesses.add(started);
     }

@@ -1,8 +1,8 @@
 package io.towline.broker.manager;
 
 import io.netty.channel.EventLoop;
-import io.towline.broker.partition.Futures;
 import io.towline.broker.partition.Scheduler;
+import io.towline.network.Futures;
 import java.util.concurrent.TimeUnit;
 
 /** Runs tasks on an event loop, where an exception halts the process instead of being logged. */

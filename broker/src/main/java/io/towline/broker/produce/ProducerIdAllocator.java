@@ -1,8 +1,8 @@
 package io.towline.broker.produce;
 
-import io.towline.broker.partition.Futures;
 import io.towline.broker.partition.LocalBroker;
 import io.towline.network.Caller;
+import io.towline.network.Futures;
 import io.towline.node.ControllerChannel;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.acl.AclOperation;

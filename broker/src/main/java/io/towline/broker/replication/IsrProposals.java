@@ -1,11 +1,11 @@
 package io.towline.broker.replication;
 
-import io.towline.broker.partition.Futures;
 import io.towline.broker.partition.IsrProposal;
 import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.Replica;
 import io.towline.metadata.Partition;
+import io.towline.network.Futures;
 import io.towline.node.ControllerChannel;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;

@@ -1,12 +1,12 @@
 package io.towline.broker.replication;
 
 import io.towline.broker.partition.DeadlineTimer;
-import io.towline.broker.partition.Futures;
 import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.Replica;
 import io.towline.broker.partition.Scheduler;
 import io.towline.metadata.Broker;
+import io.towline.network.Futures;
 import io.towline.network.RequestSender;
 import io.towline.network.VersionRange;
 import io.towline.protocol.ErrorCode;

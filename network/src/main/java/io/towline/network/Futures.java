@@ -1,4 +1,4 @@
-package io.towline.broker.partition;
+package io.towline.network;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;

@@ -1,0 +1,102 @@
+package io.towline.bench.data;
+
+import io.towline.testkit.Cluster;
+import io.towline.testkit.ClusterBuilder;
+import io.towline.testkit.Distribution;
+import io.towline.testkit.Node;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import org.apache.kafka.common.utils.Utils;
+
+/** A cluster on this machine, with its brokers' CPU time and memory. Its data ends with it. */
+final class BrokerProcesses implements AutoCloseable {
+  private final Cluster cluster;
+
+  BrokerProcesses(Workload workload, String system, Path directory) throws IOException {
+    Distribution distribution =
+        switch (system) {
+          case "towline" -> Distribution.TOWLINE;
+          case "stock" -> Distribution.STOCK_4_4;
+          default ->
+              throw new IllegalArgumentException(
+                  "systems has %s, expected towline or stock".formatted(system));
+        };
+    var builder =
+        new ClusterBuilder(directory)
+            .addControllers(workload.getInt("controller.count"), distribution)
+            .addBrokers(workload.getInt("broker.count"), distribution);
+    workload.getSection(system + ".set.").forEach(builder::setProperty);
+    cluster = builder.format();
+    List<String> cpuLists = List.of(workload.getString("broker.cpus").split("\\s*;\\s*"));
+    for (Node node : cluster.getNodes()) {
+      int brokerIndex = cluster.getBrokers().indexOf(node);
+      String cpuList =
+          brokerIndex < 0
+              ? workload.getString("controller.cpus")
+              : cpuLists.get(brokerIndex % cpuLists.size());
+      node.setCommandEditor(command -> {
+        command
+            .environment()
+            .put(
+                system.toUpperCase(Locale.ROOT) + "_JAVA_OPTS",
+                workload.getString(system + ".java.options"));
+        if (!cpuList.isEmpty()) {
+          command.command().addAll(0, List.of("taskset", "-c", cpuList));
+        }
+      });
+      node.start();
+    }
+    cluster.waitUntilServing();
+  }
+
+  String getBootstrapServers() {
+    return cluster.getBootstrapServers();
+  }
+
+  /** Ends a broker with SIGKILL or SIGTERM, and waits for its exit. */
+  void stop(int brokerId, boolean isKilled) {
+    if (isKilled) {
+      cluster.getNode(brokerId).kill();
+    } else {
+      cluster.getNode(brokerId).terminate();
+    }
+  }
+
+  void start(int brokerId) {
+    cluster.getNode(brokerId).start();
+  }
+
+  /** Returns the user and system time of all brokers. */
+  double getCpuSeconds() {
+    return cluster.getBrokers().stream()
+        .mapToDouble(broker ->
+            ProcessHandle.of(broker.getPid())
+                    .flatMap(process -> process.info().totalCpuDuration())
+                    .orElseThrow()
+                    .toNanos()
+                / 1e9)
+        .sum();
+  }
+
+  long getResidentBytes() throws IOException {
+    long kibibytes = 0;
+    for (Node broker : cluster.getBrokers()) {
+      for (String line :
+          Files.readAllLines(Path.of("/proc", Long.toString(broker.getPid()), "status"))) {
+        kibibytes += line.startsWith("VmRSS:") ? Long.parseLong(line.replaceAll("\\D", "")) : 0;
+      }
+    }
+    return kibibytes << 10;
+  }
+
+  @Override
+  public void close() throws IOException {
+    cluster.close();
+    for (Node node : cluster.getNodes()) {
+      Utils.delete(node.getDataDirectory().toFile());
+    }
+  }
+}

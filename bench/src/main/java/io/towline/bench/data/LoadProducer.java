@@ -1,0 +1,9 @@
+package io.towline.bench.data;
+
+/** One idempotent producer identity with {@code acks=all}. One event loop calls it. */
+interface LoadProducer {
+  /** Writes the next record of {@code stream}, which was due at {@code dueNanos}. */
+  void offer(int stream, long dueNanos);
+
+  void close();
+}
