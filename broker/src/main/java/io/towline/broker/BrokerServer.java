@@ -1,6 +1,7 @@
 package io.towline.broker;
 
 import io.towline.broker.admin.AdminApis;
+import io.towline.broker.group.GroupApis;
 import io.towline.broker.lifecycle.BrokerLifecycle;
 import io.towline.broker.lifecycle.MetadataApplier;
 import io.towline.broker.manager.ReplicaManager;
@@ -36,6 +37,7 @@ public final class BrokerServer implements Closeable {
   private final ReplicaManager replicas;
   private final Server server;
   private final AdminApis admin;
+  private final GroupApis groups;
   private final BrokerLifecycle lifecycle;
 
   /**
@@ -69,6 +71,9 @@ public final class BrokerServer implements Closeable {
     ApiRegistry registry = new ClientQuotas(config, server, publisher::getImage);
     replicas.registerApis(registry);
     admin.registerApis(registry, server::getApiVersions);
+    groups = new GroupApis(config, network, publisher::getImage);
+    groups.registerApis(registry, admin.getTopicCreator());
+    replicas.getDataPlane().addLeadershipListener(groups);
     publisher.addListener(applier);
   }
 
@@ -97,6 +102,7 @@ public final class BrokerServer implements Closeable {
     }
     server.close();
     admin.close();
+    groups.close();
     dataPlaneChannel.close();
     replicas.close();
   }

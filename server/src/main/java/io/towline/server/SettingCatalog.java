@@ -14,6 +14,7 @@ import io.towline.controller.cluster.ClusterSettings;
 import io.towline.controller.engine.EngineSettings;
 import io.towline.controller.partition.PartitionSettings;
 import io.towline.controller.topic.TopicSettings;
+import io.towline.coordinator.GroupSettings;
 import io.towline.metadata.config.BrokerConfigs;
 import io.towline.metadata.config.GroupConfigs;
 import io.towline.network.NetworkSettings;
@@ -66,6 +67,7 @@ public final class SettingCatalog {
                   AdminSettings.class,
                   ReplicaSettings.class,
                   StorageSettings.class,
+                  GroupSettings.class,
                   QuotaSettings.class)));
 
   /**

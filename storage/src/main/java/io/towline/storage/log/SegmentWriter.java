@@ -52,7 +52,7 @@ final class SegmentWriter {
   private final Lock readerExclusion;
   private final List<Path> obsoleteFiles;
   private boolean isDirectoryPrepared;
-  private boolean needsDirectorySync = true;
+  private boolean needsDirectorySync;
 
   /**
    * Creates a writer that has not touched the directory yet.
@@ -79,6 +79,7 @@ final class SegmentWriter {
   /** Durably deletes the files that the loader rejected. */
   void deleteObsoleteFiles() throws IOException {
     for (Path path : obsoleteFiles) {
+      prepareDirectory();
       disk.delete(path);
       disk.syncDirectory(directory);
     }
@@ -88,6 +89,7 @@ final class SegmentWriter {
   /** Durably deletes a segment, so that deletions in order never leave a gap in the log. */
   void delete(Segment segment) throws IOException {
     if (segment.fileBytes >= 0) {
+      prepareDirectory();
       IndexFile.delete(disk, segment);
       readerExclusion.lock();
       try {
@@ -145,6 +147,9 @@ final class SegmentWriter {
         // The directory may come from a process that was killed before it synced the parent.
         disk.syncDirectory(Disk.getParent(directory));
         PartitionMetadataFile.write(disk, directory, topicId);
+      } else {
+        // A killed process may have deleted a segment that a power loss would bring back.
+        disk.syncDirectory(directory);
       }
       isDirectoryPrepared = true;
     }

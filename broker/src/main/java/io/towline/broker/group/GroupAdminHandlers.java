@@ -1,0 +1,171 @@
+package io.towline.broker.group;
+
+import static io.towline.broker.group.GroupRequests.mapAll;
+import static io.towline.broker.group.GroupRequests.respond;
+import static io.towline.protocol.acl.AclOperation.DESCRIBE;
+
+import io.towline.network.ApiRegistry;
+import io.towline.network.Authorizer;
+import io.towline.network.Caller;
+import io.towline.network.Exchange;
+import io.towline.protocol.ApiException;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.acl.AclOperation;
+import io.towline.protocol.acl.ResourceType;
+import io.towline.protocol.message.group.ConsumerGroupDescribeRequest;
+import io.towline.protocol.message.group.ConsumerGroupDescribeResponse;
+import io.towline.protocol.message.group.ConsumerGroupDescribeResponseBuilder;
+import io.towline.protocol.message.group.DeleteGroupsRequest;
+import io.towline.protocol.message.group.DeleteGroupsResponse;
+import io.towline.protocol.message.group.DescribeGroupsRequest;
+import io.towline.protocol.message.group.DescribeGroupsResponse;
+import io.towline.protocol.message.group.DescribeGroupsResponseBuilder;
+import io.towline.protocol.message.group.ListGroupsRequest;
+import io.towline.protocol.message.group.ListGroupsResponse;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Serves the requests that list, describe and delete groups. */
+record GroupAdminHandlers(GroupRequests requests) {
+  private static final int GROUP_NOT_FOUND_VERSION = 6;
+
+  void registerApis(ApiRegistry registry) {
+    registry.register(ListGroupsRequest.class, this::handleList);
+    registry.register(
+        DescribeGroupsRequest.class,
+        exchange ->
+            respond(
+                exchange,
+                mapAll(exchange.request().groups(), groupId -> describeClassic(exchange, groupId))
+                    .thenApply(groups -> new DescribeGroupsResponse(0, groups))));
+    registry.register(
+        ConsumerGroupDescribeRequest.class,
+        exchange ->
+            respond(
+                exchange,
+                mapAll(
+                        exchange.request().groupIds(),
+                        groupId -> describeConsumer(exchange, groupId))
+                    .thenApply(groups -> new ConsumerGroupDescribeResponse(0, groups))));
+    registry.register(
+        DeleteGroupsRequest.class,
+        exchange ->
+            respond(
+                exchange,
+                mapAll(
+                        exchange.request().groupsNames().stream().distinct().toList(),
+                        groupId -> delete(exchange, groupId))
+                    .thenApply(results -> new DeleteGroupsResponse(0, results))));
+  }
+
+  private void handleList(Exchange<ListGroupsRequest, ListGroupsResponse> exchange) {
+    ListGroupsRequest request = exchange.request();
+    Caller caller = exchange.caller();
+    boolean seesAll = caller.isAllowed(DESCRIBE, ResourceType.CLUSTER, Authorizer.CLUSTER_NAME);
+    CompletableFuture<ListGroupsResponse> response =
+        requests
+            .coordinator()
+            .listGroups()
+            .thenApply(groups ->
+                new ListGroupsResponse(
+                    0,
+                    ErrorCode.NONE.code(),
+                    groups.stream()
+                        .filter(group ->
+                            matches(request.statesFilter(), group.groupState())
+                                && matches(request.typesFilter(), group.groupType()))
+                        .filter(group ->
+                            seesAll
+                                || caller.isAllowed(DESCRIBE, ResourceType.GROUP, group.groupId()))
+                        .toList()));
+    respond(
+        exchange,
+        GroupRequests.recover(
+            response, refused -> new ListGroupsResponse(0, refused.error().code(), List.of())));
+  }
+
+  private CompletableFuture<DescribeGroupsResponse.Group> describeClassic(
+      Exchange<DescribeGroupsRequest, ?> exchange, String groupId) {
+    int operations =
+        getOperations(exchange.caller(), groupId, exchange.request().includeAuthorizedOperations());
+    return requests.run(
+        exchange,
+        DESCRIBE,
+        groupId,
+        shard ->
+            new DescribeGroupsResponseBuilder.Group(shard.describeClassicGroup(groupId))
+                .setAuthorizedOperations(operations)
+                .build(),
+        refused -> {
+          var group = new DescribeGroupsResponseBuilder.Group().setGroupId(groupId);
+          if (refused.error() != ErrorCode.GROUP_ID_NOT_FOUND) {
+            return group.setErrorCode(refused.error().code()).build();
+          }
+          group.setGroupState("Dead");
+          return exchange.version() < GROUP_NOT_FOUND_VERSION
+              ? group.setAuthorizedOperations(operations).build()
+              : group
+                  .setErrorCode(refused.error().code())
+                  .setErrorMessage(refused.getMessage())
+                  .build();
+        });
+  }
+
+  private CompletableFuture<ConsumerGroupDescribeResponse.Group> describeConsumer(
+      Exchange<ConsumerGroupDescribeRequest, ?> exchange, String groupId) {
+    int operations =
+        getOperations(exchange.caller(), groupId, exchange.request().includeAuthorizedOperations());
+    Predicate<String> isVisible = GroupRequests.describeClient(exchange).mayDescribeTopic();
+    return requests.run(
+        exchange,
+        DESCRIBE,
+        groupId,
+        shard -> {
+          ConsumerGroupDescribeResponse.Group group = shard.describeConsumerGroup(groupId);
+          if (!group.members().stream()
+              .flatMap(member -> Stream.of(member.assignment(), member.targetAssignment()))
+              .flatMap(assignment -> assignment.topicPartitions().stream())
+              .map(ConsumerGroupDescribeResponse.Topic::topicName)
+              .distinct()
+              .allMatch(isVisible)) {
+            throw new ApiException(
+                ErrorCode.TOPIC_AUTHORIZATION_FAILED,
+                "The group consumes a topic that the client may not describe.");
+          }
+          return new ConsumerGroupDescribeResponseBuilder.Group(group)
+              .setAuthorizedOperations(operations)
+              .build();
+        },
+        refused ->
+            new ConsumerGroupDescribeResponseBuilder.Group()
+                .setGroupId(groupId)
+                .setErrorCode(refused.error().code())
+                .setErrorMessage(refused.getMessage())
+                .build());
+  }
+
+  private CompletableFuture<DeleteGroupsResponse.Result> delete(
+      Exchange<?, ?> exchange, String groupId) {
+    return requests
+        .run(
+            exchange,
+            AclOperation.DELETE,
+            groupId,
+            shard -> shard.deleteGroup(groupId),
+            ApiException::error)
+        .thenApply(error -> new DeleteGroupsResponse.Result(groupId, error.code(), null));
+  }
+
+  private static int getOperations(Caller caller, String groupId, boolean isRequested) {
+    return isRequested
+        ? caller.getAuthorizedOperations(ResourceType.GROUP, groupId)
+        : Integer.MIN_VALUE;
+  }
+
+  private static boolean matches(List<String> filter, String value) {
+    return filter.isEmpty()
+        || filter.stream().anyMatch(entry -> entry.strip().equalsIgnoreCase(value));
+  }
+}

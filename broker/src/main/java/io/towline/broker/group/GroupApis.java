@@ -1,0 +1,113 @@
+package io.towline.broker.group;
+
+import io.towline.broker.admin.TopicCreator;
+import io.towline.broker.manager.EventLoopScheduler;
+import io.towline.broker.partition.LeadershipListener;
+import io.towline.broker.partition.Replica;
+import io.towline.broker.partition.Scheduler;
+import io.towline.config.Config;
+import io.towline.coordinator.GroupCoordinator;
+import io.towline.coordinator.GroupSettings;
+import io.towline.coordinator.shard.CoordinatorEnvironment;
+import io.towline.metadata.MetadataImage;
+import io.towline.metadata.MetadataView;
+import io.towline.network.ApiRegistry;
+import io.towline.network.Network;
+import io.towline.protocol.message.group.FindCoordinatorRequest;
+import java.security.SecureRandom;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/** Runs a broker's group coordinator, on a thread of its own, and serves its APIs. */
+public final class GroupApis implements LeadershipListener, AutoCloseable {
+  private static final int LOADER_THREAD_COUNT = 2;
+
+  private final Config config;
+  private final Supplier<MetadataImage> images;
+  private final Scheduler scheduler;
+  private final GroupCoordinator coordinator;
+
+  /** Reads partitions after an election. Its queue holds about one task for each. */
+  private final ExecutorService loader =
+      Executors.newFixedThreadPool(
+          LOADER_THREAD_COUNT, Thread.ofPlatform().name("group-loader-", 0).daemon().factory());
+
+  public GroupApis(Config config, Network network, Supplier<MetadataImage> images) {
+    this.config = config;
+    this.images = images;
+    scheduler = new EventLoopScheduler(network.createEventLoops("group-coordinator", 1).next());
+    coordinator = new GroupCoordinator(config, new ServerEnvironment());
+  }
+
+  public void registerApis(ApiRegistry registry, TopicCreator topicCreator) {
+    registry.register(
+        FindCoordinatorRequest.class, new CoordinatorLookup(config, images, topicCreator)::handle);
+    var requests = new GroupRequests(coordinator);
+    new MemberHandlers(requests, images).registerApis(registry);
+    new OffsetHandlers(requests, images).registerApis(registry);
+    new GroupAdminHandlers(requests).registerApis(registry);
+  }
+
+  @Override
+  public void handleElection(Replica replica, int leaderEpoch) {
+    if (replica.getTopic().equals(GroupCoordinator.TOPIC)) {
+      coordinator.handleElection(
+          replica.getId().index(),
+          new ReplicaCoordinatorLog(
+              replica,
+              leaderEpoch,
+              config.get(GroupSettings.COMMIT_TIMEOUT_MS),
+              scheduler,
+              loader));
+    }
+  }
+
+  @Override
+  public void handleResignation(Replica replica) {
+    if (replica.getTopic().equals(GroupCoordinator.TOPIC)) {
+      coordinator.handleResignation(replica.getId().index());
+    }
+  }
+
+  @Override
+  public void close() {
+    // An interrupt would close the segment file that a loader is reading.
+    loader.shutdown();
+  }
+
+  private final class ServerEnvironment implements CoordinatorEnvironment {
+    private final RandomGenerator random = new SecureRandom();
+
+    @Override
+    public void execute(Runnable task) {
+      scheduler.execute(task);
+    }
+
+    @Override
+    public void schedule(long delayMs, Runnable task) {
+      scheduler.schedule(task, delayMs);
+    }
+
+    @Override
+    public long getNowMs() {
+      return scheduler.getNowMs();
+    }
+
+    @Override
+    public long getWallClockMs() {
+      return scheduler.getWallClockMs();
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+      return random;
+    }
+
+    @Override
+    public MetadataView getMetadata() {
+      return images.get();
+    }
+  }
+}

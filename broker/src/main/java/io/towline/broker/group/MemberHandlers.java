@@ -1,0 +1,148 @@
+package io.towline.broker.group;
+
+import static io.towline.broker.group.GroupRequests.describeClient;
+import static io.towline.broker.group.GroupRequests.respond;
+import static io.towline.protocol.acl.AclOperation.READ;
+
+import io.towline.coordinator.shard.Client;
+import io.towline.metadata.MetadataImage;
+import io.towline.metadata.feature.Feature;
+import io.towline.network.ApiRegistry;
+import io.towline.network.Exchange;
+import io.towline.protocol.ApiException;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.acl.AclOperation;
+import io.towline.protocol.acl.ResourceType;
+import io.towline.protocol.message.group.ConsumerGroupHeartbeatRequest;
+import io.towline.protocol.message.group.ConsumerGroupHeartbeatResponse;
+import io.towline.protocol.message.group.ConsumerGroupHeartbeatResponseBuilder;
+import io.towline.protocol.message.group.HeartbeatRequest;
+import io.towline.protocol.message.group.HeartbeatResponse;
+import io.towline.protocol.message.group.JoinGroupRequest;
+import io.towline.protocol.message.group.JoinGroupResponse;
+import io.towline.protocol.message.group.LeaveGroupRequest;
+import io.towline.protocol.message.group.LeaveGroupResponse;
+import io.towline.protocol.message.group.SyncGroupRequest;
+import io.towline.protocol.message.group.SyncGroupResponse;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+
+/** Serves the requests with which members join, stay in and leave a group. */
+record MemberHandlers(GroupRequests requests, Supplier<MetadataImage> images) {
+  private static final int BATCHED_LEAVE_VERSION = 3;
+
+  void registerApis(ApiRegistry registry) {
+    registry.register(JoinGroupRequest.class, this::handleJoin);
+    registry.register(SyncGroupRequest.class, this::handleSync);
+    registry.register(HeartbeatRequest.class, this::handleHeartbeat);
+    registry.register(LeaveGroupRequest.class, this::handleLeave);
+    registry.register(ConsumerGroupHeartbeatRequest.class, this::handleConsumerHeartbeat);
+  }
+
+  private void handleJoin(Exchange<JoinGroupRequest, JoinGroupResponse> exchange) {
+    JoinGroupRequest request = exchange.request();
+    Client client = describeClient(exchange);
+    respond(
+        exchange,
+        requests.runDeferred(
+            exchange,
+            READ,
+            request.groupId(),
+            shard -> shard.join(request, client),
+            refused -> JoinGroupResponse.ofError(refused.error(), request.memberId())));
+  }
+
+  private void handleSync(Exchange<SyncGroupRequest, SyncGroupResponse> exchange) {
+    SyncGroupRequest request = exchange.request();
+    // Clients treat a loading coordinator here as a fatal error, so they are told to rejoin
+    // instead.
+    respond(
+        exchange,
+        requests.runDeferred(
+            exchange,
+            READ,
+            request.groupId(),
+            shard -> shard.sync(request),
+            refused ->
+                SyncGroupResponse.ofError(
+                    isLoading(refused) ? ErrorCode.REBALANCE_IN_PROGRESS : refused.error())));
+  }
+
+  private void handleHeartbeat(Exchange<HeartbeatRequest, HeartbeatResponse> exchange) {
+    HeartbeatRequest request = exchange.request();
+    // No session can expire while the group loads.
+    respond(
+        exchange,
+        requests
+            .run(
+                exchange,
+                READ,
+                request.groupId(),
+                shard -> shard.heartbeat(request),
+                refused -> isLoading(refused) ? ErrorCode.NONE : refused.error())
+            .thenApply(error -> new HeartbeatResponse(0, error.code())));
+  }
+
+  private void handleLeave(Exchange<LeaveGroupRequest, LeaveGroupResponse> exchange) {
+    LeaveGroupRequest request = exchange.request();
+    boolean isBatched = exchange.version() >= BATCHED_LEAVE_VERSION;
+    List<LeaveGroupRequest.Member> members =
+        isBatched
+            ? request.members()
+            : List.of(new LeaveGroupRequest.Member(request.memberId(), null, null));
+    respond(
+        exchange,
+        requests.run(
+            exchange,
+            READ,
+            request.groupId(),
+            shard -> {
+              List<LeaveGroupResponse.Member> results = shard.leave(request.groupId(), members);
+              return new LeaveGroupResponse(
+                  0, isBatched ? ErrorCode.NONE.code() : results.getFirst().errorCode(), results);
+            },
+            refused -> new LeaveGroupResponse(0, refused.error().code(), List.of())));
+  }
+
+  private void handleConsumerHeartbeat(
+      Exchange<ConsumerGroupHeartbeatRequest, ConsumerGroupHeartbeatResponse> exchange) {
+    ConsumerGroupHeartbeatRequest request = exchange.request();
+    if (images.get().features().getLevel(Feature.GROUP.featureName()) == 0) {
+      exchange.sendResponse(
+          refuse(
+              new ApiException(
+                  ErrorCode.UNSUPPORTED_VERSION,
+                  "The cluster has group.version=0. Use group.protocol=classic.")));
+      return;
+    }
+    List<String> topics = Objects.requireNonNullElse(request.subscribedTopicNames(), List.of());
+    boolean maySubscribe =
+        topics.stream()
+            .allMatch(topic ->
+                exchange.caller().authorize(AclOperation.DESCRIBE, ResourceType.TOPIC, topic));
+    Client client = describeClient(exchange);
+    respond(
+        exchange,
+        requests.run(
+            exchange,
+            READ,
+            request.groupId(),
+            shard ->
+                maySubscribe
+                    ? shard.heartbeat(request, client)
+                    : refuse(new ApiException(ErrorCode.TOPIC_AUTHORIZATION_FAILED)),
+            MemberHandlers::refuse));
+  }
+
+  private static ConsumerGroupHeartbeatResponse refuse(ApiException refused) {
+    return new ConsumerGroupHeartbeatResponseBuilder()
+        .setErrorCode(refused.error().code())
+        .setErrorMessage(refused.getMessage())
+        .build();
+  }
+
+  private static boolean isLoading(ApiException refused) {
+    return refused.error() == ErrorCode.COORDINATOR_LOAD_IN_PROGRESS;
+  }
+}

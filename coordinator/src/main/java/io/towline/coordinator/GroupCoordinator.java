@@ -1,0 +1,167 @@
+package io.towline.coordinator;
+
+import io.towline.config.Config;
+import io.towline.coordinator.shard.CoordinatorEnvironment;
+import io.towline.metadata.Topic;
+import io.towline.protocol.ApiException;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.MalformedInputException;
+import io.towline.protocol.message.group.ListGroupsResponse;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Routes each group's operations to the partition that holds it, among those that this broker
+ * leads. Any thread may call it; all state lives on the environment's thread. Futures fail only
+ * with {@link ApiException}.
+ */
+public final class GroupCoordinator {
+  public static final String TOPIC = "__consumer_offsets";
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(GroupCoordinator.class);
+  private static final long RELOAD_DELAY_MS = 500;
+
+  /** A partition that this broker leads. It has no runtime while it loads. */
+  private static final class LedPartition {
+    final CoordinatorLog log;
+    @Nullable ShardRuntime runtime;
+
+    LedPartition(CoordinatorLog log) {
+      this.log = log;
+    }
+  }
+
+  private final Config config;
+  private final CoordinatorEnvironment environment;
+  private final Map<Integer, LedPartition> partitions = new TreeMap<>();
+
+  public GroupCoordinator(Config config, CoordinatorEnvironment environment) {
+    this.config = config;
+    this.environment = environment;
+  }
+
+  /** Returns the partition of a group, as stock brokers and clients compute it. */
+  public static int getPartitionIndex(String groupId, int partitionCount) {
+    int hash = groupId.hashCode();
+    return (hash == Integer.MIN_VALUE ? 0 : Math.abs(hash)) % partitionCount;
+  }
+
+  /** Starts loading a partition for a new leader epoch. */
+  public void handleElection(int partitionIndex, CoordinatorLog log) {
+    environment.execute(() -> {
+      unload(partitionIndex);
+      var partition = new LedPartition(log);
+      partitions.put(partitionIndex, partition);
+      load(partitionIndex, partition);
+    });
+  }
+
+  public void handleResignation(int partitionIndex) {
+    environment.execute(() -> unload(partitionIndex));
+  }
+
+  /** Runs an operation that has its result at once. */
+  public <T> CompletableFuture<T> run(String groupId, Function<GroupShard, T> operation) {
+    return runDeferred(groupId, shard -> CompletableFuture.completedFuture(operation.apply(shard)));
+  }
+
+  /** Runs an operation that may wait for other members. */
+  public <T> CompletableFuture<T> runDeferred(
+      String groupId, Function<GroupShard, CompletableFuture<T>> operation) {
+    var response = new CompletableFuture<T>();
+    environment.execute(() -> {
+      Topic topic = environment.getMetadata().getTopic(TOPIC);
+      runOn(
+          topic == null ? null : partitions.get(getPartitionIndex(groupId, topic.partitionCount())),
+          operation,
+          response);
+    });
+    return response;
+  }
+
+  /** Lists the groups of all led partitions, and fails while any of them is loading. */
+  public CompletableFuture<List<ListGroupsResponse.Group>> listGroups() {
+    return CompletableFuture.completedFuture(partitions)
+        .thenComposeAsync(
+            led -> {
+              CompletableFuture<List<ListGroupsResponse.Group>> all =
+                  CompletableFuture.completedFuture(List.of());
+              for (LedPartition partition : led.values()) {
+                var groups = new CompletableFuture<List<ListGroupsResponse.Group>>();
+                runOn(
+                    partition,
+                    shard -> CompletableFuture.completedFuture(shard.listGroups()),
+                    groups);
+                all =
+                    all.thenCombine(
+                        groups,
+                        (first, second) -> Stream.concat(first.stream(), second.stream()).toList());
+              }
+              return all;
+            },
+            environment);
+  }
+
+  private static <T> void runOn(
+      @Nullable LedPartition partition,
+      Function<GroupShard, CompletableFuture<T>> operation,
+      CompletableFuture<T> response) {
+    if (partition != null && partition.runtime != null) {
+      partition.runtime.run(operation, response);
+    } else {
+      response.completeExceptionally(
+          new ApiException(
+              partition == null
+                  ? ErrorCode.NOT_COORDINATOR
+                  : ErrorCode.COORDINATOR_LOAD_IN_PROGRESS));
+    }
+  }
+
+  private void load(int partitionIndex, LedPartition partition) {
+    if (partitions.get(partitionIndex) != partition) {
+      return;
+    }
+    partition.log.load(records -> {
+      if (partitions.get(partitionIndex) != partition) {
+        return;
+      }
+      try {
+        partition.runtime =
+            new ShardRuntime(
+                config,
+                environment,
+                partition.log,
+                records,
+                error -> reload(partitionIndex, partition, error));
+      } catch (MalformedInputException e) {
+        // Serving without a record could hand a consumer an older offset than it committed.
+        LOGGER.error(
+            "The groups of {}-{} are unavailable: a record is malformed: {}",
+            TOPIC,
+            partitionIndex,
+            e.getMessage());
+      }
+    });
+  }
+
+  private void reload(int partitionIndex, LedPartition partition, ErrorCode error) {
+    LOGGER.info(
+        "Reloading the groups of {}-{}: an append failed with {}", TOPIC, partitionIndex, error);
+    partition.runtime = null;
+    environment.schedule(RELOAD_DELAY_MS, () -> load(partitionIndex, partition));
+  }
+
+  private void unload(int partitionIndex) {
+    LedPartition partition = partitions.remove(partitionIndex);
+    if (partition != null && partition.runtime != null) {
+      partition.runtime.close(ErrorCode.NOT_COORDINATOR);
+    }
+  }
+}

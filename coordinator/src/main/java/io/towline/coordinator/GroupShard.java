@@ -1,0 +1,277 @@
+package io.towline.coordinator;
+
+import io.towline.coordinator.classic.ClassicGroup;
+import io.towline.coordinator.consumer.ClassicAdapter;
+import io.towline.coordinator.consumer.ConsumerGroup;
+import io.towline.coordinator.consumer.ConsumerHeartbeats;
+import io.towline.coordinator.record.LatestRecords;
+import io.towline.coordinator.record.OffsetKey;
+import io.towline.coordinator.record.RecordType;
+import io.towline.coordinator.shard.Client;
+import io.towline.coordinator.shard.Group;
+import io.towline.coordinator.shard.ShardContext;
+import io.towline.coordinator.shard.Timers;
+import io.towline.protocol.ApiException;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.message.group.ConsumerGroupDescribeResponse;
+import io.towline.protocol.message.group.ConsumerGroupHeartbeatRequest;
+import io.towline.protocol.message.group.ConsumerGroupHeartbeatResponse;
+import io.towline.protocol.message.group.DescribeGroupsResponse;
+import io.towline.protocol.message.group.HeartbeatRequest;
+import io.towline.protocol.message.group.JoinGroupRequest;
+import io.towline.protocol.message.group.JoinGroupResponse;
+import io.towline.protocol.message.group.LeaveGroupRequest;
+import io.towline.protocol.message.group.LeaveGroupResponse;
+import io.towline.protocol.message.group.ListGroupsResponse;
+import io.towline.protocol.message.group.OffsetCommitRequest;
+import io.towline.protocol.message.group.OffsetFetchRequest;
+import io.towline.protocol.message.group.OffsetFetchResponse;
+import io.towline.protocol.message.group.SyncGroupRequest;
+import io.towline.protocol.message.group.SyncGroupResponse;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+
+/**
+ * The groups and offsets of one partition of {@code __consumer_offsets}: a deterministic state
+ * machine without I/O. Each operation changes the state at once and writes its records to the
+ * {@link ShardContext}. It refuses by throwing {@link ApiException}.
+ */
+public final class GroupShard {
+  private static final int GROUP_NOT_FOUND_COMMIT_VERSION = 9;
+
+  private final ShardContext context;
+  private final Map<String, Group> groups = new TreeMap<>();
+  private final CommittedOffsets offsets;
+  private final Timers.Timer expiryTimer;
+
+  GroupShard(ShardContext context, LatestRecords records) {
+    this.context = context;
+    offsets = new CommittedOffsets(context);
+    records.forEach(
+        RecordType.CLASSIC_GROUP,
+        (key, value) -> groups.put(key.groupId(), new ClassicGroup(context, key.groupId(), value)));
+    groups.putAll(ConsumerGroup.restoreAll(context, records));
+    records.forEach(
+        RecordType.OFFSET,
+        (key, value) -> {
+          offsets.put(key, value);
+          // Consumers that assign their own partitions have offsets but no group record.
+          groups.computeIfAbsent(key.groupId(), groupId -> new ClassicGroup(context, groupId));
+        });
+    expiryTimer = context.getTimers().create(this::expireOffsets);
+    expiryTimer.restart(context.getNumber(GroupSettings.OFFSETS_RETENTION_CHECK_INTERVAL_MS));
+  }
+
+  public CompletableFuture<JoinGroupResponse> join(JoinGroupRequest request, Client client) {
+    validateJoin(request, client);
+    Group group = groups.get(request.groupId());
+    if (group instanceof ClassicGroup classic) {
+      return classic.join(request, client);
+    }
+    if (group instanceof ConsumerGroup consumer && !consumer.isEmpty()) {
+      return CompletableFuture.completedFuture(ClassicAdapter.join(consumer, request, client));
+    }
+    if (!request.memberId().isEmpty()) {
+      throw new ApiException(ErrorCode.UNKNOWN_MEMBER_ID);
+    }
+    if (group != null) {
+      group.delete();
+    }
+    var classic = new ClassicGroup(context, request.groupId());
+    groups.put(request.groupId(), classic);
+    classic.save();
+    return classic.join(request, client);
+  }
+
+  public CompletableFuture<SyncGroupResponse> sync(SyncGroupRequest request) {
+    return switch (groups.get(request.groupId())) {
+      case ClassicGroup classic -> classic.sync(request);
+      case ConsumerGroup consumer ->
+          CompletableFuture.completedFuture(ClassicAdapter.sync(consumer, request));
+      case null, default -> throw new ApiException(ErrorCode.UNKNOWN_MEMBER_ID);
+    };
+  }
+
+  public ErrorCode heartbeat(HeartbeatRequest request) {
+    return switch (groups.get(request.groupId())) {
+      case ClassicGroup classic -> classic.heartbeat(request);
+      case ConsumerGroup consumer -> ClassicAdapter.heartbeat(consumer, request);
+      case null, default -> ErrorCode.UNKNOWN_MEMBER_ID;
+    };
+  }
+
+  public List<LeaveGroupResponse.Member> leave(
+      String groupId, List<LeaveGroupRequest.Member> members) {
+    Group group = groups.get(groupId);
+    var results = new ArrayList<LeaveGroupResponse.Member>();
+    for (LeaveGroupRequest.Member member : members) {
+      ErrorCode error = ErrorCode.UNKNOWN_MEMBER_ID;
+      try {
+        if (group != null) {
+          group.removeMember(member);
+          error = ErrorCode.NONE;
+        }
+      } catch (ApiException e) {
+        error = e.error();
+      }
+      results.add(
+          new LeaveGroupResponse.Member(member.memberId(), member.groupInstanceId(), error.code()));
+    }
+    return results;
+  }
+
+  public ConsumerGroupHeartbeatResponse heartbeat(
+      ConsumerGroupHeartbeatRequest request, Client client) {
+    ConsumerHeartbeats.validate(context, request, client);
+    Group group = groups.get(request.groupId());
+    if (group instanceof ConsumerGroup consumer) {
+      return ConsumerHeartbeats.handle(consumer, request, client);
+    }
+    if (request.memberEpoch() != ConsumerGroupHeartbeatRequest.JOIN_EPOCH) {
+      // Unlike GROUP_ID_NOT_FOUND, this makes a member of a deleted group join again.
+      throw new ApiException(ErrorCode.UNKNOWN_MEMBER_ID, "The group has no KIP-848 members");
+    }
+    ConsumerGroup consumer =
+        group instanceof ClassicGroup classic
+            ? convert(request.groupId(), classic)
+            : new ConsumerGroup(context, request.groupId());
+    groups.put(request.groupId(), consumer);
+    return ConsumerHeartbeats.handle(consumer, request, client);
+  }
+
+  /** Commits offsets and returns the outcome for each, in order. Topics need name and id. */
+  public List<ErrorCode> commitOffsets(OffsetCommitRequest request, short version) {
+    ShardContext.checkLengths(request.groupId());
+    if (request.generationIdOrMemberEpoch() >= 0 && !groups.containsKey(request.groupId())) {
+      throw new ApiException(
+          version >= GROUP_NOT_FOUND_COMMIT_VERSION
+              ? ErrorCode.GROUP_ID_NOT_FOUND
+              : ErrorCode.ILLEGAL_GENERATION);
+    }
+    Group.PartitionCheck check =
+        groups
+            .computeIfAbsent(request.groupId(), groupId -> new ClassicGroup(context, groupId))
+            .validateCommit(request, version);
+    for (OffsetCommitRequest.Topic topic : request.topics()) {
+      topic
+          .partitions()
+          .forEach(partition -> check.check(topic.topicId(), partition.partitionIndex()));
+    }
+    return offsets.commit(request);
+  }
+
+  /** Returns offsets. Each requested topic must have its name. */
+  public List<OffsetFetchResponse.Topic> fetchOffsets(OffsetFetchRequest.Group request) {
+    Group group = groups.get(request.groupId());
+    if (group != null) {
+      group.validateFetch(request);
+    }
+    context.requireCommit();
+    return offsets.fetch(
+        request.groupId(),
+        request.topics() != null ? request.topics() : offsets.listPartitions(request.groupId()));
+  }
+
+  /**
+   * Checks the group, and returns the function that deletes its offset in a topic and partition.
+   */
+  public BiFunction<String, Integer, ErrorCode> prepareOffsetDeletion(String groupId) {
+    Set<String> subscribed =
+        requireGroup(groupId)
+            .findSubscribedTopics()
+            .orElseThrow(() -> new ApiException(ErrorCode.NON_EMPTY_GROUP));
+    context.requireCommit();
+    return (topic, partition) -> {
+      if (subscribed.contains(topic)) {
+        return ErrorCode.GROUP_SUBSCRIBED_TO_TOPIC;
+      }
+      offsets.delete(new OffsetKey(groupId, topic, partition));
+      return ErrorCode.NONE;
+    };
+  }
+
+  /** Deletes an empty group with its offsets, and returns the outcome. */
+  public ErrorCode deleteGroup(String groupId) {
+    context.requireCommit();
+    Group group = groups.get(groupId);
+    if (group == null || !group.isEmpty()) {
+      return group == null ? ErrorCode.GROUP_ID_NOT_FOUND : ErrorCode.NON_EMPTY_GROUP;
+    }
+    offsets.deleteAll(groupId);
+    group.delete();
+    groups.remove(groupId);
+    return ErrorCode.NONE;
+  }
+
+  public List<ListGroupsResponse.Group> listGroups() {
+    return groups.values().stream().map(Group::describeBriefly).toList();
+  }
+
+  public DescribeGroupsResponse.Group describeClassicGroup(String groupId) {
+    if (requireGroup(groupId) instanceof ClassicGroup classic) {
+      return classic.describe();
+    }
+    throw new ApiException(
+        ErrorCode.GROUP_ID_NOT_FOUND, "Group %s is not a classic group.".formatted(groupId));
+  }
+
+  public ConsumerGroupDescribeResponse.Group describeConsumerGroup(String groupId) {
+    if (requireGroup(groupId) instanceof ConsumerGroup consumer) {
+      return consumer.describe();
+    }
+    throw new ApiException(
+        ErrorCode.GROUP_ID_NOT_FOUND, "Group %s is not a consumer group.".formatted(groupId));
+  }
+
+  private ConsumerGroup convert(String groupId, ClassicGroup classic) {
+    if (classic.isEmpty()) {
+      classic.delete();
+      return new ConsumerGroup(context, groupId);
+    }
+    if (!classic.isStable()) {
+      // Who consumes what is unknown during a rebalance. Clients retry after this error.
+      throw new ApiException(
+          ErrorCode.COORDINATOR_LOAD_IN_PROGRESS,
+          "Group %s is converted once its rebalance ends".formatted(groupId));
+    }
+    return ClassicAdapter.convert(context, groupId, classic.toValue(), classic::delete);
+  }
+
+  private void validateJoin(JoinGroupRequest request, Client client) {
+    if (request.sessionTimeoutMs() < context.getNumber(GroupSettings.MIN_SESSION_TIMEOUT_MS)
+        || request.sessionTimeoutMs() > context.getNumber(GroupSettings.MAX_SESSION_TIMEOUT_MS)) {
+      throw new ApiException(ErrorCode.INVALID_SESSION_TIMEOUT);
+    }
+    if (request.protocolType().isEmpty() || request.protocols().isEmpty()) {
+      throw new ApiException(ErrorCode.INCONSISTENT_GROUP_PROTOCOL);
+    }
+    ShardContext.checkLengths(
+        request.groupId(), request.groupInstanceId(), request.protocolType(), client.clientId());
+    request.protocols().forEach(protocol -> ShardContext.checkLengths(protocol.name()));
+  }
+
+  private Group requireGroup(String groupId) {
+    ShardContext.checkLengths(groupId);
+    Group group = groups.get(groupId);
+    if (group == null) {
+      throw new ApiException(
+          ErrorCode.GROUP_ID_NOT_FOUND, "Group %s not found.".formatted(groupId));
+    }
+    return group;
+  }
+
+  private void expireOffsets() {
+    for (var entry : new TreeMap<>(groups).entrySet()) {
+      offsets.expire(entry.getKey(), entry.getValue());
+      if (entry.getValue().isEmpty() && !offsets.hasOffsets(entry.getKey())) {
+        deleteGroup(entry.getKey());
+      }
+    }
+    expiryTimer.restart(context.getNumber(GroupSettings.OFFSETS_RETENTION_CHECK_INTERVAL_MS));
+  }
+}

@@ -1,0 +1,496 @@
+package io.towline.coordinator.classic;
+
+import io.towline.coordinator.GroupSettings;
+import io.towline.coordinator.record.ClassicGroupValue;
+import io.towline.coordinator.record.ConsumerProtocol;
+import io.towline.coordinator.record.GroupKey;
+import io.towline.coordinator.record.RecordType;
+import io.towline.coordinator.shard.Client;
+import io.towline.coordinator.shard.Group;
+import io.towline.coordinator.shard.ShardContext;
+import io.towline.coordinator.shard.Timers;
+import io.towline.protocol.ApiException;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.message.group.DescribeGroupsResponse;
+import io.towline.protocol.message.group.DescribeGroupsResponseBuilder;
+import io.towline.protocol.message.group.HeartbeatRequest;
+import io.towline.protocol.message.group.JoinGroupRequest;
+import io.towline.protocol.message.group.JoinGroupResponse;
+import io.towline.protocol.message.group.LeaveGroupRequest;
+import io.towline.protocol.message.group.ListGroupsResponse;
+import io.towline.protocol.message.group.OffsetCommitRequest;
+import io.towline.protocol.message.group.OffsetFetchRequest;
+import io.towline.protocol.message.group.SyncGroupRequest;
+import io.towline.protocol.message.group.SyncGroupResponse;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A classic group. A rebalance has two phases: all members join, then the leader member's SyncGroup
+ * assigns. Only the stable and the empty state are written to the log.
+ */
+public final class ClassicGroup implements Group {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ClassicGroup.class);
+
+  /** From this JoinGroup version, a new dynamic member first gets its id and then joins with it. */
+  private static final int MEMBER_ID_REQUIRED_VERSION = 4;
+
+  private static final int SKIP_ASSIGNMENT_VERSION = 9;
+
+  private enum State {
+    EMPTY("Empty"),
+    JOINING("PreparingRebalance"),
+    SYNCING("CompletingRebalance"),
+    STABLE("Stable");
+
+    final String wireName;
+
+    State(String wireName) {
+      this.wireName = wireName;
+    }
+  }
+
+  private final ShardContext context;
+  private final String groupId;
+  private final ClassicMembers members = new ClassicMembers();
+
+  /** The ids that were handed out but have not joined yet, with their expiry. */
+  private final Map<String, Timers.Timer> pendingIds = new HashMap<>();
+
+  /** Ends the join phase, or removes the members that never ask for their assignment. */
+  private final Timers.Timer phaseTimer;
+
+  private State state = State.EMPTY;
+  private long stateTimeMs;
+  private int generation;
+  private String protocolType = "";
+  private @Nullable String protocolName;
+  private String leaderId = "";
+
+  /** While the first members gather: the time at which waiting for more ends. */
+  private OptionalLong initialDeadlineMs = OptionalLong.empty();
+
+  public ClassicGroup(ShardContext context, String groupId) {
+    this.context = context;
+    this.groupId = groupId;
+    phaseTimer = context.getTimers().create(this::expirePhase);
+    stateTimeMs = context.getWallClockMs();
+  }
+
+  /** Restores a group, whose members get a full session to find this coordinator. */
+  public ClassicGroup(ShardContext context, String groupId, ClassicGroupValue stored) {
+    this(context, groupId);
+    state = stored.members().isEmpty() ? State.EMPTY : State.STABLE;
+    stateTimeMs = stored.currentStateTimestamp();
+    generation = stored.generation();
+    protocolType = stored.protocolType();
+    protocolName = stored.protocol();
+    leaderId = Objects.requireNonNullElse(stored.leader(), "");
+    for (ClassicGroupValue.Member member : stored.members()) {
+      addMember(member.memberId(), member.groupInstanceId())
+          .restore(member, Objects.requireNonNullElse(protocolName, ""));
+    }
+  }
+
+  public CompletableFuture<JoinGroupResponse> join(JoinGroupRequest request, Client client) {
+    boolean isNew =
+        request.memberId().isEmpty()
+            || (request.groupInstanceId() == null && pendingIds.containsKey(request.memberId()));
+    ClassicMember known =
+        isNew
+            ? members.findStatic(request.groupInstanceId())
+            : members.require(request.memberId(), request.groupInstanceId());
+    if ((state != State.EMPTY && !protocolType.equals(request.protocolType()))
+        || request.protocols().stream()
+            .noneMatch(protocol -> members.isSupported(protocol.name(), known))) {
+      throw new ApiException(ErrorCode.INCONSISTENT_GROUP_PROTOCOL);
+    }
+    if (known == null) {
+      return joinNewMember(request, client);
+    }
+    return isNew ? replaceStaticMember(known, request, client) : rejoin(known, request, client);
+  }
+
+  public CompletableFuture<SyncGroupResponse> sync(SyncGroupRequest request) {
+    ClassicMember member =
+        requireMember(request.memberId(), request.groupInstanceId(), request.generationId());
+    if ((request.protocolType() != null && !request.protocolType().equals(protocolType))
+        || (request.protocolName() != null && !request.protocolName().equals(protocolName))) {
+      throw new ApiException(ErrorCode.INCONSISTENT_GROUP_PROTOCOL);
+    }
+    if (state == State.JOINING) {
+      throw new ApiException(ErrorCode.REBALANCE_IN_PROGRESS);
+    }
+    CompletableFuture<SyncGroupResponse> response = member.beginSync();
+    if (state == State.STABLE) {
+      completeSync(member);
+    } else if (member.id.equals(leaderId)) {
+      var assignments = new HashMap<String, byte[]>();
+      request.assignments().forEach(entry -> assignments.put(entry.memberId(), entry.assignment()));
+      members
+          .list()
+          .forEach(
+              each -> each.assignment = assignments.getOrDefault(each.id, ClassicMember.NO_BYTES));
+      setState(State.STABLE);
+      save();
+      members.list().forEach(this::completeSync);
+      LOGGER.info(
+          "Group {} is stable in generation {} with {} members",
+          groupId,
+          generation,
+          members.getCount());
+    }
+    return response;
+  }
+
+  public ErrorCode heartbeat(HeartbeatRequest request) {
+    requireMember(request.memberId(), request.groupInstanceId(), request.generationId())
+        .renewSession();
+    return state == State.JOINING ? ErrorCode.REBALANCE_IN_PROGRESS : ErrorCode.NONE;
+  }
+
+  @Override
+  public void removeMember(LeaveGroupRequest.Member identity) {
+    if (removePendingId(identity.memberId())) {
+      completeJoinIfReady();
+      return;
+    }
+    ClassicMember member =
+        identity.memberId().isEmpty() ? members.findStatic(identity.groupInstanceId()) : null;
+    evict(
+        member != null ? member : members.require(identity.memberId(), identity.groupInstanceId()),
+        "left");
+  }
+
+  public DescribeGroupsResponse.Group describe() {
+    boolean isStable = state == State.STABLE;
+    List<DescribeGroupsResponse.Member> described =
+        toValue().members().stream()
+            .map(member ->
+                new DescribeGroupsResponse.Member(
+                    member.memberId(),
+                    member.groupInstanceId(),
+                    member.clientId(),
+                    member.clientHost(),
+                    isStable ? member.subscription() : ClassicMember.NO_BYTES,
+                    isStable ? member.assignment() : ClassicMember.NO_BYTES))
+            .toList();
+    return new DescribeGroupsResponseBuilder.Group()
+        .setGroupId(groupId)
+        .setGroupState(state.wireName)
+        .setProtocolType(protocolType)
+        .setProtocolData(isStable && protocolName != null ? protocolName : "")
+        .setMembers(described)
+        .build();
+  }
+
+  /** Returns the group as the log would hold it. */
+  public ClassicGroupValue toValue() {
+    return new ClassicGroupValue(
+        protocolType,
+        generation,
+        protocolName,
+        leaderId.isEmpty() ? null : leaderId,
+        stateTimeMs,
+        members.list().stream().map(member -> member.toValue(protocolName)).toList());
+  }
+
+  public boolean isStable() {
+    return state == State.STABLE;
+  }
+
+  /** Writes the group to the log. */
+  public void save() {
+    context.write(RecordType.CLASSIC_GROUP, new GroupKey(groupId), toValue());
+  }
+
+  @Override
+  public boolean isEmpty() {
+    return state == State.EMPTY;
+  }
+
+  @Override
+  public ListGroupsResponse.Group describeBriefly() {
+    return new ListGroupsResponse.Group(groupId, protocolType, state.wireName, "classic");
+  }
+
+  @Override
+  public Optional<Set<String>> findSubscribedTopics() {
+    var topics = new HashSet<String>();
+    for (ClassicMember member : members.list()) {
+      Optional<List<String>> subscribed =
+          ConsumerProtocol.readTopics(member.getSubscription(protocolName));
+      if (!protocolType.equals(ConsumerProtocol.TYPE) || subscribed.isEmpty()) {
+        return Optional.empty();
+      }
+      topics.addAll(subscribed.get());
+    }
+    return Optional.of(topics);
+  }
+
+  @Override
+  public long getRetentionStartMs(long commitMs) {
+    return protocolType.isEmpty() ? commitMs : Math.max(commitMs, stateTimeMs);
+  }
+
+  @Override
+  public PartitionCheck validateCommit(OffsetCommitRequest request, short version) {
+    if (request.generationIdOrMemberEpoch() >= 0 || state != State.EMPTY) {
+      ClassicMember member =
+          requireMember(
+              request.memberId(), request.groupInstanceId(), request.generationIdOrMemberEpoch());
+      if (state == State.SYNCING) {
+        throw new ApiException(ErrorCode.REBALANCE_IN_PROGRESS);
+      }
+      member.renewSession();
+    }
+    return PartitionCheck.ANY;
+  }
+
+  @Override
+  public void validateFetch(OffsetFetchRequest.Group request) {
+    // Classic members do not identify themselves when they fetch offsets.
+  }
+
+  @Override
+  public void delete() {
+    pendingIds.values().forEach(Timers.Timer::cancel);
+    members.list().forEach(member -> members.remove(member, ErrorCode.REBALANCE_IN_PROGRESS));
+    phaseTimer.cancel();
+    context.write(RecordType.CLASSIC_GROUP, new GroupKey(groupId), null);
+  }
+
+  private CompletableFuture<JoinGroupResponse> joinNewMember(
+      JoinGroupRequest request, Client client) {
+    String memberId = request.memberId();
+    if (!removePendingId(memberId)) {
+      if (members.getCount() + pendingIds.size()
+          >= context.getNumber(GroupSettings.CLASSIC_MAX_SIZE)) {
+        throw new ApiException(ErrorCode.GROUP_MAX_SIZE_REACHED);
+      }
+      memberId = generateMemberId(request, client);
+      if (request.groupInstanceId() == null && client.version() >= MEMBER_ID_REQUIRED_VERSION) {
+        addPendingId(memberId, request.sessionTimeoutMs());
+        return CompletableFuture.completedFuture(
+            JoinGroupResponse.ofError(ErrorCode.MEMBER_ID_REQUIRED, memberId));
+      }
+    }
+    protocolType = request.protocolType();
+    CompletableFuture<JoinGroupResponse> response =
+        addMember(memberId, request.groupInstanceId()).beginJoin(request, client);
+    if (state == State.EMPTY) {
+      setState(State.JOINING);
+      initialDeadlineMs = OptionalLong.of(context.getNowMs() + members.getRebalanceTimeoutMs());
+    }
+    if (initialDeadlineMs.isPresent()) {
+      phaseTimer.restart(
+          Math.min(
+              context.getNumber(GroupSettings.INITIAL_REBALANCE_DELAY_MS),
+              initialDeadlineMs.getAsLong() - context.getNowMs()));
+    }
+    rebalance(memberId + " joined");
+    return response;
+  }
+
+  private CompletableFuture<JoinGroupResponse> rejoin(
+      ClassicMember member, JoinGroupRequest request, Client client) {
+    // A leader rejoins a stable group to reassign after a topic has changed. Anyone else with an
+    // unchanged subscription has merely missed its response.
+    boolean isRetry =
+        member.hasProtocols(request.protocols())
+            && (state == State.SYNCING || (state == State.STABLE && !member.id.equals(leaderId)));
+    CompletableFuture<JoinGroupResponse> response = member.beginJoin(request, client);
+    if (isRetry) {
+      member.completeJoin(createJoinResponse(member, leaderId, false));
+    } else {
+      rebalance(member.id + " rejoined");
+    }
+    return response;
+  }
+
+  /**
+   * Gives a restarted static member the assignment of its previous incarnation, which is fenced.
+   */
+  private CompletableFuture<JoinGroupResponse> replaceStaticMember(
+      ClassicMember member, JoinGroupRequest request, Client client) {
+    String previousLeaderId = leaderId;
+    Optional<Set<String>> previousTopics =
+        ConsumerProtocol.readTopics(member.getSubscription(protocolName)).map(Set::copyOf);
+    members.remove(member, ErrorCode.FENCED_INSTANCE_ID);
+    boolean isLeader = member.id.equals(leaderId);
+    member.id = generateMemberId(request, client);
+    members.add(member);
+    leaderId = isLeader ? member.id : leaderId;
+    CompletableFuture<JoinGroupResponse> response = member.beginJoin(request, client);
+    if (state == State.STABLE
+        && members.selectProtocol().equals(protocolName)
+        && (!protocolType.equals(ConsumerProtocol.TYPE)
+            || previousTopics.equals(
+                ConsumerProtocol.readTopics(member.getSubscription(protocolName))
+                    .map(Set::copyOf)))) {
+      save();
+      // An older client that learned that it leads would compute an assignment that nobody takes.
+      boolean canSkip = client.version() >= SKIP_ASSIGNMENT_VERSION;
+      member.completeJoin(
+          createJoinResponse(member, canSkip ? leaderId : previousLeaderId, canSkip && isLeader));
+    } else {
+      rebalance(member.id + " replaced a static member");
+    }
+    return response;
+  }
+
+  private void rebalance(String reason) {
+    if (state != State.JOINING) {
+      LOGGER.info("Group {} rebalances after generation {}: {}", groupId, generation, reason);
+      setState(State.JOINING);
+      members
+          .list()
+          .forEach(member ->
+              member.completeSync(SyncGroupResponse.ofError(ErrorCode.REBALANCE_IN_PROGRESS)));
+      phaseTimer.restart(members.getRebalanceTimeoutMs());
+    }
+    completeJoinIfReady();
+  }
+
+  private void completeJoinIfReady() {
+    if (state == State.JOINING
+        && initialDeadlineMs.isEmpty()
+        && pendingIds.isEmpty()
+        && members.areAllJoining()) {
+      completeJoin();
+    }
+  }
+
+  private void expirePhase() {
+    if (state == State.JOINING) {
+      completeJoin();
+      return;
+    }
+    List<ClassicMember> late = members.list().stream().filter(member -> !member.hasSynced).toList();
+    if (!late.isEmpty()) {
+      late.forEach(member -> members.remove(member, ErrorCode.UNKNOWN_MEMBER_ID));
+      rebalance(late.size() + " members did not ask for their assignment");
+    }
+  }
+
+  private void completeJoin() {
+    initialDeadlineMs = OptionalLong.empty();
+    // A static member that is away stays until its session ends.
+    members.list().stream()
+        .filter(member -> !member.isJoining() && member.instanceId == null)
+        .forEach(member -> members.remove(member, ErrorCode.UNKNOWN_MEMBER_ID));
+    List<String> joinedIds =
+        members.list().stream().filter(ClassicMember::isJoining).map(member -> member.id).toList();
+    if (members.getCount() == 0) {
+      generation++;
+      protocolName = null;
+      leaderId = "";
+      phaseTimer.cancel();
+      setState(State.EMPTY);
+      save();
+      return;
+    }
+    phaseTimer.restart(Math.max(1, members.getRebalanceTimeoutMs()));
+    if (!joinedIds.isEmpty()) {
+      generation++;
+      protocolName = members.selectProtocol();
+      leaderId = joinedIds.contains(leaderId) ? leaderId : joinedIds.getFirst();
+      setState(State.SYNCING);
+      for (ClassicMember member : members.list()) {
+        member.hasSynced = false;
+        member.completeJoin(createJoinResponse(member, leaderId, false));
+      }
+    }
+  }
+
+  private JoinGroupResponse createJoinResponse(
+      ClassicMember recipient, String namedLeaderId, boolean skipsAssignment) {
+    List<JoinGroupResponse.Member> subscriptions =
+        !recipient.id.equals(namedLeaderId)
+            ? List.of()
+            : members.list().stream()
+                .map(member ->
+                    new JoinGroupResponse.Member(
+                        member.id, member.instanceId, member.getSubscription(protocolName)))
+                .toList();
+    return new JoinGroupResponse(
+        0,
+        ErrorCode.NONE.code(),
+        generation,
+        protocolType,
+        protocolName,
+        namedLeaderId,
+        skipsAssignment,
+        recipient.id,
+        subscriptions);
+  }
+
+  private void completeSync(ClassicMember member) {
+    member.completeSync(
+        new SyncGroupResponse(
+            0, ErrorCode.NONE.code(), protocolType, protocolName, member.assignment));
+  }
+
+  private ClassicMember requireMember(
+      String memberId, @Nullable String instanceId, int claimedGeneration) {
+    ClassicMember member = members.require(memberId, instanceId);
+    if (claimedGeneration != generation) {
+      throw new ApiException(ErrorCode.ILLEGAL_GENERATION);
+    }
+    return member;
+  }
+
+  private ClassicMember addMember(String memberId, @Nullable String instanceId) {
+    var member =
+        new ClassicMember(
+            memberId, instanceId, context.getTimers(), expired -> evict(expired, "timed out"));
+    members.add(member);
+    return member;
+  }
+
+  private void evict(ClassicMember member, String reason) {
+    members.remove(member, ErrorCode.UNKNOWN_MEMBER_ID);
+    rebalance(member.id + " " + reason);
+  }
+
+  private void addPendingId(String memberId, int timeoutMs) {
+    Timers.Timer timer =
+        context
+            .getTimers()
+            .create(() -> {
+              removePendingId(memberId);
+              completeJoinIfReady();
+            });
+    timer.restart(timeoutMs);
+    pendingIds.put(memberId, timer);
+  }
+
+  private boolean removePendingId(String memberId) {
+    Timers.Timer timer = pendingIds.remove(memberId);
+    if (timer != null) {
+      timer.cancel();
+    }
+    return timer != null;
+  }
+
+  private String generateMemberId(JoinGroupRequest request, Client client) {
+    return Objects.requireNonNullElse(request.groupInstanceId(), client.clientId())
+        + "-"
+        + context.generateId();
+  }
+
+  private void setState(State newState) {
+    state = newState;
+    stateTimeMs = context.getWallClockMs();
+  }
+}

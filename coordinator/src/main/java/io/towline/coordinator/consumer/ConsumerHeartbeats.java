@@ -1,0 +1,176 @@
+package io.towline.coordinator.consumer;
+
+import static io.towline.protocol.message.group.ConsumerGroupHeartbeatRequest.JOIN_EPOCH;
+import static io.towline.protocol.message.group.ConsumerGroupHeartbeatRequest.LEAVE_EPOCH;
+import static io.towline.protocol.message.group.ConsumerGroupHeartbeatRequest.STATIC_LEAVE_EPOCH;
+
+import io.towline.coordinator.GroupSettings;
+import io.towline.coordinator.record.MemberValue;
+import io.towline.coordinator.shard.Client;
+import io.towline.coordinator.shard.ShardContext;
+import io.towline.protocol.ApiException;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.message.group.ConsumerGroupHeartbeatRequest;
+import io.towline.protocol.message.group.ConsumerGroupHeartbeatResponse;
+import io.towline.protocol.message.group.ConsumerGroupHeartbeatResponseBuilder;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Serves ConsumerGroupHeartbeat, the one request of a KIP-848 member. */
+public final class ConsumerHeartbeats {
+  /** A member that waits for another's partitions asks this often, which shortens the handover. */
+  private static final int RECONCILING_INTERVAL_MS = 250;
+
+  private ConsumerHeartbeats() {}
+
+  /** Refuses a request that is invalid in any state of the group. */
+  public static void validate(
+      ShardContext context, ConsumerGroupHeartbeatRequest request, Client client) {
+    int epoch = request.memberEpoch();
+    check(!request.groupId().isBlank(), "GroupId must not be empty");
+    check(
+        !request.memberId().isBlank() || (client.version() == 0 && epoch == JOIN_EPOCH),
+        "MemberId must not be empty");
+    check(
+        request.instanceId() == null || !request.instanceId().isBlank(),
+        "InstanceId must not be empty");
+    check(request.rackId() == null || !request.rackId().isBlank(), "RackId must not be empty");
+    check(epoch >= STATIC_LEAVE_EPOCH, "MemberEpoch must be at least -2");
+    check(
+        epoch != STATIC_LEAVE_EPOCH || request.instanceId() != null,
+        "MemberEpoch -2 requires an InstanceId");
+    if (epoch == JOIN_EPOCH) {
+      check(request.rebalanceTimeoutMs() != -1, "A joining member must give RebalanceTimeoutMs");
+      check(
+          request.topicPartitions() != null && request.topicPartitions().isEmpty(),
+          "A joining member must give empty TopicPartitions");
+      check(
+          request.subscribedTopicNames() != null || request.subscribedTopicRegex() != null,
+          "A joining member must give SubscribedTopicNames or SubscribedTopicRegex");
+    }
+    ShardContext.checkLengths(
+        request.groupId(),
+        request.memberId(),
+        request.instanceId(),
+        request.rackId(),
+        request.subscribedTopicRegex(),
+        client.clientId());
+    if (request.subscribedTopicNames() != null) {
+      request.subscribedTopicNames().forEach(ShardContext::checkLengths);
+    }
+    if (request.subscribedTopicRegex() != null) {
+      RegexSubscriptions.compile(request.subscribedTopicRegex());
+    }
+    if (request.serverAssignor() != null) {
+      List<String> names =
+          context.getConfig().get(GroupSettings.ASSIGNORS).stream().map(Assignor::getName).toList();
+      if (!names.contains(request.serverAssignor())) {
+        throw new ApiException(
+            ErrorCode.UNSUPPORTED_ASSIGNOR, "ServerAssignor must be one of " + names);
+      }
+    }
+  }
+
+  /** Applies a request that {@link #validate} has accepted. */
+  public static ConsumerGroupHeartbeatResponse handle(
+      ConsumerGroup group, ConsumerGroupHeartbeatRequest request, Client client) {
+    if (request.memberEpoch() < JOIN_EPOCH) {
+      return leave(group, request);
+    }
+    Set<PartitionKey> owned =
+        request.topicPartitions() == null ? null : PartitionKey.flatten(request.topicPartitions());
+    ConsumerMember member =
+        request.memberEpoch() == JOIN_EPOCH
+            ? admit(group, request)
+            : group.requireMember(request.memberId(), request.instanceId());
+    if (request.memberEpoch() != JOIN_EPOCH
+        && !member.assignment.acceptsEpoch(request.memberEpoch(), owned)) {
+      throw new ApiException(
+          ErrorCode.FENCED_MEMBER_EPOCH,
+          "MemberEpoch=%d, expected %d. Give up all partitions and rejoin."
+              .formatted(request.memberEpoch(), member.assignment.getEpoch()));
+    }
+    boolean hasChanged =
+        group.update(member, merge(member.description, request, client), owned, client);
+    // A member that has missed a response sends all fields again.
+    boolean mayBeOutdated =
+        hasChanged
+            || request.memberEpoch() != member.assignment.getEpoch()
+            || (request.rebalanceTimeoutMs() != -1 && owned != null);
+    int intervalMs = group.context.getGroupConfig(group.groupId, "consumer.heartbeat.interval.ms");
+    return new ConsumerGroupHeartbeatResponse(
+        0,
+        ErrorCode.NONE.code(),
+        null,
+        member.id,
+        member.assignment.getEpoch(),
+        member.assignment.isReconciled(group.getTargetEpoch())
+            ? intervalMs
+            : Math.min(intervalMs, RECONCILING_INTERVAL_MS),
+        mayBeOutdated
+            ? new ConsumerGroupHeartbeatResponse.Assignment(
+                PartitionKey.groupByTopic(member.assignment.getAssigned()))
+            : null);
+  }
+
+  private static ConsumerMember admit(ConsumerGroup group, ConsumerGroupHeartbeatRequest request) {
+    ConsumerMember holder = group.findStaticMember(request.instanceId());
+    // A classic static member does not announce that it leaves.
+    if (holder != null
+        && !holder.id.equals(request.memberId())
+        && !holder.isClassic()
+        && holder.assignment.getEpoch() != STATIC_LEAVE_EPOCH) {
+      throw new ApiException(
+          ErrorCode.UNRELEASED_INSTANCE_ID,
+          "Member %s still uses InstanceId=%s".formatted(holder.id, request.instanceId()));
+    }
+    return group.admitMember(
+        request.memberId().isBlank() ? group.context.generateId() : request.memberId(),
+        request.instanceId());
+  }
+
+  private static ConsumerGroupHeartbeatResponse leave(
+      ConsumerGroup group, ConsumerGroupHeartbeatRequest request) {
+    ConsumerMember member = group.requireMember(request.memberId(), request.instanceId());
+    if (request.memberEpoch() == LEAVE_EPOCH) {
+      group.evict(member, "it left");
+    } else {
+      member.assignment.suspend(STATIC_LEAVE_EPOCH);
+      member.rebalanceTimer.cancel();
+      group.saveAssignment(member);
+    }
+    return new ConsumerGroupHeartbeatResponseBuilder()
+        .setMemberId(request.memberId())
+        .setMemberEpoch(request.memberEpoch())
+        .build();
+  }
+
+  /** Applies the fields that the request gives. A join replaces the whole description. */
+  private static MemberValue merge(
+      MemberValue current, ConsumerGroupHeartbeatRequest request, Client client) {
+    MemberValue base =
+        request.memberEpoch() == JOIN_EPOCH ? ConsumerMember.NO_DESCRIPTION : current;
+    List<String> names = request.subscribedTopicNames();
+    return new MemberValue(
+        request.instanceId() != null ? request.instanceId() : base.instanceId(),
+        request.rackId() != null ? request.rackId() : base.rackId(),
+        client.clientId(),
+        client.host(),
+        names != null ? List.copyOf(new TreeSet<>(names)) : base.subscribedTopicNames(),
+        request.subscribedTopicRegex() != null
+            ? request.subscribedTopicRegex()
+            : base.subscribedTopicRegex(),
+        request.rebalanceTimeoutMs() != -1
+            ? request.rebalanceTimeoutMs()
+            : base.rebalanceTimeoutMs(),
+        request.serverAssignor() != null ? request.serverAssignor() : base.serverAssignor(),
+        null);
+  }
+
+  private static void check(boolean condition, String message) {
+    if (!condition) {
+      throw new ApiException(ErrorCode.INVALID_REQUEST, message);
+    }
+  }
+}

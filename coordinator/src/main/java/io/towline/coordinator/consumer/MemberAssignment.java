@@ -1,0 +1,171 @@
+package io.towline.coordinator.consumer;
+
+import io.towline.coordinator.record.CurrentAssignmentValue;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one member holds on the way to its target. A member first gives up what it must, at its old
+ * epoch. Then it takes the new epoch, and gets each new partition once no other member holds it.
+ */
+final class MemberAssignment {
+  // The values of the state in the record.
+  private static final byte STABLE = 0;
+  private static final byte REVOKING = 1;
+  private static final byte AWAITING_RELEASE = 2;
+
+  /** The partitions that any member of the group holds or has not yet confirmed giving up. */
+  private final Set<PartitionKey> heldInGroup;
+
+  /** Each partition with the member epoch at which it was assigned. */
+  private final SortedMap<PartitionKey, Integer> assigned = new TreeMap<>();
+
+  private final SortedMap<PartitionKey, Integer> revoking = new TreeMap<>();
+  private int epoch;
+  private int previousEpoch;
+  private boolean isAwaitingRelease;
+
+  MemberAssignment(Set<PartitionKey> heldInGroup) {
+    this.heldInGroup = heldInGroup;
+  }
+
+  void restore(CurrentAssignmentValue stored) {
+    epoch = stored.memberEpoch();
+    previousEpoch = stored.previousMemberEpoch();
+    isAwaitingRelease = stored.state() != STABLE;
+    restorePartitions(stored.assignedPartitions(), assigned);
+    restorePartitions(stored.partitionsPendingRevocation(), revoking);
+  }
+
+  CurrentAssignmentValue toValue() {
+    byte state = isRevoking() ? REVOKING : isAwaitingRelease ? AWAITING_RELEASE : STABLE;
+    return new CurrentAssignmentValue(
+        epoch, previousEpoch, state, toTopics(assigned), toTopics(revoking));
+  }
+
+  int getEpoch() {
+    return epoch;
+  }
+
+  Set<PartitionKey> getAssigned() {
+    return assigned.keySet();
+  }
+
+  boolean isRevoking() {
+    return !revoking.isEmpty();
+  }
+
+  boolean isReconciled(int targetEpoch) {
+    return epoch == targetEpoch && !isRevoking() && !isAwaitingRelease;
+  }
+
+  /** Returns whether the member has a partition to give up or one that it could now take. */
+  boolean canProgress(int targetEpoch, Set<PartitionKey> target) {
+    return epoch != targetEpoch
+        || isRevoking()
+        || (isAwaitingRelease && !heldInGroup.containsAll(target));
+  }
+
+  /**
+   * Returns whether a heartbeat may carry {@code claimedEpoch}. The previous epoch is accepted from
+   * a member that missed a response, unless it owns something that it should not.
+   */
+  boolean acceptsEpoch(int claimedEpoch, @Nullable Set<PartitionKey> owned) {
+    return claimedEpoch == epoch
+        || (claimedEpoch == previousEpoch && owned != null && assigned.keySet().containsAll(owned));
+  }
+
+  /** Returns whether the member has held {@code partition} without interruption since an epoch. */
+  boolean hasHeldSince(PartitionKey partition, int claimedEpoch) {
+    return assigned.getOrDefault(partition, revoking.getOrDefault(partition, Integer.MAX_VALUE))
+        <= claimedEpoch;
+  }
+
+  /**
+   * Takes the next step toward {@code target}, and returns whether anything changed.
+   *
+   * @param owned what the member reports that it consumes, or null if it did not say
+   */
+  boolean reconcile(int targetEpoch, Set<PartitionKey> target, @Nullable Set<PartitionKey> owned) {
+    if (isReconciled(targetEpoch) || mayStillConsume(owned)) {
+      return false;
+    }
+    boolean hasChanged = releaseRevoked();
+    for (PartitionKey partition : List.copyOf(assigned.keySet())) {
+      if (!target.contains(partition)) {
+        revoking.put(partition, Objects.requireNonNull(assigned.remove(partition)));
+      }
+    }
+    if (mayStillConsume(owned)) {
+      return true;
+    }
+    hasChanged |= releaseRevoked();
+    if (epoch != targetEpoch) {
+      previousEpoch = epoch;
+      epoch = targetEpoch;
+      hasChanged = true;
+    }
+    for (PartitionKey partition : target) {
+      if (heldInGroup.add(partition)) {
+        assigned.put(partition, epoch);
+        hasChanged = true;
+      }
+    }
+    isAwaitingRelease = assigned.size() < target.size();
+    return hasChanged;
+  }
+
+  /** Keeps a static member's partitions for its next incarnation, under {@code markerEpoch}. */
+  void suspend(int markerEpoch) {
+    releaseRevoked();
+    epoch = markerEpoch;
+    previousEpoch = 0;
+  }
+
+  void releaseAll() {
+    releaseRevoked();
+    assigned.keySet().forEach(heldInGroup::remove);
+  }
+
+  private boolean mayStillConsume(@Nullable Set<PartitionKey> owned) {
+    return isRevoking() && (owned == null || revoking.keySet().stream().anyMatch(owned::contains));
+  }
+
+  private boolean releaseRevoked() {
+    boolean wasRevoking = isRevoking();
+    revoking.keySet().forEach(heldInGroup::remove);
+    revoking.clear();
+    return wasRevoking;
+  }
+
+  private void restorePartitions(
+      List<CurrentAssignmentValue.Topic> topics, Map<PartitionKey, Integer> epochs) {
+    for (CurrentAssignmentValue.Topic topic : topics) {
+      int[] storedEpochs = topic.assignmentEpochs();
+      for (int index = 0; index < topic.partitions().length; index++) {
+        epochs.put(
+            new PartitionKey(topic.topicId(), topic.partitions()[index]),
+            storedEpochs == null ? epoch : storedEpochs[index]);
+      }
+    }
+    heldInGroup.addAll(epochs.keySet());
+  }
+
+  private static List<CurrentAssignmentValue.Topic> toTopics(Map<PartitionKey, Integer> epochs) {
+    return PartitionKey.groupByTopic(epochs.keySet()).stream()
+        .map(topic ->
+            new CurrentAssignmentValue.Topic(
+                topic.topicId(),
+                topic.partitions(),
+                Arrays.stream(topic.partitions())
+                    .map(index -> epochs.getOrDefault(new PartitionKey(topic.topicId(), index), 0))
+                    .toArray()))
+        .toList();
+  }
+}

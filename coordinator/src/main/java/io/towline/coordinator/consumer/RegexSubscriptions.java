@@ -1,0 +1,106 @@
+package io.towline.coordinator.consumer;
+
+import com.google.re2j.Pattern;
+import com.google.re2j.PatternSyntaxException;
+import io.towline.coordinator.record.MemberKey;
+import io.towline.coordinator.record.RecordType;
+import io.towline.coordinator.record.RegexValue;
+import io.towline.coordinator.shard.Client;
+import io.towline.coordinator.shard.ShardContext;
+import io.towline.metadata.MetadataView;
+import io.towline.metadata.Topic;
+import io.towline.protocol.ApiException;
+import io.towline.protocol.ErrorCode;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** The topics that each regular expression of one group matches. RE2 runs in linear time. */
+final class RegexSubscriptions {
+  /** Matching reads every topic name, so it is repeated no more often than this. */
+  private static final long REFRESH_INTERVAL_MS = 5_000;
+
+  /** Counted repetitions multiply a pattern's compiled size, so their product is limited. */
+  private static final long MAX_EXPANDED_LENGTH = 1_000_000;
+
+  private static final Pattern REPETITION_BOUND = Pattern.compile("[{,](\\d{1,4}),?}");
+
+  private final ShardContext context;
+  private final String groupId;
+  private final Map<String, RegexValue> matches = new TreeMap<>();
+
+  RegexSubscriptions(ShardContext context, String groupId) {
+    this.context = context;
+    this.groupId = groupId;
+  }
+
+  /** Compiles {@code regex}, or throws INVALID_REGULAR_EXPRESSION. */
+  static Pattern compile(String regex) {
+    long expandedLength = regex.length();
+    for (var bounds = REPETITION_BOUND.matcher(regex); bounds.find(); ) {
+      expandedLength *= Math.max(1, Integer.parseInt(bounds.group(1)));
+      if (expandedLength > MAX_EXPANDED_LENGTH) {
+        throw new ApiException(
+            ErrorCode.INVALID_REGULAR_EXPRESSION,
+            "SubscribedTopicRegex has too many counted repetitions");
+      }
+    }
+    try {
+      return Pattern.compile(regex);
+    } catch (PatternSyntaxException | StackOverflowError e) {
+      throw new ApiException(
+          ErrorCode.INVALID_REGULAR_EXPRESSION,
+          "SubscribedTopicRegex is not a valid RE2 expression: " + e.getMessage());
+    }
+  }
+
+  void restore(String regex, RegexValue stored) {
+    matches.put(regex, stored);
+  }
+
+  List<String> getTopics(String regex) {
+    RegexValue match = matches.get(regex);
+    return match == null ? List.of() : match.topics();
+  }
+
+  /** Matches {@code regex} again if that is due, and returns whether its topics changed. */
+  boolean refresh(String regex, Client client) {
+    RegexValue previous = matches.get(regex);
+    MetadataView metadata = context.getMetadata();
+    long nowMs = context.getWallClockMs();
+    if (regex.isEmpty()
+        || (previous != null
+            && (previous.version() >= metadata.endOffset()
+                || Math.abs(nowMs - previous.timestamp()) < REFRESH_INTERVAL_MS))) {
+      return false;
+    }
+    Pattern pattern = compile(regex);
+    var topics = new ArrayList<String>();
+    for (Topic topic : metadata.getTopics()) {
+      if (pattern.matches(topic.name()) && client.mayDescribeTopic().test(topic.name())) {
+        topics.add(topic.name());
+      }
+    }
+    topics.sort(Comparator.naturalOrder());
+    var match = new RegexValue(topics, metadata.endOffset(), nowMs);
+    matches.put(regex, match);
+    boolean hasChanged = previous == null || !previous.topics().equals(topics);
+    if (hasChanged) {
+      context.write(RecordType.REGEX, new MemberKey(groupId, regex), match);
+    }
+    return hasChanged;
+  }
+
+  /** Deletes the expressions that no member uses any more. */
+  void retain(Set<String> usedRegexes) {
+    for (String regex : List.copyOf(matches.keySet())) {
+      if (!usedRegexes.contains(regex)) {
+        matches.remove(regex);
+        context.write(RecordType.REGEX, new MemberKey(groupId, regex), null);
+      }
+    }
+  }
+}

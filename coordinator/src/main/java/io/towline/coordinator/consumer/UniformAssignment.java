@@ -1,0 +1,114 @@
+package io.towline.coordinator.consumer;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/**
+ * One run of the uniform assignor. Members keep what they may, the rest goes to the least loaded
+ * subscriber, and then partitions move from the most to the least loaded until no move helps.
+ */
+final class UniformAssignment {
+  /** The partitions of all topics that have the same subscribers, by owner. */
+  private record Pool(
+      Map<Integer, List<PartitionKey>> partitionsByMember, List<PartitionKey> unassigned) {}
+
+  private final List<SortedSet<PartitionKey>> result;
+  private final int[] loads;
+  private final Comparator<Integer> byLoad;
+
+  UniformAssignment(List<SortedSet<PartitionKey>> result) {
+    this.result = result;
+    loads = new int[result.size()];
+    byLoad =
+        Comparator.<Integer>comparingInt(member -> loads[member])
+            .thenComparingInt(member -> member);
+  }
+
+  void assign(List<Assignor.Subscribers> topics, List<SortedSet<PartitionKey>> previous) {
+    Collection<Pool> pools = createPools(topics, previous);
+    boolean hasMoved = true;
+    // Each move lowers the sum of the squared loads, so this ends.
+    while (hasMoved) {
+      hasMoved = false;
+      for (Pool pool : pools) {
+        hasMoved |= balance(pool);
+      }
+    }
+    pools.forEach(pool ->
+        pool.partitionsByMember.forEach(
+            (member, partitions) -> result.get(member).addAll(partitions)));
+  }
+
+  private Collection<Pool> createPools(
+      List<Assignor.Subscribers> topics, List<SortedSet<PartitionKey>> previous) {
+    var previousOwners = new HashMap<PartitionKey, Integer>();
+    for (int member = 0; member < previous.size(); member++) {
+      for (PartitionKey partition : previous.get(member)) {
+        previousOwners.put(partition, member);
+      }
+    }
+    var pools = new LinkedHashMap<List<Integer>, Pool>();
+    for (Assignor.Subscribers topic : topics) {
+      Pool pool =
+          pools.computeIfAbsent(
+              topic.memberIndexes(),
+              members ->
+                  new Pool(
+                      members.stream()
+                          .collect(Collectors.toMap(member -> member, _ -> new ArrayList<>())),
+                      new ArrayList<>()));
+      for (int index = 0; index < topic.partitionCount(); index++) {
+        var partition = new PartitionKey(topic.topicId(), index);
+        int owner = previousOwners.getOrDefault(partition, -1);
+        if (pool.partitionsByMember.containsKey(owner)) {
+          getPartitions(pool, owner).add(partition);
+          loads[owner]++;
+        } else {
+          pool.unassigned.add(partition);
+        }
+      }
+    }
+    return pools.values();
+  }
+
+  /** Returns whether any load changed. */
+  private boolean balance(Pool pool) {
+    var subscribers = new TreeSet<>(byLoad);
+    subscribers.addAll(pool.partitionsByMember.keySet());
+    boolean hasMoved = !pool.unassigned.isEmpty();
+    pool.unassigned.forEach(partition -> giveToLeastLoaded(pool, subscribers, partition));
+    pool.unassigned.clear();
+    while (loads[subscribers.last()] > loads[subscribers.first()] + 1) {
+      int donor = subscribers.removeLast();
+      // A member whose load is all in other pools can give nothing here.
+      if (!getPartitions(pool, donor).isEmpty()) {
+        loads[donor]--;
+        giveToLeastLoaded(pool, subscribers, getPartitions(pool, donor).removeLast());
+        subscribers.add(donor);
+        hasMoved = true;
+      }
+    }
+    return hasMoved;
+  }
+
+  private void giveToLeastLoaded(
+      Pool pool, SortedSet<Integer> subscribers, PartitionKey partition) {
+    int receiver = subscribers.removeFirst();
+    getPartitions(pool, receiver).add(partition);
+    loads[receiver]++;
+    subscribers.add(receiver);
+  }
+
+  private static List<PartitionKey> getPartitions(Pool pool, int member) {
+    return Objects.requireNonNull(pool.partitionsByMember.get(member));
+  }
+}

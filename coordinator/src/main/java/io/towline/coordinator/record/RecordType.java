@@ -1,0 +1,64 @@
+package io.towline.coordinator.record;
+
+import io.towline.protocol.Codec;
+import io.towline.protocol.WireReader;
+import io.towline.protocol.WireWriter;
+import java.nio.ByteBuffer;
+
+/**
+ * One kind of record. Its key is the int16 {@code code} and a body; its value is an int16 version
+ * and a body, or null for a tombstone.
+ *
+ * @param version the value version that is written
+ * @param <K> the key
+ * @param <V> the value
+ */
+public record RecordType<K, V>(int code, Codec<K> keyCodec, Codec<V> valueCodec, int version) {
+  public static final RecordType<OffsetKey, OffsetValue> OFFSET =
+      new RecordType<>(1, OffsetKeyCodec.INSTANCE, OffsetValueCodec.INSTANCE, 4);
+
+  /** The same record in the only version that has an expiry time. */
+  public static final RecordType<OffsetKey, OffsetValue> EXPIRING_OFFSET =
+      new RecordType<>(1, OffsetKeyCodec.INSTANCE, OffsetValueCodec.INSTANCE, 1);
+
+  public static final RecordType<GroupKey, ClassicGroupValue> CLASSIC_GROUP =
+      new RecordType<>(2, GroupKeyCodec.INSTANCE, ClassicGroupValueCodec.INSTANCE, 3);
+  public static final RecordType<GroupKey, GroupEpochValue> GROUP_EPOCH =
+      new RecordType<>(3, GroupKeyCodec.INSTANCE, GroupEpochValueCodec.INSTANCE, 0);
+  public static final RecordType<MemberKey, MemberValue> MEMBER =
+      new RecordType<>(5, MemberKeyCodec.INSTANCE, MemberValueCodec.INSTANCE, 0);
+  public static final RecordType<GroupKey, TargetEpochValue> TARGET_EPOCH =
+      new RecordType<>(6, GroupKeyCodec.INSTANCE, TargetEpochValueCodec.INSTANCE, 0);
+  public static final RecordType<MemberKey, TargetAssignmentValue> TARGET_ASSIGNMENT =
+      new RecordType<>(7, MemberKeyCodec.INSTANCE, TargetAssignmentValueCodec.INSTANCE, 0);
+  public static final RecordType<MemberKey, CurrentAssignmentValue> CURRENT_ASSIGNMENT =
+      new RecordType<>(8, MemberKeyCodec.INSTANCE, CurrentAssignmentValueCodec.INSTANCE, 0);
+  public static final RecordType<MemberKey, RegexValue> REGEX =
+      new RecordType<>(16, MemberKeyCodec.INSTANCE, RegexValueCodec.INSTANCE, 0);
+
+  public ByteBuffer encodeKey(K key) {
+    return encode(keyCodec, (short) code, key, (short) 0);
+  }
+
+  public ByteBuffer encodeValue(V value) {
+    return encode(valueCodec, (short) version, value, (short) version);
+  }
+
+  K decodeKey(ByteBuffer bytes) {
+    var reader = new WireReader(bytes);
+    reader.skipBytes(Short.BYTES);
+    return keyCodec.read(reader, (short) 0);
+  }
+
+  V decodeValue(ByteBuffer bytes) {
+    var reader = new WireReader(bytes);
+    return valueCodec.read(reader, reader.readShort());
+  }
+
+  static <T> ByteBuffer encode(Codec<T> codec, short prefix, T body, short version) {
+    var writer = new WireWriter(64);
+    writer.writeShort(prefix);
+    codec.write(writer, body, version);
+    return writer.toBuffer();
+  }
+}

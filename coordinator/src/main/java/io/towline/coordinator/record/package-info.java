@@ -1,0 +1,5 @@
+/** The records of {@code __consumer_offsets}, in stock Kafka's formats. */
+@NullMarked
+package io.towline.coordinator.record;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,44 @@
+package io.towline.coordinator.shard;
+
+import io.towline.protocol.ApiException;
+import io.towline.protocol.Uuid;
+import io.towline.protocol.message.group.LeaveGroupRequest;
+import io.towline.protocol.message.group.ListGroupsResponse;
+import io.towline.protocol.message.group.OffsetCommitRequest;
+import io.towline.protocol.message.group.OffsetFetchRequest;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * A group of either protocol, as offsets and administration see it. Refusals are {@link
+ * ApiException}s.
+ */
+public interface Group {
+  /** Checks one partition of a commit. */
+  interface PartitionCheck {
+    PartitionCheck ANY = (_, _) -> {};
+
+    void check(Uuid topicId, int partition);
+  }
+
+  boolean isEmpty();
+
+  ListGroupsResponse.Group describeBriefly();
+
+  /** Returns the topics that members subscribe to, or nothing if that is unknown. */
+  Optional<Set<String>> findSubscribedTopics();
+
+  /** Returns the wall clock time from which an offset committed at {@code commitMs} ages. */
+  long getRetentionStartMs(long commitMs);
+
+  /** Checks the sender of a commit, and returns what is left to check for each partition. */
+  PartitionCheck validateCommit(OffsetCommitRequest request, short version);
+
+  void validateFetch(OffsetFetchRequest.Group request);
+
+  /** Removes one member, at its own or an administrator's request. */
+  void removeMember(LeaveGroupRequest.Member identity);
+
+  /** Writes the tombstones of an empty group and stops its timers. */
+  void delete();
+}

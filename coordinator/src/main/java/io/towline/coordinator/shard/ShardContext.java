@@ -1,0 +1,118 @@
+package io.towline.coordinator.shard;
+
+import io.towline.config.Config;
+import io.towline.config.Setting;
+import io.towline.coordinator.record.OffsetKey;
+import io.towline.coordinator.record.RecordType;
+import io.towline.metadata.ConfigResource;
+import io.towline.metadata.MetadataView;
+import io.towline.metadata.config.EffectiveConfigs;
+import io.towline.metadata.config.GroupConfigs;
+import io.towline.protocol.ApiException;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Uuid;
+import io.towline.protocol.record.RecordBatch;
+import io.towline.protocol.record.RecordBatchBuilder;
+import java.util.IdentityHashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The inputs of one partition's groups, and the records that they have written since the last
+ * batch.
+ */
+public final class ShardContext {
+  /** A string of this length fits an int16 byte count in any encoding, with room for a suffix. */
+  private static final int MAX_STRING_LENGTH = 10_000;
+
+  private final Config config;
+  private final EffectiveConfigs groupConfigs;
+  private final CoordinatorEnvironment environment;
+  private final Timers timers;
+  private final RecordBatchBuilder batch = new RecordBatchBuilder();
+  private final IdentityHashMap<Setting<?>, Long> numbers = new IdentityHashMap<>();
+
+  public ShardContext(Config config, CoordinatorEnvironment environment) {
+    this.config = config;
+    this.environment = environment;
+    groupConfigs = new EffectiveConfigs(config);
+    timers = new Timers(environment::getNowMs);
+  }
+
+  /** Refuses a request that has a string too long for a record, before it changes anything. */
+  public static void checkLengths(@Nullable String... values) {
+    for (String value : values) {
+      if (value != null && value.length() > MAX_STRING_LENGTH) {
+        throw new ApiException(
+            ErrorCode.INVALID_REQUEST,
+            "A string has length=%d, above the limit of %d"
+                .formatted(value.length(), MAX_STRING_LENGTH));
+      }
+    }
+  }
+
+  public Config getConfig() {
+    return config;
+  }
+
+  /** Returns a numeric broker setting, which is parsed only once. */
+  public long getNumber(Setting<? extends Number> setting) {
+    return numbers.computeIfAbsent(setting, _ -> config.get(setting).longValue());
+  }
+
+  /** Returns a dynamic group config, such as {@code consumer.session.timeout.ms}. */
+  public int getGroupConfig(String groupId, String name) {
+    MetadataView metadata = getMetadata();
+    Map<String, String> overrides =
+        metadata.configs().get(new ConfigResource(ConfigResource.GROUP, groupId));
+    return (Integer)
+        groupConfigs.getValue(
+            metadata, overrides, Objects.requireNonNull(GroupConfigs.KEYS.find(name)));
+  }
+
+  public MetadataView getMetadata() {
+    return environment.getMetadata();
+  }
+
+  public long getNowMs() {
+    return environment.getNowMs();
+  }
+
+  public long getWallClockMs() {
+    return environment.getWallClockMs();
+  }
+
+  public Timers getTimers() {
+    return timers;
+  }
+
+  public String generateId() {
+    return Uuid.generate(environment.getRandom()).toString();
+  }
+
+  /** Adds a record to the next batch; a null {@code value} is a tombstone. */
+  public <K, V> void write(RecordType<K, V> type, K key, @Nullable V value) {
+    batch.append(
+        getWallClockMs(), type.encodeKey(key), value == null ? null : type.encodeValue(value));
+  }
+
+  /**
+   * Makes the current response wait for a commit even if nothing changed. A deposed leader cannot
+   * commit, so it cannot answer from outdated state.
+   */
+  public void requireCommit() {
+    if (batch.recordCount() == 0) {
+      write(RecordType.OFFSET, new OffsetKey("", "", -1), null);
+    }
+  }
+
+  public int getBatchBytes() {
+    return batch.sizeBytes();
+  }
+
+  /** Returns the records written since the last call, or null if there are none. */
+  public @Nullable RecordBatch takeBatch() {
+    return batch.recordCount() == 0 ? null : RecordBatch.wrap(batch.build(0, 0));
+  }
+}

@@ -1,0 +1,58 @@
+package io.towline.coordinator.shard;
+
+import java.util.Comparator;
+import java.util.TreeSet;
+import java.util.function.LongSupplier;
+
+/** Deadlines that fire in a deterministic order. */
+public final class Timers {
+  /** A task that is either scheduled once or not at all. */
+  public final class Timer {
+    private final Runnable task;
+    private long deadlineMs;
+    private long sequence = -1;
+
+    private Timer(Runnable task) {
+      this.task = task;
+    }
+
+    /** Replaces any earlier deadline. */
+    public void restart(long delayMs) {
+      cancel();
+      deadlineMs = clock.getAsLong() + Math.min(delayMs, Integer.MAX_VALUE);
+      sequence = nextSequence++;
+      scheduled.add(this);
+    }
+
+    public void cancel() {
+      scheduled.remove(this);
+    }
+  }
+
+  private final LongSupplier clock;
+  private final TreeSet<Timer> scheduled =
+      new TreeSet<>(
+          Comparator.<Timer>comparingLong(timer -> timer.deadlineMs)
+              .thenComparingLong(timer -> timer.sequence));
+  private long nextSequence;
+
+  Timers(LongSupplier clock) {
+    this.clock = clock;
+  }
+
+  public Timer create(Runnable task) {
+    return new Timer(task);
+  }
+
+  /** Returns the earliest deadline, or {@link Long#MAX_VALUE}. */
+  public long getNextDeadlineMs() {
+    return scheduled.isEmpty() ? Long.MAX_VALUE : scheduled.first().deadlineMs;
+  }
+
+  public void runExpired() {
+    long nowMs = clock.getAsLong();
+    while (getNextDeadlineMs() <= nowMs) {
+      scheduled.removeFirst().task.run();
+    }
+  }
+}
