@@ -42,7 +42,11 @@ public final class Cluster implements AutoCloseable {
     this.controllers = controllers;
     this.brokers = brokers;
     this.security = security;
-    admin = Admin.create(Map.copyOf(buildClientProperties(Security.NODE_USER)));
+    Map<String, String> properties = buildClientProperties(Security.NODE_USER);
+    // A client of the controllers that has seen no leader asks again only when its metadata
+    // expires.
+    properties.put("metadata.max.age.ms", "1000");
+    admin = Admin.create(Map.copyOf(properties));
   }
 
   public Path getDirectory() {

@@ -15,22 +15,24 @@ import io.towline.node.admin.TokenAccess;
 import io.towline.protocol.Api;
 import io.towline.protocol.ApiKey;
 import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Principal;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.protocol.message.admin.AlterConfigsRequest;
 import io.towline.protocol.message.admin.CreateDelegationTokenRequest;
-import io.towline.protocol.message.admin.CreateDelegationTokenResponseBuilder;
+import io.towline.protocol.message.admin.CreateDelegationTokenResponse;
 import io.towline.protocol.message.admin.ExpireDelegationTokenRequest;
-import io.towline.protocol.message.admin.ExpireDelegationTokenResponseBuilder;
+import io.towline.protocol.message.admin.ExpireDelegationTokenResponse;
 import io.towline.protocol.message.admin.IncrementalAlterConfigsRequest;
 import io.towline.protocol.message.admin.RenewDelegationTokenRequest;
-import io.towline.protocol.message.admin.RenewDelegationTokenResponseBuilder;
+import io.towline.protocol.message.admin.RenewDelegationTokenResponse;
 import io.towline.protocol.message.client.DescribeClusterRequest;
 import io.towline.protocol.message.client.DescribeTopicPartitionsRequest;
 import io.towline.protocol.message.client.MetadataRequest;
 import io.towline.raft.RaftNode;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Serves a broker's control-plane APIs: those answered from metadata and those forwarded. */
@@ -131,37 +133,43 @@ public final class AdminApis implements AutoCloseable {
     registry.register(
         IncrementalAlterConfigsRequest.class,
         exchange -> background.execute(exchange, () -> configs.handleIncremental(exchange)));
-    short refusal = ErrorCode.DELEGATION_TOKEN_REQUEST_NOT_ALLOWED.code();
+    short error = ErrorCode.DELEGATION_TOKEN_REQUEST_NOT_ALLOWED.code();
     registerTokenApi(
         registry,
         CreateDelegationTokenRequest.class,
-        new CreateDelegationTokenResponseBuilder().setErrorCode(refusal).build());
+        caller ->
+            new CreateDelegationTokenResponse(
+                error,
+                caller.type(),
+                caller.name(),
+                caller.type(),
+                caller.name(),
+                -1,
+                -1,
+                -1,
+                "",
+                new byte[0],
+                0));
     registerTokenApi(
         registry,
         RenewDelegationTokenRequest.class,
-        new RenewDelegationTokenResponseBuilder()
-            .setErrorCode(refusal)
-            .setExpiryTimestampMs(-1)
-            .build());
+        _ -> new RenewDelegationTokenResponse(error, -1, 0));
     registerTokenApi(
         registry,
         ExpireDelegationTokenRequest.class,
-        new ExpireDelegationTokenResponseBuilder()
-            .setErrorCode(refusal)
-            .setExpiryTimestampMs(-1)
-            .build());
+        _ -> new ExpireDelegationTokenResponse(error, -1, 0));
   }
 
   /** The controller cannot see how the client connected, so the broker checks that. */
   private <Q extends Request<R>, R extends Response> void registerTokenApi(
-      ApiRegistry registry, Class<Q> type, R refusal) {
+      ApiRegistry registry, Class<Q> type, Function<Principal, R> refusal) {
     registry.register(
         type,
         exchange -> {
           if (TokenAccess.isAllowed(exchange.principal(), exchange.listener(), false)) {
             forwarder.forward(exchange);
           } else {
-            exchange.sendResponse(refusal);
+            exchange.sendResponse(refusal.apply(exchange.principal()));
           }
         });
   }

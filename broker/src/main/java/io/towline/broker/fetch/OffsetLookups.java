@@ -64,6 +64,7 @@ public final class OffsetLookups {
         ErrorCode error = ErrorCode.NONE;
         TimestampedOffset found = NOT_FOUND;
         try {
+          checkTimestamp(lookup.timestamp(), version);
           Replica replica =
               replicas.require(
                   caller, AclOperation.DESCRIBE, topic.name(), lookup.partitionIndex());
@@ -131,10 +132,7 @@ public final class OffsetLookups {
 
   private static TimestampedOffset findOffset(
       LeaderView leader, long timestamp, short version, boolean isFollower) throws IOException {
-    if (timestamp < -SPECIAL_TIMESTAMP_VERSIONS.length
-        || (timestamp < 0 && version < SPECIAL_TIMESTAMP_VERSIONS[(int) -timestamp - 1])) {
-      throw new ApiException(ErrorCode.UNSUPPORTED_VERSION);
-    }
+
     PartitionLog log = leader.log();
     if (timestamp == ListOffsetsRequest.EARLIEST
         || timestamp == ListOffsetsRequest.EARLIEST_LOCAL) {
@@ -166,5 +164,12 @@ public final class OffsetLookups {
     return timestamp == ListOffsetsRequest.MAX_TIMESTAMP
         ? log.findMaxTimestamp(maxOffset).orElse(NOT_FOUND)
         : NOT_FOUND;
+  }
+
+  private static void checkTimestamp(long timestamp, short version) {
+    if (timestamp < -SPECIAL_TIMESTAMP_VERSIONS.length
+        || (timestamp < 0 && version < SPECIAL_TIMESTAMP_VERSIONS[(int) -timestamp - 1])) {
+      throw new ApiException(ErrorCode.UNSUPPORTED_VERSION);
+    }
   }
 }

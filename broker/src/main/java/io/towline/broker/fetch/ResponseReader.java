@@ -72,6 +72,7 @@ public final class ResponseReader {
   private final class Assembly {
     private final int sessionId;
     private final List<ReadPlan> plans;
+    private final boolean readsCommitted;
     private final Fetcher fetcher;
     private final Map<SessionEntry.Key, FetchResponse.Topic> topics = new LinkedHashMap<>();
     private List<FetchResponse.NodeEndpoint> endpoints = List.of();
@@ -83,6 +84,7 @@ public final class ResponseReader {
       this.sessionId = sessionId;
       this.plans = plans;
       this.fetcher = fetcher;
+      readsCommitted = request.isolationLevel() != 0;
       remainingBytes = Math.clamp(request.maxBytes(), 0, maxResponseBytes);
     }
 
@@ -179,7 +181,10 @@ public final class ResponseReader {
                   bounds.highWatermark(),
                   /* lastStableOffset= */ bounds.highWatermark(),
                   bounds.startOffset(),
-                  /* abortedTransactions= */ List.of(),
+                  /* abortedTransactions= */ plan.replica() == null
+                          || (readsCommitted && error == ErrorCode.NONE)
+                      ? List.of()
+                      : null,
                   /* preferredReadReplica= */ -1,
                   records,
                   bounds.divergingEpoch(),

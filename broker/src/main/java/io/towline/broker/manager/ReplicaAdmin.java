@@ -4,6 +4,7 @@ import io.towline.broker.partition.Replica;
 import io.towline.broker.partition.Replicas;
 import io.towline.broker.partition.Scheduler;
 import io.towline.broker.produce.ProduceHandler;
+import io.towline.metadata.TopicNames;
 import io.towline.network.Caller;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
@@ -78,6 +79,7 @@ public final class ReplicaAdmin {
   private DescribeProducersResponse.Partition describePartition(
       String topic, int index, Caller caller) {
     try {
+      TopicNames.validate(topic);
       Replica replica = replicas.require(caller, AclOperation.READ, topic, index);
       return new DescribeProducersResponse.Partition(
           index, ErrorCode.NONE.code(), null, replica.describeProducers());

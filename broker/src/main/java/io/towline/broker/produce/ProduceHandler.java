@@ -158,6 +158,7 @@ public final class ProduceHandler {
       private final int index;
       private final ProduceResponse.Partition[] results;
       private final int slot;
+      private long logStartOffset = -1;
 
       Append(@Nullable Topic topic, int index, ProduceResponse.Partition[] results, int slot) {
         this.topic = topic;
@@ -184,6 +185,7 @@ public final class ProduceHandler {
 
       private void append(Replica replica, RecordBatch received) {
         TopicPolicy policy = replica.getPolicy();
+        logStartOffset = replica.getLog().getStartOffset();
         RecordBatch batch = BatchValidator.validate(received, policy, clock.getWallClockMs());
         checkBacklog(replica.getStore(), producer);
         int batchRecordCount = batch.recordCount();
@@ -207,7 +209,7 @@ public final class ProduceHandler {
                 ErrorCode.NONE.code(),
                 result.baseOffset(),
                 policy.usesLogAppendTime() ? result.maxTimestamp() : -1,
-                replica.getLog().getStartOffset(),
+                logStartOffset,
                 List.of(),
                 null,
                 NO_LEADER);
@@ -239,12 +241,25 @@ public final class ProduceHandler {
                 error.code(),
                 -1,
                 -1,
-                -1,
+                reportsLogStart(error) ? logStartOffset : -1,
                 recordErrors,
                 refusal.getMessage(),
                 addLeaderHint(error));
         errorCount.increment();
         countDown();
+      }
+
+      /** A producer compares it with its last offset, to tell deleted records from lost ones. */
+      private static boolean reportsLogStart(ErrorCode error) {
+        return switch (error) {
+          case NOT_LEADER_OR_FOLLOWER,
+              KAFKA_STORAGE_ERROR,
+              CORRUPT_MESSAGE,
+              MESSAGE_TOO_LARGE,
+              RECORD_LIST_TOO_LARGE ->
+              false;
+          default -> true;
+        };
       }
 
       private ProduceResponse.CurrentLeader addLeaderHint(ErrorCode error) {

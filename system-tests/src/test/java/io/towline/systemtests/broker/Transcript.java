@@ -1,0 +1,124 @@
+package io.towline.systemtests.broker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.protocol.Api;
+import io.towline.protocol.Records;
+import io.towline.protocol.Request;
+import io.towline.protocol.Response;
+import io.towline.protocol.Uuid;
+import io.towline.testkit.Node;
+import io.towline.testkit.WireConnection;
+import java.io.EOFException;
+import java.io.IOException;
+import java.lang.reflect.RecordComponent;
+import java.net.SocketException;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * One broker's replies to a series of requests, as text without the values that are local to it.
+ */
+final class Transcript {
+  /** Fields whose values depend on the cluster, the clock or the wording of a message. */
+  private static final Set<String> LOCAL_FIELDS =
+      Set.of(
+          "errorMessage",
+          "batchIndexErrorMessage",
+          "documentation",
+          "port",
+          "clusterId",
+          "logDir",
+          "totalBytes",
+          "usableBytes",
+          "finalizedFeaturesEpoch");
+
+  private final Node broker;
+  private final Map<String, String> replies = new LinkedHashMap<>();
+  private final Map<Uuid, String> topicNames = new HashMap<>();
+
+  Transcript(Node broker) {
+    this.broker = broker;
+  }
+
+  Map<String, String> getReplies() {
+    return replies;
+  }
+
+  /** Makes replies show {@code name} in place of the random {@code id}. */
+  void nameTopic(Uuid id, String name) {
+    topicNames.put(id, name);
+  }
+
+  /** Sends {@code request} in every version from {@code minVersion} that the API has. */
+  void recordFrom(int minVersion, String label, Request<?> request) throws IOException {
+    Api<?, ?> api = Api.forRequest(request);
+    for (int version = Math.max(minVersion, api.minVersion());
+        version <= api.maxVersion();
+        version++) {
+      recordVersion(version, label, request);
+    }
+  }
+
+  void recordAllVersions(String label, Request<?> request) throws IOException {
+    recordFrom(0, label, request);
+  }
+
+  void recordLatest(String label, Request<?> request) throws IOException {
+    recordVersion(Api.forRequest(request).maxVersion(), label, request);
+  }
+
+  void recordVersion(int version, String label, Request<?> request) throws IOException {
+    String reply;
+    try {
+      reply = render(send(request, version));
+    } catch (EOFException | SocketException _) {
+      reply = "connection closed";
+    }
+    recordValue("%s v%d %s".formatted(Api.forRequest(request).key(), version, label), reply);
+  }
+
+  void recordValue(String label, Object value) {
+    assertThat(replies.put(label, render(value))).as("an earlier entry '%s'", label).isNull();
+  }
+
+  /** Sends {@code request} without recording the reply. */
+  <R extends Response> R send(Request<R> request, int version) throws IOException {
+    try (var connection = new WireConnection(broker)) {
+      return connection.send(request, version);
+    }
+  }
+
+  private String render(Object value) {
+    return switch (value) {
+      case null -> "null";
+      case Uuid id -> id.equals(Uuid.ZERO) ? "zero" : topicNames.getOrDefault(id, "other");
+      case Records records ->
+          Integer.toHexString(records.toBuffer().hashCode()) + "/" + records.sizeBytes();
+      case int[] numbers -> Arrays.toString(numbers);
+      case byte[] bytes -> HexFormat.of().formatHex(bytes);
+      // Stock lists most things in hash order.
+      case List<?> items -> items.stream().map(this::render).sorted().toList().toString();
+      case Record record ->
+          Arrays.stream(record.getClass().getRecordComponents())
+              .filter(field -> !LOCAL_FIELDS.contains(field.getName()))
+              .map(field -> field.getName() + "=" + render(readField(record, field)))
+              .collect(Collectors.joining(" ", "{", "}"));
+      default -> value.toString();
+    };
+  }
+
+  private static Object readField(Record record, RecordComponent field) {
+    try {
+      return field.getAccessor().invoke(record);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError(field.toString(), e);
+    }
+  }
+}
