@@ -1,11 +1,11 @@
 package io.towline.broker.group;
 
-import io.towline.broker.partition.Futures;
 import io.towline.coordinator.GroupCoordinator;
 import io.towline.coordinator.GroupShard;
 import io.towline.coordinator.shard.Client;
 import io.towline.network.Caller;
 import io.towline.network.Exchange;
+import io.towline.network.Futures;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ApiKey;
 import io.towline.protocol.ErrorCode;
