@@ -2,6 +2,7 @@ package io.towline.simulator;
 
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
+import io.towline.simulator.cluster.ClusterScenario;
 import io.towline.simulator.engine.Scheduler;
 import java.util.Map;
 import java.util.TreeMap;
@@ -20,7 +21,7 @@ import picocli.CommandLine.Option;
     description = "Runs seeded simulations. Example: scripts/simulate --seeds 100000")
 public final class SimulatorCommand implements Callable<Integer> {
   private static final Map<String, Scenario> SCENARIOS =
-      new TreeMap<>(Map.of("quorum", new QuorumScenario()));
+      new TreeMap<>(Map.of("quorum", new QuorumScenario(), "cluster", new ClusterScenario()));
   private static final double MS_PER_HOUR = 3_600_000;
 
   @Option(names = "--scenario", description = "What to simulate.")

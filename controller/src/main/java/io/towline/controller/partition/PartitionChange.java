@@ -148,8 +148,11 @@ final class PartitionChange {
     if (keptIsr.length == replicas.length - removing.length) {
       return keptIsr.length > 0;
     }
-    // Some kept replica lags. Waiting for it is pointless only if no in-sync copy would be dropped.
-    return keptIsr.length > 0 && keptIsr.length == isr.length && adding.length >= removing.length;
+    // Some kept replica lags. Waiting for it is pointless only if no in-sync copy would be dropped,
+    // and none from the ELR, which is empty once the minimum is reached.
+    return keptIsr.length == isr.length
+        && adding.length >= removing.length
+        && isr.length >= rules.getMinIsr(image, topic);
   }
 
   /**

@@ -1,0 +1,132 @@
+package io.towline.simulator.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import io.towline.metadata.Broker;
+import io.towline.metadata.MetadataImage;
+import io.towline.simulator.disk.MemoryDisk;
+import io.towline.simulator.engine.Scheduler;
+import io.towline.simulator.quorum.QuorumNode;
+import io.towline.storage.disk.DiskFile;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The faults that only a broker can have. Those of its machine come from the quorum's injector. */
+final class BrokerFaults {
+  private static final long MAX_DOWNTIME_MS = 3_000;
+
+  private final SimulatedCluster cluster;
+  private final Scheduler scheduler;
+  private final boolean losesDisks;
+  private final Map<Integer, MemoryDisk.Backup> backups = new HashMap<>();
+  private @Nullable Broker damagedBroker;
+  private boolean isStopped;
+
+  BrokerFaults(SimulatedCluster cluster, boolean losesDisks) {
+    this.cluster = cluster;
+    this.losesDisks = losesDisks;
+    scheduler = cluster.getScheduler();
+  }
+
+  void start(int meanIntervalMs) {
+    scheduler.scheduleMs(
+        scheduler.getRandom().nextInt(2 * meanIntervalMs),
+        () -> {
+          if (!isStopped) {
+            injectFault(scheduler.pickRandom(cluster.getBrokerNodes()));
+            start(meanIntervalMs);
+          }
+        });
+  }
+
+  void stop() {
+    isStopped = true;
+  }
+
+  private void injectFault(QuorumNode node) {
+    SimulatedBroker broker = cluster.findBroker(node.getId());
+    Broker registration =
+        requireNonNull(cluster.getHistory().getLatestImage().getBroker(node.getId()));
+    switch (scheduler.getRandom().nextInt(losesDisks ? 5 : 3)) {
+      case 0 -> {
+        if (broker != null) {
+          recordFault("controlled shutdown", node);
+          broker.beginShutdown(() -> scheduleRestart(node));
+        }
+      }
+      case 1 -> {
+        recordFault("broker killed and fenced at once", node);
+        node.kill();
+        reportExit(registration);
+        scheduleRestart(node);
+      }
+      case 2 -> {
+        recordFault("live broker reported dead", node);
+        reportExit(registration);
+      }
+      default -> damageDataDirectory(node, registration);
+    }
+  }
+
+  /** Empties the data directory or rolls it back, on one broker at a time. */
+  private void damageDataDirectory(QuorumNode node, Broker registration) {
+    if (!isRepaired()) {
+      return;
+    }
+    SimulatedBroker broker = cluster.findBroker(node.getId());
+boolean hasRecovered = broker != null && broker.getBrokerEpoch() >= 0;
+    MemoryDisk.Backup backup = hasRecovered ? backups.remove(node.getId()) : null;
+    if (hasRecovered && backup == null && scheduler.getRandom().nextBoolean()) {
+      backups.put(node.getId(), node.createBackup(SimulatedBroker.DATA_DIRECTORY));
+      return;
+    }
+    recordFault(backup == null ? "data directory wiped" : "data directory restored", node);
+    damagedBroker = registration;
+    node.getMachine().getDisk().clearFaults();
+    if (backup == null) {
+      node.changeDisk("wipe data", disk -> disk.wipe(SimulatedBroker.DATA_DIRECTORY));
+      cluster.replaceDirectoryId(node.getId());
+      backups.remove(node.getId());
+    } else {
+      // A rollback that a power loss also hides from the witness is a documented limit.
+      node.changeDisk(
+          "sync witness",
+          disk -> {
+            try (DiskFile witness = disk.openForWrite(SimulatedBroker.WITNESS_FILE)) {
+              witness.sync();
+            }
+          });
+      node.restore(backup);
+    }
+    scheduleRestart(node);
+  }
+
+  /** Returns whether the last damaged broker is back, and every record has two copies again. */
+  private boolean isRepaired() {
+    if (damagedBroker == null) {
+      return true;
+    }
+    MetadataImage image = cluster.getHistory().getLatestImage();
+    SimulatedBroker broker = cluster.findBroker(damagedBroker.id());
+    return broker != null
+        && broker.getBrokerEpoch() > damagedBroker.epoch()
+        && requireNonNull(image.getTopic(SimulatedCluster.DATA_TOPIC_NAME))
+            .partitions()
+            .streamValues()
+            .allMatch(partition -> partition.isr().length >= 2);
+  }
+
+  private void reportExit(Broker registration) {
+    cluster.getControllers().forEach(controller -> controller.reportBrokerExit(registration));
+  }
+
+  private void scheduleRestart(QuorumNode node) {
+    scheduler.scheduleMs(isStopped ? 1 : scheduler.drawLogUniform(1, MAX_DOWNTIME_MS), node::start);
+  }
+
+  private void recordFault(String name, QuorumNode node) {
+    scheduler.count(name);
+    scheduler.trace(() -> "fault: %s on %d".formatted(name, node.getId()));
+  }
+}

@@ -1,0 +1,230 @@
+package io.towline.simulator.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import io.towline.broker.manager.ReplicaSettings;
+import io.towline.broker.partition.Replica;
+import io.towline.controller.cluster.ClusterSettings;
+import io.towline.metadata.Broker;
+import io.towline.metadata.Partition;
+import io.towline.metadata.config.TopicConfigs;
+import io.towline.metadata.feature.Feature;
+import io.towline.metadata.feature.MetadataVersion;
+import io.towline.node.follower.SnapshotSettings;
+import io.towline.protocol.message.topic.CreateTopicsRequest;
+import io.towline.protocol.message.topic.ElectLeadersRequest;
+import io.towline.simulator.Scenario;
+import io.towline.simulator.engine.Scheduler;
+import io.towline.simulator.fault.FaultInjector;
+import io.towline.simulator.fault.FaultKind;
+import io.towline.simulator.quorum.ClusterSpec;
+import io.towline.simulator.quorum.Implementation;
+import io.towline.simulator.quorum.QuorumCluster;
+import io.towline.simulator.quorum.QuorumNode;
+import io.towline.storage.StorageSettings;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * Controllers and brokers under producers, consumers, admin requests and a random subset of the
+ * faults. After every step, each partition's leader must hold every acknowledged record, and every
+ * answer must be true. Once the faults stop, all replicas must return to their ISRs.
+ */
+public final class ClusterScenario implements Scenario {
+  private static final int PROGRESS_TIMEOUT_MS = 120_000;
+  private static final int RETRY_INTERVAL_MS = 200;
+
+  @Override
+  public void run(Scheduler scheduler, boolean isTracing) {
+    try (var failures = new UncaughtFailures()) {
+      RandomGenerator random = scheduler.getRandom();
+      MetadataVersion version =
+          random.nextInt(4) == 0
+              ? scheduler.pickRandom(List.of(MetadataVersion.values()))
+              : MetadataVersion.LATEST;
+      // Without the ELR, a partition's last in-sync replica is elected even if it has lost its
+      // disk.
+      boolean losesDisks = Feature.ELR.getDefaultLevel(version) > 0 && random.nextBoolean();
+      ClusterSpec spec = drawSpec(scheduler);
+      scheduler.trace(
+          () -> "%s, metadata.version=%s, losesDisks=%b".formatted(spec, version, losesDisks));
+      var cluster =
+          new SimulatedCluster(scheduler, failures, spec, version, drawSettings(scheduler));
+      startCluster(cluster);
+      List<DataClients> clients =
+          cluster.getLedgers().stream()
+              .map(ledger ->
+                  new DataClients(cluster, ledger, (int) scheduler.drawLogUniform(30, 300)))
+              .toList();
+      clients.forEach(DataClients::start);
+      runFaults(cluster, losesDisks);
+      checkRecovery(cluster, clients, losesDisks);
+    }
+  }
+
+  private static ClusterSpec drawSpec(Scheduler scheduler) {
+    ClusterSpec spec =
+        ClusterSpec.create(scheduler.pickRandom(List.of(1, 3, 3, 3, 5)))
+            .withObservers(
+                Collections.nCopies(
+                    scheduler.pickRandom(List.of(3, 3, 4)), Implementation.TOWLINE));
+    return scheduler.getRandom().nextInt(5) == 0 ? spec.withDynamicVoters(1, false) : spec;
+  }
+
+  /** Timeouts are short, so that leases end and followers lag within a run of a few seconds. */
+  private static Map<String, String> drawSettings(Scheduler scheduler) {
+    return Map.of(
+        ClusterSettings.SESSION_TIMEOUT_MS.name(),
+        Long.toString(scheduler.drawLogUniform(800, 3_000)),
+        ReplicaSettings.REPLICA_LAG_TIME_MAX_MS.name(),
+        Long.toString(scheduler.drawLogUniform(800, 3_000)),
+        ReplicaSettings.REPLICA_FETCH_WAIT_MAX_MS.name(),
+        "300",
+        SnapshotSettings.MAX_BYTES_BETWEEN_SNAPSHOTS.name(),
+        Long.toString(scheduler.drawLogUniform(2_000, 50_000)),
+        StorageSettings.SYNC_THREADS.name(),
+        "1",
+        TopicConfigs.MIN_INSYNC_REPLICAS.name(),
+        "2");
+  }
+
+  private static void startCluster(SimulatedCluster cluster) {
+    Scheduler scheduler = cluster.getScheduler();
+    QuorumCluster quorum = cluster.getQuorum();
+    quorum.getNetwork().setLatencyUs(scheduler.drawLogUniform(100, 20_000));
+    quorum
+        .getNodes()
+        .forEach(node -> node.getMachine().setDiskLatencyUs(scheduler.drawLogUniform(200, 20_000)));
+    quorum.startAll();
+    waitUntil(cluster, "every broker is active", () -> areBrokersActive(cluster));
+    var topic =
+        new CreateTopicsRequest.Topic(
+            SimulatedCluster.DATA_TOPIC_NAME,
+            scheduler.getRandom().nextInt(1, 4),
+            (short) -1,
+            List.of(),
+            List.of());
+    cluster.sendRequest(
+        requireNonNull(quorum.findLeader()),
+        new CreateTopicsRequest(List.of(topic), 0, false),
+        _ -> {});
+    waitUntil(
+        cluster,
+        "the data topic exists",
+        () -> cluster.getHistory().getLatestImage().topicCount() > 0);
+    cluster.openLedgers();
+  }
+
+  private static void runFaults(SimulatedCluster cluster, boolean losesDisks) {
+    Scheduler scheduler = cluster.getScheduler();
+    RandomGenerator random = scheduler.getRandom();
+    var admin = new AdminClients(cluster, !losesDisks);
+    admin.start((int) scheduler.drawLogUniform(50, 500));
+    var brokerFaults = new BrokerFaults(cluster, losesDisks);
+    brokerFaults.start((int) scheduler.drawLogUniform(400, 4_000));
+    FaultInjector faults =
+        FaultInjector.start(
+            cluster.getQuorum(),
+            FaultKind.drawSubset(random),
+            (int) scheduler.drawLogUniform(200, 2_000),
+            random.nextDouble(0.2));
+    cluster.runUntil(() -> false, random.nextInt(4_000, 12_000));
+    scheduler.trace(() -> "faults stop");
+    faults.stop();
+    brokerFaults.stop();
+    admin.stop();
+  }
+
+  private static void checkRecovery(
+      SimulatedCluster cluster, List<DataClients> clients, boolean losesDisks) {
+    electAsOperator(cluster, losesDisks);
+    List<BooleanSupplier> progress = clients.stream().map(DataClients::expectProgress).toList();
+    waitUntil(
+        cluster,
+        "every partition takes and serves new records",
+        () -> progress.stream().allMatch(BooleanSupplier::getAsBoolean));
+    clients.forEach(DataClients::stopProducing);
+    waitUntil(
+        cluster,
+        "every replica is in sync",
+        () ->
+            areBrokersActive(cluster)
+                && cluster.getLedgers().stream().allMatch(ledger -> isReplicated(cluster, ledger)));
+    for (RecordLedger ledger : cluster.getLedgers()) {
+      for (int brokerId : cluster.getPartition(ledger).replicas()) {
+        ledger.checkReplica(requireNonNull(cluster.findReplica(brokerId, ledger.getId())));
+      }
+    }
+  }
+
+  /**
+   * Requests an unclean election where no replica is known to be complete. If no disk was lost,
+   * even that must lose nothing.
+   */
+  private static void electAsOperator(SimulatedCluster cluster, boolean losesDisks) {
+    QuorumNode leader = cluster.getQuorum().findLeader();
+    for (RecordLedger ledger : cluster.getLedgers()) {
+      Partition partition = cluster.getPartition(ledger);
+      if (leader != null
+          && areBrokersActive(cluster)
+          && partition.isr().length == 0
+          && partition.elr().length == 0) {
+        cluster
+            .getScheduler()
+            .count(losesDisks ? "operator's election after a lost disk" : "operator's election");
+        if (losesDisks) {
+          ledger.acceptLoss();
+        }
+        var topic =
+            new ElectLeadersRequest.Topic(
+                SimulatedCluster.DATA_TOPIC_NAME, new int[] {ledger.getId().index()});
+        cluster.sendRequest(leader, new ElectLeadersRequest((byte) 1, List.of(topic), 0), _ -> {});
+      }
+    }
+    cluster
+        .getScheduler()
+        .scheduleMs(RETRY_INTERVAL_MS, () -> electAsOperator(cluster, losesDisks));
+  }
+
+  private static boolean areBrokersActive(SimulatedCluster cluster) {
+    return cluster.getBrokerNodes().stream()
+        .allMatch(node -> {
+          Broker registration = cluster.getHistory().getLatestImage().getBroker(node.getId());
+          SimulatedBroker broker = cluster.findBroker(node.getId());
+          return registration != null
+              && broker != null
+              && registration.isActive()
+              && registration.epoch() == broker.getBrokerEpoch();
+        });
+  }
+
+  private static boolean isReplicated(SimulatedCluster cluster, RecordLedger ledger) {
+    Partition partition = cluster.getPartition(ledger);
+    return !partition.isReassigning()
+        && Arrays.stream(partition.replicas())
+            .allMatch(brokerId -> {
+              Replica replica = cluster.findReplica(brokerId, ledger.getId());
+              return partition.isInIsr(brokerId)
+                  && replica != null
+                  && (ledger.isLossAccepted()
+                      || replica.getLog().getEndOffset() >= ledger.getEndOffset());
+            });
+  }
+
+  private static void waitUntil(
+      SimulatedCluster cluster, String description, BooleanSupplier condition) {
+    if (!cluster.runUntil(condition, PROGRESS_TIMEOUT_MS)) {
+      throw new IllegalStateException(
+          "Progress: expected that %s within %d ms%n%s%n%s"
+              .formatted(
+                  description,
+                  PROGRESS_TIMEOUT_MS,
+                  cluster.getLedgers().stream().map(cluster::getPartition).toList(),
+                  cluster.getQuorum().describeNodes()));
+    }
+  }
+}

@@ -1,0 +1,161 @@
+package io.towline.simulator.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import io.towline.metadata.Partition;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Records;
+import io.towline.protocol.message.data.ProduceRequest;
+import io.towline.protocol.message.data.ProduceResponse;
+import io.towline.protocol.message.fetch.FetchRequest;
+import io.towline.protocol.message.fetch.FetchRequestBuilder;
+import io.towline.protocol.record.RecordBatch;
+import io.towline.protocol.record.RecordBatchBuilder;
+import io.towline.simulator.engine.Scheduler;
+import io.towline.simulator.quorum.QuorumNode;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/** Idempotent {@code acks=all} producers and a consumer for one partition. */
+final class DataClients {
+  private static final int PRODUCER_COUNT = 2;
+  private static final int PRODUCE_TIMEOUT_MS = 800;
+
+  /** Older than any broker's wall clock after its jumps, since brokers refuse future timestamps. */
+  private static final long RECORD_TIMESTAMP_MS = 1_799_900_000_000L;
+
+  private final SimulatedCluster cluster;
+  private final Scheduler scheduler;
+  private final RecordLedger ledger;
+  private final int meanIntervalMs;
+  private long acknowledgedCount;
+  private long consumedOffset;
+  private boolean isProducing = true;
+
+  DataClients(SimulatedCluster cluster, RecordLedger ledger, int meanIntervalMs) {
+    this.cluster = cluster;
+    this.ledger = ledger;
+    this.meanIntervalMs = meanIntervalMs;
+    scheduler = cluster.getScheduler();
+  }
+
+  void start() {
+    for (int producerId = 0; producerId < PRODUCER_COUNT; producerId++) {
+      produce(producerId, 0);
+    }
+    consume();
+  }
+
+  void stopProducing() {
+    isProducing = false;
+  }
+
+  /** Returns whether a record has been acknowledged and consumed since this call. */
+  BooleanSupplier expectProgress() {
+    long previousCount = acknowledgedCount;
+    long previousEndOffset = ledger.getEndOffset();
+    return () ->
+        ledger.isLossAccepted()
+            || (acknowledgedCount > previousCount + PRODUCER_COUNT
+                && consumedOffset > previousEndOffset);
+  }
+
+  /** Sends one record, and repeats it with the same sequence number until it is acknowledged. */
+  private void produce(int producerId, int sequence) {
+    if (!isProducing || ledger.isLossAccepted()) {
+      return;
+    }
+    long value = (long) sequence * PRODUCER_COUNT + producerId;
+    ByteBuffer batch =
+        new RecordBatchBuilder()
+            .setProducer(producerId, (short) 0, sequence)
+            .append(RECORD_TIMESTAMP_MS, null, ByteBuffer.allocate(Long.BYTES).putLong(0, value))
+            .build(0, -1);
+    var topic =
+        new ProduceRequest.Topic(
+            "",
+            ledger.getId().topicId(),
+            List.of(
+                new ProduceRequest.Partition(ledger.getId().index(), new Records.Memory(batch))));
+    cluster.sendRequest(
+        pickBroker(),
+        new ProduceRequest(null, (short) -1, PRODUCE_TIMEOUT_MS, List.of(topic)),
+        response -> {
+          boolean isAcknowledged =
+              response != null
+                  && handleProduceResult(
+                      response.responses().getFirst().partitionResponses().getFirst(), value);
+          scheduleNext(() -> produce(producerId, isAcknowledged ? sequence + 1 : sequence));
+        });
+  }
+
+  private boolean handleProduceResult(ProduceResponse.Partition result, long value) {
+    if (result.errorCode() != ErrorCode.NONE.code()) {
+      scheduler.count("produce refused: " + ErrorCode.forCode(result.errorCode()));
+      return false;
+    }
+    scheduler.trace(() ->
+        "acknowledged value %d at %d-%d"
+            .formatted(value, ledger.getId().index(), result.baseOffset()));
+    scheduler.count("record acknowledged");
+    acknowledgedCount++;
+    ledger.addRecord(result.baseOffset(), value);
+    return true;
+  }
+
+  private void consume() {
+    long offset = Math.max(0, consumedOffset - scheduler.getRandom().nextInt(3));
+    var position =
+        new FetchRequestBuilder.Partition()
+            .setPartition(ledger.getId().index())
+            .setFetchOffset(offset)
+            .setPartitionMaxBytes(1 << 20)
+            .build();
+    var request =
+        new FetchRequestBuilder()
+            .setTopics(
+                List.of(new FetchRequest.Topic("", ledger.getId().topicId(), List.of(position))))
+            .build();
+    cluster.sendRequest(
+        pickBroker(),
+        request,
+        response -> {
+          if (response != null && !response.responses().isEmpty()) {
+            long expectedOffset = offset;
+            for (RecordBatch batch :
+                RecordBatch.split(
+                    requireNonNull(
+                            response.responses().getFirst().partitions().getFirst().records())
+                        .toBuffer())) {
+              if (batch.baseOffset() != expectedOffset++) {
+                ledger.reportViolation(
+                    "a fetch from offset %d returned %s out of order".formatted(offset, batch));
+              }
+              ledger.addRecord(batch.baseOffset(), RecordLedger.readValue(batch));
+              consumedOffset = Math.max(consumedOffset, batch.endOffset());
+            }
+          }
+          scheduleNext(this::consume);
+        });
+  }
+
+  /** Asks a random broker for the leader, so that deposed leaders keep getting requests. */
+  private QuorumNode pickBroker() {
+    QuorumNode informant = scheduler.pickRandom(cluster.getBrokerNodes());
+    SimulatedBroker broker = cluster.findBroker(informant.getId());
+    Partition partition =
+        broker == null
+            ? null
+            : broker
+                .getAppliedImage()
+                .getPartition(ledger.getId().topicId(), ledger.getId().index());
+    return partition == null || !partition.hasLeader()
+        ? informant
+        : cluster.getQuorum().getNode(partition.leader());
+  }
+
+  private void scheduleNext(Runnable action) {
+    scheduler.scheduleMs(scheduler.getRandom().nextInt(2 * meanIntervalMs), action);
+  }
+}

@@ -1,0 +1,120 @@
+package io.towline.simulator.cluster;
+
+import io.towline.broker.partition.PartitionId;
+import io.towline.broker.partition.Replica;
+import io.towline.protocol.record.RecordBatch;
+import io.towline.protocol.record.RecordCursor;
+import io.towline.simulator.check.SafetyViolation;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The records of one partition that a client has been told about, by an acknowledgement or by a
+ * fetch. Each must keep its offset, have no other, and be in the log of every later leader.
+ */
+final class RecordLedger {
+  private record Entry(long offset, long value) {}
+
+  private final PartitionId id;
+  private final List<Entry> entries = new ArrayList<>();
+  private final Map<Long, Long> valuesByOffset = new HashMap<>();
+  private final Map<Long, Long> offsetsByValue = new HashMap<>();
+  private long endOffset;
+  private boolean isLossAccepted;
+  private int checkedEpoch = -1;
+  private int checkedCount;
+
+  RecordLedger(PartitionId id) {
+    this.id = id;
+  }
+
+  PartitionId getId() {
+    return id;
+  }
+
+  /** Returns the offset after the last record that a client knows of. */
+  long getEndOffset() {
+    return endOffset;
+  }
+
+  boolean isLossAccepted() {
+    return isLossAccepted;
+  }
+
+  /** Ends the checks, because an operator has chosen a leader that may lack records. */
+  void acceptLoss() {
+    isLossAccepted = true;
+  }
+
+  void addRecord(long offset, long value) {
+    Long knownValue = valuesByOffset.putIfAbsent(offset, value);
+    Long knownOffset = offsetsByValue.putIfAbsent(value, offset);
+    if (knownValue == null && knownOffset == null) {
+      entries.add(new Entry(offset, value));
+      endOffset = Math.max(endOffset, offset + 1);
+    } else if (!Objects.equals(knownValue, value)) {
+      reportViolation(
+          "value %d is at offset %d, but clients have seen value %s there and this value at offset %s"
+              .formatted(value, offset, knownValue, knownOffset));
+    }
+  }
+
+  /** Checks the log of the partition's current leader, if that has taken its role. */
+  void checkLeader(int leaderEpoch, @Nullable Replica replica) {
+    if (replica == null || replica.getLeaderEpoch() != leaderEpoch || isLossAccepted) {
+      return;
+    }
+    if (replica.getLog().getEndOffset() < endOffset) {
+      reportViolation(
+          "the leader of epoch %d ends at offset %d, but clients know offset %d"
+              .formatted(leaderEpoch, replica.getLog().getEndOffset(), endOffset - 1));
+    }
+    if (checkedEpoch != leaderEpoch) {
+      checkedEpoch = leaderEpoch;
+      checkedCount = 0;
+    }
+    for (; checkedCount < entries.size(); checkedCount++) {
+      checkEntry(replica, entries.get(checkedCount));
+    }
+  }
+
+  /** Checks that {@code replica} holds every known record. */
+  void checkReplica(Replica replica) {
+    entries.forEach(entry -> checkEntry(replica, entry));
+  }
+
+  void reportViolation(String problem) {
+    if (!isLossAccepted) {
+      throw new SafetyViolation("Records: in partition %d, %s".formatted(id.index(), problem));
+    }
+  }
+
+  /** Returns the value of a batch, which has one record. */
+  static long readValue(RecordBatch batch) {
+    RecordCursor cursor = batch.openCursor();
+    cursor.next();
+    return cursor.requireValue().getLong();
+  }
+
+  private void checkEntry(Replica replica, Entry entry) {
+    try {
+      List<RecordBatch> batches =
+          entry.offset() < replica.getLog().getEndOffset()
+              ? RecordBatch.split(
+                  replica.getLog().read(entry.offset(), entry.offset() + 1, 1, true))
+              : List.of();
+      if (batches.isEmpty() || readValue(batches.getFirst()) != entry.value()) {
+        reportViolation(
+            "a replica in leader epoch %d lacks %s".formatted(replica.getLeaderEpoch(), entry));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,183 @@
+package io.towline.simulator.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import io.towline.broker.partition.PartitionId;
+import io.towline.broker.partition.Replica;
+import io.towline.config.Config;
+import io.towline.config.NodeSettings;
+import io.towline.metadata.Partition;
+import io.towline.metadata.Topic;
+import io.towline.metadata.feature.BootstrapRecords;
+import io.towline.metadata.feature.MetadataVersion;
+import io.towline.metadata.log.MetadataBatchBuilder;
+import io.towline.network.Futures;
+import io.towline.protocol.Request;
+import io.towline.protocol.Response;
+import io.towline.protocol.Uuid;
+import io.towline.raft.RaftListener;
+import io.towline.simulator.engine.Scheduler;
+import io.towline.simulator.engine.SimulatedProcess;
+import io.towline.simulator.quorum.ClusterSpec;
+import io.towline.simulator.quorum.QuorumCluster;
+import io.towline.simulator.quorum.QuorumNode;
+import io.towline.simulator.quorum.ReplicaHost;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a controller on each voter of a simulated quorum, and a broker on each observer. */
+final class SimulatedCluster {
+  static final String DATA_TOPIC_NAME = "data";
+  private static final int CLIENT_MACHINE_ID = 1_000;
+  private static final int CLIENT_TIMEOUT_MS = 1_200;
+
+  private final Scheduler scheduler;
+  private final UncaughtFailures failures;
+  private final MetadataVersion metadataVersion;
+  private final Map<String, String> settings;
+  private final MetadataHistory history;
+  private final QuorumCluster quorum;
+  private final SimulatedProcess client;
+  private final Map<Integer, SimulatedController> controllers = new TreeMap<>();
+  private final Map<Integer, SimulatedBroker> brokers = new HashMap<>();
+  private final Map<Integer, Uuid> directoryIds = new HashMap<>();
+  private final List<QuorumNode> brokerNodes;
+  private final List<RecordLedger> ledgers = new ArrayList<>();
+
+  SimulatedCluster(
+      Scheduler scheduler,
+      UncaughtFailures failures,
+      ClusterSpec spec,
+      MetadataVersion metadataVersion,
+      Map<String, String> settings) {
+    this.scheduler = scheduler;
+    this.failures = failures;
+    this.metadataVersion = metadataVersion;
+    this.settings = settings;
+    history = new MetadataHistory(scheduler);
+    quorum = new QuorumCluster(scheduler, spec, this::createApplication);
+    client = quorum.getNetwork().addMachine(CLIENT_MACHINE_ID).startProcess();
+    brokerNodes = quorum.getNodes().stream().filter(node -> !node.isController()).toList();
+  }
+
+  Scheduler getScheduler() {
+    return scheduler;
+  }
+
+  UncaughtFailures getFailures() {
+    return failures;
+  }
+
+  MetadataHistory getHistory() {
+    return history;
+  }
+
+  QuorumCluster getQuorum() {
+    return quorum;
+  }
+
+  List<QuorumNode> getBrokerNodes() {
+    return brokerNodes;
+  }
+
+  /** Returns each controller's latest process, which may have ended. */
+  Collection<SimulatedController> getControllers() {
+    return controllers.values();
+  }
+
+  /** Returns the broker's running process, or null. */
+  @Nullable SimulatedBroker findBroker(int brokerId) {
+    return quorum.getNode(brokerId).findHost() == null ? null : brokers.get(brokerId);
+  }
+
+  @Nullable Replica findReplica(int brokerId, PartitionId id) {
+    SimulatedBroker broker = findBroker(brokerId);
+    return broker == null ? null : broker.findReplica(id);
+  }
+
+  /** Returns one ledger for each partition of the data topic. */
+  List<RecordLedger> getLedgers() {
+    return ledgers;
+  }
+
+  /** Starts the ledgers, once the data topic exists. */
+  void openLedgers() {
+    Topic topic = requireNonNull(history.getLatestImage().getTopic(DATA_TOPIC_NAME));
+    IntStream.range(0, topic.partitionCount())
+        .forEach(index -> ledgers.add(new RecordLedger(new PartitionId(topic.id(), index))));
+  }
+
+  /** Returns the latest committed state of a ledger's partition. */
+  Partition getPartition(RecordLedger ledger) {
+    return requireNonNull(
+        history.getLatestImage().getPartition(ledger.getId().topicId(), ledger.getId().index()));
+  }
+
+  Uuid getDirectoryId(int brokerId) {
+    return directoryIds.computeIfAbsent(brokerId, _ -> Uuid.generate(scheduler.getRandom()));
+  }
+
+  /** Gives a broker's data directory a new id, as formatting does. */
+  void replaceDirectoryId(int brokerId) {
+    directoryIds.remove(brokerId);
+  }
+
+  Config createConfig(QuorumNode node) {
+    return new Config("simulation", settings)
+        .withOverrides(Map.of(NodeSettings.NODE_ID.name(), Integer.toString(node.getId())));
+  }
+
+  ByteBuffer createBootstrapBatch() {
+    return MetadataBatchBuilder.encode(
+        BootstrapRecords.create(metadataVersion, Map.of(), List.of()), metadataVersion, 0);
+  }
+
+  /** Sends a request from the clients' machine. The response is null after a connection failure. */
+  <R extends Response> void sendRequest(
+      QuorumNode node, Request<R> request, Consumer<@Nullable R> responseListener) {
+    var sender =
+        new SimulatedSender(
+            quorum.getNetwork().connect(client, node.getMachine().getHostName()), Runnable::run);
+    Futures.handleResult(
+        sender.send(request, CLIENT_TIMEOUT_MS),
+        (response, _) -> responseListener.accept(response));
+  }
+
+  /** Runs until {@code condition} holds, and checks each leader's log after every step. */
+  boolean runUntil(BooleanSupplier condition, long timeoutMs) {
+    return scheduler.runUntil(
+        () -> {
+          failures.rethrow();
+          for (RecordLedger ledger : ledgers) {
+            Partition partition = getPartition(ledger);
+            if (partition.hasLeader()) {
+              ledger.checkLeader(
+                  partition.leaderEpoch(), findReplica(partition.leader(), ledger.getId()));
+            }
+          }
+          return condition.getAsBoolean();
+        },
+        timeoutMs);
+  }
+
+  private RaftListener createApplication(ReplicaHost host) {
+    int nodeId = host.getNode().getId();
+    if (host.getNode().isController()) {
+      var controller = new SimulatedController(host, this);
+      controllers.put(nodeId, controller);
+      return controller.getRaftListener();
+    }
+    var broker = new SimulatedBroker(host, this);
+    brokers.put(nodeId, broker);
+    return broker.getRaftListener();
+  }
+}

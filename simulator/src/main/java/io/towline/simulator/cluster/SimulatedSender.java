@@ -1,0 +1,57 @@
+package io.towline.simulator.cluster;
+
+import io.towline.network.ConnectionException;
+import io.towline.network.RequestSender;
+import io.towline.network.VersionRange;
+import io.towline.protocol.Request;
+import io.towline.protocol.Response;
+import io.towline.simulator.engine.Connection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** A {@link RequestSender} on one simulated connection, whose futures complete on an executor. */
+final class SimulatedSender implements RequestSender {
+  private final Connection connection;
+  private final Executor executor;
+  private final Set<CompletableFuture<?>> pending = new LinkedHashSet<>();
+
+  SimulatedSender(Connection connection, Executor executor) {
+    this.connection = connection;
+    this.executor = executor;
+  }
+
+  @Override
+  public <R extends Response> CompletableFuture<R> send(
+      Request<R> request, VersionRange versions, int timeoutMs) {
+    var result = new CompletableFuture<R>();
+    pending.add(result);
+    connection.send(
+        Messages.copyRequest(request),
+        timeoutMs,
+        response -> finish(result, () -> result.complete(Messages.copyResponse(request, response))),
+        failure -> fail(result, failure.name()));
+    return result;
+  }
+
+  @Override
+  public void close() {
+    List.copyOf(pending).forEach(result -> fail(result, "closed"));
+  }
+
+  private void fail(CompletableFuture<?> result, String reason) {
+    finish(
+        result,
+        () ->
+            result.completeExceptionally(
+                new ConnectionException(ConnectionException.Reason.RESET, reason)));
+  }
+
+  private void finish(CompletableFuture<?> result, Runnable completion) {
+    if (pending.remove(result)) {
+      executor.execute(completion);
+    }
+  }
+}

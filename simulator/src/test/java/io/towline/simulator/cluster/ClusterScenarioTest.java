@@ -1,0 +1,36 @@
+package io.towline.simulator.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.simulator.SeedRunner;
+import io.towline.simulator.SimulatorCommand;
+import io.towline.simulator.fault.FaultKind;
+import org.junit.jupiter.api.Test;
+
+class ClusterScenarioTest {
+  private static final int SEED_COUNT = 400;
+
+  @Test
+  void keepsRecordsAndGivesNoWrongAnswerUnderRandomFaults() {
+    SeedRunner.Report report = SeedRunner.run(new ClusterScenario(), 0, SEED_COUNT, 4, 1);
+    assertThat(report.failures())
+        .map(failure -> SimulatorCommand.describeFailure("cluster", failure))
+        .isEmpty();
+    assertThat(report.counters())
+        .containsKeys(
+            "record acknowledged",
+            "admin answer checked",
+            "partition leader elected from the ELR",
+            "reassignment ended",
+            "controlled shutdown completed",
+            "data directory wiped",
+            "data directory restored",
+            FaultKind.POWER_LOSS_ON_ALL.name());
+  }
+
+  @Test
+  void seedDeterminesTheWholeRun() {
+    SeedRunner.Report first = SeedRunner.run(new ClusterScenario(), 0, 30, 2, 1);
+    assertThat(SeedRunner.run(new ClusterScenario(), 0, 30, 2, 1)).isEqualTo(first);
+  }
+}
