@@ -228,7 +228,8 @@ public final class ControllerServer implements AutoCloseable {
 
     @Override
     public void handleBatchCommit(int epoch, long endOffset) {
-      thread.execute(() -> core.getEngine().handleBatchCommit(epoch, endOffset));
+      thread.execute(() ->
+          core.getEngine().handleBatchCommit(epoch, endOffset, ControllerThread.getMonotonicMs()));
     }
 
     @Override

@@ -156,7 +156,7 @@ public final class ControllerFixture {
     pendingImages
         .remove()
         .ifPresent(pending -> assertThat(encodeState(pending)).isEqualTo(encodeState(image)));
-    core.getEngine().handleBatchCommit(epoch, batch.endOffset());
+    core.getEngine().handleBatchCommit(epoch, batch.endOffset(), nowMs);
   }
 
   /** Executes what is queued, without committing it. */

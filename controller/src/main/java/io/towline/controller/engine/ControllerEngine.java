@@ -33,9 +33,6 @@ public final class ControllerEngine {
   /** Bounds the time that a finished operation waits for its batch to be appended. */
   private static final int MAX_OPERATIONS_PER_POLL = 256;
 
-  /** Bulk work proceeds at least this often, even if the brokers never catch up. */
-  private static final long MAX_BULK_PAUSE_MS = 2_000;
-
   private static final String NOT_CONTROLLER_MESSAGE = "This node is not the active controller.";
 
   private record QueuedOperation(Operation operation, long arrivalMs) {}
@@ -44,7 +41,7 @@ public final class ControllerEngine {
   private final PendingImageListener pendingImages;
   private final RandomGenerator random;
   private final long maxIdleMs;
-  private final long maxBulkBacklogBytes;
+  private final long bulkDelayMs;
   private final boolean isCompressionEnabled;
   private final ArrayDeque<QueuedOperation> urgentQueue = new ArrayDeque<>();
   private final ArrayDeque<QueuedOperation> normalQueue = new ArrayDeque<>();
@@ -53,7 +50,7 @@ public final class ControllerEngine {
   private final EngineStatistics statistics = new EngineStatistics();
   private @Nullable WritePipeline pipeline;
   private long lastPollMs;
-  private long lastBulkMs;
+  private BulkPacer pacer;
 
   public ControllerEngine(
       Config config,
@@ -64,7 +61,8 @@ public final class ControllerEngine {
     this.pendingImages = pendingImages;
     this.random = random;
     maxIdleMs = config.get(EngineSettings.MAX_IDLE_INTERVAL_MS);
-    maxBulkBacklogBytes = config.get(EngineSettings.BULK_BACKLOG_BYTES);
+    bulkDelayMs = config.get(EngineSettings.BULK_DELAY_MS);
+    pacer = new BulkPacer(bulkDelayMs);
     isCompressionEnabled = config.get(EngineSettings.COMPRESSION);
   }
 
@@ -104,6 +102,7 @@ public final class ControllerEngine {
     started.flush(time);
     schedule.restart(time.monotonicMs());
     lastPollMs = time.monotonicMs();
+    pacer = new BulkPacer(bulkDelayMs);
     pipeline = started;
   }
 
@@ -145,9 +144,9 @@ public final class ControllerEngine {
   }
 
   /** Handles the commit of a data batch of {@code epoch} that ends at {@code endOffset}. */
-  public void handleBatchCommit(int epoch, long endOffset) {
+  public void handleBatchCommit(int epoch, long endOffset, long nowMs) {
     if (pipeline != null && pipeline.getEpoch() == epoch) {
-      pipeline.handleBatchCommit(endOffset);
+      pacer.recordCommit(nowMs - pipeline.handleBatchCommit(endOffset));
     }
   }
 
@@ -171,13 +170,7 @@ public final class ControllerEngine {
       active.write(changes, time);
     }
     active.flush(time);
-    if (!bulkQueue.isEmpty() && canAdmitBulkWork(active, nowMs)) {
-      lastBulkMs = nowMs;
-      execute(active, bulkQueue.remove(), time);
-      active.flush(time);
-      return nowMs;
-    }
-    if (hasSmallWork) {
+    if (executeBulkOperation(active, time) || hasSmallWork) {
       return nowMs;
     }
     // Nothing signals the observers' progress, so waiting bulk work polls for it.
@@ -199,13 +192,26 @@ public final class ControllerEngine {
     return true;
   }
 
-  /** The log is one queue, so every admitted byte delays the small changes that follow it. */
-  private boolean canAdmitBulkWork(WritePipeline active, long nowMs) {
-    long uncommittedBytes = active.getUncommittedBytes();
-    long waitMs = nowMs - Math.max(lastBulkMs, bulkQueue.element().arrivalMs());
-    return uncommittedBytes < MAX_UNCOMMITTED_BYTES
-        && (uncommittedBytes + log.getObserverBacklogBytes() <= maxBulkBacklogBytes
-            || waitMs >= MAX_BULK_PAUSE_MS);
+  /** Returns whether one was waiting and the pacer admitted it. */
+  private boolean executeBulkOperation(WritePipeline active, Instants time) {
+    if (bulkQueue.isEmpty() || active.getUncommittedBytes() >= MAX_UNCOMMITTED_BYTES) {
+      return false;
+    }
+    long observerBacklogBytes = log.getObserverBacklogBytes();
+    if (!pacer.canAdmit(
+        time.monotonicMs(),
+        bulkQueue.element().arrivalMs(),
+        active.getAppendedBytes(),
+        active.getUncommittedBytes() + observerBacklogBytes)) {
+      return false;
+    }
+    execute(active, bulkQueue.remove(), time);
+    active.flush(time);
+    pacer.recordAdmission(
+        time.monotonicMs(),
+        active.getAppendedBytes(),
+        active.getUncommittedBytes() + observerBacklogBytes);
+    return true;
   }
 
   private void execute(WritePipeline active, QueuedOperation queued, Instants time) {

@@ -10,12 +10,12 @@ public final class EngineSettings {
           500,
           0,
           "The longest time without a metadata record; an idle controller writes a no-op. 0 disables this.");
-  public static final Setting<Long> BULK_BACKLOG_BYTES =
-      Setting.defineLong(
-          "towline.controller.bulk.backlog.bytes",
-          16_384L,
+  public static final Setting<Integer> BULK_DELAY_MS =
+      Setting.defineInt(
+          "towline.controller.bulk.delay.ms",
+          15,
           0,
-          "A large request waits until the typical broker is at most this far behind the end of the log, so that small changes are not stuck behind a burst.");
+          "How long large requests may hold up a small change on its way to the brokers. They are admitted at a rate that keeps this target; a higher value finishes a burst with less CPU.");
 
   /**
    * Compresses large metadata batches with zstd.

@@ -29,7 +29,11 @@ final class WritePipeline {
   record Waiter(Operation operation, @Nullable ApiException error) {}
 
   private record Batch(
-      int sizeBytes, long expectedEndOffset, @Nullable MetadataImage image, List<Waiter> waiters) {}
+      long appendMs,
+      int sizeBytes,
+      long expectedEndOffset,
+      @Nullable MetadataImage image,
+      List<Waiter> waiters) {}
 
   private final int epoch;
   private final ReplicatedLog log;
@@ -40,6 +44,7 @@ final class WritePipeline {
   private MetadataImage committedImage;
   private MetadataImage pendingImage;
   private long appendedEndOffset;
+  private long appendedBytes;
   private long uncommittedBytes;
   private long lastAppendMs;
 
@@ -69,6 +74,11 @@ final class WritePipeline {
 
   long getUncommittedBytes() {
     return uncommittedBytes + encoder.getBatchBytes();
+  }
+
+  /** Returns the size of all batches of this epoch. */
+  long getAppendedBytes() {
+    return appendedBytes;
   }
 
   long getLastAppendMs() {
@@ -128,8 +138,8 @@ final class WritePipeline {
     }
   }
 
-  /** Handles the commit of the oldest uncommitted batch, which ends at {@code endOffset}. */
-  void handleBatchCommit(long endOffset) {
+  /** Handles the commit of the oldest uncommitted batch, and returns when that was appended. */
+  long handleBatchCommit(long endOffset) {
     Batch batch = uncommittedBatches.removeFirst();
     uncommittedBytes -= batch.sizeBytes();
     long drift = endOffset - batch.expectedEndOffset() - offsetCorrection;
@@ -145,6 +155,7 @@ final class WritePipeline {
         waiter.operation().fail(waiter.error().error(), waiter.error().getMessage());
       }
     }
+    return batch.appendMs();
   }
 
   /** Returns every operation that still waits for a commit. */
@@ -165,8 +176,10 @@ final class WritePipeline {
   private void appendBatch(@Nullable MetadataImage image, Instants time) {
     appendedEndOffset += encoder.getBatchRecordCount();
     ByteBuffer bytes = encoder.finishBatch();
-    uncommittedBatches.add(new Batch(bytes.remaining(), appendedEndOffset, image, openWaiters));
+    uncommittedBatches.add(
+        new Batch(time.monotonicMs(), bytes.remaining(), appendedEndOffset, image, openWaiters));
     openWaiters = new ArrayList<>();
+    appendedBytes += bytes.remaining();
     uncommittedBytes += bytes.remaining();
     lastAppendMs = time.monotonicMs();
     pendingImages.addPendingImage(epoch, image);

@@ -75,7 +75,7 @@ final class BrokerFaults {
       return;
     }
     SimulatedBroker broker = cluster.findBroker(node.getId());
-boolean hasRecovered = broker != null && broker.getBrokerEpoch() >= 0;
+    boolean hasRecovered = broker != null && broker.getBrokerEpoch() >= 0;
     MemoryDisk.Backup backup = hasRecovered ? backups.remove(node.getId()) : null;
     if (hasRecovered && backup == null && scheduler.getRandom().nextBoolean()) {
       backups.put(node.getId(), node.createBackup(SimulatedBroker.DATA_DIRECTORY));

@@ -67,7 +67,7 @@ final class SimulatedController implements MetadataListener {
 
   @Override
   public void handleBatchCommit(int epoch, long endOffset) {
-    thread.execute(() -> core.getEngine().handleBatchCommit(epoch, endOffset));
+    thread.execute(() -> core.getEngine().handleBatchCommit(epoch, endOffset, thread.getNowMs()));
   }
 
   @Override

@@ -6,9 +6,8 @@ import io.towline.network.VersionRange;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.simulator.engine.Connection;
-import java.util.LinkedHashSet;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
@@ -16,7 +15,7 @@ import java.util.concurrent.Executor;
 final class SimulatedSender implements RequestSender {
   private final Connection connection;
   private final Executor executor;
-  private final Set<CompletableFuture<?>> pending = new LinkedHashSet<>();
+  private final List<CompletableFuture<?>> unfinished = new ArrayList<>();
 
   SimulatedSender(Connection connection, Executor executor) {
     this.connection = connection;
@@ -27,31 +26,25 @@ final class SimulatedSender implements RequestSender {
   public <R extends Response> CompletableFuture<R> send(
       Request<R> request, VersionRange versions, int timeoutMs) {
     var result = new CompletableFuture<R>();
-    pending.add(result);
+    unfinished.removeIf(CompletableFuture::isDone);
+    unfinished.add(result);
     connection.send(
         Messages.copyRequest(request),
         timeoutMs,
-        response -> finish(result, () -> result.complete(Messages.copyResponse(request, response))),
+        response ->
+            executor.execute(() -> result.complete(Messages.copyResponse(request, response))),
         failure -> fail(result, failure.name()));
     return result;
   }
 
   @Override
   public void close() {
-    List.copyOf(pending).forEach(result -> fail(result, "closed"));
+    List.copyOf(unfinished).forEach(result -> fail(result, "closed"));
   }
 
   private void fail(CompletableFuture<?> result, String reason) {
-    finish(
-        result,
-        () ->
-            result.completeExceptionally(
-                new ConnectionException(ConnectionException.Reason.RESET, reason)));
-  }
-
-  private void finish(CompletableFuture<?> result, Runnable completion) {
-    if (pending.remove(result)) {
-      executor.execute(completion);
-    }
+    executor.execute(() ->
+        result.completeExceptionally(
+            new ConnectionException(ConnectionException.Reason.RESET, reason)));
   }
 }

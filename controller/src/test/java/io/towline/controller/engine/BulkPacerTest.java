@@ -1,0 +1,53 @@
+package io.towline.controller.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class BulkPacerTest {
+  private static final int TARGET_DELAY_MS = 20;
+  private static final int DURATION_MS = 20_000;
+
+  private record Outcome(double linkUtilization, long maxQueueingMs) {}
+
+  /**
+   * Offers operations without pause to a log that commits after a delay and drains at a fixed rate.
+   */
+  private static Outcome runBurst(long bytesPerMs, int commitMs, int operationBytes) {
+    var pacer = new BulkPacer(TARGET_DELAY_MS);
+    pacer.recordCommit(commitMs);
+    var appendedByTime = new long[DURATION_MS];
+    long appendedBytes = 0;
+    long deliveredBytes = 0;
+    long maxQueuedBytes = 0;
+    for (int nowMs = 0; nowMs < DURATION_MS; nowMs++) {
+      long committedBytes = nowMs < commitMs ? 0 : appendedByTime[nowMs - commitMs];
+      deliveredBytes = Math.min(committedBytes, deliveredBytes + bytesPerMs);
+      maxQueuedBytes = Math.max(maxQueuedBytes, committedBytes - deliveredBytes);
+      while (pacer.canAdmit(nowMs, -1, appendedBytes, appendedBytes - deliveredBytes)) {
+        appendedBytes += operationBytes;
+        pacer.recordAdmission(nowMs, appendedBytes, appendedBytes - deliveredBytes);
+      }
+      appendedByTime[nowMs] = appendedBytes;
+    }
+    return new Outcome(
+        (double) deliveredBytes / bytesPerMs / DURATION_MS, maxQueuedBytes / bytesPerMs);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "400, 1, 130000",
+    "400, 1, 13000",
+    "20000, 1, 130000",
+    "20000, 30, 130000",
+    "20000, 60, 13000"
+  })
+  void keepsTheLinkFullAndItsQueueShort(long bytesPerMs, int commitMs, int operationBytes) {
+    Outcome outcome = runBurst(bytesPerMs, commitMs, operationBytes);
+    assertThat(outcome.linkUtilization()).isGreaterThan(0.95);
+    assertThat(outcome.maxQueueingMs())
+        .isLessThan(
+            2 * TARGET_DELAY_MS + (operationBytes + BulkPacer.MIN_WINDOW_BYTES) / bytesPerMs);
+  }
+}
