@@ -46,8 +46,9 @@ final class DelegationTokens {
     }
   }
 
-  static void requireHolder(DelegationTokenRecord token, RequestContext context) {
-    if (!TokenAccess.isHolder(token, context.caller().principal().toString())) {
+  static void requireOwnerOrRenewer(DelegationTokenRecord token, RequestContext context) {
+    String principal = context.caller().principal().toString();
+    if (!token.owner().equals(principal) && !token.renewers().contains(principal)) {
       throw new ApiException(ErrorCode.DELEGATION_TOKEN_OWNER_MISMATCH);
     }
   }

@@ -22,7 +22,7 @@ record ExpireTokenHandler(DelegationTokens tokens)
   public ExpireDelegationTokenResponse handle(
       ExpireDelegationTokenRequest request, RequestContext context, ChangeSet changes) {
     DelegationTokenRecord token = tokens.requireToken(request.hmac(), context, changes.getImage());
-    DelegationTokens.requireHolder(token, context);
+    DelegationTokens.requireOwnerOrRenewer(token, context);
     if (request.expiryTimePeriodMs() < 0) {
       changes.append(new RemoveDelegationTokenRecord(token.tokenId()));
       return new ExpireDelegationTokenResponse(ErrorCode.NONE.code(), changes.getWallClockMs(), 0);

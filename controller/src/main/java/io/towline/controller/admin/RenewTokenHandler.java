@@ -22,7 +22,7 @@ record RenewTokenHandler(DelegationTokens tokens)
       RenewDelegationTokenRequest request, RequestContext context, ChangeSet changes) {
     DelegationTokenRecord token = tokens.requireToken(request.hmac(), context, changes.getImage());
     DelegationTokens.requireUnexpired(token, changes.getWallClockMs());
-    DelegationTokens.requireHolder(token, context);
+    DelegationTokens.requireOwnerOrRenewer(token, context);
     long expiryMs =
         DelegationTokens.writeToken(
             token, tokens.getRenewPeriodMs(request.renewPeriodMs()), changes);

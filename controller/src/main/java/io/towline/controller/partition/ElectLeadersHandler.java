@@ -1,7 +1,5 @@
 package io.towline.controller.partition;
 
-import static java.util.Objects.requireNonNull;
-
 import io.towline.controller.operation.ChangeSet;
 import io.towline.controller.operation.Lookups;
 import io.towline.controller.operation.Priority;
@@ -96,10 +94,9 @@ public final class ElectLeadersHandler
     if (isSatisfied(entry.partition(), election)) {
       throw new ApiException(ErrorCode.ELECTION_NOT_NEEDED);
     }
+    int previousRecordCount = changes.getRecordCount();
     new PartitionChange(rules, changes, entry).append(election);
-    if (!isSatisfied(
-        requireNonNull(changes.getImage().getPartition(entry.topic().id(), entry.index())),
-        election)) {
+    if (changes.getRecordCount() == previousRecordCount) {
       throw new ApiException(
           election == Election.PREFERRED
               ? ErrorCode.PREFERRED_LEADER_NOT_AVAILABLE

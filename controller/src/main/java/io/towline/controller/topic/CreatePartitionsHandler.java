@@ -8,7 +8,6 @@ import io.towline.controller.operation.RequestHandler;
 import io.towline.controller.operation.RequestItems;
 import io.towline.controller.partition.ReplicaTargets;
 import io.towline.metadata.MetadataView;
-import io.towline.metadata.Partition;
 import io.towline.metadata.Topic;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
@@ -56,13 +55,10 @@ public final class CreatePartitionsHandler
   @Override
   public CreatePartitionsResponse handle(
       CreatePartitionsRequest request, RequestContext context, ChangeSet changes) {
-    NewPartitions.checkRequestSize(
-        request.topics().stream()
-            .mapToLong(growth -> countAddedPartitions(changes.getImage(), growth))
-            .sum());
     var partitions = new NewPartitions(changes);
     MutationQuotas.Account account = quotas.openAccount(context, changes, STRICT_QUOTA_VERSION);
     var results = new ArrayList<CreatePartitionsResponse.Topic>();
+    var permittedGrowths = new ArrayList<CreatePartitionsRequest.Topic>();
     for (List<CreatePartitionsRequest.Topic> group :
         RequestItems.groupByKey(request.topics(), CreatePartitionsRequest.Topic::name)) {
       CreatePartitionsRequest.Topic growth = group.getFirst();
@@ -71,6 +67,18 @@ public final class CreatePartitionsHandler
         if (!context.caller().authorize(AclOperation.ALTER, ResourceType.TOPIC, growth.name())) {
           throw new ApiException(ErrorCode.TOPIC_AUTHORIZATION_FAILED);
         }
+        permittedGrowths.add(growth);
+      } catch (ApiException e) {
+        results.add(
+            new CreatePartitionsResponse.Topic(growth.name(), e.error().code(), e.getMessage()));
+      }
+    }
+    NewPartitions.checkRequestSize(
+        permittedGrowths.stream()
+            .mapToLong(growth -> countAddedPartitions(changes.getImage(), growth))
+            .sum());
+    for (CreatePartitionsRequest.Topic growth : permittedGrowths) {
+      try {
         Topic topic = Lookups.requireTopic(changes.getImage(), growth.name());
         List<int[]> assignments = assignReplicas(topic, growth, partitions);
         account.charge(assignments.size());
@@ -106,8 +114,8 @@ public final class CreatePartitionsHandler
               .formatted(topic.name(), topic.partitionCount(), growth.count()));
     }
     int addedCount = growth.count() - topic.partitionCount();
-    Partition first = topic.requirePartition(0);
-    int factor = first.replicas().length - first.removingReplicas().length;
+    // During a reassignment this counts both sets of replicas, as clients and stock do.
+    int factor = topic.requirePartition(0).replicas().length;
     if (growth.assignments() == null) {
       return partitions.placeReplicas(addedCount, factor);
     }

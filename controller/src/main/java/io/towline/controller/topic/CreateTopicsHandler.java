@@ -75,10 +75,10 @@ public final class CreateTopicsHandler
   @Override
   public CreateTopicsResponse handle(
       CreateTopicsRequest request, RequestContext context, ChangeSet changes) {
-    NewPartitions.checkRequestSize(countPartitions(request));
     var partitions = new NewPartitions(changes);
     MutationQuotas.Account account = quotas.openAccount(context, changes, STRICT_QUOTA_VERSION);
     var results = new ArrayList<CreateTopicsResponse.Topic>();
+    var permittedTopics = new ArrayList<CreateTopicsRequest.Topic>();
     for (List<CreateTopicsRequest.Topic> group :
         RequestItems.groupByKey(request.topics(), CreateTopicsRequest.Topic::name)) {
       CreateTopicsRequest.Topic topic = group.getFirst();
@@ -89,6 +89,14 @@ public final class CreateTopicsHandler
               ErrorCode.INVALID_REQUEST, "This name is reserved for the metadata log.");
         }
         context.requireClusterOrTopicAccess(AclOperation.CREATE, topic.name());
+        permittedTopics.add(topic);
+      } catch (ApiException e) {
+        results.add(createError(topic.name(), e.error(), e.getMessage()));
+      }
+    }
+    NewPartitions.checkRequestSize(permittedTopics.stream().mapToLong(this::countPartitions).sum());
+    for (CreateTopicsRequest.Topic topic : permittedTopics) {
+      try {
         results.add(createTopic(topic, context, changes, partitions, account));
       } catch (ApiException e) {
         results.add(createError(topic.name(), e.error(), e.getMessage()));

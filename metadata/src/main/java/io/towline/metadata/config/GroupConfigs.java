@@ -131,7 +131,7 @@ public final class GroupConfigs {
             tags -> !tags.contains("") && Set.copyOf(tags).size() == tags.size(),
             "expected distinct tags"),
         false);
-    KEYS.add(Setting.defineString("streams.assignor.name", null, "The task assignor."));
+    KEYS.add(Setting.defineString("streams.assignor.name", "sticky", "The task assignor."));
     KEYS.add(
         require(
             Setting.defineString(

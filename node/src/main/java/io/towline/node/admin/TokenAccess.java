@@ -26,7 +26,7 @@ public final class TokenAccess {
   /**
    * Returns whether {@code principal}, such as {@code User:alice}, owns, requested or renews it.
    */
-  public static boolean isHolder(DelegationTokenRecord token, String principal) {
+  static boolean isHolder(DelegationTokenRecord token, String principal) {
     return token.owner().equals(principal)
         || token.requester().equals(principal)
         || token.renewers().contains(principal);

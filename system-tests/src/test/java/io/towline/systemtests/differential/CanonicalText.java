@@ -1,0 +1,116 @@
+package io.towline.systemtests.differential;
+
+import io.towline.protocol.Response;
+import io.towline.protocol.Uuid;
+import io.towline.protocol.message.topic.ElectLeadersResponse;
+import io.towline.protocol.metadata.PartitionRecord;
+import java.lang.reflect.RecordComponent;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Prints a message or record so that equal meaning gives equal text: lists of structures are
+ * sorted, topic ids become names, and values that differ between stock's own runs are left out.
+ */
+final class CanonicalText {
+  /** Free text, times, log offsets and random values. */
+  private static final Set<String> VARYING_FIELDS =
+      Set.of(
+          "errorMessage",
+          "documentation",
+          "throttleTimeMs",
+          "brokerEpoch",
+          "hmac",
+          "tokenId",
+          "issueTimestamp",
+          "maxTimestamp",
+          "expirationTimestamp",
+          "issueTimestampMs",
+          "maxTimestampMs",
+          "expiryTimestampMs");
+
+  private final Function<Uuid, String> idPrinter;
+  private final Set<String> omittedFields;
+
+  private CanonicalText(Function<Uuid, String> idPrinter, Set<String> omittedFields) {
+    this.idPrinter = idPrinter;
+    this.omittedFields = omittedFields;
+  }
+
+  /** Returns a printer for comparisons between two controllers. */
+  static CanonicalText createMasking(Map<Uuid, String> topicNames) {
+    return new CanonicalText(
+        id ->
+            id.high() == RequestChoices.CHOSEN_ID_HIGH || id.isReserved()
+                ? "#" + id.low()
+                : topicNames.getOrDefault(id, "random"),
+        VARYING_FIELDS);
+  }
+
+  /** Returns a printer for comparisons between two replays of one log. */
+  static CanonicalText createExact() {
+    return new CanonicalText(Uuid::toString, Set.of());
+  }
+
+  List<String> printEach(List<?> values) {
+    return values.stream().map(this::print).sorted().toList();
+  }
+
+  String print(@Nullable Object value) {
+    return switch (value) {
+      case Uuid id -> idPrinter.apply(id);
+      case int[] numbers -> Arrays.toString(numbers);
+      case byte[] bytes -> HexFormat.of().formatHex(bytes);
+      case List<?> list -> printEach(list).toString();
+      case ElectLeadersResponse response when response.errorCode() == 0 ->
+          // Stock also lists every topic that needed no election, without partitions.
+          print(
+              response.replicaElectionResults().stream()
+                  .filter(topic -> !topic.partitionResult().isEmpty())
+                  .toList());
+      case Record record -> printRecord(record);
+      case null, default -> String.valueOf(value);
+    };
+  }
+
+  private String printRecord(Record record) {
+    List<RecordComponent> components = List.of(record.getClass().getRecordComponents());
+    // Beside a top-level error, a response only repeats parts of its request.
+    List<RecordComponent> error =
+        components.stream()
+            .filter(component ->
+                record instanceof Response
+                    && component.getName().equals("errorCode")
+                    && !printComponent(record, component).equals("0"))
+            .toList();
+    return (error.isEmpty() ? components : error)
+        .stream()
+            .filter(component -> !omittedFields.contains(component.getName()))
+            .map(component -> component.getName() + "=" + printComponent(record, component))
+            .collect(Collectors.joining(", ", record.getClass().getSimpleName() + "(", ")"));
+  }
+
+  private String printComponent(Record record, RecordComponent component) {
+    try {
+      Object value = component.getAccessor().invoke(record);
+      // Stock writes the ELR in hash order.
+      if (value instanceof int[] brokerIds
+          && component.getName().equals("eligibleLeaderReplicas")) {
+        return print(IntStream.of(brokerIds).sorted().toArray());
+      }
+      // These directories are parallel to the replicas, so their order matters.
+      return record instanceof PartitionRecord && value instanceof List<?> directories
+          ? directories.stream().map(this::print).toList().toString()
+          : print(value);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("Cannot read " + component, e);
+    }
+  }
+}
