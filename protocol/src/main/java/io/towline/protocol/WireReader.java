@@ -13,6 +13,7 @@ public final class WireReader {
   private final byte[] bytes;
   private int position;
   private int limit;
+  private int remainingElementCount = Integer.MAX_VALUE;
 
   /**
    * Reads the remaining bytes of {@code buffer} without changing its position. A direct or
@@ -95,8 +96,23 @@ public final class WireReader {
     return checkLength(compact ? readUnsignedVarint() - 1 : readInt());
   }
 
-  /** Returns a list capacity for {@code count} elements that the remaining input pays for. */
+  /**
+   * Limits the total size of the lists that are read from now on. An element of two bytes decodes
+   * to objects many times as large, so the size of the input alone does not bound the heap.
+   */
+  public WireReader limitElementCount(int maxCount) {
+    remainingElementCount = maxCount;
+    return this;
+  }
+
+  /** Counts a list's elements, and returns a capacity that the remaining input pays for. */
   public int limitCapacity(int count) {
+    if (count > remainingElementCount) {
+      throw new MalformedInputException(
+          "A list has count=%d, but only %d more elements are allowed"
+              .formatted(count, remainingElementCount));
+    }
+    remainingElementCount -= count;
     return Math.min(count, remaining() / Long.BYTES);
   }
 

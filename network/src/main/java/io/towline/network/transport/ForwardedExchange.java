@@ -53,7 +53,7 @@ final class ForwardedExchange<Q extends Request<R>, R extends Response>
     Runnable dispatch;
     try {
       Caller caller = Envelopes.readCaller(envelope.request(), envelope.caller().authorizer());
-      var reader = new WireReader(ByteBuffer.wrap(envelope.request().requestData()));
+      WireReader reader = createReader(ByteBuffer.wrap(envelope.request().requestData()));
       RequestHeader header = RequestHeader.read(reader);
       Route<?, ?> route = routes.apply(header.apiKey());
       if (route == null || !Envelopes.isForwardable(route.api().key())) {

@@ -7,12 +7,16 @@ import io.towline.protocol.ApiKey;
 import io.towline.protocol.Request;
 import io.towline.protocol.RequestHeader;
 import io.towline.protocol.Response;
+import io.towline.protocol.WireReader;
 import io.towline.protocol.WireWriter;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** The decoded request that direct and forwarded exchanges have in common. */
 abstract class ReceivedRequest<Q extends Request<R>, R extends Response> implements Exchange<Q, R> {
+  /** Enough to name every topic or partition of a large cluster in one request. */
+  private static final int MAX_LIST_ELEMENTS = 500_000;
+
   private final Api<Q, R> api;
   private final RequestHeader header;
   private final Q request;
@@ -25,6 +29,10 @@ abstract class ReceivedRequest<Q extends Request<R>, R extends Response> impleme
     this.request = request;
     this.frame = frame;
     this.caller = caller;
+  }
+
+  static WireReader createReader(ByteBuffer frame) {
+    return new WireReader(frame).limitElementCount(MAX_LIST_ELEMENTS);
   }
 
   /** Writes the response header and, unless it is null, {@code response}. */

@@ -300,7 +300,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
     if (identity.consumeUnframedToken(frame)) {
       return;
     }
-    var reader = new WireReader(frame);
+    WireReader reader = ReceivedRequest.createReader(frame);
     RequestHeader header = RequestHeader.read(reader);
     Route<?, ?> route = listener.routes().apply(header.apiKey());
     if (route == null) {

@@ -11,6 +11,7 @@ import io.towline.network.ConnectionException.Reason;
 import io.towline.network.Exchange;
 import io.towline.network.RequestSender;
 import io.towline.protocol.ApiKey;
+import io.towline.protocol.Uuid;
 import io.towline.protocol.message.client.DescribeClusterRequest;
 import io.towline.protocol.message.client.DescribeClusterRequestBuilder;
 import io.towline.protocol.message.client.MetadataRequest;
@@ -21,6 +22,7 @@ import io.towline.protocol.message.data.ProduceRequestBuilder;
 import io.towline.protocol.message.data.ProduceResponse;
 import io.towline.protocol.message.data.ProduceResponseBuilder;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -104,6 +106,20 @@ final class ServerTest {
       assertThat(broken.isClosedByServer()).isTrue();
       assertThat(healthy.send(DESCRIBE, 2).clusterId()).isEqualTo("User:ANONYMOUS");
       assertThat(node.network.getStatus().malformedRequestCount()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void refusesASmallRequestThatWouldDecodeToMillionsOfObjects() throws Exception {
+    try (var node = new TestNode(Map.of())) {
+      var requests = node.collect(MetadataRequest.class);
+      try (var client = new RawClient(node.start().port)) {
+        var topics = Collections.nCopies(500_001, new MetadataRequest.Topic(Uuid.ZERO, ""));
+        client.write(
+            RawClient.encode(new MetadataRequestBuilder().setTopics(topics).build(), 1, 0));
+        assertThat(client.isClosedByServer()).isTrue();
+        assertThat(requests).isEmpty();
+      }
     }
   }
 
