@@ -152,6 +152,13 @@ public final class QuorumSettings {
           64 << 10,
           "The log bytes that a leader has on the network to observers at once. It should exceed the link's bandwidth times the round trip to the brokers; any excess delays commits during a burst.");
 
+  public static final Setting<Integer> OBSERVER_REPLY_RATE =
+      Setting.defineInt(
+          "towline.quorum.observer.replies.per.second",
+          20_000,
+          1000,
+          "The sustained rate at which each fan-out thread answers observers. Above it, commits share replies, which saves processor time and delays propagation by a few milliseconds.");
+
   public static final Setting<Path> WITNESS_DIR =
       Setting.defineString(
               "towline.witness.dir",

@@ -32,11 +32,11 @@ final class CatchUpLoop {
   private record Entry(Exchange<?, ?> exchange, ObserverSession session, Transfer transfer) {}
 
   private final EventLoop eventLoop;
-  private final LinkBudget budget;
+  private final SendBudget budget;
   private final ArrayDeque<Entry> queue = new ArrayDeque<>();
   private boolean isRetryScheduled;
 
-  CatchUpLoop(EventLoop eventLoop, LinkBudget budget) {
+  CatchUpLoop(EventLoop eventLoop, SendBudget budget) {
     this.eventLoop = eventLoop;
     this.budget = budget;
   }
@@ -68,7 +68,7 @@ final class CatchUpLoop {
     }
     if (!queue.isEmpty() && !isRetryScheduled) {
       isRetryScheduled = true;
-      var _ = eventLoop.schedule(this::retry, LinkBudget.RETRY_MS, TimeUnit.MILLISECONDS);
+      var _ = eventLoop.schedule(this::retry, SendBudget.RETRY_MS, TimeUnit.MILLISECONDS);
     }
   }
 

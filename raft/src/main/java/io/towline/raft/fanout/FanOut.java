@@ -54,7 +54,7 @@ public final class FanOut {
   private final ObserverRegistry registry;
   private final SharedWindow window = new SharedWindow();
   private final List<ObserverLoop> loops = new ArrayList<>();
-  private final ObserverSessions sessions = new ObserverSessions(loops);
+  private final ObserverSessions sessions;
   private final CatchUpLoop catchUpLoop;
   private volatile QuorumView view;
 
@@ -75,10 +75,11 @@ public final class FanOut {
     this.directory = directory;
     this.registry = registry;
     long inFlightBytes = config.get(QuorumSettings.OBSERVER_IN_FLIGHT_BYTES);
+    int replyRate = config.get(QuorumSettings.OBSERVER_REPLY_RATE);
     catchUpLoop =
         new CatchUpLoop(
             network.createEventLoops("raft-catch-up", 1).next(),
-            new LinkBudget(inFlightBytes / CATCH_UP_BUDGET_DIVISOR));
+            new SendBudget(inFlightBytes / CATCH_UP_BUDGET_DIVISOR, replyRate));
     var responder =
         new FetchResponder(fetchPolicy, () -> view, voterPath, window, catchUpLoop, directory);
     int threadCount =
@@ -87,11 +88,14 @@ public final class FanOut {
             .orElse(
                 Math.clamp(
                     Runtime.getRuntime().availableProcessors() / 3, 1, MAX_DEFAULT_THREAD_COUNT));
+    sessions = new ObserverSessions(threadCount);
     EventLoopGroup eventLoops = network.createEventLoops("raft-fan-out", threadCount);
     for (int index = 0; index < threadCount; index++) {
       loops.add(
           new ObserverLoop(
-              eventLoops.next(), responder, new LinkBudget(inFlightBytes / threadCount)));
+              eventLoops.next(),
+              responder,
+              new SendBudget(inFlightBytes / threadCount, replyRate)));
     }
     long periodMs = ObserverSessions.STALL_TIMEOUT_MS / 2;
     var _ =
@@ -147,8 +151,9 @@ public final class FanOut {
           System.currentTimeMillis());
       session.fetchOffset = isOnDisk ? -1 : call.fetchOffset();
     }
-    exchange.connection().moveTo(isOnDisk ? catchUpLoop.eventLoop() : session.loop.eventLoop());
-    session.loop.submit(
+    ObserverLoop loop = loops.get(session.loopIndex);
+    exchange.connection().moveTo(isOnDisk ? catchUpLoop.eventLoop() : loop.eventLoop());
+    loop.submit(
         new PendingFetch(exchange, call, session, MonotonicClock.getMs() + call.maxWaitMs()));
   }
 

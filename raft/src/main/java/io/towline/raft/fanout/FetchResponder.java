@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Carries out {@link FetchPolicy}'s decisions, with bytes from the shared window, heap or disk. */
 final class FetchResponder implements ObserverLoop.Responder {
+  /** Copying less than this is cheaper than a reference count and a gathering write. */
+  private static final int MIN_SHARED_BYTES = 4096;
+
   private final FetchPolicy policy;
   private final Supplier<QuorumView> views;
   private final FanOut.VoterPath voterPath;
@@ -39,7 +42,7 @@ final class FetchResponder implements ObserverLoop.Responder {
 
   @Override
   public ObserverLoop.Outcome tryAnswer(
-      PendingFetch fetch, boolean canWait, @Nullable LinkBudget budget) {
+      PendingFetch fetch, boolean canWait, @Nullable SendBudget budget) {
     // One view decides and fills the whole reply, so it is consistent with one state.
     QuorumView view = views.get();
     if (FetchPolicy.isVoter(view, fetch.call().replicaKey())) {
@@ -87,12 +90,14 @@ final class FetchResponder implements ObserverLoop.Responder {
     return batches.remaining();
   }
 
-  private void sendFromTail(PendingFetch fetch, QuorumView view, long toOffset, LinkBudget budget) {
+  private void sendFromTail(PendingFetch fetch, QuorumView view, long toOffset, SendBudget budget) {
     long fromOffset = fetch.call().fetchOffset();
     int maxBytes = policy.getReadBytes(fetch.call());
     LogTail tail = view.log().tail();
-    SharedWindow.Slice slice =
-        toOffset <= view.highWatermark() ? window.read(tail, fromOffset, toOffset, maxBytes) : null;
+    boolean isShared =
+        toOffset <= view.highWatermark()
+            && tail.getSizeBytes(fromOffset, toOffset) >= MIN_SHARED_BYTES;
+    SharedWindow.Slice slice = isShared ? window.read(tail, fromOffset, toOffset, maxBytes) : null;
     ByteBuffer batches =
         slice == null ? tail.read(fromOffset, toOffset, maxBytes) : slice.batches();
     if (slice != null) {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The waiting fetches of one fan-out thread: parked ones wait for records, and throttled ones for
- * the link. Only {@link #wake} and {@link #submit} are thread-safe.
+ * the {@link SendBudget}. Only {@link #wake} and {@link #submit} are thread-safe.
  */
 final class ObserverLoop {
   /** Answers fetches from the current view. */
@@ -21,11 +21,11 @@ final class ObserverLoop {
      * Answers {@code fetch} if it can.
      *
      * @param canWait false once the fetch must not stay parked
-     * @param budget counts the records that are sent; null if the link has no capacity for any
+     * @param budget counts the records that are sent; null if it has no capacity for any
      */
-    Outcome tryAnswer(PendingFetch fetch, boolean canWait, @Nullable LinkBudget budget);
+    Outcome tryAnswer(PendingFetch fetch, boolean canWait, @Nullable SendBudget budget);
 
-    /** Answers without the records that the link had no capacity for. */
+    /** Answers without the records that the budget had no capacity for. */
     void answerWithoutRecords(PendingFetch fetch);
   }
 
@@ -44,7 +44,7 @@ final class ObserverLoop {
 
   private final EventLoop eventLoop;
   private final Responder responder;
-  private final LinkBudget budget;
+  private final SendBudget budget;
   private final AtomicBoolean isWakeQueued = new AtomicBoolean();
   private final ArrayDeque<PendingFetch> parkedFetches = new ArrayDeque<>();
 
@@ -55,7 +55,7 @@ final class ObserverLoop {
   private long timerDeadlineMs = Long.MAX_VALUE;
   private boolean isRetryScheduled;
 
-  ObserverLoop(EventLoop eventLoop, Responder responder, LinkBudget budget) {
+  ObserverLoop(EventLoop eventLoop, Responder responder, SendBudget budget) {
     this.eventLoop = eventLoop;
     this.responder = responder;
     this.budget = budget;
@@ -123,7 +123,7 @@ final class ObserverLoop {
       isRetryScheduled = true;
       var _ =
           eventLoop.schedule(
-              this::retryThrottledFetches, LinkBudget.RETRY_MS, TimeUnit.MILLISECONDS);
+              this::retryThrottledFetches, SendBudget.RETRY_MS, TimeUnit.MILLISECONDS);
     }
   }
 

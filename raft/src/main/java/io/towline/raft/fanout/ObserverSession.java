@@ -8,7 +8,9 @@ final class ObserverSession {
   static final long NEVER = Long.MAX_VALUE;
 
   final Connection connection;
-  final ObserverLoop loop;
+
+  /** The fan-out thread that serves the observer while it follows the tail. */
+  final int loopIndex;
 
   /** A new request shows that the previous reply has arrived. */
   final AtomicInteger requestCount = new AtomicInteger();
@@ -22,8 +24,8 @@ final class ObserverSession {
   /** When the last Fetch was answered; {@link #NEVER} while it is pending. */
   volatile long answeredMs = NEVER;
 
-  ObserverSession(Connection connection, ObserverLoop loop) {
+  ObserverSession(Connection connection, int loopIndex) {
     this.connection = connection;
-    this.loop = loop;
+    this.loopIndex = loopIndex;
   }
 }

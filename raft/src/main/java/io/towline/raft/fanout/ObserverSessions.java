@@ -23,12 +23,12 @@ final class ObserverSessions {
   /** An unread reply holds its buffer. Observers give up on a request after 2 s by default. */
   static final long STALL_TIMEOUT_MS = 30_000;
 
-  private final List<ObserverLoop> loops;
+  private final int loopCount;
   private final AtomicInteger nextLoopIndex = new AtomicInteger();
   private final List<ObserverSession> sessions = new CopyOnWriteArrayList<>();
 
-  ObserverSessions(List<ObserverLoop> loops) {
-    this.loops = loops;
+  ObserverSessions(int loopCount) {
+    this.loopCount = loopCount;
   }
 
   /** Counts a request on {@code connection}, and returns its session. */
@@ -76,8 +76,7 @@ final class ObserverSessions {
 
   private ObserverSession createSession(Connection connection) {
     var session =
-        new ObserverSession(
-            connection, loops.get(Math.floorMod(nextLoopIndex.getAndIncrement(), loops.size())));
+        new ObserverSession(connection, Math.floorMod(nextLoopIndex.getAndIncrement(), loopCount));
     connection.attributes().attr(SESSION).set(session);
     sessions.add(session);
     connection.addCloseListener(() -> sessions.remove(session));

@@ -43,14 +43,16 @@ final class SharedWindow {
    * are too old, too large or not aligned to {@code fromOffset}.
    */
   synchronized @Nullable Slice read(LogTail tail, long fromOffset, long toOffset, int maxBytes) {
-    if (batchCount == 0
-        || (offsets[batchCount] < toOffset && !tail.contains(offsets[batchCount]))) {
+    long endOffset = offsets[batchCount];
+    boolean hasGap =
+        endOffset < fromOffset
+            && (!tail.contains(endOffset)
+                || tail.getSizeBytes(endOffset, fromOffset) > OVERLAP_BYTES);
+    if (batchCount == 0 || hasGap) {
       restartAt(fromOffset);
     }
     while (offsets[batchCount] < toOffset) {
-      for (RecordBatch batch : RecordBatch.split(tail.read(offsets[batchCount], toOffset, 1))) {
-        append(batch);
-      }
+      append(RecordBatch.wrap(tail.read(offsets[batchCount], toOffset, 0)));
     }
     int first = Arrays.binarySearch(offsets, 0, batchCount, fromOffset);
     if (first < 0) {

@@ -3,13 +3,15 @@ package io.towline.raft.fanout;
 import java.util.ArrayDeque;
 
 /**
- * Bounds the reply bytes that one thread has on the network, so that the queue at the leader's link
- * stays short for voters and heartbeats.
+ * Decides when one thread may send its next reply with records. A delayed reply carries whatever
+ * commits in the meantime, so both limits turn many small replies into few large ones.
  *
- * <p>A reply stops counting when TCP has delivered it, not when the observer has processed it, so
- * slow brokers do not look like a slow link. See journal/observer-fan-out.md.
+ * <p>The limit on the reply rate leaves the processors to commits when those are frequent. The
+ * limit on bytes in flight keeps the queue at the leader's link short for voters. A reply stops
+ * counting when TCP has delivered it, not when the observer has processed it, so slow brokers do
+ * not look like a slow link. See journal/observer-fan-out.md.
  */
-final class LinkBudget {
+final class SendBudget {
   /** How soon a thread that found the budget exhausted should look again. */
   static final long RETRY_MS = 1;
 
@@ -21,19 +23,30 @@ final class LinkBudget {
 
   private static final int MIN_COUNTED_BYTES = 2048;
 
+  /** Unused rate is saved up for this long, so that a short run of commits is not delayed. */
+  private static final long MAX_CREDIT_MS = 50;
+
+  private static final double MS_PER_SECOND = 1000;
+
   private record Transfer(
       ObserverSession session, int requestCount, int sizeBytes, long deadlineMs) {}
 
   private final long limitBytes;
   private final ArrayDeque<Transfer> transfers = new ArrayDeque<>();
+  private final double replyIntervalMs;
   private long inFlightBytes;
+  private double nextReplyMs = Double.NEGATIVE_INFINITY;
 
-  LinkBudget(long limitBytes) {
+  SendBudget(long limitBytes, int repliesPerSecond) {
     this.limitBytes = limitBytes;
+    replyIntervalMs = MS_PER_SECOND / repliesPerSecond;
   }
 
   /** Returns whether another reply, of any size, may be sent. */
   boolean hasCapacity(long nowMs) {
+    if (nextReplyMs > (double) nowMs) {
+      return false;
+    }
     for (int count = transfers.size(); count > 0 && inFlightBytes >= limitBytes; count--) {
       Transfer transfer = transfers.removeFirst();
       if (isFinished(transfer, nowMs)) {
@@ -47,6 +60,7 @@ final class LinkBudget {
 
   /** Counts a reply that is about to be sent. */
   void addTransfer(ObserverSession session, int sizeBytes, long nowMs) {
+    nextReplyMs = Math.max(nextReplyMs, (double) (nowMs - MAX_CREDIT_MS)) + replyIntervalMs;
     if (sizeBytes >= MIN_COUNTED_BYTES) {
       transfers.addLast(
           new Transfer(

@@ -1,0 +1,83 @@
+package io.towline.raft.fanout;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.channel.EventLoop;
+import io.netty.util.AttributeMap;
+import io.netty.util.DefaultAttributeMap;
+import io.towline.network.Connection;
+import org.junit.jupiter.api.Test;
+
+class SendBudgetTest {
+  /** A connection whose TCP state the test sets. */
+  private static final class FakeConnection implements Connection {
+    long unacknowledgedBytes = 100_000;
+
+    @Override
+    public long getUnacknowledgedBytes() {
+      return unacknowledgedBytes;
+    }
+
+    @Override
+    public AttributeMap attributes() {
+      return new DefaultAttributeMap();
+    }
+
+    @Override
+    public boolean isOpen() {
+      return true;
+    }
+
+    @Override
+    public void addCloseListener(Runnable listener) {}
+
+    @Override
+    public void moveTo(EventLoop eventLoop) {}
+
+    @Override
+    public void throttle(int durationMs) {}
+
+    @Override
+    public void close() {}
+  }
+
+  private final FakeConnection connection = new FakeConnection();
+  private final ObserverSession session = new ObserverSession(connection, 0);
+  private final SendBudget budget = new SendBudget(100_000, 1000);
+
+  @Test
+  void bytesCountUntilTcpHasDeliveredThem() {
+    budget.addTransfer(session, 100_000, 0);
+    assertThat(budget.hasCapacity(1)).isFalse();
+    connection.unacknowledgedBytes = 1448;
+    assertThat(budget.hasCapacity(1)).isTrue();
+  }
+
+  @Test
+  void nextRequestProvesDelivery() {
+    budget.addTransfer(session, 100_000, 0);
+    session.requestCount.incrementAndGet();
+    assertThat(budget.hasCapacity(1)).isTrue();
+  }
+
+  @Test
+  void unreachableObserverHoldsBudgetOnlyUntilTimeout() {
+    budget.addTransfer(session, 100_000, 0);
+    assertThat(budget.hasCapacity(199)).isFalse();
+    assertThat(budget.hasCapacity(200)).isTrue();
+  }
+
+  @Test
+  void allowsShortRunOfRepliesAndThenSustainedRate() {
+    assertThat(sendSmallReplies(10_000)).isEqualTo(51);
+    assertThat(sendSmallReplies(10_007)).isEqualTo(7);
+  }
+
+  private int sendSmallReplies(long nowMs) {
+    int count = 0;
+    for (; budget.hasCapacity(nowMs); count++) {
+      budget.addTransfer(session, 100, nowMs);
+    }
+    return count;
+  }
+}
