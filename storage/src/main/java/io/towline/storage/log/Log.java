@@ -265,7 +265,12 @@ public sealed class Log implements Closeable permits PartitionLog {
       Segment last;
       int writtenBytes;
       synchronized (this) {
-        last = segments.getLast();
+        // A segment that was rolled after the last flush has no file yet.
+        last =
+            segments.copySegments().reversed().stream()
+                .filter(segment -> segment.fileBytes >= 0)
+                .findFirst()
+                .orElse(segments.getLast());
         writtenBytes = last.pendingTruncation == Segment.NO_TRUNCATION ? last.writtenBytes : -1;
       }
       if (failure == null && writtenBytes >= 0) {

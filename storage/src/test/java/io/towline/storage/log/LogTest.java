@@ -72,6 +72,18 @@ class LogTest {
   }
 
   @Test
+  void removesPreallocatedSpaceWhenClosedAfterARoll() throws IOException {
+    long batchBytes;
+    try (Log log = TestLogs.openLog(directory)) {
+      TestLogs.append(log, 0, "a=1");
+      batchBytes = log.getSizeBytes();
+      log.flush();
+      log.roll();
+    }
+    assertThat(directory.resolve(FIRST_SEGMENT)).hasSize(batchBytes);
+  }
+
+  @Test
   void refusesAnOverlappingOrIncompleteAppendWhole() throws IOException {
     try (Log log = TestLogs.openLog(directory)) {
       TestLogs.append(log, 0, "a=1");
