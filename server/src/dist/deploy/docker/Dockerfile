@@ -5,6 +5,8 @@ COPY bin /opt/towline/bin
 COPY lib /opt/towline/lib
 COPY libexec /opt/towline/libexec
 ENV PATH=/opt/towline/bin:$PATH
+# Writes the class cache that shortens start-up.
+RUN towline train
 USER 10001
 WORKDIR /var/lib/towline
 ENTRYPOINT ["towline"]

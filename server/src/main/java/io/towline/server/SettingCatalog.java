@@ -42,7 +42,7 @@ import java.util.stream.Stream;
 
 /** Every key that Towline reads, and the check of a properties file against them. */
 public final class SettingCatalog {
-  private static final String OWN_PREFIX = "towline.";
+  private static final String OWN_PREFIX = "towline";
 
   /** The classes that declare settings, by section of the reference. */
   private static final List<Map.Entry<String, List<Class<?>>>> DECLARATIONS =

@@ -24,6 +24,7 @@ import picocli.CommandLine.Command;
     scope = CommandLine.ScopeType.INHERIT,
     usageHelpWidth = 100,
     versionProvider = Main.class,
+    footer = {"", "Example:", "  towline up"},
     subcommands = {
       UpCommand.class,
       DemoCommand.class,

@@ -7,6 +7,6 @@ import picocli.CommandLine.Command;
 @Command(
     name = "quorum",
     description = "Checks and changes the controller quorum.",
-    subcommands = {SafeToStopCommand.class},
+    subcommands = {SafeToStopCommand.class, TransferCommand.class},
     footer = {"", "Example:", "  towline quorum safe-to-stop 1"})
 final class QuorumCommand {}

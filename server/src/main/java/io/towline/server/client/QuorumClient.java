@@ -7,6 +7,7 @@ import io.towline.protocol.message.fetch.FetchRequestBuilder;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.message.quorum.DescribeQuorumRequest;
 import io.towline.protocol.message.quorum.DescribeQuorumResponse;
+import io.towline.protocol.message.quorum.Listener;
 import io.towline.raft.LogPosition;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds and queries the leader of a controller quorum, without joining it as a replica. */
 public final class QuorumClient implements AutoCloseable {
-  static final String METADATA_TOPIC = "__cluster_metadata";
+  public static final String METADATA_TOPIC = "__cluster_metadata";
   static final int MAX_RESPONSE_BYTES = 8 << 20;
   private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(5);
 
@@ -36,6 +37,28 @@ public final class QuorumClient implements AutoCloseable {
       Leader leader,
       DescribeQuorumResponse.Partition partition,
       List<DescribeQuorumResponse.Node> nodes) {
+    /** Returns a voter's address on the listener through which the leader was reached. */
+    public InetSocketAddress getAddress(int voterId) {
+      String listenerName =
+          getListeners(leader.id())
+              .filter(listener -> listener.port() == leader.address().getPort())
+              .map(Listener::name)
+              .findFirst()
+              .orElseThrow();
+      Listener listener =
+          getListeners(voterId)
+              .filter(candidate -> candidate.name().equals(listenerName))
+              .findFirst()
+              .orElseThrow();
+      return InetSocketAddress.createUnresolved(listener.host(), listener.port());
+    }
+
+    private Stream<Listener> getListeners(int nodeId) {
+      return nodes.stream()
+          .filter(node -> node.nodeId() == nodeId)
+          .flatMap(node -> node.listeners().stream());
+    }
+
     /** Returns the leader's own entry, whose fetch timestamp is its current time. */
     public DescribeQuorumResponse.ReplicaState getLeaderState() {
       return Stream.concat(partition.currentVoters().stream(), partition.observers().stream())

@@ -1,9 +1,14 @@
 package io.towline.server.inspect;
 
 import io.towline.metadata.MetadataImage;
+import io.towline.protocol.Uuid;
 import io.towline.raft.LogPosition;
 import io.towline.raft.disk.MetadataPaths;
+import io.towline.raft.disk.SnapshotReader;
+import io.towline.server.cli.CommandException;
 import io.towline.storage.disk.LocalDisk;
+import io.towline.storage.log.Log;
+import io.towline.storage.log.LogConfig;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -21,6 +26,9 @@ final class DirectoryChecks {
   private static final int SYNC_SIZE_BYTES = 4096;
   private static final double SLOW_SYNC_MS = 10;
 
+  private static final LogConfig READ_ONLY_CONFIG =
+      new LogConfig(Integer.MAX_VALUE, Long.MAX_VALUE, 0, 0);
+
   private DirectoryChecks() {}
 
   /** Replays the latest snapshot and the log after it, as start-up would. */
@@ -33,19 +41,26 @@ final class DirectoryChecks {
     List<LogPosition> snapshots = MetadataPaths.listSnapshots(LocalDisk.INSTANCE, directory);
     LogPosition start = snapshots.isEmpty() ? MetadataPaths.BOOTSTRAP_ID : snapshots.getLast();
     if (!snapshots.isEmpty()) {
-      BatchFiles.forEachBatch(
+      SnapshotReader.forEachBatch(
+          LocalDisk.INSTANCE,
           MetadataPaths.getSnapshotPath(directory, start),
           batch ->
               reader.handleSnapshotChunk(start, batch.toBuffer(), batch.baseOffset() == 0, false));
     }
-    for (Path segment : BatchFiles.listSegments(directory)) {
-      BatchFiles.forEachBatch(
-          segment,
-          batch -> {
-            if (batch.endOffset() > start.endOffset()) {
-              reader.handleCommit(batch.toBuffer(), batch.endOffset());
-            }
+    // A log changes no file before its first flush.
+    try (Log log =
+        Log.open(LocalDisk.INSTANCE, directory, Uuid.METADATA_TOPIC_ID, READ_ONLY_CONFIG, 0)) {
+      log.getDamage()
+          .ifPresent(damage -> {
+            throw new CommandException(
+                damage
+                    + ". A voter repairs this from its peers at start-up; see docs/recovery.md.");
           });
+      if (start.endOffset() < log.getEndOffset()) {
+        log.forEachBatch(
+            Math.max(start.endOffset(), log.getStartOffset()),
+            batch -> reader.handleCommit(batch, log.getEndOffset()));
+      }
     }
     return reader.getImage();
   }

@@ -12,11 +12,11 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 
 /** Replays whole snapshots and log batches into an image, for a tool. */
-final class ImageReader implements RaftListener {
+public final class ImageReader implements RaftListener {
   private MetadataImageBuilder builder = MetadataImage.EMPTY.toBuilder();
 
   /** Returns the committed metadata of a running quorum. */
-  static MetadataImage readRemote(QuorumClient quorum) throws IOException {
+  public static MetadataImage readRemote(QuorumClient quorum) throws IOException {
     var reader = new ImageReader();
     new RemoteLogReader(quorum, reader).readToHighWatermark();
     return reader.getImage();

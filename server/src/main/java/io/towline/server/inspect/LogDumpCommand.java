@@ -1,13 +1,19 @@
 package io.towline.server.inspect;
 
 import io.towline.config.ConfigException;
+import io.towline.protocol.MalformedInputException;
+import io.towline.protocol.record.RecordBatch;
+import io.towline.raft.disk.MetadataPaths;
+import io.towline.raft.disk.SnapshotReader;
 import io.towline.server.cli.CommandException;
 import io.towline.server.client.QuorumClient;
 import io.towline.server.client.RemoteLogReader;
 import io.towline.server.client.RequestException;
 import io.towline.server.client.Retry;
+import io.towline.storage.disk.LocalDisk;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -71,14 +77,41 @@ public final class LogDumpCommand implements Callable<Integer> {
   }
 
   private static void dumpPath(RecordPrinter printer, Path path) throws IOException {
-    List<Path> files = Files.isDirectory(path) ? BatchFiles.listSegments(path) : List.of(path);
-    if (files.isEmpty()) {
-      throw new CommandException(path + " has no metadata log segment.");
+    for (Path file : Files.isDirectory(path) ? listSegments(path) : List.of(path)) {
+      try {
+        if (file.toString().endsWith(".checkpoint")) {
+          SnapshotReader.forEachBatch(
+              LocalDisk.INSTANCE, file, batch -> printer.printBatch(batch, true));
+        } else if (file.toString().endsWith(".log")) {
+          // A running node's segment ends with an incomplete batch or preallocated space, which
+          // split leaves out.
+          for (RecordBatch batch :
+              RecordBatch.split(ByteBuffer.wrap(LocalDisk.INSTANCE.readAll(file)))) {
+            batch.ensureValid();
+            printer.printBatch(batch, false);
+          }
+        } else {
+          throw new ConfigException(
+              file + ": expected a directory, a .log file or a .checkpoint file");
+        }
+      } catch (MalformedInputException e) {
+        throw new CommandException(
+            "%s is damaged or not a metadata file: %s".formatted(file, e.getMessage()));
+      }
     }
-    for (Path file : files) {
-      BatchFiles.forEachBatch(
-          file, batch -> printer.printBatch(batch, file.toString().endsWith(".checkpoint")));
+  }
+
+  /** Returns the segments of a node's directory or of its partition directory, oldest first. */
+  private static List<Path> listSegments(Path directory) throws IOException {
+    Path nested = MetadataPaths.getPartitionDirectory(directory);
+    List<Path> segments =
+        LocalDisk.INSTANCE.list(Files.isDirectory(nested) ? nested : directory).stream()
+            .filter(file -> file.toString().endsWith(".log"))
+            .toList();
+    if (segments.isEmpty()) {
+      throw new CommandException(directory + " has no metadata log segment.");
     }
+    return segments;
   }
 
   private void dumpQuorum(RecordPrinter printer, PrintWriter output) throws IOException {

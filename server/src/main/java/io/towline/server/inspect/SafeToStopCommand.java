@@ -2,6 +2,7 @@ package io.towline.server.inspect;
 
 import io.towline.config.Config;
 import io.towline.config.ConfigException;
+import io.towline.config.NodeSettings;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.config.EffectiveConfigs;
 import io.towline.metadata.config.TopicConfigs;
@@ -92,7 +93,9 @@ public final class SafeToStopCommand implements Callable<Integer> {
   }
 
   private void requireSpareReplicas(MetadataImage image) throws RequestException {
-    var configs = new EffectiveConfigs(new Config("defaults", Map.of()));
+    var configs =
+        new EffectiveConfigs(
+            new Config("defaults", Map.of(NodeSettings.NODE_ID.name(), Integer.toString(nodeId))));
     List<String> names =
         image.getPartitionsOfBroker(nodeId).stream()
             .filter(entry ->

@@ -124,6 +124,7 @@ final class QuorumMetrics {
         LOADER + "CurrentMetadataVersion", "Value", (int) update.image().metadataVersion().level());
     var levels = new TreeMap<>(update.image().features().levels());
     levels.put(Feature.KRAFT.featureName(), kraftVersion);
+    levels.values().removeIf(level -> level == 0);
     levels.forEach((name, level) ->
         samples
             .addGauge("feature_level", "The finalized level of a feature.", level, "feature", name)

@@ -1,0 +1,97 @@
+# Prometheus alert rules. They assume one scrape job for each cluster.
+groups:
+  - name: towline
+    rules:
+      - alert: TowlineNoActiveController
+        expr: sum by (job) (towline_controller_active) != 1
+        for: 1m
+        labels:
+          severity: critical
+        annotations:
+          description: 'The quorum does not have exactly one active Towline controller. While a stock controller may lead, use ActiveControllerCount over both kinds instead.'
+      - alert: TowlineNodeNotReady
+        expr: towline_ready == 0
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          description: 'Node {{ $labels.node }} is not ready. Its /ready endpoint gives the reason.'
+      - alert: TowlineVoterRecovering
+        expr: towline_quorum_recovering == 1
+        for: 2m
+        labels:
+          severity: warning
+        annotations:
+          description: '{{ $labels.instance }} may have lost data and does not vote. Its log says what it waits for.'
+      - alert: TowlineFrequentElections
+        expr: changes(towline_quorum_epoch[15m]) > 3
+        labels:
+          severity: warning
+        annotations:
+          description: '{{ $labels.instance }} saw more than 3 elections in 15 minutes.'
+      - alert: TowlineOfflinePartitions
+        expr: max by (job) (towline_offline_partitions) > 0
+        for: 1m
+        labels:
+          severity: critical
+        annotations:
+          description: '{{ $value }} partitions have no leader.'
+      - alert: TowlineUnderMinIsr
+        expr: sum by (job) (towline_broker_under_min_isr_partitions) > 0
+        for: 1m
+        labels:
+          severity: critical
+        annotations:
+          description: '{{ $value }} partitions refuse acks=all writes.'
+      - alert: TowlineUnderReplicatedPartitions
+        expr: max by (job) (towline_under_replicated_partitions) > 0
+        for: 15m
+        labels:
+          severity: warning
+        annotations:
+          description: '{{ $value }} partitions have a replica outside the ISR.'
+      - alert: TowlineFencedBrokers
+        expr: max by (job) (towline_fenced_brokers) > 0
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          description: '{{ $value }} registered brokers are fenced.'
+      - alert: TowlineReplicaLagging
+        expr: towline_replica_lagging == 1
+        for: 2m
+        labels:
+          severity: warning
+        annotations:
+          description: 'The {{ $labels.role }} {{ $labels.replica }} is behind the metadata log.'
+      - alert: TowlineSlowMetadataDisk
+        expr: towline_quorum_sync_latency_seconds{quantile="0.99"} > 0.1
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          description: 'The 99th percentile of fdatasync on {{ $labels.instance }} is above 100 ms.'
+      - alert: TowlineControllerErrors
+        expr: increase(towline_controller_errors_total[10m]) > 0
+        labels:
+          severity: warning
+        annotations:
+          description: 'An operation failed unexpectedly on {{ $labels.instance }}. See its log.'
+      - alert: TowlineUncleanElection
+        expr: increase(towline_controller_unclean_elections_total[10m]) > 0
+        labels:
+          severity: critical
+        annotations:
+          description: 'A replica that may lack acknowledged records became a leader.'
+      - alert: TowlineOfflineDirectory
+        expr: towline_broker_offline_directories > 0
+        labels:
+          severity: critical
+        annotations:
+          description: 'A log directory of {{ $labels.instance }} has failed.'
+      - alert: TowlineCertificateExpiry
+        expr: towline_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels:
+          severity: warning
+        annotations:
+          description: 'The certificate of listener {{ $labels.listener }} on {{ $labels.instance }} expires within 14 days.'

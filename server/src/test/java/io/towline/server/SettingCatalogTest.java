@@ -1,0 +1,51 @@
+package io.towline.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.towline.config.Config;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SettingCatalogTest {
+  @ParameterizedTest
+  @CsvSource({
+    "towline.witnes.dir",
+    "Towline.witness.dir",
+    "towlin.witness.dir",
+    "towline.witness.directory",
+    "towline_witness_dir"
+  })
+  void suggestsTheKeyForAMisspelledOne(String key) {
+    assertThatThrownBy(() -> validate(key, "/w"))
+        .hasMessage(
+            "node.properties: " + key + "=/w: unknown key. Did you mean towline.witness.dir?");
+  }
+
+  @Test
+  void listsStockTuningKeysAsIgnored() {
+    assertThat(validate("num.io.threads", "8")).containsExactly("num.io.threads");
+    assertThat(validate("num.network.threads", "8")).containsExactly("num.network.threads");
+    assertThat(validate("listener.name.controller.ssl.keystore.location", "/k")).isEmpty();
+  }
+
+  @Test
+  void refusesAPolicyThatItCannotEnforce() {
+    assertThatThrownBy(() -> validate("create.topic.policy.class.name", "com.example.Policy"))
+        .hasMessage(
+            "node.properties: create.topic.policy.class.name=com.example.Policy: Towline does not support plug-in classes");
+  }
+
+  @Test
+  void refusesABadValueOfAKeyThatTheRoleDoesNotRead() {
+    assertThatThrownBy(() -> validate("num.partitions", "3 # three"))
+        .hasMessageStartingWith("node.properties: num.partitions=3 # three: expected an integer");
+  }
+
+  private static List<String> validate(String key, String value) {
+    return SettingCatalog.validate(new Config("node.properties", Map.of(key, value)));
+  }
+}

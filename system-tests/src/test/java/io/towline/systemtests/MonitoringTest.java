@@ -1,0 +1,170 @@
+package io.towline.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.tools.attach.VirtualMachine;
+import io.towline.testkit.Cluster;
+import io.towline.testkit.ClusterBuilder;
+import io.towline.testkit.Distribution;
+import io.towline.testkit.Node;
+import io.towline.testkit.Waits;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import javax.management.MBeanServerConnection;
+import javax.management.ObjectName;
+import javax.management.remote.JMXConnector;
+import javax.management.remote.JMXConnectorFactory;
+import javax.management.remote.JMXServiceURL;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Reads the HTTP endpoints and MBeans of running nodes. */
+class MonitoringTest {
+  private static final String CONTROLLER_BEAN = "kafka.controller:type=KafkaController,name=";
+
+  @TempDir Path directory;
+
+  @Test
+  void exportsEveryMetricThatTheAlertsAndTheDashboardUse() throws Exception {
+    try (Cluster cluster =
+        new ClusterBuilder(directory)
+            .addControllers(1, Distribution.TOWLINE)
+            .addBrokers(1, Distribution.TOWLINE)
+            .enableSecurity()
+            .start()) {
+      String metrics =
+          fetch(cluster.getNode(1), "/metrics").body()
+              + fetch(cluster.getNode(101), "/metrics").body();
+      Path files = Distribution.getRepositoryRoot().resolve("server/src/dist/monitoring");
+      List<String> usedNames =
+          Pattern.compile("towline_\\w+")
+              .matcher(
+                  Files.readString(files.resolve("alerts.yml"))
+                      + Files.readString(files.resolve("grafana-dashboard.json")))
+              .results()
+              .map(MatchResult::group)
+              .distinct()
+              .toList();
+      assertThat(usedNames)
+          .hasSizeGreaterThan(10)
+          .allSatisfy(name -> assertThat(metrics).containsPattern("(?m)^" + name + "[ {]"));
+      assertThat(metrics).contains("towline_active_brokers 1.0");
+      assertThat(fetch(cluster.getNode(1), "/status.json").body())
+          .contains("\"leaderId\":1", "\"id\":101");
+      assertThat(fetch(cluster.getNode(1), "/").body()).contains("<title>Towline</title>");
+    }
+  }
+
+  // adobe/koperator#310, strimzi-kafka-operator#12760
+  @Test
+  void isLiveButNotReadyWithoutAQuorum() throws Exception {
+    try (Cluster cluster =
+        new ClusterBuilder(directory).addControllers(3, Distribution.TOWLINE).format()) {
+      Node first = cluster.getNode(1);
+      first.start();
+      assertThat(
+              Waits.retryUntilSuccess("the node serves HTTP", () -> fetch(first, "/live"))
+                  .statusCode())
+          .isEqualTo(200);
+      assertThat(fetch(first, "/ready").statusCode()).isEqualTo(503);
+
+      cluster.getNode(2).start();
+      cluster.getNode(3).start();
+      cluster.waitUntil("the node is ready", () -> fetch(first, "/ready").statusCode() == 200);
+
+      cluster.getNode(2).kill();
+      cluster.getNode(3).kill();
+      cluster.waitUntil("the node is not ready", () -> fetch(first, "/ready").statusCode() == 503);
+      assertThat(fetch(first, "/live").statusCode()).isEqualTo(200);
+    }
+  }
+
+  // KAFKA-13137
+  @Test
+  void hasTheMBeansOfAStockControllerWithTheSameValues() throws Exception {
+    try (Cluster cluster =
+            new ClusterBuilder(directory)
+                .addControllers(1, Distribution.STOCK_4_4)
+                .addControllers(2, Distribution.TOWLINE)
+                .addBrokers(1, Distribution.TOWLINE)
+                .start();
+        JMXConnector stockConnector = connect(cluster.getNode(1));
+        JMXConnector towlineConnector = connect(cluster.getNode(2))) {
+      cluster.getAdmin().createTopics(List.of(new NewTopic("shipments", 5, (short) 1))).all().get();
+      cluster.getNode(101).terminate();
+      MBeanServerConnection stock = stockConnector.getMBeanServerConnection();
+      MBeanServerConnection towline = towlineConnector.getMBeanServerConnection();
+      for (MBeanServerConnection node : List.of(stock, towline)) {
+        var brokerState = new ObjectName(CONTROLLER_BEAN + "BrokerRegistrationState,broker=101");
+        cluster.waitUntil(
+            "the broker is fenced",
+            () ->
+                node.isRegistered(brokerState)
+                    && node.getAttribute(brokerState, "Value").equals(10));
+        Map.of(
+                "GlobalTopicCount",
+                1,
+                "GlobalPartitionCount",
+                5,
+                "OfflinePartitionsCount",
+                5,
+                "FencedBrokerCount",
+                1,
+                "ActiveBrokerCount",
+                0,
+                "PreferredReplicaImbalanceCount",
+                5)
+            .forEach((name, value) ->
+                cluster.waitUntil(
+                    name + " is " + value,
+                    () ->
+                        node.getAttribute(new ObjectName(CONTROLLER_BEAN + name), "Value")
+                            .equals(value)));
+      }
+      // Only the leader has the heartbeat MBeans.
+      assertThat(towline.queryNames(new ObjectName("kafka.controller:*"), null))
+          .containsAll(
+              stock.queryNames(new ObjectName("kafka.controller:*"), null).stream()
+                  .filter(name -> !name.toString().contains("TimeSinceLastHeartbeat"))
+                  .toList());
+      for (ObjectName name : towline.queryNames(new ObjectName("kafka.server:*"), null)) {
+        for (var attribute : towline.getMBeanInfo(name).getAttributes()) {
+          if (!attribute.getName().equals("number-of-observers")) {
+            assertThat(stock.getAttribute(name, attribute.getName()))
+                .as("%s %s", name, attribute.getName())
+                .isNotNull();
+          }
+        }
+      }
+    }
+  }
+
+  @SuppressWarnings("BanJNDI") // The address is that of a process which this test started.
+  private static JMXConnector connect(Node node) throws Exception {
+    VirtualMachine machine = VirtualMachine.attach(Long.toString(node.getPid()));
+    try {
+      return JMXConnectorFactory.connect(new JMXServiceURL(machine.startLocalManagementAgent()));
+    } finally {
+      machine.detach();
+    }
+  }
+
+  private static HttpResponse<String> fetch(Node node, String path)
+      throws IOException, InterruptedException {
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      return client.send(
+          HttpRequest.newBuilder(URI.create("http://" + node.getHttpAddress() + path)).build(),
+          HttpResponse.BodyHandlers.ofString());
+    }
+  }
+}

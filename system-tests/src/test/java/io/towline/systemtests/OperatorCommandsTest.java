@@ -1,0 +1,162 @@
+package io.towline.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.towline.testkit.ChildProcess;
+import io.towline.testkit.Cluster;
+import io.towline.testkit.ClusterBuilder;
+import io.towline.testkit.Distribution;
+import io.towline.testkit.Node;
+import io.towline.testkit.Security;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Properties;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the inspection and leadership commands against a mixed quorum with TLS, SASL and ACLs. */
+class OperatorCommandsTest {
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  @TempDir Path directory;
+  private Cluster cluster;
+
+  @Test
+  void inspectsAndSteersASecuredMixedQuorum() throws Exception {
+    try (Cluster started =
+        new ClusterBuilder(directory)
+            .addControllers(2, Distribution.STOCK_4_4)
+            .addControllers(1, Distribution.TOWLINE)
+            .addBrokers(3, Distribution.TOWLINE)
+            .enableSecurity()
+            .addFormatArguments("--add-scram", "SCRAM-SHA-256=[name=auditor,password=secret]")
+            .start()) {
+      cluster = started;
+      cluster.getAdmin().createTopics(List.of(new NewTopic("shipments", 4, (short) 3))).all().get();
+      checkStatus();
+      checkLogDump();
+      checkPreflight();
+      checkTransfer();
+      checkSafeToStop();
+      assertThat(cluster.findStockFaults()).isEmpty();
+    }
+  }
+
+  private void checkStatus() throws IOException {
+    cluster.waitUntil(
+        "status shows each voter's kind",
+        () ->
+            readStatus()
+                .get("voters")
+                .findValuesAsText("kind")
+                .equals(List.of("stock", "stock", "towline")));
+    JsonNode status = readStatus();
+    assertThat(status.get("brokers").findValuesAsText("state"))
+        .containsExactly("active", "active", "active");
+    assertThat(status.at("/partitions/total").asInt()).isEqualTo(4);
+
+    var clientProperties = new Properties();
+    clientProperties.putAll(cluster.buildSecurityProperties(Security.NODE_USER));
+    Path clientFile = directory.resolve("client.properties");
+    try (OutputStream output = Files.newOutputStream(clientFile)) {
+      clientProperties.store(output, null);
+    }
+    String address = cluster.getNode(1).getAddress();
+    assertThat(
+            run(
+                    "status",
+                    "--bootstrap-controller",
+                    address,
+                    "--command-config",
+                    clientFile.toString())
+                .requireSuccess())
+        .contains("Brokers: 3 registered", "Partitions: 4 in 1 topics, 0 offline");
+    assertThat(run("status", "--bootstrap-controller", address).exitStatus())
+        .as("without credentials")
+        .isEqualTo(1);
+  }
+
+  private void checkLogDump() throws IOException {
+    String fromQuorum = runAsNode("log", "dump").requireSuccess();
+    String fromLockedDirectory =
+        run("log", "dump", cluster.findLeader().getDataDirectory().toString()).requireSuccess();
+    assertThat(fromLockedDirectory).startsWith(fromQuorum);
+    var records = new HashMap<String, JsonNode>();
+    for (String line : fromQuorum.lines().toList()) {
+      records.put(JSON.readTree(line).get("type").asText(), JSON.readTree(line).get("data"));
+    }
+    assertThat(records.get("TopicRecord").get("name").asText()).isEqualTo("shipments");
+    assertThat(records.get("UserScramCredentialRecord").get("storedKey").asText())
+        .isEqualTo("[hidden]");
+  }
+
+  private void checkPreflight() throws IOException {
+    Path configFile = cluster.getNode(1).getConfigFile();
+    assertThat(run("preflight", configFile.toString()).requireSuccess())
+        .contains("3 brokers, 1 topics, 4 partitions", "fdatasync", "leads epoch", "0 failures");
+
+    Path otherNodeFile =
+        Files.writeString(
+            directory.resolve("wrong-node.properties"),
+            Files.readString(configFile) + "\nnode.id=2\n");
+    ChildProcess.Result result = run("preflight", otherNodeFile.toString());
+    assertThat(result.exitStatus()).isEqualTo(1);
+    assertThat(result.output()).contains("FAIL", "is formatted for node.id=1");
+  }
+
+  private void checkTransfer() {
+    for (int targetId : List.of(3, 1, 3, 2)) {
+      cluster.waitUntilCaughtUp();
+      runAsNode("quorum", "transfer", Integer.toString(targetId)).requireSuccess();
+      assertThat(cluster.findLeader().getId()).isEqualTo(targetId);
+    }
+    cluster.waitUntilCaughtUp();
+    assertThat(runAsNode("quorum", "transfer", "1").output()).contains("both run stock Kafka");
+  }
+
+  private void checkSafeToStop() {
+    assertThat(runAsNode("quorum", "safe-to-stop", "2").exitStatus()).isZero();
+    assertThat(runAsNode("quorum", "safe-to-stop", "102").exitStatus()).isZero();
+    assertThat(runAsNode("quorum", "safe-to-stop", "7").exitStatus())
+        .as("an unknown node")
+        .isEqualTo(2);
+
+    cluster.getNode(1).kill();
+    assertThat(runAsNode("quorum", "safe-to-stop", "3").exitStatus())
+        .as("right after another voter died")
+        .isEqualTo(1);
+    assertThat(runAsNode("quorum", "safe-to-stop", "1").exitStatus()).as("the dead voter").isZero();
+
+    cluster.getNode(101).terminate();
+    cluster.waitUntil(
+        "status shows the stopped broker",
+        () -> readStatus().at("/partitions/underReplicated").asInt() == 4);
+    ChildProcess.Result result = runAsNode("quorum", "safe-to-stop", "102");
+    assertThat(result.exitStatus()).isEqualTo(1);
+    assertThat(result.output()).contains("4 partitions would refuse acks=all");
+  }
+
+  private JsonNode readStatus() throws IOException {
+    return JSON.readTree(runAsNode("status", "--json").requireSuccess());
+  }
+
+  private ChildProcess.Result runAsNode(String tool, String... arguments) {
+    Node node = cluster.getNode(3);
+    return run(
+        tool,
+        Stream.concat(Stream.of(arguments), Stream.of("--config", node.getConfigFile().toString()))
+            .toArray(String[]::new));
+  }
+
+  private ChildProcess.Result run(String tool, String... arguments) {
+    return ChildProcess.run(Distribution.TOWLINE.createCommand(tool, arguments), directory);
+  }
+}
