@@ -1,0 +1,195 @@
+package io.towline.coordinator;
+
+import static io.towline.coordinator.CoordinatorHarness.GROUP;
+import static io.towline.coordinator.CoordinatorHarness.PARTITION_COUNT;
+import static io.towline.coordinator.CoordinatorHarness.TOPIC;
+import static io.towline.coordinator.CoordinatorHarness.TOPIC_ID;
+import static io.towline.coordinator.CoordinatorHarness.getError;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Uuid;
+import io.towline.protocol.message.group.ConsumerGroupDescribeResponse;
+import io.towline.protocol.message.group.ConsumerGroupHeartbeatRequest;
+import io.towline.protocol.message.group.ConsumerGroupHeartbeatResponse;
+import io.towline.protocol.message.group.TopicPartitions;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ConsumerGroupTest {
+  private static final int REBALANCE_MS = 20_000;
+
+  private CoordinatorHarness harness = new CoordinatorHarness();
+
+  /** A client that applies each assignment at once and reports it in its next heartbeat. */
+  private final class Member {
+    final String id;
+    String instanceId;
+    String regex;
+    String assignor;
+    int epoch;
+    List<TopicPartitions> owned = List.of();
+
+    Member(String id) {
+      this.id = id;
+    }
+
+    CompletableFuture<ConsumerGroupHeartbeatResponse> send() {
+      var request =
+          new ConsumerGroupHeartbeatRequest(
+              GROUP,
+              id,
+              epoch,
+              instanceId,
+              null,
+              REBALANCE_MS,
+              regex == null ? List.of(TOPIC) : List.of(),
+              regex,
+              assignor,
+              owned);
+      return harness.run(shard -> shard.heartbeat(request, CoordinatorHarness.createClient(1)));
+    }
+
+    Member heartbeat() {
+      return apply(send().resultNow());
+    }
+
+    Member apply(ConsumerGroupHeartbeatResponse response) {
+      epoch = response.memberEpoch();
+      owned = response.assignment() == null ? List.of() : response.assignment().topicPartitions();
+      return this;
+    }
+
+    List<Integer> getPartitions() {
+      return owned.stream().flatMap(topic -> Arrays.stream(topic.partitions()).boxed()).toList();
+    }
+  }
+
+  @Test
+  void neverGivesAPartitionToTwoMembersUnderLostResponsesAndFailovers() {
+    for (int seed = 0; seed < 100; seed++) {
+      harness = new CoordinatorHarness();
+      var random = new SplittableRandom(seed);
+      var members = new ArrayList<>(List.of(new Member("first")));
+      for (int step = 0; step < 150; step++) {
+        Member member = members.get(random.nextInt(members.size()));
+        int choice = random.nextInt(12);
+        if (choice == 0) {
+          members.add(new Member("member-" + step));
+          members.getLast().assignor = random.nextInt(4) == 0 ? "range" : null;
+        } else if (choice == 1 && members.size() > 1) {
+          member.epoch = -1;
+          assertThat(member.send()).isDone();
+          members.remove(member);
+        } else if (choice == 2) {
+          harness.failOver();
+        } else if (choice == 3) {
+          assertThat(member.send()).isDone();
+        } else {
+          heartbeatOrRejoin(member);
+        }
+        assertThat(members.stream().flatMap(each -> each.getPartitions().stream()))
+            .as("seed=%d", seed)
+            .doesNotHaveDuplicates();
+      }
+      IntStream.range(0, 4).forEach(_ -> members.forEach(this::heartbeatOrRejoin));
+      assertThat(members.stream().flatMap(each -> each.getPartitions().stream()))
+          .as("seed=%d", seed)
+          .containsExactlyInAnyOrder(0, 1, 2, 3, 4, 5);
+      assertThat(describeGroup().groupState()).isEqualTo("Stable");
+    }
+  }
+
+  @Test
+  void removesAMemberThatDoesNotRevokeInTime() {
+    Member slow = new Member("slow").heartbeat();
+    Member waiting = new Member("waiting").heartbeat();
+    assertThat(slow.send()).isCompleted();
+    harness.failOver();
+    harness.advance(REBALANCE_MS - 1);
+    assertThat(slow.send()).isCompleted();
+    assertThat(waiting.heartbeat().getPartitions()).isEmpty();
+    harness.advance(1);
+    assertThat(waiting.heartbeat().getPartitions()).hasSize(PARTITION_COUNT);
+    assertThat(getError(slow.send())).isEqualTo(ErrorCode.UNKNOWN_MEMBER_ID);
+  }
+
+  @Test
+  void acceptsAnOldEpochsCommitOnlyForAPartitionThatNeverMoved() {
+    Member first = new Member("first").heartbeat();
+    int oldEpoch = first.epoch;
+    new Member("second").heartbeat();
+    first.heartbeat().heartbeat();
+    assertThat(first.getPartitions()).containsExactly(0, 1, 2);
+    assertThat(getError(harness.commit(first.id, oldEpoch, 0, 5))).isEqualTo(ErrorCode.NONE);
+    assertThat(getError(harness.commit(first.id, oldEpoch, 5, 5)))
+        .isEqualTo(ErrorCode.STALE_MEMBER_EPOCH);
+  }
+
+  @Test
+  void keepsAStaticMembersPartitionsUntilItsSessionEnds() {
+    Member old = new Member("old");
+    Member replacement = new Member("replacement");
+    old.instanceId = "instance";
+    replacement.instanceId = "instance";
+    int epoch = old.heartbeat().epoch;
+    assertThat(getError(replacement.send())).isEqualTo(ErrorCode.UNRELEASED_INSTANCE_ID);
+    old.epoch = -2;
+    old.heartbeat();
+    harness.failOver();
+    assertThat(replacement.heartbeat().epoch).isEqualTo(epoch);
+    assertThat(replacement.getPartitions()).hasSize(PARTITION_COUNT);
+    assertThat(getError(old.send())).isEqualTo(ErrorCode.FENCED_INSTANCE_ID);
+    harness.advance(45_000);
+    assertThat(describeGroup().groupState()).isEqualTo("Empty");
+  }
+
+  @Test
+  void matchesOnlyTopicsThatTheMemberMayDescribe() {
+    harness.createTopic("events-secret", new Uuid(2, 2), 1);
+    Member member = new Member("member");
+    member.regex = "ev.*";
+    assertThat(member.heartbeat().owned).map(TopicPartitions::topicId).containsExactly(TOPIC_ID);
+    harness.createTopic("events-new", new Uuid(3, 3), 1);
+    harness.advance(5000);
+    assertThat(member.heartbeat().owned)
+        .map(TopicPartitions::topicId)
+        .containsExactlyInAnyOrder(TOPIC_ID, new Uuid(3, 3));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"(", "(((a{1000}){1000}){1000}){1000}"})
+  void refusesAnInvalidOrExplosiveRegularExpression(String regex) {
+    Member member = new Member("member");
+    member.regex = regex;
+    assertThat(getError(member.send())).isEqualTo(ErrorCode.INVALID_REGULAR_EXPRESSION);
+  }
+
+  @Test
+  void survivesADeeplyNestedRegularExpression() {
+    Member member = new Member("member");
+    member.regex = "(".repeat(4900) + "a" + ")".repeat(4900);
+    assertThat(getError(member.send())).isEqualTo(ErrorCode.INVALID_REGULAR_EXPRESSION);
+  }
+
+  private void heartbeatOrRejoin(Member member) {
+    var response = member.send();
+    if (getError(response) == ErrorCode.FENCED_MEMBER_EPOCH) {
+      member.epoch = 0;
+      member.owned = List.of();
+      response = member.send();
+    }
+    member.apply(response.resultNow());
+  }
+
+  private ConsumerGroupDescribeResponse.Group describeGroup() {
+    return harness.run(shard -> shard.describeConsumerGroup(GROUP)).resultNow();
+  }
+}

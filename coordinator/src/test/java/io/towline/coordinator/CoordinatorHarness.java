@@ -1,0 +1,205 @@
+package io.towline.coordinator;
+
+import io.towline.config.Config;
+import io.towline.coordinator.record.LatestRecords;
+import io.towline.coordinator.shard.Client;
+import io.towline.coordinator.shard.CoordinatorEnvironment;
+import io.towline.metadata.MetadataImage;
+import io.towline.metadata.MetadataImageBuilder;
+import io.towline.metadata.MetadataView;
+import io.towline.protocol.ApiException;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Uuid;
+import io.towline.protocol.message.group.OffsetCommitRequest;
+import io.towline.protocol.message.group.OffsetFetchRequest;
+import io.towline.protocol.metadata.MetadataRecord;
+import io.towline.protocol.metadata.PartitionRecordBuilder;
+import io.towline.protocol.metadata.TopicRecord;
+import io.towline.protocol.record.RecordBatch;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+
+/** A coordinator with one partition, on a simulated clock and an in-memory log. */
+final class CoordinatorHarness implements CoordinatorEnvironment, CoordinatorLog {
+  static final String GROUP = "group";
+  static final String TOPIC = "events";
+  static final Uuid TOPIC_ID = new Uuid(9, 9);
+  static final int PARTITION_COUNT = 6;
+
+  private record Task(long timeMs, long sequence, Runnable action) {}
+
+  final GroupCoordinator coordinator;
+  private final PriorityQueue<Task> tasks =
+      new PriorityQueue<>(Comparator.comparingLong(Task::timeMs).thenComparingLong(Task::sequence));
+  private final RandomGenerator random = new SplittableRandom(1);
+  private final List<RecordBatch> committed = new ArrayList<>();
+  private final List<Consumer<ErrorCode>> pendingAppends = new ArrayList<>();
+  private MetadataImage image = MetadataImage.EMPTY;
+  private long nowMs = 1_000_000;
+  private long taskCount;
+  private boolean holdsAppends;
+
+  CoordinatorHarness(String... settings) {
+    var values = new HashMap<>(Map.of("node.id", "1", "group.initial.rebalance.delay.ms", "0"));
+    Arrays.stream(settings)
+        .map(setting -> setting.split("=", 2))
+        .forEach(pair -> values.put(pair[0], pair[1]));
+    coordinator = new GroupCoordinator(new Config("test", values), this);
+    createTopic(GroupCoordinator.TOPIC, new Uuid(8, 8), 1);
+    createTopic(TOPIC, TOPIC_ID, PARTITION_COUNT);
+    failOver();
+  }
+
+  static Client createClient(int version) {
+    return new Client("client", "/127.0.0.1", (short) version, topic -> !topic.contains("secret"));
+  }
+
+  static ErrorCode getError(CompletableFuture<?> response) {
+    return response.isCompletedExceptionally()
+        ? ((ApiException) response.exceptionNow()).error()
+        : ErrorCode.NONE;
+  }
+
+  void createTopic(String name, Uuid topicId, int partitionCount) {
+    apply(new TopicRecord(name, topicId));
+    for (int index = 0; index < partitionCount; index++) {
+      apply(
+          new PartitionRecordBuilder()
+              .setTopicId(topicId)
+              .setPartitionId(index)
+              .setReplicas(new int[] {1})
+              .setIsr(new int[] {1})
+              .setLeader(1)
+              .build());
+    }
+  }
+
+  void apply(MetadataRecord record) {
+    MetadataImageBuilder builder = image.toBuilder();
+    builder.replay(record);
+    builder.setEndOffset(image.endOffset() + 1);
+    image = builder.build();
+  }
+
+  /** Replaces the coordinator's state with what a new leader loads from the log. */
+  void failOver() {
+    coordinator.handleElection(0, this);
+    advance(0);
+  }
+
+  <T> CompletableFuture<T> run(Function<GroupShard, T> operation) {
+    return runDeferred(shard -> CompletableFuture.completedFuture(operation.apply(shard)));
+  }
+
+  <T> CompletableFuture<T> runDeferred(Function<GroupShard, CompletableFuture<T>> operation) {
+    CompletableFuture<T> response = coordinator.runDeferred(GROUP, operation);
+    advance(0);
+    return response;
+  }
+
+  CompletableFuture<List<ErrorCode>> commit(
+      String memberId, int epoch, int partition, long offset) {
+    var topic =
+        new OffsetCommitRequest.Topic(
+            TOPIC,
+            TOPIC_ID,
+            List.of(new OffsetCommitRequest.Partition(partition, offset, -1, null)));
+    return run(shard ->
+        shard.commitOffsets(
+            new OffsetCommitRequest(GROUP, epoch, memberId, null, -1, List.of(topic)), (short) 9));
+  }
+
+  CompletableFuture<Long> fetchOffset() {
+    var request =
+        new OffsetFetchRequest.Group(
+            GROUP,
+            null,
+            -1,
+            List.of(new OffsetFetchRequest.Topic(TOPIC, Uuid.ZERO, new int[] {0})));
+    return run(
+        shard -> shard.fetchOffsets(request).getFirst().partitions().getFirst().committedOffset());
+  }
+
+  void holdAppends() {
+    holdsAppends = true;
+  }
+
+  void releaseAppends(ErrorCode outcome) {
+    holdsAppends = false;
+    pendingAppends.forEach(append -> append.accept(outcome));
+    pendingAppends.clear();
+    advance(0);
+  }
+
+  void advance(long durationMs) {
+    long endMs = nowMs + durationMs;
+    while (!tasks.isEmpty() && tasks.peek().timeMs <= endMs) {
+      nowMs = tasks.peek().timeMs;
+      tasks.remove().action.run();
+    }
+    nowMs = endMs;
+  }
+
+  @Override
+  public void load(Consumer<LatestRecords> callback) {
+    var records = new LatestRecords();
+    committed.forEach(records::addBatch);
+    execute(() -> callback.accept(records));
+  }
+
+  @Override
+  public void append(RecordBatch batch, Consumer<ErrorCode> callback) {
+    Consumer<ErrorCode> completion =
+        outcome -> {
+          if (outcome == ErrorCode.NONE) {
+            committed.add(batch);
+          }
+          execute(() -> callback.accept(outcome));
+        };
+    if (holdsAppends) {
+      pendingAppends.add(completion);
+    } else {
+      completion.accept(ErrorCode.NONE);
+    }
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    schedule(0, task);
+  }
+
+  @Override
+  public void schedule(long delayMs, Runnable task) {
+    tasks.add(new Task(nowMs + delayMs, taskCount++, task));
+  }
+
+  @Override
+  public long getNowMs() {
+    return nowMs;
+  }
+
+  @Override
+  public long getWallClockMs() {
+    return nowMs;
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  @Override
+  public MetadataView getMetadata() {
+    return image;
+  }
+}

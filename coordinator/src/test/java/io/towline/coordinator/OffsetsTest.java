@@ -1,0 +1,97 @@
+package io.towline.coordinator;
+
+import static io.towline.coordinator.CoordinatorHarness.GROUP;
+import static io.towline.coordinator.CoordinatorHarness.getError;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Uuid;
+import io.towline.protocol.message.group.OffsetCommitRequest;
+import io.towline.protocol.metadata.RemoveTopicRecord;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class OffsetsTest {
+  private final CoordinatorHarness harness = new CoordinatorHarness("offsets.retention.minutes=60");
+
+  // librdkafka#577: the harness commits null metadata.
+  @Test
+  void answersNeitherACommitNorAFetchBeforeTheRecordIsCommitted() {
+    harness.holdAppends();
+    var commit = harness.commit("", -1, 0, 7);
+    var fetch = harness.fetchOffset();
+    assertThat(commit).isNotDone();
+    assertThat(fetch).isNotDone();
+    harness.releaseAppends(ErrorCode.NONE);
+    assertThat(commit).isCompletedWithValue(List.of(ErrorCode.NONE));
+    assertThat(fetch).isCompletedWithValue(7L);
+    harness.failOver();
+    assertThat(harness.fetchOffset()).isCompletedWithValue(7L);
+  }
+
+  @Test
+  void forgetsACommitWhoseAppendFailed() {
+    assertThat(harness.commit("", -1, 0, 7)).isCompleted();
+    harness.holdAppends();
+    var commit = harness.commit("", -1, 0, 8);
+    harness.releaseAppends(ErrorCode.REQUEST_TIMED_OUT);
+    assertThat(getError(commit)).isEqualTo(ErrorCode.COORDINATOR_NOT_AVAILABLE);
+    assertThat(getError(harness.fetchOffset())).isEqualTo(ErrorCode.COORDINATOR_LOAD_IN_PROGRESS);
+    harness.advance(1000);
+    assertThat(harness.fetchOffset()).isCompletedWithValue(7L);
+  }
+
+  @Test
+  void givesNoOffsetFromADeposedLeader() {
+    harness.holdAppends();
+    var fetch = harness.fetchOffset();
+    harness.coordinator.handleResignation(0);
+    harness.advance(0);
+    assertThat(getError(fetch)).isEqualTo(ErrorCode.NOT_COORDINATOR);
+  }
+
+  // KAFKA-17190
+  @Test
+  void hidesTheOffsetsOfADeletedTopicFromItsSuccessor() {
+    assertThat(harness.commit("", -1, 0, 7)).isCompleted();
+    harness.apply(new RemoveTopicRecord(CoordinatorHarness.TOPIC_ID));
+    harness.createTopic(CoordinatorHarness.TOPIC, new Uuid(3, 3), 1);
+    assertThat(harness.fetchOffset()).isCompletedWithValue(-1L);
+  }
+
+  @Test
+  void expiresOffsetsAndThenTheirGroup() {
+    assertThat(harness.commit("", -1, 0, 7)).isCompleted();
+    harness.advance(TimeUnit.MINUTES.toMillis(59));
+    assertThat(harness.fetchOffset()).isCompletedWithValue(7L);
+    harness.advance(TimeUnit.MINUTES.toMillis(11));
+    harness.failOver();
+    assertThat(harness.fetchOffset()).isCompletedWithValue(-1L);
+    assertThat(harness.run(GroupShard::listGroups)).isCompletedWithValue(List.of());
+  }
+
+  @Test
+  void deletesAGroupWithItsOffsets() {
+    assertThat(harness.commit("", -1, 0, 7)).isCompleted();
+    assertThat(harness.run(shard -> shard.deleteGroup(GROUP))).isCompletedWithValue(ErrorCode.NONE);
+    harness.failOver();
+    assertThat(harness.run(shard -> shard.deleteGroup(GROUP)))
+        .isCompletedWithValue(ErrorCode.GROUP_ID_NOT_FOUND);
+  }
+
+  @Test
+  void refusesAGroupIdThatFitsNoRecord() {
+    var request = new OffsetCommitRequest("\ufffd".repeat(20_000), -1, "", null, -1, List.of());
+    assertThat(getError(harness.run(shard -> shard.commitOffsets(request, (short) 9))))
+        .isEqualTo(ErrorCode.INVALID_REQUEST);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"polygenelubricants,0", "a,47", "test-consumer-group,31"})
+  void mapsGroupsToPartitionsAsStockDoes(String groupId, int expectedIndex) {
+    assertThat(GroupCoordinator.getPartitionIndex(groupId, 50)).isEqualTo(expectedIndex);
+  }
+}

@@ -1,0 +1,32 @@
+// Usage: produce SERVERS TOPIC CODEC < values, or consume SERVERS TOPIC GROUP > values.
+const { readFileSync } = require("node:fs");
+const { CompressionTypes, Kafka, logLevel } = require("kafkajs");
+
+const [command, servers, topic, option] = process.argv.slice(2);
+const kafka = new Kafka({ brokers: servers.split(","), logLevel: logLevel.ERROR });
+
+async function produceValues() {
+  const producer = kafka.producer();
+  await producer.connect();
+  const values = readFileSync(0, "utf8").trim().split("\n");
+  await producer.send({
+    topic,
+    compression: option === "gzip" ? CompressionTypes.GZIP : CompressionTypes.None,
+    messages: values.map((value) => ({ value })),
+  });
+  await producer.disconnect();
+}
+
+async function consumeValues() {
+  const consumer = kafka.consumer({
+    groupId: option,
+    sessionTimeout: 6000,
+    heartbeatInterval: 500,
+    maxWaitTimeInMs: 500,
+  });
+  await consumer.connect();
+  await consumer.subscribe({ topic, fromBeginning: true });
+  await consumer.run({ eachMessage: async ({ message }) => console.log(message.value.toString()) });
+}
+
+command === "produce" ? produceValues() : consumeValues();
