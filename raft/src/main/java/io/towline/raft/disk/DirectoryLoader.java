@@ -12,6 +12,7 @@ import io.towline.raft.core.log.VoterRecords;
 import io.towline.raft.core.model.LogTail;
 import io.towline.raft.core.model.LogView;
 import io.towline.raft.core.model.RaftConfig;
+import io.towline.raft.core.model.SnapshotFile;
 import io.towline.raft.core.model.VoterSet;
 import io.towline.raft.core.model.Witness;
 import io.towline.storage.EpochCache;
@@ -81,15 +82,7 @@ final class DirectoryLoader {
         entries.isEmpty()
             ? BootstrapSnapshot.readControlBatches(disk, config.metadataDirectory())
             : List.of(entries.getLast().firstBatch);
-    var logControlBatches = new ArrayList<ByteBuffer>();
-    log.forEachBatch(
-        snapshotId.endOffset(),
-        buffer -> {
-          if (RecordBatch.wrap(buffer).isControl()) {
-            logControlBatches.add(
-                ByteBuffer.allocate(buffer.remaining()).put(buffer.duplicate()).flip());
-          }
-        });
+    List<ByteBuffer> logControlBatches = readControlBatches(log, snapshotId);
     if (!damage.isEmpty()) {
       reportDamage(Stream.concat(snapshotControlBatches.stream(), logControlBatches.stream()));
       witness = null;
@@ -105,7 +98,10 @@ final class DirectoryLoader {
     var stored =
         new StoredState(
             quorumState.election(),
-            describeLog(log, snapshots, snapshotId),
+            describeLog(
+                log,
+                snapshots.getEntries().stream().map(entry -> entry.description).toList(),
+                snapshotId),
             snapshotControlBatches,
             logControlBatches,
             witness);
@@ -224,7 +220,20 @@ final class DirectoryLoader {
     log.flush();
   }
 
-  private static LogView describeLog(Log log, SnapshotStore snapshots, LogPosition snapshotId) {
+  /** Returns copies of the control batches that follow the snapshot {@code snapshotId}. */
+  static List<ByteBuffer> readControlBatches(Log log, LogPosition snapshotId) throws IOException {
+    var batches = new ArrayList<ByteBuffer>();
+    log.forEachBatch(
+        snapshotId.endOffset(),
+        buffer -> {
+          if (RecordBatch.wrap(buffer).isControl()) {
+            batches.add(ByteBuffer.allocate(buffer.remaining()).put(buffer.duplicate()).flip());
+          }
+        });
+    return batches;
+  }
+
+  static LogView describeLog(Log log, List<SnapshotFile> snapshots, LogPosition snapshotId) {
     long endOffset = log.getEndOffset();
     // Stock records a leader's epoch before that leader has written anything.
     EpochCache epochs = log.getEpochs().truncateFromEnd(endOffset);
@@ -234,7 +243,7 @@ final class DirectoryLoader {
             ? snapshotId
             : new LogPosition(endOffset, epochs.getLastEpoch()),
         epochs,
-        snapshots.getEntries().stream().map(entry -> entry.description).toList(),
+        snapshots,
         LogTail.EMPTY);
   }
 }

@@ -42,9 +42,13 @@ public final class DigestStateMachine implements RaftListener {
     return (DigestStateMachine) host.getApplication();
   }
 
+  public boolean isLeading() {
+    return leaderEpoch >= 0;
+  }
+
   /** Appends one batch if the node believes that it leads. */
   public void appendBatch(int recordCount) {
-    if (leaderEpoch >= 0) {
+    if (isLeading()) {
       var builder = new RecordBatchBuilder();
       ByteBuffer value = ByteBuffer.allocate(Long.BYTES).putLong(0, ++appendedSequence);
       for (int index = 0; index < recordCount; index++) {

@@ -15,12 +15,24 @@ import io.towline.raft.core.state.ReplicaContext;
 import io.towline.raft.core.state.Role;
 import io.towline.raft.core.wire.LeaderHint;
 import io.towline.raft.core.wire.MetadataPartition;
+import java.util.Map;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs the local node's rounds of pre-votes and votes. */
 public final class Campaign {
+  private static final Logger LOG = LoggerFactory.getLogger(Campaign.class);
+  private static final int WARNING_INTERVAL_MS = 10_000;
+
   private final ReplicaContext context;
   private final Replica replica;
   private final Leadership leadership;
+
+  /** By voter id, the address and failure of its last request since the last warning. */
+  private final Map<Integer, String> failures = new TreeMap<>();
+
+  private long nextWarningMs = WARNING_INTERVAL_MS;
 
   public Campaign(ReplicaContext context, Replica replica, Leadership leadership) {
     this.context = context;
@@ -29,6 +41,7 @@ public final class Campaign {
   }
 
   public void poll() {
+    warnWhileLeaderless();
     switch (replica.getRole()) {
       case Role.Unattached _, Role.Resigned _ -> startRoundWhenDue();
       case Follower follower -> {
@@ -39,6 +52,18 @@ public final class Campaign {
       case Role.Prospective prospective -> pollRound(prospective.ballot(), true);
       case Role.Candidate candidate -> pollRound(candidate.ballot(), false);
       case Leader _ -> {}
+    }
+  }
+
+  private void warnWhileLeaderless() {
+    long nowMs = context.clock().getNowMs();
+    if (replica.isLeaderAvailable() || nowMs >= nextWarningMs) {
+      if (!replica.isLeaderAvailable() && !failures.isEmpty()) {
+        LOG.warn(
+            "No leader can be elected; unreachable voters: {}. See docs/recovery.md.", failures);
+      }
+      failures.clear();
+      nextWarningMs = nowMs + WARNING_INTERVAL_MS;
     }
   }
 
@@ -86,6 +111,8 @@ public final class Campaign {
               if (isPreVote && failure == OutboundRequest.Failure.UNSUPPORTED_VERSION) {
                 probeVoter(ballot, voterId, endpoint);
               } else {
+                failures.put(
+                    voterId, "%s:%d %s".formatted(endpoint.host(), endpoint.port(), failure));
                 ballot.recordAnswer(voterId, false);
               }
             });

@@ -1,12 +1,14 @@
 package io.towline.raft.core.election;
 
 import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Uuid;
 import io.towline.protocol.message.quorum.VoteRequest;
 import io.towline.protocol.message.quorum.VoteResponse;
 import io.towline.raft.LogPosition;
 import io.towline.raft.core.model.ElectionState;
 import io.towline.raft.core.model.QuorumView;
 import io.towline.raft.core.model.ReplicaKey;
+import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.recovery.Recovery;
 import io.towline.raft.core.state.Ballot;
 import io.towline.raft.core.state.ElectionTimer;
@@ -19,12 +21,18 @@ import io.towline.raft.core.wire.LeaderHint;
 import io.towline.raft.core.wire.MetadataPartition;
 import io.towline.raft.core.wire.RequestChecks;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Answers requests for votes and pre-votes. */
 public final class VoteHandler {
+  private static final Logger LOG = LoggerFactory.getLogger(VoteHandler.class);
+  private static final int WARNING_INTERVAL_MS = 10_000;
+
   private final ReplicaContext context;
   private final Replica replica;
   private final Recovery recovery;
+  private long nextWarningMs;
 
   public VoteHandler(ReplicaContext context, Replica replica, Recovery recovery) {
     this.context = context;
@@ -45,12 +53,13 @@ public final class VoteHandler {
       return new VoteResponse(error.code(), List.of(), List.of());
     }
     error = checkVote(vote);
-    if (error == ErrorCode.NONE) {
+    boolean isIgnored = error == ErrorCode.NONE && isFromMisconfiguredNode(vote);
+    if (error == ErrorCode.NONE && !isIgnored) {
       replica.observeLeader(LeaderHint.createLeaderless(vote.replicaEpoch()));
       error =
           RequestChecks.checkVoterKey(context.config(), request.voterId(), vote.voterDirectoryId());
     }
-    boolean isGranted = error == ErrorCode.NONE && decide(vote);
+    boolean isGranted = error == ErrorCode.NONE && !isIgnored && decide(vote);
     QuorumView view = replica.getView();
     var partition =
         new VoteResponse.Partition(
@@ -59,6 +68,29 @@ public final class VoteHandler {
         ErrorCode.NONE.code(),
         List.of(new VoteResponse.Topic(MetadataPartition.TOPIC_NAME, List.of(partition))),
         LeaderHint.listLeaderEndpoint(view, listenerName));
+  }
+
+  /**
+   * Returns whether the sender would depose a working leader although the static voter list lacks
+   * it. A voter of a dynamic quorum, which this node may not know yet, names a directory id.
+   */
+  private boolean isFromMisconfiguredNode(VoteRequest.Partition vote) {
+    if (vote.replicaEpoch() <= replica.getEpoch()
+        || !replica.isLeaderAvailable()
+        || !vote.voterDirectoryId().equals(Uuid.ZERO)
+        || context.log().getVoterHistory().kraftVersion() > 0
+        || context.getVoterSet().find(vote.replicaId()) != null) {
+      return false;
+    }
+    if (context.clock().getNowMs() >= nextWarningMs) {
+      nextWarningMs = context.clock().getNowMs() + WARNING_INTERVAL_MS;
+      LOG.warn(
+          "Ignoring the election of node {} in epoch {}: its controller.quorum.voters differs from this node's, which has {}",
+          vote.replicaId(),
+          vote.replicaEpoch(),
+          context.getVoterSet().voters().stream().map(Voter::nodeId).toList());
+    }
+    return true;
   }
 
   private ErrorCode checkVote(VoteRequest.Partition vote) {

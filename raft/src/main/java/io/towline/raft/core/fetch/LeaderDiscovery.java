@@ -27,6 +27,7 @@ import org.slf4j.LoggerFactory;
 public final class LeaderDiscovery {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderDiscovery.class);
   private static final int INTERVAL_MS = 100;
+  private static final int FIRST_RETRY_MS = 2;
   private static final int WARNING_INTERVAL_MS = 10_000;
   private static final int FIRST_BOOTSTRAP_ID = -2;
 
@@ -36,6 +37,7 @@ public final class LeaderDiscovery {
   private final Replica replica;
   private final RequestTracker requests;
   private int targetIndex;
+  private int retryMs = FIRST_RETRY_MS;
   private long nextRequestMs;
   private long nextWarningMs;
 
@@ -47,7 +49,11 @@ public final class LeaderDiscovery {
   }
 
   public void poll() {
-    if (!isNeeded() || !context.clock().hasExpired(nextRequestMs)) {
+    if (!isNeeded()) {
+      retryMs = FIRST_RETRY_MS;
+      return;
+    }
+    if (!context.clock().hasExpired(nextRequestMs)) {
       return;
     }
     List<Target> targets = listTargets();
@@ -116,6 +122,9 @@ public final class LeaderDiscovery {
 
   private void handleResponse(Target target, FetchResponse response) {
     LeaderHint hint = LeaderHint.read(response, context.config().listenerName());
+    // The peer may have been an instant from noticing the same failure.
+    nextRequestMs = Math.min(nextRequestMs, context.clock().getNowMs() + retryMs);
+    retryMs = Math.min(2 * retryMs, INTERVAL_MS);
     if (hint != null) {
       replica.observeLeader(hint);
     } else if (context.clock().getNowMs() >= nextWarningMs) {

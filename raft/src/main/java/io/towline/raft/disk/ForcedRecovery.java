@@ -1,0 +1,72 @@
+package io.towline.raft.disk;
+
+import io.towline.protocol.Uuid;
+import io.towline.protocol.control.ControlRecord;
+import io.towline.protocol.control.ControlRecords;
+import io.towline.protocol.control.LeaderChangeMessage;
+import io.towline.protocol.record.RecordBatch;
+import io.towline.raft.LogPosition;
+import io.towline.raft.core.io.DiskTask;
+import io.towline.raft.core.io.DiskWorker;
+import io.towline.raft.core.io.StoredState;
+import io.towline.raft.core.log.VoterRecords;
+import io.towline.raft.core.model.ElectionState;
+import io.towline.raft.core.model.RaftConfig;
+import io.towline.raft.core.model.VoterSet;
+import io.towline.raft.core.model.Witness;
+import io.towline.storage.disk.Disk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Makes one stopped voter's log the history of its quorum, on an operator's word. */
+public final class ForcedRecovery {
+  /** The margin for epochs that only lost voters, or brokers that were not inspected, have seen. */
+  private static final int EPOCH_STRIDE = 1000;
+
+  private ForcedRecovery() {}
+
+  /** Returns an epoch well above {@code highestEpoch} that other node ids do not choose. */
+  public static int chooseEpoch(int highestEpoch, int nodeId) {
+    return Math.addExact(
+        Math.multiplyExact(highestEpoch / EPOCH_STRIDE + 2, EPOCH_STRIDE), nodeId % EPOCH_STRIDE);
+  }
+
+  /**
+   * Appends a record of {@code epoch}, so that this log wins every election and every other copy
+   * yields to it, and marks the directory as current. It can be repeated after a crash.
+   *
+   * @param dynamicVoters the new voter set; null in a static quorum
+   */
+  public static void apply(
+      Disk disk,
+      DirectoryConfig directoryConfig,
+      RaftConfig config,
+      int epoch,
+      @Nullable VoterSet dynamicVoters,
+      long wallClockMs)
+      throws IOException {
+    var self = List.of(new LeaderChangeMessage.Voter(config.localId(), Uuid.ZERO));
+    var records = new ArrayList<ControlRecord>();
+    records.add(new LeaderChangeMessage((short) 0, config.localId(), self, self));
+    if (dynamicVoters != null) {
+      records.addAll(VoterRecords.createDynamicRecords(dynamicVoters));
+    }
+    try (var directory = MetadataDirectory.open(disk, directoryConfig, config)) {
+      StoredState stored = directory.storedState();
+      ByteBuffer batch =
+          ControlRecords.buildBatch(stored.log().endOffset(), epoch, wallClockMs, records);
+      var election = new ElectionState(epoch, config.localId(), null);
+      new DiskWorker(directory, stored, true)
+          .execute(
+              List.of(
+                  new DiskTask.WriteElection(
+                      election, (short) (dynamicVoters == null ? 0 : 1), config.staticVoters()),
+                  new DiskTask.Append(
+                      batch, new LogPosition(RecordBatch.wrap(batch).endOffset(), epoch)),
+                  new DiskTask.SetWitnessStatus(Witness.Status.CURRENT)));
+    }
+  }
+}

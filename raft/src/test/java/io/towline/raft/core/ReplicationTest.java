@@ -1,0 +1,240 @@
+package io.towline.raft.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.towline.protocol.Records;
+import io.towline.protocol.Response;
+import io.towline.protocol.Uuid;
+import io.towline.protocol.message.fetch.FetchRequest;
+import io.towline.protocol.message.fetch.FetchResponse;
+import io.towline.protocol.message.quorum.VoteRequest;
+import io.towline.protocol.message.quorum.VoteResponse;
+import io.towline.protocol.record.RecordBatch;
+import io.towline.protocol.record.RecordBatchBuilder;
+import io.towline.raft.LogPosition;
+import io.towline.raft.core.model.ElectionState;
+import io.towline.raft.core.model.Endpoint;
+import io.towline.raft.core.model.RaftConfig;
+import io.towline.raft.core.model.ReplicaKey;
+import io.towline.raft.core.model.RoleName;
+import io.towline.raft.core.model.SnapshotFile;
+import io.towline.raft.core.model.Voter;
+import io.towline.raft.core.model.VoterSet;
+import io.towline.raft.core.wire.QuorumRequests;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** One replica against a peer that misbehaves or is slow. */
+class ReplicationTest {
+  private static final ReplicaKey SECOND = new ReplicaKey(2, Uuid.ZERO);
+  private static final ReplicaKey OBSERVER = new ReplicaKey(100, Uuid.ZERO);
+
+  /** KAFKA-12619. */
+  @Test
+  void doesNotCommitEarlierEpochBeforeItsOwnRecord() {
+    ScriptedReplica leader = startLeader(false);
+
+    leader.acknowledge(SECOND, 2);
+    assertThat(leader.getView().highWatermark()).isEqualTo(-1);
+
+    leader.acknowledge(SECOND, 3);
+    assertThat(leader.getView().highWatermark()).isEqualTo(3);
+  }
+
+  @Test
+  void lowersMatchOffsetOfVoterThatDiverges() {
+    ScriptedReplica leader = startLeader(false);
+    leader.setSyncLimit(3);
+    leader.getCore().append(2, createBatch(0, 0));
+    leader.poll();
+    leader.acknowledge(SECOND, 4);
+
+    leader.call(createFetch(SECOND, new LogPosition(9, 1), -1));
+    leader.setSyncLimit(Long.MAX_VALUE);
+    leader.poll();
+
+    assertThat(leader.getView().highWatermark()).isEqualTo(3);
+  }
+
+  /** KAFKA-15100. */
+  @Test
+  void answersExpiringFetchOnceFromOneState() {
+    ScriptedReplica leader = startLeader(false);
+    leader.acknowledge(SECOND, 3);
+    List<Response> responses =
+        leader.submit(createFetch(OBSERVER, new LogPosition(3, 2), 3), (short) 18);
+    leader.getCore().append(2, createBatch(0, 0));
+    leader.poll();
+    assertThat(responses).isEmpty();
+
+    for (long nowMs = 0; nowMs < 500; nowMs += 10) {
+      leader.getCore().setTime(nowMs, 0);
+    }
+    leader.getCore().setTime(500, 0);
+    leader.acknowledge(SECOND, 4);
+    leader.poll();
+
+    assertThat(responses).hasSize(1);
+    FetchResponse.Partition fetched = getPartition(responses.getFirst());
+    assertThat(fetched.highWatermark()).isEqualTo(4);
+    assertThat(RecordBatch.wrap(fetched.records().toBuffer()).endOffset()).isEqualTo(4);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 100, true", "true, 100, false", "false, 2, false"})
+  void offersSnapshotEarlyOnlyToFarBehindObserver(
+      boolean isStrict, int senderId, boolean isOffered) {
+    ScriptedReplica leader = startLeader(isStrict);
+    ByteBuffer sparse =
+        new RecordBatchBuilder()
+            .append(3_000_000, 0, null, ByteBuffer.allocate(1), List.of())
+            .build(0, 0);
+    leader.getCore().append(2, sparse);
+    leader.poll();
+    LogPosition end = leader.getView().log().end();
+    leader.acknowledge(SECOND, end.endOffset());
+    leader.getCore().setDeliveryPaused(true);
+    leader.getCore().handleSnapshotCreated(new SnapshotFile(end, 12 << 20));
+
+    Response response =
+        leader.call(createFetch(new ReplicaKey(senderId, Uuid.ZERO), new LogPosition(3, 2), -1));
+
+    assertThat(getPartition(response).snapshotId().endOffset())
+        .isEqualTo(isOffered ? end.endOffset() : -1);
+  }
+
+  /** KAFKA-18723. */
+  @Test
+  void storesNoBatchAboveEpochOfItsRequest() {
+    ScriptedReplica follower = startFollower();
+    ByteBuffer records =
+        ByteBuffer.allocate(1000).put(createBatch(2, 1)).put(createBatch(3, 2)).flip();
+
+    follower.answerFetch(partition -> partition.setRecords(new Records.Memory(records)));
+
+    assertThat(follower.getView().log().end()).isEqualTo(new LogPosition(3, 1));
+  }
+
+  /** KAFKA-18723. */
+  @Test
+  void storesNothingFromCorruptOrDiscontinuousResponse() {
+    ScriptedReplica follower = startFollower();
+    ByteBuffer corrupt =
+        ByteBuffer.allocate(1000).put(createBatch(2, 1)).put(createBatch(3, 1)).flip();
+    corrupt.put(corrupt.limit() - 1, (byte) 7);
+
+    for (ByteBuffer records : List.of(corrupt, createBatch(5, 1))) {
+      follower.answerFetch(
+          partition -> partition.setHighWatermark(9).setRecords(new Records.Memory(records)));
+    }
+
+    assertThat(follower.getView().log().endOffset()).isEqualTo(2);
+    assertThat(follower.getView().highWatermark()).isEqualTo(-1);
+  }
+
+  /** KAFKA-12460. */
+  @Test
+  void haltsInsteadOfTruncatingCommittedRecords() {
+    ScriptedReplica follower = startFollower();
+    follower.answerFetch(partition -> partition.setHighWatermark(2));
+
+    assertThatThrownBy(() ->
+            follower.answerFetch(
+                partition -> partition.setDivergingEpoch(new FetchResponse.DivergingEpoch(1, 1))))
+        .hasMessageContaining("truncationOffset=1 < committedOffset=2");
+    assertThat(follower.getView().log().endOffset()).isEqualTo(2);
+  }
+
+  /** bitnami/charts#20403. */
+  @Test
+  void leaderIgnoresElectionOfNodeOutsideStaticVoterSet() {
+    ScriptedReplica leader = startLeader(false);
+    RaftConfig stranger = createConfig(9, false);
+
+    leader.call(
+        new QuorumRequests(stranger)
+            .buildVote(new ReplicaKey(1, Uuid.ZERO), 50, LogPosition.ORIGIN, false));
+
+    assertThat(leader.getView().role()).isEqualTo(RoleName.LEADER);
+  }
+
+  @Test
+  void deniesResumedStockCandidacyWithoutFatalError() {
+    ScriptedReplica voter = start(new ElectionState(1, -1, null), false);
+    voter.poll();
+    VoteRequest request =
+        new QuorumRequests(createConfig(2, false))
+            .buildVote(new ReplicaKey(1, Uuid.ZERO), 1, new LogPosition(9, 1), false);
+
+    VoteResponse.Partition answer =
+        ((VoteResponse) voter.call(request)).topics().getFirst().partitions().getFirst();
+
+    assertThat(answer).isEqualTo(new VoteResponse.Partition(0, (short) 0, -1, 1, false));
+  }
+
+  /** Returns the leader of epoch 2, whose log has two records of epoch 1 and its own first. */
+  private static ScriptedReplica startLeader(boolean isStrict) {
+    ScriptedReplica replica = start(new ElectionState(1, -1, null), isStrict);
+    replica.grantVotes(_ -> true);
+    replica.grantVotes(_ -> true);
+    return replica;
+  }
+
+  private static ScriptedReplica startFollower() {
+    return start(new ElectionState(1, 2, null), false);
+  }
+
+  private static ScriptedReplica start(ElectionState election, boolean isStrict) {
+    return new ScriptedReplica(
+        createConfig(1, isStrict),
+        election,
+        List.of(createBatch(0, 1), createBatch(1, 1)),
+        0,
+        List.of(),
+        List.of());
+  }
+
+  private static RaftConfig createConfig(int nodeId, boolean isStrict) {
+    List<Voter> voters =
+        IntStream.rangeClosed(1, 3)
+            .mapToObj(id -> Voter.createStatic(id, createEndpoint(id)))
+            .toList();
+    return new RaftConfig(
+        "cluster",
+        new ReplicaKey(nodeId, new Uuid(1, nodeId)),
+        List.of(createEndpoint(nodeId)),
+        ScriptedReplica.LISTENER_NAME,
+        new VoterSet(voters),
+        List.of(),
+        /* canVote= */ true,
+        /* isAutoJoinEnabled= */ false,
+        isStrict,
+        1 << 20,
+        1 << 20,
+        1 << 20,
+        RaftConfig.Timeouts.DEFAULTS);
+  }
+
+  private static Endpoint createEndpoint(int nodeId) {
+    return new Endpoint(ScriptedReplica.LISTENER_NAME, "node" + nodeId, 9093);
+  }
+
+  private static FetchRequest createFetch(
+      ReplicaKey sender, LogPosition position, long highWatermark) {
+    return new QuorumRequests(createConfig(1, false))
+        .buildFetch(sender, 2, position, highWatermark);
+  }
+
+  private static ByteBuffer createBatch(long offset, int epoch) {
+    return new RecordBatchBuilder().append(0, null, ByteBuffer.allocate(1)).build(offset, epoch);
+  }
+
+  private static FetchResponse.Partition getPartition(Response response) {
+    return ((FetchResponse) response).responses().getFirst().partitions().getFirst();
+  }
+}

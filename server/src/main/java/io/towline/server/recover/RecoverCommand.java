@@ -1,0 +1,206 @@
+package io.towline.server.recover;
+
+import static java.util.Objects.requireNonNull;
+
+import io.towline.config.Config;
+import io.towline.config.ConfigException;
+import io.towline.config.ConfigFile;
+import io.towline.config.NodeSettings;
+import io.towline.network.Listeners;
+import io.towline.raft.QuorumSettings;
+import io.towline.raft.core.model.Endpoint;
+import io.towline.raft.core.model.RaftConfig;
+import io.towline.raft.core.model.ReplicaKey;
+import io.towline.raft.core.model.Voter;
+import io.towline.raft.core.model.VoterHistory;
+import io.towline.raft.core.model.VoterSet;
+import io.towline.raft.disk.DirectoryConfig;
+import io.towline.raft.disk.DirectorySummary;
+import io.towline.raft.disk.ForcedRecovery;
+import io.towline.raft.driver.RaftConfigs;
+import io.towline.storage.MetaProperties;
+import io.towline.storage.disk.LocalDisk;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code towline quorum recover}. */
+@Command(
+    name = "recover",
+    description =
+        "Makes one stopped controller's log the history of the quorum, after the loss of a majority or a change of every host name. Without --execute it only shows what each choice would lose. Stop every controller first, and execute it on one of them only. See docs/recovery.md.",
+    footer = {
+      "",
+      "Examples:",
+      "  towline quorum recover --config controller.properties --compare /mnt/copy-of-node-2",
+      "  towline quorum recover --config controller.properties --voters 1@host1:9093 --execute"
+    })
+public final class RecoverCommand implements Callable<Integer> {
+  @Option(
+      names = "--config",
+      required = true,
+      paramLabel = "FILE",
+      description = "The properties file of the controller whose log to keep.")
+  private Path configFile = Path.of("");
+
+  @Option(
+      names = "--compare",
+      paramLabel = "DIR",
+      description =
+          "The metadata directory of another controller or broker, or a copy of it. Repeatable.")
+  private List<Path> otherDirectories = new ArrayList<>();
+
+  @Option(
+      names = "--voters",
+      paramLabel = "ID@HOST:PORT,...",
+      description =
+          "For a dynamic quorum: the voters to keep, with their addresses. Default: all, unchanged.")
+  private @Nullable String votersText;
+
+  @Option(names = "--execute", description = "Change the directory.")
+  private boolean isExecuted;
+
+  @Option(
+      names = "--accept-loss",
+      description = "Execute even if a compared directory has a later log.")
+  private boolean isLossAccepted;
+
+  @Override
+  public Integer call() throws IOException {
+    Config config = ConfigFile.load(configFile);
+    if (!config.get(NodeSettings.PROCESS_ROLES).contains(NodeSettings.Role.CONTROLLER)) {
+      throw config.createError(NodeSettings.PROCESS_ROLES, "only a controller can be recovered");
+    }
+    Path directory = NodeSettings.getMetadataDirectory(config);
+    MetaProperties identity =
+        requireNonNull(
+            MetaProperties.readAll(
+                    LocalDisk.INSTANCE, List.of(directory), config.get(NodeSettings.NODE_ID))
+                .get(directory));
+    // The lock fails while the node runs, and keeps it from starting meanwhile.
+    try (Closeable _ = LocalDisk.INSTANCE.lockDirectory(directory)) {
+      recover(
+          DirectoryConfig.create(config),
+          RaftConfigs.create(config, identity, new Listeners(config)));
+    }
+    return 0;
+  }
+
+  private void recover(DirectoryConfig directoryConfig, RaftConfig config) throws IOException {
+    var copies = new ArrayList<RecoveryPlan.Copy>();
+    copies.add(readCopy(directoryConfig.metadataDirectory(), directoryConfig, config));
+    for (Path directory : otherDirectories) {
+      copies.add(readCopy(directory, directoryConfig, config));
+    }
+    var plan = new RecoveryPlan(copies);
+    VoterSet dynamicVoters = selectVoters(copies.getFirst().summary().voterHistory(), config);
+    plan.print(System.out);
+    System.out.printf(
+        "Plan: keep the log of node %d in epoch %d, with voters %s.%n",
+        config.localId(),
+        plan.chooseEpoch(),
+        formatVoters(dynamicVoters == null ? config.staticVoters() : dynamicVoters, config));
+    if (!isExecuted) {
+      System.out.println("Nothing was changed. Add --execute to apply the plan.");
+      return;
+    }
+    RecoveryPlan.Copy better = plan.findBetterCopy();
+    if (better != null && !isLossAccepted) {
+      throw new ConfigException(
+          "Nothing was changed: node %d has a later log. Recover from that one, or add --accept-loss."
+              .formatted(better.identity().nodeId()));
+    }
+    ForcedRecovery.apply(
+        LocalDisk.INSTANCE,
+        directoryConfig,
+        config,
+        plan.chooseEpoch(),
+        dynamicVoters,
+        System.currentTimeMillis());
+    System.out.println("Done. Start this controller, then the other voters.");
+  }
+
+  private static RecoveryPlan.Copy readCopy(
+      Path directory, DirectoryConfig directoryConfig, RaftConfig config) throws IOException {
+    MetaProperties identity =
+        MetaProperties.read(LocalDisk.INSTANCE, directory)
+            .orElseThrow(() ->
+                new ConfigException(
+                    "%s has no %s.".formatted(directory, MetaProperties.FILE_NAME)));
+    if (!identity.clusterId().equals(config.clusterId())) {
+      throw new ConfigException(
+          "%s has cluster.id=%s, expected %s."
+              .formatted(directory, identity.clusterId(), config.clusterId()));
+    }
+    return new RecoveryPlan.Copy(
+        directory,
+        identity,
+        DirectorySummary.read(
+            LocalDisk.INSTANCE, directory, directoryConfig.logConfig(), config.staticVoters()));
+  }
+
+  /** Returns the voter set to write, or null if the quorum is static. */
+  private @Nullable VoterSet selectVoters(VoterHistory history, RaftConfig config) {
+    if (history.kraftVersion() == 0) {
+      if (votersText != null) {
+        throw new ConfigException(
+            "--voters is for dynamic quorums. Edit controller.quorum.voters on every node instead.");
+      }
+      return null;
+    }
+    VoterSet selected =
+        votersText == null
+            ? history.voterSet()
+            : parseVoters(votersText, history.voterSet(), config);
+    if (!selected.contains(config.localKey())) {
+      throw new ConfigException(
+          "The voters %s do not include this directory of node %d. Name it in --voters."
+              .formatted(formatVoters(selected, config), config.localId()));
+    }
+    return selected;
+  }
+
+  private static VoterSet parseVoters(String text, VoterSet current, RaftConfig config) {
+    Map<Integer, InetSocketAddress> addresses;
+    try {
+      addresses = QuorumSettings.VOTERS.parser().apply(text);
+    } catch (IllegalArgumentException e) {
+      throw new ConfigException("--voters %s: %s".formatted(text, e.getMessage()));
+    }
+    var voters = new ArrayList<Voter>();
+    addresses.forEach((nodeId, address) -> {
+      Voter listed = current.find(nodeId);
+      if (listed == null && nodeId != config.localId()) {
+        throw new ConfigException(
+            "--voters names node %d, but the voters are %s. Add a new voter after the recovery."
+                .formatted(nodeId, formatVoters(current, config)));
+      }
+      // Each voter reports its other listeners once it runs.
+      var endpoint =
+          new Endpoint(config.listenerName(), address.getHostString(), address.getPort());
+      ReplicaKey key =
+          nodeId == config.localId() ? config.localKey() : requireNonNull(listed).key();
+      voters.add(new Voter(key, List.of(endpoint), (short) 0, (short) 1));
+    });
+    return new VoterSet(voters);
+  }
+
+  private static String formatVoters(VoterSet voterSet, RaftConfig config) {
+    return voterSet.voters().stream()
+        .map(voter -> {
+          Endpoint endpoint = Endpoint.find(voter.endpoints(), config.listenerName());
+          return voter.nodeId()
+              + (endpoint == null ? "" : "@" + endpoint.host() + ":" + endpoint.port());
+        })
+        .collect(Collectors.joining(","));
+  }
+}

@@ -1,0 +1,80 @@
+package io.towline.simulator.mutation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import javax.tools.ToolProvider;
+
+/** Loads a private copy of the quorum and the simulator in which some classes are mutated. */
+final class MutantLoader extends ClassLoader {
+  private final Path classDirectory;
+
+  private MutantLoader(Path classDirectory) {
+    super(MutantLoader.class.getClassLoader());
+    this.classDirectory = classDirectory;
+  }
+
+  /**
+   * Compiles the mutated sources in {@code directory}, and returns {@code task} run against them.
+   */
+  static <T> T runMutated(
+      Path directory, List<Mutation> mutations, Class<? extends Supplier<T>> task)
+      throws IOException, ReflectiveOperationException {
+    var arguments =
+        new ArrayList<>(
+            List.of(
+                "-proc:none",
+                "-d",
+                directory.toString(),
+                "-cp",
+                System.getProperty("java.class.path")));
+    for (Mutation mutation : mutations) {
+      Path copy = directory.resolve(mutation.getSourcePath().getFileName());
+      Path source = Files.exists(copy) ? copy : mutation.getSourcePath();
+      Files.writeString(copy, mutation.apply(Files.readString(source)));
+      arguments.add(copy.toString());
+    }
+    assertThat(
+            ToolProvider.getSystemJavaCompiler()
+                .run(null, null, null, arguments.toArray(String[]::new)))
+        .as("exit code of javac")
+        .isZero();
+    @SuppressWarnings("unchecked") // The copy of the task has the same supertypes.
+    var supplier =
+        (Supplier<T>)
+            new MutantLoader(directory).loadClass(task.getName()).getConstructor().newInstance();
+    return supplier.get();
+  }
+
+  @Override
+  protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
+    if (!name.startsWith("io.towline.raft.") && !name.startsWith("io.towline.simulator.")) {
+      return super.loadClass(name, resolve);
+    }
+    synchronized (getClassLoadingLock(name)) {
+      Class<?> loaded = findLoadedClass(name);
+      return loaded != null ? loaded : findClass(name);
+    }
+  }
+
+  @Override
+  protected Class<?> findClass(String name) throws ClassNotFoundException {
+    String resource = name.replace('.', '/') + ".class";
+    Path mutated = classDirectory.resolve(resource);
+    try (InputStream input =
+        Files.exists(mutated)
+            ? Files.newInputStream(mutated)
+            : getParent().getResourceAsStream(resource)) {
+      byte[] bytes = input.readAllBytes();
+      return defineClass(name, bytes, 0, bytes.length);
+    } catch (IOException e) {
+      throw new ClassNotFoundException(name, e);
+    }
+  }
+}

@@ -1,0 +1,28 @@
+package io.towline.simulator.mutation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** A replacement in one production source file. Whitespace in {@code original} is ignored. */
+record Mutation(Class<?> target, String original, String replacement) {
+  Path getSourcePath() {
+    String relativePath = target.getName().replace('.', '/') + ".java";
+    return Path.of(System.getProperty("towline.root"), "raft/src/main/java", relativePath);
+  }
+
+  String apply(String source) {
+    String pattern =
+        original
+            .chars()
+            .filter(character -> !Character.isWhitespace(character))
+            .mapToObj(character -> Pattern.quote(Character.toString(character)))
+            .collect(Collectors.joining("\\s*"));
+    Matcher matcher = Pattern.compile(pattern).matcher(source);
+    assertThat(matcher.results().count()).as("occurrences of '%s' in %s", original, target).isOne();
+    return matcher.reset().replaceFirst(Matcher.quoteReplacement(replacement));
+  }
+}

@@ -1,0 +1,152 @@
+package io.towline.simulator.mutation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.raft.core.RaftCore;
+import io.towline.raft.core.election.Leadership;
+import io.towline.raft.core.election.VoteHandler;
+import io.towline.raft.core.fetch.FetchPolicy;
+import io.towline.raft.core.fetch.Fetcher;
+import io.towline.raft.core.recovery.Recovery;
+import io.towline.raft.core.state.Leader;
+import io.towline.raft.core.state.Replica;
+import io.towline.simulator.QuorumScenario;
+import io.towline.simulator.SeedRunner;
+import io.towline.simulator.SimulatorCommand;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The checks can fail: random seeds catch each of these bugs in a copy of the production code. */
+class PlantedBugTest {
+  private static final int MAX_SEED_COUNT = 30_000;
+
+  private record PlantedBug(String name, String expectedFailure, Mutation... mutations) {}
+
+  private static final List<PlantedBug> BUGS =
+      List.of(
+          new PlantedBug(
+              "acknowledge before fsync",
+              "Durable: .* voters have synced",
+              new Mutation(Fetcher.class, "return !log.hasPendingWrite();", "return true;")),
+          new PlantedBug(
+              "count the leader before its fsync",
+              "Durable: .* voters have synced",
+              new Mutation(
+                  Leadership.class,
+                  "updateHighWatermark(log.getDurableOffset())",
+                  "updateHighWatermark(log.getEnd().endOffset())")),
+          new PlantedBug(
+              "commit an old epoch",
+              "Durable: .* committed",
+              new Mutation(Leader.class, "majorityOffset > epochStartOffset &&", "")),
+          new PlantedBug(
+              "count a removed leader",
+              "Durable: .* voters have synced",
+              new Mutation(
+                  Leader.class, "new long[voterSet.size()]", "new long[otherVoters.size() + 1]")),
+          new PlantedBug(
+              "vote twice",
+              "One leader",
+              new Mutation(
+                  VoteHandler.class,
+                  "return election.votedKey().matches(candidate);",
+                  "return logComparison >= 0;")),
+          new PlantedBug(
+              "send before the vote is durable",
+              "One leader",
+              new Mutation(
+                  Replica.class,
+                  ".outbox().persist(new DiskTask.WriteElection(",
+                  ".disk().submit(new DiskTask.WriteElection(")),
+          new PlantedBug(
+              "vote for a shorter log",
+              "Durable: .* lacks the committed",
+              new Mutation(
+                  VoteHandler.class, "candidateEnd.compareTo(context.log().getEnd())", "0")),
+          new PlantedBug(
+              "skip truncation",
+              "Durable|Prefix",
+              new Mutation(
+                  FetchPolicy.class,
+                  "epochEnd.epoch() != position.epoch() || epochEnd.endOffset() < position.endOffset()",
+                  "position.endOffset() > log.endOffset()")),
+          new PlantedBug(
+              "serve observers past the high watermark",
+              "Prefix: .* past the commit point",
+              new Mutation(
+                  FetchPolicy.class,
+                  "? view.log().endOffset() : view.highWatermark()",
+                  "? view.log().endOffset() : view.log().endOffset()")),
+          new PlantedBug(
+              "deliver uncommitted records",
+              "Prefix: .* past the commit point",
+              new Mutation(
+                  Fetcher.class,
+                  "Math.min(leaderHighWatermark, log.getEnd().endOffset())",
+                  "log.getEnd().endOffset()")),
+          new PlantedBug(
+              "vote on an empty disk",
+              "Durable|One leader|Cannot truncate",
+              new Mutation(Recovery.class, "WitnessCheck.findDoubt(stored)", "null")),
+          new PlantedBug(
+              "drop one append and accept the next",
+              "Durable: append",
+              new Mutation(
+                  Leadership.class,
+                  "&& leader.getHandover() == null",
+                  "&& (leader.getHandover() == null || !log.hasPendingWrite())")),
+          new PlantedBug(
+              "lead before replaying the log",
+              "Prefix: .* told to lead",
+              new Mutation(
+                  RaftCore.class,
+                  "delivery.getDeliveredOffset() > leader.getEpochStartOffset()",
+                  "true")),
+          new PlantedBug(
+              "send stock a lower high watermark",
+              "Fatal to stock .* high watermark",
+              new Mutation(
+                  Replica.class,
+                  "highWatermark = leader.getHighWatermark();",
+                  "highWatermark = Math.max(highWatermark, leader.getHighWatermark());")));
+
+  /** Returns the first failure among the seeds, or an empty string. */
+  public static final class SeedSearch implements Supplier<String> {
+    @Override
+    public String get() {
+      return SeedRunner.run(new QuorumScenario(), 0, MAX_SEED_COUNT, 1, 1).failures().stream()
+          .map(failure -> SimulatorCommand.describeFailure("quorum", failure))
+          .collect(Collectors.joining());
+    }
+  }
+
+  @Test
+  void catchesEveryPlantedBug(@TempDir Path directory) throws Exception {
+    var failures = new LinkedHashMap<PlantedBug, Future<String>>();
+    try (ExecutorService executor = Executors.newFixedThreadPool(4)) {
+      for (PlantedBug bug : BUGS) {
+        Path bugDirectory = Files.createDirectory(directory.resolve(bug.name));
+        failures.put(
+            bug,
+            executor.submit(() ->
+                MutantLoader.runMutated(bugDirectory, List.of(bug.mutations), SeedSearch.class)));
+      }
+    }
+    for (PlantedBug bug : BUGS) {
+      System.out.println(
+          bug.name + ": " + failures.get(bug).get().lines().findFirst().orElse("not caught"));
+    }
+    for (PlantedBug bug : BUGS) {
+      assertThat(failures.get(bug).get()).as(bug.name).containsPattern(bug.expectedFailure);
+    }
+  }
+}

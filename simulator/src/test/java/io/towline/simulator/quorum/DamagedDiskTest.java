@@ -1,0 +1,210 @@
+package io.towline.simulator.quorum;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.protocol.record.RecordBatch;
+import io.towline.raft.LogPosition;
+import io.towline.raft.core.model.RecoveryPhase;
+import io.towline.raft.disk.MetadataPaths;
+import io.towline.simulator.disk.MemoryDisk;
+import io.towline.storage.disk.DiskFile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Damaged files, failed writes and crashes between file operations, with the real file formats. */
+class DamagedDiskTest {
+  private static final Path PARTITION_DIRECTORY =
+      MetadataPaths.getPartitionDirectory(QuorumNode.METADATA_DIRECTORY);
+
+  /** Jepsen, NATS 2.12.1. */
+  @ParameterizedTest
+  @CsvSource({".log, true", ".log, false", ".checkpoint, true", ".checkpoint, false"})
+  void damagedVoterIsRepairedFromPeers(String suffix, boolean isBitFlip) {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(5));
+    QuorumNode damaged = quorum.cluster.getNode(2);
+    for (int count = 0; count < 2; count++) {
+      quorum.converge();
+      quorum.writeSnapshot(damaged);
+    }
+    quorum.converge();
+    quorum.converge();
+    long commitOffset = quorum.getCommitOffset();
+
+    damageLastFile(damaged, suffix, isBitFlip);
+    damaged.start();
+    assertThat(damaged.getView().recoveryPhase().isRecovering()).isTrue();
+    quorum.getLeader().kill();
+
+    assertThat(quorum.getLeader()).isNotEqualTo(damaged);
+    quorum.waitUntil(() -> damaged.getView().recoveryPhase() == RecoveryPhase.CURRENT);
+    assertThat(damaged.getView().log().endOffset()).isGreaterThan(commitOffset);
+  }
+
+  /** Protocol-Aware Recovery for Consensus-Based Storage (2018). */
+  @Test
+  void corruptedHolderDoesNotFormMajorityWithLaggingVoters() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(5));
+    QuorumNode leader = quorum.getLeader();
+    quorum.cluster.getNode(4).kill();
+    quorum.cluster.getNode(5).kill();
+    quorum.commit();
+    leader.kill();
+    quorum.cluster.getNode(2).kill();
+
+    damageLastFile(quorum.cluster.getNode(3), ".log", true);
+    IntStream.rangeClosed(3, 5).forEach(id -> quorum.cluster.getNode(id).start());
+
+    LostDiskTest.assertNoElectionUntilRestart(quorum, leader);
+  }
+
+  @Test
+  void flippedEpochOfBatchIsDetected() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(3));
+    QuorumNode damaged = quorum.cluster.getNode(2);
+    quorum.converge();
+
+    int lowestEpochBit = (RecordBatch.MAGIC_INDEX - 1) * Byte.SIZE;
+    damaged.changeDisk(
+        "lower an epoch", disk -> disk.flipBit(findLastFile(disk, ".log"), lowestEpochBit));
+    damaged.start();
+
+    assertThat(damaged.getView().log().endOffset()).isZero();
+    quorum.converge();
+  }
+
+  /** Can Applications Recover from fsync Failures? (2020). */
+  @Test
+  void failedSyncIsNeverAcknowledgedEvenAfterRestart() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(3));
+    QuorumNode leader = quorum.getLeader();
+    QuorumNode failing = quorum.cluster.getNode(2);
+    quorum.converge();
+    quorum.runFor(1500);
+    long commitOffset = quorum.getCommitOffset();
+    quorum.cluster.getNode(3).kill();
+
+    failing.getMachine().getDisk().failNextSync();
+    quorum.append(leader);
+    quorum.waitUntil(() -> failing.findHost() == null);
+    failing.start();
+
+    assertThat(failing.getView().log().endOffset()).isEqualTo(commitOffset);
+    assertThat(quorum.getCommitOffset()).isEqualTo(commitOffset);
+    quorum.cluster.startAll();
+    quorum.converge();
+    failing.losePower();
+    failing.start();
+    assertThat(failing.getView().log().endOffset()).isEqualTo(quorum.getCommitOffset());
+  }
+
+  @Test
+  void voterWithFullDiskHaltsWithoutAcknowledging() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(3));
+    QuorumNode full = quorum.cluster.getNode(2);
+    quorum.cluster.getNode(3).kill();
+    full.getMachine().getDisk().setCapacityBytes(0);
+
+    Workload.start(quorum.cluster, 1, 0);
+    quorum.waitUntil(() -> full.findHost() == null);
+    full.getMachine().getDisk().clearFaults();
+    long commitOffset = quorum.getCommitOffset();
+    full.losePower();
+    full.start();
+
+    assertThat(full.getView().log().endOffset()).isGreaterThanOrEqualTo(commitOffset);
+    quorum.cluster.startAll();
+    quorum.converge();
+  }
+
+  /** KAFKA-14238, KAFKA-14240. */
+  @Test
+  void trimmedLogIsNotLoadedWithoutItsSnapshot() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(3));
+    QuorumNode node = quorum.cluster.getNode(2);
+    for (int count = 0; count < 2; count++) {
+      quorum.converge();
+      quorum.writeSnapshot(node);
+    }
+    long snapshotOffset = node.getView().log().startOffset();
+    quorum.converge();
+    quorum.runFor(120_000);
+    assertThat(node.getView().log().startOffset()).isPositive().isEqualTo(snapshotOffset);
+
+    node.changeDisk("delete the snapshot", disk -> disk.delete(findLastFile(disk, ".checkpoint")));
+    node.start();
+
+    assertThat(node.getView().log().end()).isEqualTo(LogPosition.ORIGIN);
+    quorum.converge();
+  }
+
+  /**
+   * KAFKA-15312, KAFKA-14618, and etcd's fix to SetConsistentIndex: power fails after each file
+   * operation of an election, a snapshot download and a local snapshot. The state machine checks
+   * that every state it loads equals a replay of the log.
+   */
+  @Test
+  void survivesPowerLossAfterEveryFileOperation() {
+    int operationCount = 0;
+    while (crashDuringCatchUp(operationCount)) {
+      operationCount++;
+    }
+
+    assertThat(operationCount).isGreaterThan(30);
+  }
+
+  private static boolean crashDuringCatchUp(int operationCount) {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(3).withFetchMaxBytes(200), operationCount);
+    QuorumNode node = quorum.cluster.getNode(3);
+    node.kill();
+    quorum.getLeader().getHost().resign(1);
+    quorum.runFor(100);
+    for (int count = 0; count < 2; count++) {
+      quorum.commit();
+      quorum.writeSnapshot(quorum.getLeader());
+    }
+    quorum.commit();
+
+    node.getMachine().getDisk().failAfterOperations(operationCount);
+    node.start();
+    quorum.runFor(100);
+    if (node.findHost() != null) {
+      quorum.writeSnapshot(node);
+    }
+    boolean hasCrashed = node.findHost() == null;
+    node.losePower();
+    node.start();
+
+    assertThat(node.getView().recoveryPhase())
+        .as("after %d operations", operationCount)
+        .isEqualTo(RecoveryPhase.VERIFYING);
+    quorum.converge();
+    return hasCrashed;
+  }
+
+  private static void damageLastFile(QuorumNode node, String suffix, boolean isBitFlip) {
+    node.changeDisk(
+        "damage " + suffix,
+        disk -> {
+          Path path = findLastFile(disk, suffix);
+          if (isBitFlip) {
+            disk.flipBit(path, (long) RecordBatch.HEADER_BYTES * Byte.SIZE);
+          } else {
+            try (DiskFile file = disk.openForWrite(path)) {
+              file.truncate(RecordBatch.HEADER_BYTES);
+              file.sync();
+            }
+          }
+        });
+  }
+
+  private static Path findLastFile(MemoryDisk disk, String suffix) throws IOException {
+    return disk.list(PARTITION_DIRECTORY).stream()
+        .filter(path -> path.toString().endsWith(suffix))
+        .toList()
+        .getLast();
+  }
+}

@@ -1,0 +1,79 @@
+package io.towline.simulator.quorum;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.raft.core.io.QuorumReplica;
+import io.towline.simulator.fault.FaultKind;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * The simulated time from a leader's failure under load until an observer has a record of the next
+ * leader, for five Towline voters and for five modelled stock voters.
+ */
+class FailoverGapTest {
+  private static final int SEED_COUNT = 50;
+
+  private record Sample(long gapMs, int epochCount) {}
+
+  @ParameterizedTest
+  @CsvSource({"KILL, 10", "CLEAN_SHUTDOWN, 5", "POWER_LOSS, 3"})
+  void gapIsShorterThanStocks(FaultKind fault, int factor) {
+    List<Sample> towline = measure(Implementation.TOWLINE, fault);
+    List<Sample> stock = measure(Implementation.STOCK_4_4, fault);
+
+    System.out.printf("%s: Towline %s; stock %s%n", fault, describe(towline), describe(stock));
+    assertThat(getMedianMs(towline) * factor).isLessThan(getMedianMs(stock));
+    assertThat(towline).allMatch(sample -> sample.epochCount == 1);
+  }
+
+  private static List<Sample> measure(Implementation implementation, FaultKind fault) {
+    return IntStream.range(0, SEED_COUNT)
+        .mapToObj(seed -> measureOnce(implementation, fault, seed))
+        .sorted(Comparator.comparingLong(Sample::gapMs))
+        .toList();
+  }
+
+  private static Sample measureOnce(Implementation implementation, FaultKind fault, long seed) {
+    ClusterSpec spec =
+        ClusterSpec.create(Collections.nCopies(5, implementation))
+            .withObservers(List.of(implementation));
+    var quorum = new ScriptedQuorum(spec, seed);
+    quorum.runFor(10);
+    Workload workload = Workload.start(quorum.cluster, 1, 0);
+    quorum.runFor(100);
+    QuorumNode leader = quorum.getLeader();
+    QuorumNode observer = quorum.cluster.getNode(6);
+    int epoch = quorum.getEpoch();
+    long startMs = quorum.getNowMs();
+    switch (fault) {
+      case KILL -> leader.kill();
+      case POWER_LOSS -> leader.losePower();
+      default -> leader.getHost().submit(QuorumReplica::beginShutdown);
+    }
+    quorum.waitUntil(() ->
+        observer.getView().log().getPositionAt(observer.getHost().getDeliveredOffset()).epoch()
+            > epoch);
+    long gapMs = quorum.getNowMs() - startMs;
+    workload.stop();
+    quorum.runFor(2000);
+    return new Sample(gapMs, quorum.getEpoch() - epoch);
+  }
+
+  private static long getMedianMs(List<Sample> samples) {
+    return samples.get(samples.size() / 2).gapMs;
+  }
+
+  private static String describe(List<Sample> samples) {
+    return "median %d ms, worst %d ms, %d of %d in one epoch"
+        .formatted(
+            getMedianMs(samples),
+            samples.getLast().gapMs,
+            samples.stream().filter(sample -> sample.epochCount == 1).count(),
+            samples.size());
+  }
+}

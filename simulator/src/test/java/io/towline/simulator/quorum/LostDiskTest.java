@@ -1,0 +1,287 @@
+package io.towline.simulator.quorum;
+
+import static io.towline.simulator.quorum.Implementation.STOCK_4_4;
+import static io.towline.simulator.quorum.Implementation.TOWLINE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.protocol.message.quorum.EndQuorumEpochResponse;
+import io.towline.protocol.message.quorum.FetchSnapshotResponse;
+import io.towline.protocol.message.quorum.VoteRequest;
+import io.towline.protocol.message.quorum.VoteResponse;
+import io.towline.raft.core.model.RecoveryPhase;
+import io.towline.raft.core.model.RoleName;
+import io.towline.simulator.disk.MemoryDisk;
+import io.towline.simulator.engine.SimulatedNetwork;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A voter with an empty or old disk catches up before it votes or acknowledges. */
+class LostDiskTest {
+  private static final int ABSTENTION_MS = 20_000;
+
+  /** KAFKA-14205. */
+  @ParameterizedTest
+  @ValueSource(strings = {"new directory id", "same directory id", "restored"})
+  void forgetfulVoterDoesNotElectLaggingOne(String loss) {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(3));
+    QuorumNode leader = quorum.getLeader();
+    QuorumNode forgetful = quorum.cluster.getNode(2);
+    MemoryDisk.Backup backup = forgetful.createBackup(QuorumNode.METADATA_DIRECTORY);
+    quorum.cluster.getNode(3).kill();
+    quorum.commit();
+    leader.kill();
+
+    if (loss.equals("restored")) {
+      forgetful.restore(backup);
+    } else {
+      forgetful.reformat(loss.equals("new directory id"));
+    }
+    forgetful.start();
+    quorum.cluster.getNode(3).start();
+
+    assertNoElectionUntilRestart(quorum, leader);
+  }
+
+  /** A Fetch is an acknowledgement. */
+  @Test
+  void wipedVoterDoesNotAcknowledgeDeposedLeader() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(3));
+    QuorumNode deposed = quorum.getLeader();
+    quorum.runFor(200);
+    quorum.network.setLossProbability(
+        message -> message.sourceId() == 1 || message.destinationId() == 1 ? 1 : 0);
+    quorum.waitUntil(() -> quorum.cluster.getChecker().getLatestLeaderEpoch() == 2);
+    QuorumNode leader = quorum.getLeader();
+    long commitOffset = quorum.commit();
+    QuorumNode wiped = quorum.cluster.getNode(leader.getId() == 2 ? 3 : 2);
+
+    wiped.reformat(true);
+    quorum.isolate(leader);
+    quorum.network.setLossProbability(_ -> 0);
+    wiped.start();
+    for (int count = 0; count < 5; count++) {
+      quorum.append(deposed);
+    }
+    quorum.runFor(1000);
+
+    assertThat(deposed.getView().role()).isEqualTo(RoleName.LEADER);
+    assertThat(wiped.getView().leaderId()).isEqualTo(deposed.getId());
+    assertThat(quorum.getCommitOffset()).isEqualTo(commitOffset);
+    quorum.network.heal();
+    quorum.runFor(1000);
+    quorum.converge();
+  }
+
+  /** A forgotten vote: A's late grant must not elect B after C has helped to elect D. */
+  @Test
+  void wipedVoterDoesNotVoteAgainWhileCandidacyIsOpen() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(5));
+    QuorumNode candidate = quorum.cluster.getNode(2);
+    QuorumNode wiped = quorum.cluster.getNode(3);
+    SimulatedNetwork.Blockage lateVotes =
+        quorum.network.block(message ->
+            isBindingVote(message) && message.sourceId() == 2 && message.destinationId() != 3);
+    quorum.getLeader().getHost().getProcess().resetConnections();
+    quorum.waitUntil(() -> wiped.getView().election().getVotedId() == 2);
+    quorum.runFor(2);
+    int epoch = candidate.getView().epoch();
+    quorum.network.block(
+        message -> message.destinationId() == 2 && !(message.body() instanceof VoteResponse));
+    var grants = new ArrayList<Integer>();
+    quorum.network.addSendListener(message -> {
+      if (message.sourceId() == 3
+          && message.body() instanceof VoteResponse response
+          && response.topics().getFirst().partitions().getFirst().voteGranted()) {
+        grants.add(message.destinationId());
+      }
+    });
+
+    wiped.reformat(true);
+    wiped.start();
+    quorum.cluster.getNode(1).getHost().resign(epoch - 1);
+    quorum.runFor(900);
+
+    assertThat(candidate.getView().role()).isEqualTo(RoleName.CANDIDATE);
+    assertThat(wiped.getView().recoveryPhase()).isEqualTo(RecoveryPhase.SURVEYING);
+    assertThat(grants).isEmpty();
+    quorum.network.unblock(lateVotes);
+    quorum.network.heal();
+    quorum.runFor(3000);
+    quorum.converge();
+  }
+
+  /** Its own candidacy. */
+  @Test
+  void restoredCandidacyIsNotResumed() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(3));
+    QuorumNode node = quorum.cluster.getNode(2);
+    SimulatedNetwork.Blockage votes = quorum.network.block(LostDiskTest::isBindingVote);
+    quorum.getLeader().kill();
+    quorum.waitUntil(() -> node.getView().role() == RoleName.CANDIDATE);
+    quorum.runFor(5);
+    MemoryDisk.Backup candidacy = node.createBackup(QuorumNode.METADATA_DIRECTORY);
+    quorum.network.unblock(votes);
+    quorum.commit();
+    assertThat(quorum.getLeader()).isEqualTo(node);
+
+    node.restore(candidacy);
+    List<String> trace = quorum.startTrace();
+    quorum.cluster.startAll();
+    quorum.converge();
+
+    assertThat(trace).noneMatch(line -> line.endsWith("Vote epoch=2 preVote=false"));
+  }
+
+  /** Two recovering voters must not count each other's old state. */
+  @Test
+  void recoveringVotersDoNotVouchForEachOther() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(5));
+    QuorumNode leader = quorum.getLeader();
+    quorum.cluster.getNode(4).kill();
+    quorum.cluster.getNode(5).kill();
+    quorum.commit();
+    leader.kill();
+
+    quorum.cluster.getNode(2).reformat(true);
+    quorum.cluster.getNode(3).reformat(true);
+    IntStream.rangeClosed(2, 5).forEach(id -> quorum.cluster.getNode(id).start());
+    quorum.runFor(ABSTENTION_MS);
+
+    assertThat(quorum.cluster.getNode(2).getView().recoveryPhase())
+        .isEqualTo(RecoveryPhase.SURVEYING);
+    assertThat(quorum.cluster.getNode(2).getView().recoveryStatus()).contains("voters [1]");
+    assertNoElectionUntilRestart(quorum, leader);
+  }
+
+  /** A remembered offset: stock commits on an acknowledgement that the wiped voter has lost. */
+  @Test
+  void wipedVoterAbstainsUntilItHasLeadersWholeLog() {
+    var quorum =
+        new ScriptedQuorum(
+            ClusterSpec.create(List.of(TOWLINE, STOCK_4_4, TOWLINE, TOWLINE, TOWLINE))
+                .withFetchMaxBytes(100));
+    quorum.call(
+        quorum.getLeader(), AdminRequests.buildTransfer(1, 2), EndQuorumEpochResponse.class);
+    quorum.runFor(500);
+    QuorumNode leader = quorum.getLeader();
+    QuorumNode wiped = quorum.cluster.getNode(3);
+    quorum.converge();
+    quorum.writeSnapshot(leader);
+    long commitOffset = quorum.getCommitOffset();
+    SimulatedNetwork.Blockage toFirst =
+        quorum.network.block(message -> message.sourceId() == 2 && message.destinationId() == 1);
+    quorum.network.block(message -> message.sourceId() == 2 && message.destinationId() > 3);
+    quorum.append(leader);
+    quorum.runFor(20);
+    wiped.reformat(true);
+    quorum.network.block(message -> message.body() instanceof FetchSnapshotResponse);
+    wiped.start();
+    quorum.runFor(20);
+
+    quorum.network.unblock(toFirst);
+    quorum.runFor(20);
+
+    assertThat(quorum.getCommitOffset()).isGreaterThan(commitOffset);
+    assertThat(wiped.getView().log().endOffset()).isZero();
+    leader.kill();
+    quorum.cluster.getNode(1).kill();
+    assertNoElectionUntilRestart(quorum, leader);
+  }
+
+  @Test
+  void wipedVoterOfFiveRecoversWhileAnotherIsDown() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(5));
+    QuorumNode wiped = quorum.cluster.getNode(2);
+    quorum.cluster.getNode(5).kill();
+    long commitOffset = quorum.commit();
+
+    wiped.reformat(true);
+    wiped.start();
+    quorum.waitUntil(() -> wiped.getView().recoveryPhase() == RecoveryPhase.CURRENT);
+    quorum.getLeader().kill();
+
+    assertThat(quorum.commit()).isGreaterThan(commitOffset);
+  }
+
+  @Test
+  void bareMajorityResumesAfterPowerLossOnAll() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(5));
+    long commitOffset = quorum.commit();
+    quorum.cluster.getNodes().forEach(QuorumNode::losePower);
+
+    IntStream.of(2, 4, 5).forEach(id -> quorum.cluster.getNode(id).start());
+
+    assertThat(quorum.commit()).isGreaterThan(commitOffset);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void quorumResumesAfterEveryWitnessIsLost(boolean isDynamic) {
+    ClusterSpec spec = ClusterSpec.create(3);
+    var quorum = new ScriptedQuorum(isDynamic ? spec.withDynamicVoters(0, false) : spec);
+    quorum.cluster.getNode(3).kill();
+    quorum.commit();
+    quorum.cluster.getNode(2).kill();
+    quorum.append(quorum.getLeader());
+    quorum.runFor(10);
+
+    quorum.cluster.getNodes().forEach(QuorumNode::deleteWitness);
+    quorum.cluster.startAll();
+    quorum.converge();
+
+    assertThat(quorum.getLeader().getId()).isOne();
+  }
+
+  @Test
+  void leaderExposesRollbackThatTookWitnessAlong() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(3));
+    QuorumNode node = quorum.cluster.getNode(2);
+    quorum.runFor(10);
+    MemoryDisk.Backup metadata = node.createBackup(QuorumNode.METADATA_DIRECTORY);
+    MemoryDisk.Backup witness = node.createBackup(QuorumNode.WITNESS_DIRECTORY);
+    quorum.converge();
+    node.restore(metadata);
+    node.restore(witness);
+    List<String> trace = quorum.startTrace();
+
+    node.start();
+    quorum.converge();
+
+    assertThat(trace).containsSubsequence("2: CATCHING_UP", "2: CURRENT");
+  }
+
+  /** adobe/koperator#310: an open port is not readiness. */
+  @Test
+  void restartedVoterIsNotCaughtUpUntilItHoldsCommittedLog() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(3).withFetchMaxBytes(1));
+    QuorumNode node = quorum.cluster.getNode(3);
+    node.kill();
+    IntStream.range(0, 20).forEach(_ -> quorum.commit());
+
+    node.start();
+    quorum.waitUntil(() -> node.getView().isCaughtUp());
+
+    assertThat(node.getView().log().endOffset()).isEqualTo(quorum.getCommitOffset());
+  }
+
+  /** Asserts that the quorum waits for {@code holder}, and then resumes with nothing lost. */
+  static void assertNoElectionUntilRestart(ScriptedQuorum quorum, QuorumNode holder) {
+    int leaderEpoch = quorum.cluster.getChecker().getLatestLeaderEpoch();
+    quorum.runFor(ABSTENTION_MS);
+    assertThat(quorum.cluster.getChecker().getLatestLeaderEpoch()).isEqualTo(leaderEpoch);
+    assertThat(holder.findHost()).isNull();
+
+    quorum.network.heal();
+    quorum.cluster.startAll();
+    quorum.converge();
+  }
+
+  private static boolean isBindingVote(SimulatedNetwork.Message message) {
+    return message.body() instanceof VoteRequest vote
+        && !vote.topics().getFirst().partitions().getFirst().preVote();
+  }
+}

@@ -1,0 +1,177 @@
+package io.towline.simulator.quorum;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.message.fetch.FetchResponse;
+import io.towline.protocol.message.quorum.AddRaftVoterRequest;
+import io.towline.protocol.message.quorum.AddRaftVoterResponse;
+import io.towline.protocol.message.quorum.RemoveRaftVoterRequest;
+import io.towline.protocol.message.quorum.RemoveRaftVoterResponse;
+import io.towline.raft.core.model.RoleName;
+import io.towline.raft.core.model.Voter;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Dynamic quorums. */
+class VoterChangeTest {
+  @Test
+  void growsFromOneVoterToThree() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(1).withDynamicVoters(2, false));
+    Workload.start(quorum.cluster, 1, 0);
+    quorum.runFor(100);
+
+    assertThat(addVoter(quorum, 2)).isEqualTo(ErrorCode.NONE);
+    assertThat(addVoter(quorum, 3)).isEqualTo(ErrorCode.NONE);
+    assertThat(addVoter(quorum, 3)).isEqualTo(ErrorCode.DUPLICATE_VOTER);
+    quorum.getLeader().kill();
+    quorum.commit();
+
+    assertThat(getVoterIds(quorum)).containsExactly(1, 2, 3);
+  }
+
+  @Test
+  void refusesUnreachableVoter() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(3).withDynamicVoters(1, false));
+    quorum.cluster.getNode(4).kill();
+
+    assertThat(addVoter(quorum, 4)).isEqualTo(ErrorCode.REQUEST_TIMED_OUT);
+    assertThat(getVoterIds(quorum)).containsExactly(1, 2, 3);
+  }
+
+  @Test
+  void refusesSecondChangeUntilFirstCommits() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(5).withDynamicVoters(0, false));
+    quorum.network.block(message -> message.body() instanceof FetchResponse);
+    quorum.cluster.sendRequest(
+        quorum.getLeader(),
+        AdminRequests.buildRemoval(quorum.cluster.getNode(5).getKey()),
+        _ -> {});
+    quorum.runFor(5);
+
+    assertThat(removeVoter(quorum, 4)).isEqualTo(ErrorCode.REQUEST_TIMED_OUT);
+    assertThat(getVoterIds(quorum)).containsExactly(1, 2, 3, 4);
+  }
+
+  /** KAFKA-16530, KAFKA-17608. */
+  @Test
+  void leaderThatRemovesItselfHandsOverAndObserves() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(3).withDynamicVoters(0, false));
+
+    assertThat(removeVoter(quorum, 1)).isEqualTo(ErrorCode.NONE);
+    quorum.runFor(100);
+    quorum.converge();
+
+    assertThat(getVoterIds(quorum)).containsExactly(2, 3);
+    assertThat(quorum.cluster.getNode(1).getView().role()).isEqualTo(RoleName.FOLLOWER);
+  }
+
+  /** KAFKA-16530, KAFKA-16531. */
+  @Test
+  void removedLeaderCountsNeitherForCommitNorForCheckQuorum() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(3).withDynamicVoters(0, false));
+    QuorumNode leader = quorum.getLeader();
+    long commitOffset = quorum.getCommitOffset();
+    quorum.cluster.getNode(3).getHost().getProcess().pause();
+
+    assertThat(removeVoter(quorum, 1)).isEqualTo(ErrorCode.REQUEST_TIMED_OUT);
+    quorum.runFor(1100);
+
+    assertThat(quorum.getCommitOffset()).isEqualTo(commitOffset);
+    assertThat(leader.getView().role()).isNotEqualTo(RoleName.LEADER);
+  }
+
+  @Test
+  void removedVoterCampaignsWhileOnlyItHoldsTheRemoval() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(2).withDynamicVoters(0, false));
+    QuorumNode leader = quorum.getLeader();
+    quorum.cluster.getNode(2).kill();
+    removeVoter(quorum, 1);
+
+    leader.kill();
+    quorum.cluster.startAll();
+    quorum.waitUntil(() -> quorum.cluster.getNode(2).getView().role() == RoleName.LEADER);
+    quorum.converge();
+
+    assertThat(getVoterIds(quorum)).containsExactly(2);
+  }
+
+  @Test
+  void truncationRevertsVoterChange() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(3).withDynamicVoters(0, false));
+    QuorumNode leader = quorum.getLeader();
+    quorum.network.block(message -> message.sourceId() == 1 && message.destinationId() > 1);
+    removeVoter(quorum, 3);
+    assertThat(leader.getView().voterSet().size()).isEqualTo(2);
+
+    quorum.runFor(2000);
+    quorum.network.heal();
+    quorum.converge();
+
+    assertThat(leader.getView().voterSet().size()).isEqualTo(3);
+  }
+
+  @Test
+  void autoJoinReplacesVoterWhoseDiskWasReplaced() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(3).withDynamicVoters(0, true));
+    QuorumNode replaced = quorum.cluster.getNode(3);
+    quorum.writeSnapshot(quorum.getLeader());
+
+    replaced.reformat(true);
+    replaced.start();
+    quorum.waitUntil(() -> replaced.getView().voterSet().contains(replaced.getKey()));
+    quorum.runFor(10);
+    quorum.getLeader().kill();
+    quorum.commit();
+
+    assertThat(getVoterIds(quorum)).containsExactly(1, 2, 3);
+  }
+
+  @Test
+  void upgradesStaticQuorumOnceEveryVoterHasReported() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(3));
+    QuorumNode stopped = quorum.cluster.getNode(3);
+    stopped.kill();
+    quorum.getLeader().getHost().resign(1);
+    quorum.runFor(500);
+    assertThat(upgrade(quorum)).contains("Voter 3");
+
+    stopped.start();
+    quorum.runFor(500);
+    assertThat(upgrade(quorum)).isNull();
+    quorum.converge();
+
+    assertThat(stopped.getView().voterHistory().kraftVersion()).isOne();
+    assertThat(stopped.getView().voterSet().find(3).key()).isEqualTo(stopped.getKey());
+    assertThat(removeVoter(quorum, 3)).isEqualTo(ErrorCode.NONE);
+  }
+
+  private static String upgrade(ScriptedQuorum quorum) {
+    var results = new ArrayList<String>();
+    int epoch = quorum.getEpoch();
+    quorum
+        .getLeader()
+        .getHost()
+        .submit(replica -> results.add(replica.upgradeKraftVersion(epoch, false)));
+    quorum.waitUntil(() -> !results.isEmpty());
+    return results.getFirst();
+  }
+
+  private static ErrorCode addVoter(ScriptedQuorum quorum, int nodeId) {
+    AddRaftVoterRequest request = AdminRequests.buildAddition(quorum.cluster.getNode(nodeId));
+    return ErrorCode.forCode(
+        quorum.call(quorum.getLeader(), request, AddRaftVoterResponse.class).errorCode());
+  }
+
+  private static ErrorCode removeVoter(ScriptedQuorum quorum, int nodeId) {
+    RemoveRaftVoterRequest request =
+        AdminRequests.buildRemoval(quorum.cluster.getNode(nodeId).getKey());
+    return ErrorCode.forCode(
+        quorum.call(quorum.getLeader(), request, RemoveRaftVoterResponse.class).errorCode());
+  }
+
+  private static List<Integer> getVoterIds(ScriptedQuorum quorum) {
+    return quorum.getLeader().getView().voterSet().voters().stream().map(Voter::nodeId).toList();
+  }
+}
