@@ -64,7 +64,7 @@ public final class ControllerCore {
     electionRules = new ElectionRules(config, configs);
     var elections = new LeaderElections(electionRules);
     var quotas = new MutationQuotas(config);
-    fencing = new BrokerFencing(sessions, elections);
+    fencing = new BrokerFencing(sessions, elections, engine);
     handlers =
         List.of(
             new BrokerRegistrationHandler(clusterId, quorum.kraftVersion(), sessions, elections),
@@ -87,7 +87,7 @@ public final class ControllerCore {
     engine.scheduleTask(
         missingLeaderTask, config.get(PartitionSettings.UNCLEAN_ELECTION_INTERVAL_MS));
     engine.scheduleTask(
-        Task.ofSingleStep("fence expired brokers", Priority.URGENT, fencing::fenceExpiredBrokers),
+        Task.ofSingleStep("check leases", Priority.URGENT, fencing::checkLeases),
         BrokerFencing.CHECK_INTERVAL_MS);
     if (config.get(PartitionSettings.AUTO_LEADER_REBALANCE)) {
       engine.scheduleTask(
@@ -152,7 +152,7 @@ public final class ControllerCore {
           changes -> {
             Activation.appendRecords(changes, quorum.bootstrapBatches(), configs);
             sessions.activate(changes.getImage(), time.monotonicMs());
-            fencing.restartChecks(time.monotonicMs());
+            fencing.activate(time.monotonicMs());
           });
       // The predecessor may have committed an unfencing without the elections that follow it.
       engine.submit(missingLeaderTask);
@@ -163,8 +163,8 @@ public final class ControllerCore {
   public void handleBrokerExit(int brokerId, long brokerEpoch) {
     engine.submit(
         Task.ofSingleStep(
-            "fence stopped broker",
+            "handle broker exit",
             Priority.URGENT,
-            changes -> fencing.fenceStoppedBroker(changes, brokerId, brokerEpoch)));
+            changes -> fencing.handleBrokerExit(changes.getImage(), brokerId, brokerEpoch)));
   }
 }

@@ -287,9 +287,10 @@ public final class ControllerFixture {
 
   /** Fences brokers, in order, as if their processes had ended. */
   public void killBrokers(int... brokerIds) {
-    Arrays.stream(brokerIds)
-        .forEach(brokerId -> core.handleBrokerExit(brokerId, getBroker(brokerId).epoch()));
-    runUntilIdle();
+    for (int brokerId : brokerIds) {
+      core.handleBrokerExit(brokerId, getBroker(brokerId).epoch());
+      runUntilIdle();
+    }
   }
 
   /** Restarts a broker that has kept all of its records. */

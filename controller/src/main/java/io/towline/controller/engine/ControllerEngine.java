@@ -30,8 +30,10 @@ public final class ControllerEngine {
   /** Above this, only urgent operations execute until the quorum has caught up. */
   private static final long MAX_UNCOMMITTED_BYTES = 64 << 20;
 
-  /** Bounds the time that a finished operation waits for its batch to be appended. */
+  /** Bounds the work of one poll, during which new requests and commits wait. */
   private static final int MAX_OPERATIONS_PER_POLL = 256;
+
+  private static final int MAX_RECORDS_PER_POLL = 1_000;
 
   private static final String NOT_CONTROLLER_MESSAGE = "This node is not the active controller.";
 
@@ -136,11 +138,14 @@ public final class ControllerEngine {
 
   /** Queues {@code task}, unless this node is not active. */
   public void submit(Task task) {
-    submit(new TaskOperation(task, this, () -> {}));
+    submit(task, () -> {});
   }
 
-  void submit(TaskOperation operation) {
-    submit(operation, lastPollMs);
+  /**
+   * Queues {@code task}; {@code endListener} runs when its last step has committed, or one fails.
+   */
+  public void submit(Task task, Runnable endListener) {
+    submit(new TaskOperation(task, this, endListener), lastPollMs);
   }
 
   /** Handles the commit of a data batch of {@code epoch} that ends at {@code endOffset}. */
@@ -179,7 +184,10 @@ public final class ControllerEngine {
 
   /** Returns whether it stopped at the limit for one poll. */
   private boolean executeSmallOperations(WritePipeline active, Instants time) {
-    for (int count = 0; count < MAX_OPERATIONS_PER_POLL; count++) {
+    long endOffsetLimit = active.getPendingEndOffset() + MAX_RECORDS_PER_POLL;
+    for (int count = 0;
+        count < MAX_OPERATIONS_PER_POLL && active.getPendingEndOffset() < endOffsetLimit;
+        count++) {
       QueuedOperation next = urgentQueue.poll();
       if (next == null && active.getUncommittedBytes() < MAX_UNCOMMITTED_BYTES) {
         next = normalQueue.poll();

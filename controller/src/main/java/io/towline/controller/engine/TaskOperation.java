@@ -4,7 +4,9 @@ import io.towline.controller.operation.ChangeSet;
 import io.towline.controller.operation.Priority;
 import io.towline.protocol.ErrorCode;
 
-/** One step of a {@link Task}, which submits the next step once its records have committed. */
+/**
+ * One step of a {@link Task}, which submits the next step behind whatever has arrived meanwhile.
+ */
 final class TaskOperation implements Operation {
   private final Task task;
   private final ControllerEngine engine;
@@ -32,13 +34,14 @@ final class TaskOperation implements Operation {
     changes.allowSplit();
     changes.skipConfirmation();
     hasNextStep = task.step().test(changes);
+    if (hasNextStep) {
+      engine.submit(task, endListener);
+    }
   }
 
   @Override
   public void complete(int epoch) {
-    if (hasNextStep) {
-      engine.submit(this);
-    } else {
+    if (!hasNextStep) {
       endListener.run();
     }
   }

@@ -36,7 +36,7 @@ final class TaskSchedule {
         entry.dueMs = nowMs + entry.periodMs;
         if (!entry.isRunning) {
           entry.isRunning = true;
-          engine.submit(new TaskOperation(entry.task, engine, () -> entry.isRunning = false));
+          engine.submit(entry.task, () -> entry.isRunning = false);
         }
       }
       nextDueMs = Math.min(nextDueMs, entry.dueMs);

@@ -81,6 +81,10 @@ final class WritePipeline {
     return appendedBytes;
   }
 
+  long getPendingEndOffset() {
+    return pendingImage.endOffset();
+  }
+
   long getLastAppendMs() {
     return lastAppendMs;
   }

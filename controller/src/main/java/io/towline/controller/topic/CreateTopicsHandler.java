@@ -25,6 +25,7 @@ import io.towline.protocol.metadata.ConfigRecord;
 import io.towline.protocol.metadata.TopicRecord;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -77,6 +78,8 @@ public final class CreateTopicsHandler
       CreateTopicsRequest request, RequestContext context, ChangeSet changes) {
     var partitions = new NewPartitions(changes);
     MutationQuotas.Account account = quotas.openAccount(context, changes, STRICT_QUOTA_VERSION);
+    // Resolving every key costs ten times as much as creating a small topic.
+    var descriptions = new HashMap<Map<String, String>, List<CreateTopicsResponse.ConfigEntry>>();
     var results = new ArrayList<CreateTopicsResponse.Topic>();
     var permittedTopics = new ArrayList<CreateTopicsRequest.Topic>();
     for (List<CreateTopicsRequest.Topic> group :
@@ -97,7 +100,7 @@ public final class CreateTopicsHandler
     NewPartitions.checkRequestSize(permittedTopics.stream().mapToLong(this::countPartitions).sum());
     for (CreateTopicsRequest.Topic topic : permittedTopics) {
       try {
-        results.add(createTopic(topic, context, changes, partitions, account));
+        results.add(createTopic(topic, context, changes, partitions, account, descriptions));
       } catch (ApiException e) {
         results.add(createError(topic.name(), e.error(), e.getMessage()));
       }
@@ -122,7 +125,8 @@ public final class CreateTopicsHandler
       RequestContext context,
       ChangeSet changes,
       NewPartitions partitions,
-      MutationQuotas.Account account) {
+      MutationQuotas.Account account,
+      Map<Map<String, String>, List<CreateTopicsResponse.ConfigEntry>> descriptions) {
     MetadataView image = changes.getImage();
     String name = topic.name();
     checkNameAvailable(image, name);
@@ -152,7 +156,7 @@ public final class CreateTopicsHandler
     return result
         .setNumPartitions(assignments.size())
         .setReplicationFactor((short) assignments.getFirst().length)
-        .setConfigs(describeConfigs(image, overrides))
+        .setConfigs(descriptions.computeIfAbsent(overrides, _ -> describeConfigs(image, overrides)))
         .build();
   }
 
