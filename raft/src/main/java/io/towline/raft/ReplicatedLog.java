@@ -20,8 +20,8 @@ public interface ReplicatedLog {
   void resign(int epoch);
 
   /**
-   * Returns the committed bytes that the typical live observer has not fetched, for admission of
-   * bulk writes.
+   * Returns the committed bytes that the 90th-percentile live observer has not fetched, for
+   * admission of bulk writes.
    */
   long getObserverBacklogBytes();
 

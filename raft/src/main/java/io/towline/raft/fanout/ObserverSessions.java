@@ -23,6 +23,11 @@ final class ObserverSessions {
   /** An unread reply holds its buffer. Observers give up on a request after 2 s by default. */
   static final long STALL_TIMEOUT_MS = 30_000;
 
+  /**
+   * The slowest tenth cannot hold bulk work back. The median would let half fall behind forever.
+   */
+  private static final int IGNORED_SLOWEST_DIVISOR = 10;
+
   private final int loopCount;
   private final AtomicInteger nextLoopIndex = new AtomicInteger();
   private final List<ObserverSession> sessions = new CopyOnWriteArrayList<>();
@@ -43,7 +48,7 @@ final class ObserverSessions {
     return session;
   }
 
-  /** Returns the committed bytes that the median live observer has not acknowledged. */
+  /** Returns the committed bytes that the 90th-percentile live observer has not acknowledged. */
   long getBacklogBytes(QuorumView view) {
     long oldestLiveMs = MonotonicClock.getMs() - LIVENESS_TIMEOUT_MS;
     var offsets = new long[sessions.size()];
@@ -57,7 +62,9 @@ final class ObserverSessions {
     Arrays.sort(offsets, 0, count);
     return count == 0
         ? 0
-        : view.log().tail().getSizeBytes(offsets[count / 2], view.highWatermark());
+        : view.log()
+            .tail()
+            .getSizeBytes(offsets[count / IGNORED_SLOWEST_DIVISOR], view.highWatermark());
   }
 
   /** Closes the connections of observers that stopped following in the middle of the log. */
