@@ -23,6 +23,13 @@ public final class StorageSettings {
           0,
           "A partition with this many bytes waiting for a sync writes them to its segment only, not to the write-ahead log.");
 
+  public static final Setting<Integer> WAL_COMMIT_INTERVAL_US =
+      Setting.defineInt(
+          "towline.log.wal.commit.interval.us",
+          2000,
+          0,
+          "The least time between two syncs of the write-ahead log. An idle log syncs at once. Lower it for a lower median latency at a higher CPU cost.");
+
   public static final Setting<Integer> CACHE_BYTES =
       Setting.defineInt(
           "towline.log.cache.bytes",

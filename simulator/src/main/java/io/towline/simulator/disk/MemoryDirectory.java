@@ -38,7 +38,14 @@ final class MemoryDirectory implements MemoryNode {
     });
   }
 
-  void sync() {
+  @Override
+  public void visitTree(Consumer<MemoryNode> visitor) {
+    visitor.accept(this);
+    cached.values().forEach(node -> node.visitTree(visitor));
+  }
+
+  @Override
+  public void sync() {
     unsyncedChanges.forEach(change -> change.accept(durable));
     unsyncedChanges.clear();
   }

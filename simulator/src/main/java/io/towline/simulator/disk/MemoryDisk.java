@@ -3,6 +3,7 @@ package io.towline.simulator.disk;
 import io.towline.protocol.Records;
 import io.towline.storage.disk.Disk;
 import io.towline.storage.disk.DiskFile;
+import io.towline.storage.disk.Volume;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
@@ -191,6 +192,27 @@ public final class MemoryDisk implements Disk {
     getDirectory(directory).sync();
   }
 
+  /** Treats {@code directory} as a mount point, so that a sync does no more than it promises. */
+  @Override
+  public Volume openVolume(Path directory) {
+    return new Volume() {
+      private boolean hasFailed;
+
+      @Override
+      public void sync() throws IOException {
+        if (hasFailed) {
+          throw new IOException(directory + ": an earlier sync failed");
+        }
+        hasFailed = true;
+        syncTree(directory, getDirectory(directory));
+        hasFailed = false;
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+
   @Override
   public synchronized Closeable lockDirectory(Path directory) throws IOException {
     if (!lockedDirectories.add(directory)) {
@@ -201,6 +223,24 @@ public final class MemoryDisk implements Disk {
         lockedDirectories.remove(directory);
       }
     };
+  }
+
+  private synchronized void syncTree(Path path, MemoryNode tree) throws IOException {
+    countOperation();
+    syncCount++;
+    if (failsNextSync || losesNextSync) {
+      tree.visitTree(node -> {
+        if (node instanceof MemoryFile file) {
+          file.discardDirtySectors();
+        }
+      });
+      losesNextSync = false;
+    }
+    if (failsNextSync) {
+      failsNextSync = false;
+      throw new IOException(path + ": Input/output error");
+    }
+    tree.visitTree(MemoryNode::sync);
   }
 
   private void replaceTree(Path directory, MemoryNode content) throws IOException {
@@ -308,17 +348,7 @@ public final class MemoryDisk implements Disk {
     public void sync() throws IOException {
       synchronized (MemoryDisk.this) {
         ensureOpen();
-        countOperation();
-        syncCount++;
-        if (failsNextSync || losesNextSync) {
-          file.discardDirtySectors();
-          losesNextSync = false;
-        }
-        if (failsNextSync) {
-          failsNextSync = false;
-          throw new IOException(path + ": Input/output error");
-        }
-        file.sync();
+        syncTree(path, file);
       }
     }
 

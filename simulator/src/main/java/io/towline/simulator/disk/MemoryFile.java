@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /** File content in a page cache and on a device that writes whole sectors, in any order. */
@@ -54,7 +55,13 @@ final class MemoryFile implements MemoryNode {
     truncatedSize = Math.min(truncatedSize, cached.size);
   }
 
-  void sync() {
+  @Override
+  public void visitTree(Consumer<MemoryNode> visitor) {
+    visitor.accept(this);
+  }
+
+  @Override
+  public void sync() {
     durable.resize(truncatedSize);
     durable.resize(cached.size);
     dirtySectors.stream().forEach(this::persistSector);

@@ -1,5 +1,7 @@
 package io.towline.simulator.disk;
 
+import java.util.function.Consumer;
+
 /** A file or a directory of a {@link MemoryDisk}, with a cached and a durable state. */
 sealed interface MemoryNode permits MemoryFile, MemoryDirectory {
   /** Replaces the cached state with the durable one plus a random part of the unsynced changes. */
@@ -9,4 +11,9 @@ sealed interface MemoryNode permits MemoryFile, MemoryDirectory {
   MemoryNode copy();
 
   long getSizeBytes();
+
+  /** Visits this node and all below it. */
+  void visitTree(Consumer<MemoryNode> visitor);
+
+  void sync();
 }

@@ -226,7 +226,7 @@ class LogStoreCrashTest {
         disk,
         DIRECTORY,
         WITNESS,
-        new StoreConfig(1 << 20, bypassBytes, 8192, MAX_OPEN_FILE_COUNT, 1, 1, 1, 1 << 20));
+        new StoreConfig(1 << 20, bypassBytes, 8192, MAX_OPEN_FILE_COUNT, 1, 1, 1, 1 << 20, 0));
   }
 
   /** Random changes to three partitions, with crashes at random operations, also in recovery. */

@@ -38,6 +38,9 @@ public interface Disk {
 
   void syncDirectory(Path directory) throws IOException;
 
+  /** Opens the file system that holds {@code directory}. */
+  Volume openVolume(Path directory) throws IOException;
+
   /** Takes the {@code .lock} file of {@code directory}, and throws if it is already held. */
   Closeable lockDirectory(Path directory) throws IOException;
 

@@ -79,6 +79,11 @@ public final class LocalDisk implements Disk {
   }
 
   @Override
+  public Volume openVolume(Path directory) throws IOException {
+    return new LocalVolume(directory);
+  }
+
+  @Override
   public Closeable lockDirectory(Path directory) throws IOException {
     Path realPath = directory.toRealPath();
     if (!lockedDirectories.add(realPath)) {

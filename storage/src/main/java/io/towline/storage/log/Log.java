@@ -35,8 +35,7 @@ public sealed class Log implements Closeable permits PartitionLog {
   static final int SCAN_BYTES = 256 << 10;
 
   /** The changes that one call of {@link #write} applies to the files. */
-  private record Changes(
-      Revision revision, List<Segment> deletions, List<SegmentWriter.Write> writes) {}
+  record Changes(Revision revision, List<Segment> deletions, List<SegmentWriter.Write> writes) {}
 
   final FileCache files;
   final Path directory;
@@ -282,8 +281,8 @@ public sealed class Log implements Closeable permits PartitionLog {
     }
   }
 
-  /** Applies all earlier changes to the files. */
-  final void write(boolean syncs) throws IOException {
+  /** Applies all earlier changes to the files, and returns them. */
+  final Changes write(boolean syncs) throws IOException {
     writeLock.lock();
     try {
       if (failure != null) {
@@ -297,6 +296,7 @@ public sealed class Log implements Closeable permits PartitionLog {
         throw e;
       }
       completeChanges(changes, syncs);
+      return changes;
     } finally {
       writeLock.unlock();
     }

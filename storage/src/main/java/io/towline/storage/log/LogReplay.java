@@ -71,8 +71,12 @@ final class LogReplay {
     }
     changes.clear();
     batches.clear();
-    log.finishRecovery(highWatermark, compaction);
     return log;
+  }
+
+  /** Completes the log that {@link #recover} returned, once its segments are durable. */
+  void finish(PartitionLog log) throws IOException {
+    log.finishRecovery(highWatermark, compaction);
   }
 
   private void fold(Revision base) {

@@ -2,6 +2,7 @@ package io.towline.storage.log;
 
 import io.towline.protocol.Uuid;
 import io.towline.storage.disk.Disk;
+import io.towline.storage.disk.Volume;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -17,6 +18,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,10 +40,13 @@ public final class LogStore implements Closeable {
   /** Appends are delayed when a slow checkpoint lets the write-ahead log grow by this factor. */
   private static final int MAX_WAL_GROWTH = 4;
 
+  private static final int WAL_FILL_STEP_COUNT = 256;
+
   final StoreConfig config;
   final WriteAheadLog wal;
   private final Path directory;
   private final FileCache files;
+  private final Volume volume;
   private final CommitWitness witness;
   private final List<String> damage;
   private final long recoveredBrokerEpoch;
@@ -75,19 +80,31 @@ public final class LogStore implements Closeable {
   private final CompletableFuture<IOException> failure = new CompletableFuture<>();
   private volatile boolean isClosing;
 
-  private LogStore(FileCache files, Path directory, CommitWitness witness, StoreConfig config)
+  /** When the committer began its last commit. */
+  private long commitNanos = System.nanoTime();
+
+  private LogStore(
+      FileCache files, Volume volume, Path directory, CommitWitness witness, StoreConfig config)
       throws IOException {
     this.files = files;
+    this.volume = volume;
     this.directory = directory;
     this.witness = witness;
     this.config = config;
     var recovery = new StoreRecovery(files, directory);
-    recovery.recover(witness.getInitialCount(), config.threadCount());
+    recovery.recover(volume, witness.getInitialCount(), config.threadCount());
     damage = List.copyOf(recovery.damage);
     recoveredBrokerEpoch = recovery.brokerEpoch;
     brokerEpoch = recovery.brokerEpoch;
     walStart = new WalPosition(new SecureRandom().nextLong(), recovery.nextSequence, 0);
-    wal = new WriteAheadLog(files.disk, directory, walStart, witness, committer::signal);
+    wal =
+        new WriteAheadLog(
+            files.disk,
+            directory,
+            walStart,
+            config.checkpointBytes() / WAL_FILL_STEP_COUNT,
+            witness,
+            committer::signal);
     for (PartitionLog log : recovery.logs.values()) {
       logs.put(log.directory, log);
       nextLogId = log.identity.logId() + 1;
@@ -118,8 +135,9 @@ public final class LogStore implements Closeable {
       throws IOException {
     var files = new FileCache(disk, config.maxOpenFileCount());
     var witness = new CommitWitness(disk, witnessFile);
+    Volume volume = disk.openVolume(directory);
     try {
-      var store = new LogStore(files, directory, witness, config);
+      var store = new LogStore(files, volume, directory, witness, config);
       store.saveCheckpoint(false);
       witness.record(store.walStart.sequence());
       witness.sync();
@@ -128,6 +146,7 @@ public final class LogStore implements Closeable {
     } catch (IOException e) {
       files.close();
       witness.close();
+      volume.close();
       throw e;
     }
   }
@@ -223,8 +242,11 @@ public final class LogStore implements Closeable {
     long budgetBytes = config.cacheBytes() / 2;
     List<PartitionLog> cachedLogs =
         logs.values().stream().filter(log -> log.evict(budgetBytes) > 0).toList();
+    var writes = new BatchedWrites(volume);
     for (PartitionLog log : cachedLogs) {
-      log.shrinkCache(budgetBytes / cachedLogs.size());
+      if (log.shrinkCache(budgetBytes / cachedLogs.size())) {
+        writes.countWrite();
+      }
     }
     if (unwrittenBytes.addAndGet(-passBytes) > budgetBytes) {
       cacheWriter.signal();
@@ -238,7 +260,7 @@ public final class LogStore implements Closeable {
       try {
         WalPosition nextStart = wal.rotate();
         purgeDeletedLogs();
-        Parallel.forEach(getLogs(), config.threadCount(), PartitionLog::checkpoint);
+        BatchedWrites.checkpoint(getLogs(), volume);
         walStart = nextStart;
         saveCheckpoint(false);
         checkpointNanos = saveNanos;
@@ -289,7 +311,8 @@ public final class LogStore implements Closeable {
   @Override
   public void close() throws IOException {
     stopWorkers();
-    try (witness;
+    try (volume;
+        witness;
         wal) {
       files.close();
     }
@@ -314,6 +337,12 @@ public final class LogStore implements Closeable {
   }
 
   private void commitWriteAheadLog() throws IOException {
+    long startNanos = commitNanos + config.commitIntervalNanos();
+    for (commitNanos = System.nanoTime();
+        commitNanos - startNanos < 0;
+        commitNanos = System.nanoTime()) {
+      LockSupport.parkNanos(startNanos - commitNanos);
+    }
     ensureHealthy();
     wal.commit();
     if (wal.getSizeBytes() >= config.checkpointBytes()) {

@@ -30,6 +30,17 @@ public final class PartitionLog extends Log {
   private static final LogConfig NO_PREALLOCATION =
       new LogConfig(LogPolicy.RETAIN_ALL.segmentBytes(), Long.MAX_VALUE, 0, 0);
 
+  /** What {@link #beginCheckpoint} wrote; {@code changes} is null if the log is gone. */
+  record PendingCheckpoint(
+      PartitionLog log,
+      @Nullable Changes changes,
+      @Nullable StateSnapshot state,
+      long removalVersion) {
+    boolean hasWrites() {
+      return changes != null && !changes.writes().isEmpty();
+    }
+  }
+
   final LogIdentity identity;
   private volatile LogPolicy policy = LogPolicy.RETAIN_ALL;
   private volatile long highWatermark;
@@ -129,10 +140,9 @@ public final class PartitionLog extends Log {
     return Optional.ofNullable(recoveredState);
   }
 
-  /** Makes the replayed log durable and restores what the checkpoint holds about it. */
+  /** Restores what the checkpoint holds about the replayed log, whose segments are now durable. */
   void finishRecovery(long savedHighWatermark, CompactionProgress savedCompaction)
       throws IOException {
-    checkpoint();
     Optional<StateSnapshot> state = StateFile.load(this);
     highWatermark = Math.clamp(savedHighWatermark, getStartOffset(), getEndOffset());
     synchronized (this) {
@@ -188,8 +198,8 @@ public final class PartitionLog extends Log {
     return new Checkpoint.Entry(identity, flushed, highWatermark, compaction);
   }
 
-  /** Syncs the segments, and saves whatever shortens the next recovery. */
-  void checkpoint() throws IOException {
+  /** Writes the segments without a sync. The caller syncs the volume and completes the result. */
+  PendingCheckpoint beginCheckpoint() throws IOException {
     Supplier<StateSnapshot> supplier = stateSupplier;
     long removalVersion;
     boolean isStateDue;
@@ -205,15 +215,31 @@ public final class PartitionLog extends Log {
     writeLock.lock();
     try {
       isCheckpointing = true;
-      writeUnlessPurged(true);
-      if (!isPurged) {
-        saveIndexes();
-        if (state != null) {
-          saveState(state, removalVersion);
-        }
-      }
+      return new PendingCheckpoint(this, isPurged ? null : write(false), state, removalVersion);
     } finally {
       isCheckpointing = false;
+      writeLock.unlock();
+    }
+  }
+
+  /**
+   * Records that the writes of {@code checkpoint} are durable, and saves the indexes and the state.
+   */
+  void completeCheckpoint(PendingCheckpoint checkpoint) throws IOException {
+    Changes changes = checkpoint.changes;
+    writeLock.lock();
+    try {
+      if (changes == null || isPurged) {
+        return;
+      }
+      for (SegmentWriter.Write write : markSynced(changes)) {
+        writer.markSynced(write);
+      }
+      saveIndexes();
+      if (checkpoint.state != null) {
+        saveState(checkpoint.state, checkpoint.removalVersion);
+      }
+    } finally {
       writeLock.unlock();
     }
   }
@@ -231,12 +257,16 @@ public final class PartitionLog extends Log {
     }
   }
 
-  /** Shrinks the cache to {@code retainedBytes}, writing segments without a sync if needed. */
-  void shrinkCache(long retainedBytes) throws IOException {
-    if (evict(retainedBytes) > retainedBytes) {
+  /**
+   * Shrinks the cache to {@code retainedBytes}, and returns whether that took an unsynced write.
+   */
+  boolean shrinkCache(long retainedBytes) throws IOException {
+    boolean needsWrite = evict(retainedBytes) > retainedBytes;
+    if (needsWrite) {
       writeUnlessPurged(false);
       evict(retainedBytes);
     }
+    return needsWrite;
   }
 
   /** Drops written batches down to {@code retainedBytes} and returns the bytes still cached. */
@@ -303,7 +333,7 @@ public final class PartitionLog extends Log {
       return null;
     }
     boolean savesIndex =
-        syncs
+        (syncs || isCheckpointing)
             && segment.sizeBytes - segment.indexedBytes
                 >= (isCheckpointing ? IndexFile.MIN_UNINDEXED_BYTES : BYPASS_UNINDEXED_BYTES);
     return segments.collectWrite(
@@ -323,7 +353,7 @@ public final class PartitionLog extends Log {
   void onFlush(Revision revision) {
     flushed = revision;
     LogStore owner = store;
-    if (owner != null && (isBypassing || !isCheckpointing)) {
+    if (owner != null) {
       isBypassing &= revision.version() < version;
       owner.wal.add(
           new WalEntry.Flush(identity.logId(), revision),
@@ -333,6 +363,24 @@ public final class PartitionLog extends Log {
               revision.endOffset(),
               revision.version() < version ? durableBytes : appendedBytes));
     }
+  }
+
+  /** Returns the writes of {@code changes} that still describe a prefix of their segments. */
+  private synchronized List<SegmentWriter.Write> markSynced(Changes changes) {
+    if (changes.revision().version() >= flushed.version()) {
+      flushed = changes.revision();
+    }
+    if (lastRemovalVersion > changes.revision().version()) {
+      return List.of();
+    }
+    List<Segment> current = segments.copySegments();
+    List<SegmentWriter.Write> intact =
+        changes.writes().stream().filter(write -> current.contains(write.segment())).toList();
+    for (SegmentWriter.Write write : intact) {
+      // Only the last of them can have grown, so the unsynced segments remain a suffix of the log.
+      write.segment().needsSync &= write.segment().sizeBytes != write.endPosition();
+    }
+    return intact;
   }
 
   private WriteAheadLog.Completion createCompletion() {

@@ -28,6 +28,11 @@ final class PartitionMetadataFile {
     return matcher.matches() ? Optional.of(Uuid.parse(matcher.group(1))) : Optional.empty();
   }
 
+  static void writeUnsynced(Disk disk, Path directory, Uuid topicId) throws IOException {
+    ChecksummedFile.writeUnsynced(
+        disk, directory.resolve(NAME), (PREFIX + topicId).getBytes(US_ASCII));
+  }
+
   static void write(Disk disk, Path directory, Uuid topicId) throws IOException {
     disk.replace(directory.resolve(NAME), (PREFIX + topicId).getBytes(US_ASCII));
   }

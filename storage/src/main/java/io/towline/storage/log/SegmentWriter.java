@@ -54,6 +54,9 @@ final class SegmentWriter {
   private boolean isDirectoryPrepared;
   private boolean needsDirectorySync;
 
+  /** Whether the directory's entry and its {@code partition.metadata} may not be durable yet. */
+  private boolean needsIdentitySync;
+
   /**
    * Creates a writer that has not touched the directory yet.
    *
@@ -79,7 +82,7 @@ final class SegmentWriter {
   /** Durably deletes the files that the loader rejected. */
   void deleteObsoleteFiles() throws IOException {
     for (Path path : obsoleteFiles) {
-      prepareDirectory();
+      prepareDirectory(true);
       disk.delete(path);
       disk.syncDirectory(directory);
     }
@@ -89,7 +92,7 @@ final class SegmentWriter {
   /** Durably deletes a segment, so that deletions in order never leave a gap in the log. */
   void delete(Segment segment) throws IOException {
     if (segment.fileBytes >= 0) {
-      prepareDirectory();
+      prepareDirectory(true);
       IndexFile.delete(disk, segment);
       readerExclusion.lock();
       try {
@@ -104,7 +107,7 @@ final class SegmentWriter {
 
   void write(Write write, boolean syncs) throws IOException {
     Segment segment = write.segment;
-    prepareDirectory();
+    prepareDirectory(syncs);
     try (FileCache.Lease lease = files.openForWrite(segment.path)) {
       DiskFile file = lease.file;
       if (segment.fileBytes < 0) {
@@ -125,9 +128,17 @@ final class SegmentWriter {
       disk.syncDirectory(directory);
       needsDirectorySync = false;
     }
-    if (write.indexContent != null) {
-      segment.indexedBytes = write.endPosition;
-      IndexFile.write(disk, segment, write.indexContent);
+    if (syncs) {
+      markSynced(write);
+    }
+  }
+
+  /** Saves the index of a write that has become durable, by its own sync or by the volume's. */
+  void markSynced(Write write) throws IOException {
+    needsIdentitySync = false;
+    if (write.indexContent != null && write.endPosition > write.segment.indexedBytes) {
+      write.segment.indexedBytes = write.endPosition;
+      IndexFile.write(disk, write.segment, write.indexContent);
     }
   }
 
@@ -140,19 +151,27 @@ final class SegmentWriter {
     }
   }
 
-  private void prepareDirectory() throws IOException {
-    if (!isDirectoryPrepared) {
-      disk.createDirectories(directory);
-      if (!PartitionMetadataFile.read(disk, directory).equals(Optional.of(topicId))) {
-        // The directory may come from a process that was killed before it synced the parent.
-        disk.syncDirectory(Disk.getParent(directory));
-        PartitionMetadataFile.write(disk, directory, topicId);
-      } else {
-        // A killed process may have deleted a segment that a power loss would bring back.
-        disk.syncDirectory(directory);
+  private void prepareDirectory(boolean syncs) throws IOException {
+    if (!isDirectoryPrepared
+        && !PartitionMetadataFile.read(disk, directory).equals(Optional.of(topicId))) {
+      needsIdentitySync = true;
+      if (!syncs) {
+        disk.createDirectory(directory);
+        PartitionMetadataFile.writeUnsynced(disk, directory, topicId);
       }
-      isDirectoryPrepared = true;
+    } else if (!isDirectoryPrepared && syncs) {
+      // A killed process may have deleted a segment that a power loss would bring back. Only a
+      // store writes without a sync, and its recovery has synced the whole volume.
+      disk.syncDirectory(directory);
     }
+    if (syncs && needsIdentitySync) {
+      disk.createDirectories(directory);
+      // The directory may come from an unsynced write, or from a process that was killed.
+      disk.syncDirectory(Disk.getParent(directory));
+      PartitionMetadataFile.write(disk, directory, topicId);
+      needsIdentitySync = false;
+    }
+    isDirectoryPrepared = true;
   }
 
   private void truncate(Segment segment, DiskFile file, int sizeBytes) throws IOException {
@@ -185,6 +204,14 @@ final class SegmentWriter {
   }
 
   private static void writeBuffers(DiskFile file, Write write) throws IOException {
+    int sizeBytes = write.endPosition - write.position;
+    if (write.buffers.size() > 1 && sizeBytes <= COPY_BYTES / 4) {
+      // A copy of small blocks costs less than a system call for each.
+      var joined = ByteBuffer.allocate(sizeBytes);
+      write.buffers.forEach(buffer -> joined.put(buffer.duplicate()));
+      file.write(joined.flip(), write.position);
+      return;
+    }
     long position = write.position;
     for (ByteBuffer buffer : write.buffers) {
       file.write(buffer, position);

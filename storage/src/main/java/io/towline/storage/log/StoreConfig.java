@@ -2,6 +2,7 @@ package io.towline.storage.log;
 
 import io.towline.config.Config;
 import io.towline.storage.StorageSettings;
+import java.util.concurrent.TimeUnit;
 
 /** The values of {@link StorageSettings} for one {@link LogStore}. */
 public record StoreConfig(
@@ -12,7 +13,8 @@ public record StoreConfig(
     int threadCount,
     long retentionIntervalMs,
     long compactionIntervalMs,
-    long compactionBufferBytes) {
+    long compactionBufferBytes,
+    long commitIntervalNanos) {
   public static StoreConfig from(Config config) {
     return new StoreConfig(
         config.get(StorageSettings.WAL_CHECKPOINT_BYTES),
@@ -22,6 +24,7 @@ public record StoreConfig(
         config.get(StorageSettings.SYNC_THREADS),
         config.get(StorageSettings.RETENTION_CHECK_INTERVAL_MS),
         config.get(StorageSettings.CLEANER_BACKOFF_MS),
-        config.get(StorageSettings.CLEANER_BUFFER_BYTES));
+        config.get(StorageSettings.CLEANER_BUFFER_BYTES),
+        TimeUnit.MICROSECONDS.toNanos(config.get(StorageSettings.WAL_COMMIT_INTERVAL_US)));
   }
 }

@@ -2,6 +2,7 @@ package io.towline.storage.log;
 
 import io.towline.protocol.Uuid;
 import io.towline.storage.disk.Disk;
+import io.towline.storage.disk.Volume;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -48,9 +49,9 @@ final class StoreRecovery {
     disk = files.disk;
   }
 
-  void recover(OptionalLong witnessedCount, int threadCount) throws IOException {
-    // After a kill, the checkpoint's rename may be visible but not durable.
-    disk.syncDirectory(directory);
+  void recover(Volume volume, OptionalLong witnessedCount, int threadCount) throws IOException {
+    // After a kill, the checkpoint's rename and new log directories may be visible but not durable.
+    volume.sync();
     Checkpoint checkpoint = Checkpoint.read(disk, directory).orElse(null);
     if (checkpoint == null) {
       adoptDirectories();
@@ -72,6 +73,11 @@ final class StoreRecovery {
         List.copyOf(replays.values()),
         threadCount,
         replay -> logs.put(replay.identity.logId(), replay.recover(files, directory)));
+    BatchedWrites.checkpoint(List.copyOf(logs.values()), volume);
+    Parallel.forEach(
+        List.copyOf(replays.values()),
+        threadCount,
+        replay -> replay.finish(Objects.requireNonNull(logs.get(replay.identity.logId()))));
     replays.values().stream()
         .map(replay -> replay.damage)
         .filter(Objects::nonNull)

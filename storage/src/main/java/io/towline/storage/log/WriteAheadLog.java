@@ -26,6 +26,7 @@ final class WriteAheadLog implements Closeable {
   private final List<DiskFile> files = new ArrayList<>();
   private final CommitWitness witness;
   private final long salt;
+  private final int fillBytes;
   private final Runnable commitRequest;
 
   // Guarded by the monitor, which is never held during I/O.
@@ -38,22 +39,31 @@ final class WriteAheadLog implements Closeable {
   private WireWriter spare = new WireWriter();
   private long sequence;
   private int fileIndex;
+  private final long[] fileBytes = new long[WalPosition.FILE_COUNT];
   private volatile long position;
   private @Nullable IOException failure;
 
   /**
    * Opens the files without changing their content.
    *
+   * @param fillBytes the step by which a file is extended ahead of the commits
    * @param commitRequest called when the first entry of a commit is added
    */
   WriteAheadLog(
-      Disk disk, Path directory, WalPosition start, CommitWitness witness, Runnable commitRequest)
+      Disk disk,
+      Path directory,
+      WalPosition start,
+      int fillBytes,
+      CommitWitness witness,
+      Runnable commitRequest)
       throws IOException {
     for (int index = 0; index < WalPosition.FILE_COUNT; index++) {
       files.add(disk.openForWrite(WalPosition.getPath(directory, index)));
+      fileBytes[index] = files.getLast().getSize();
     }
     disk.syncDirectory(directory);
     this.witness = witness;
+    this.fillBytes = fillBytes;
     this.commitRequest = commitRequest;
     salt = start.salt();
     sequence = start.sequence();
@@ -147,8 +157,14 @@ final class WriteAheadLog implements Closeable {
     DiskFile file = files.get(fileIndex);
     long start = position;
     file.write(frame, start);
+    long end = start + frame.remaining();
+    if (end > fileBytes[fileIndex]) {
+      // While a file grows, every sync would also write its inode.
+      file.write(ByteBuffer.allocate(fillBytes), end);
+      fileBytes[fileIndex] = end + fillBytes;
+    }
     file.sync();
-    position = start + frame.remaining();
+    position = end;
     witness.record(++sequence);
     return committed;
   }

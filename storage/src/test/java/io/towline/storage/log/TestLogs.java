@@ -30,7 +30,7 @@ final class TestLogs {
         LocalDisk.INSTANCE,
         Files.createDirectories(root.resolve("data")),
         root.resolve("witness"),
-        new StoreConfig(256 << 10, 8 << 10, 128 << 10, 6, 3, 20, 20, compactionBufferBytes));
+        new StoreConfig(256 << 10, 8 << 10, 128 << 10, 6, 3, 20, 20, compactionBufferBytes, 0));
   }
 
   /** Appends one batch. A record without {@code =} is a tombstone. */

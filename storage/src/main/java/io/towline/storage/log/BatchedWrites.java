@@ -1,0 +1,53 @@
+package io.towline.storage.log;
+
+import io.towline.storage.disk.Volume;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Writes to many logs with one sync of the whole volume per group, not one or more per log. The
+ * groups are small, so that a commit of the write-ahead log never queues behind a long write-back.
+ */
+final class BatchedWrites {
+  private static final int GROUP_SIZE = 128;
+
+  private final Volume volume;
+  private final List<PartitionLog.PendingCheckpoint> pending = new ArrayList<>();
+  private int writeCount;
+
+  BatchedWrites(Volume volume) {
+    this.volume = volume;
+  }
+
+  /** Makes the segments of {@code logs} durable, and saves whatever shortens the next recovery. */
+  static void checkpoint(List<PartitionLog> logs, Volume volume) throws IOException {
+    var writes = new BatchedWrites(volume);
+    for (PartitionLog log : logs) {
+      PartitionLog.PendingCheckpoint checkpoint = log.beginCheckpoint();
+      writes.pending.add(checkpoint);
+      if (checkpoint.hasWrites()) {
+        writes.countWrite();
+      }
+    }
+    writes.sync();
+  }
+
+  /** Counts one log that was written without a sync. */
+  void countWrite() throws IOException {
+    if (++writeCount == GROUP_SIZE) {
+      sync();
+    }
+  }
+
+  private void sync() throws IOException {
+    if (writeCount > 0) {
+      volume.sync();
+    }
+    writeCount = 0;
+    for (PartitionLog.PendingCheckpoint checkpoint : pending) {
+      checkpoint.log().completeCheckpoint(checkpoint);
+    }
+    pending.clear();
+  }
+}
