@@ -65,7 +65,7 @@ groups:
         annotations:
           description: 'The {{ $labels.role }} {{ $labels.replica }} is behind the metadata log.'
       - alert: TowlineSlowMetadataDisk
-        expr: towline_quorum_sync_latency_seconds{quantile="0.99"} > 0.1
+        expr: towline_quorum_sync_latency_seconds{percentile="99"} > 0.1
         for: 5m
         labels:
           severity: warning

@@ -30,7 +30,7 @@ import picocli.CommandLine.Command;
         "Starts a temporary cluster, streams shipment events with acks=all, kills the leading controller and a broker, and reads everything back. Exits with 1 on any loss.",
     footer = {"", "Example:", "  towline demo"})
 public final class DemoCommand implements Callable<Integer> {
-  private static final int NODE_COUNT = 3;
+  private static final int NODES_PER_ROLE = 3;
   private static final int PARTITION_COUNT = 6;
   private static final int PROGRESS_LINES_PER_PHASE = 4;
   private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(500);
@@ -40,14 +40,14 @@ public final class DemoCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    ClusterLayout layout = ClusterLayout.createTemporary("towline-demo-", NODE_COUNT);
+    ClusterLayout layout = ClusterLayout.createTemporary("towline-demo-", NODES_PER_ROLE);
     var cluster = new LocalCluster(layout);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> cleanUp(cluster, layout)));
     boolean isSuccess = false;
     try {
       printLine(
           "Starting %d controllers and %d brokers in %s"
-              .formatted(NODE_COUNT, NODE_COUNT, layout.directory()));
+              .formatted(NODES_PER_ROLE, NODES_PER_ROLE, layout.directory()));
       cluster.start(Uuid.generate(new SecureRandom()), Map.of());
       EventTally tally = streamThroughFailures(layout, cluster);
       System.out.printf(
@@ -79,7 +79,7 @@ public final class DemoCommand implements Callable<Integer> {
           ShipmentStream.TIMEOUT, () -> admin.createTopic(ShipmentStream.TOPIC, PARTITION_COUNT));
       printLine(
           "Streaming to topic %s: %d partitions, %d replicas, acks=all"
-              .formatted(ShipmentStream.TOPIC, PARTITION_COUNT, NODE_COUNT));
+              .formatted(ShipmentStream.TOPIC, PARTITION_COUNT, NODES_PER_ROLE));
       List<Future<EventTally>> tallies =
           streams.stream().map(stream -> executor.submit(stream::produceAndVerify)).toList();
       try {

@@ -82,7 +82,7 @@ final class ControllerMetrics {
             "The share of the last minute in which the controller thread was idle.",
             Math.max(0, 1 - busyNanos.update(status.busyNanos()) / 1e9))
         .exportAs(EVENTS + "AvgIdleRatio");
-    samples.addQuantiles(
+    samples.addPercentiles(
         "controller_queue_time_seconds",
         "How long recent operations waited in a queue.",
         status.queueTimeMs(),

@@ -58,12 +58,12 @@ final class QuorumMetrics {
     samples.addAttribute(LOADER + "CurrentControllerId", "Value", status.leaderId());
 
     Histogram commits = history.getCommitLatenciesNanos();
-    samples.addQuantiles(
+    samples.addPercentiles(
         "quorum_commit_latency_seconds",
         "From append to commit on the leader, over the last minute.",
         commits,
         NANOSECOND);
-    samples.addQuantiles(
+    samples.addPercentiles(
         "quorum_sync_latency_seconds",
         "One write and fdatasync of the metadata log, over the last minute.",
         history.getSyncLatenciesNanos(),

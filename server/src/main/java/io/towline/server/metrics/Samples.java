@@ -63,13 +63,16 @@ public final class Samples {
   }
 
   /** Adds the median, 99th percentile and maximum in seconds, or NaN if there is no sample. */
-  void addQuantiles(String name, String help, Histogram histogram, Duration unit) {
-    for (String quantile : List.of("0.5", "0.99", "1")) {
+  void addPercentiles(String name, String help, Histogram histogram, Duration unit) {
+    for (int percentile : List.of(50, 99, 100)) {
       double seconds =
-          histogram.getValueAtPercentile(100 * Double.parseDouble(quantile))
-              * (unit.toNanos() / NANOS_PER_SECOND);
+          histogram.getValueAtPercentile(percentile) * (unit.toNanos() / NANOS_PER_SECOND);
       addGauge(
-          name, help, histogram.getTotalCount() == 0 ? Double.NaN : seconds, "quantile", quantile);
+          name,
+          help,
+          histogram.getTotalCount() == 0 ? Double.NaN : seconds,
+          "percentile",
+          Integer.toString(percentile));
     }
   }
 

@@ -14,7 +14,8 @@ import picocli.CommandLine.Command;
 public final class TrainCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
-    ClusterLayout layout = ClusterLayout.createTemporary("towline-train-", TrainingRun.NODE_COUNT);
+    ClusterLayout layout =
+        ClusterLayout.createTemporary("towline-train-", TrainingRun.CLUSTER_SIZE);
     try (var run = new TrainingRun(layout)) {
       run.execute();
     } finally {

@@ -35,7 +35,7 @@ import java.util.stream.IntStream;
  * and a restart from a snapshot, so that the JVM sees the code of each.
  */
 final class TrainingRun implements AutoCloseable {
-  static final int NODE_COUNT = 3;
+  static final int CLUSTER_SIZE = 3;
 
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final int TOPIC_COUNT = 8;
