@@ -9,10 +9,14 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import javax.tools.ToolProvider;
 
-/** Loads a private copy of the quorum and the simulator in which some classes are mutated. */
+/** Loads a private copy of the upper modules in which some classes are mutated. */
 final class MutantLoader extends ClassLoader {
+  private static final Pattern COPIED_CLASS =
+      Pattern.compile("io\\.towline\\.(raft|node|controller|coordinator|broker|simulator)\\..*");
+
   private final Path classDirectory;
 
   private MutantLoader(Path classDirectory) {
@@ -54,7 +58,7 @@ final class MutantLoader extends ClassLoader {
 
   @Override
   protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
-    if (!name.startsWith("io.towline.raft.") && !name.startsWith("io.towline.simulator.")) {
+    if (!COPIED_CLASS.matcher(name).matches()) {
       return super.loadClass(name, resolve);
     }
     synchronized (getClassLoadingLock(name)) {

@@ -11,7 +11,8 @@ import java.util.stream.Collectors;
 record Mutation(Class<?> target, String original, String replacement) {
   Path getSourcePath() {
     String relativePath = target.getName().replace('.', '/') + ".java";
-    return Path.of(System.getProperty("towline.root"), "raft/src/main/java", relativePath);
+    String module = Path.of(relativePath).getName(2).toString();
+    return Path.of(System.getProperty("towline.root"), module, "src/main/java", relativePath);
   }
 
   String apply(String source) {

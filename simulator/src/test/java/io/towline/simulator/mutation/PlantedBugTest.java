@@ -1,7 +1,5 @@
 package io.towline.simulator.mutation;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import io.towline.raft.core.RaftCore;
 import io.towline.raft.core.election.Leadership;
 import io.towline.raft.core.election.VoteHandler;
@@ -11,25 +9,15 @@ import io.towline.raft.core.recovery.Recovery;
 import io.towline.raft.core.state.Leader;
 import io.towline.raft.core.state.Replica;
 import io.towline.simulator.QuorumScenario;
-import io.towline.simulator.SeedRunner;
-import io.towline.simulator.SimulatorCommand;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The checks can fail: random seeds catch each of these bugs in a copy of the production code. */
 class PlantedBugTest {
   private static final int MAX_SEED_COUNT = 30_000;
-
-  private record PlantedBug(String name, String expectedFailure, Mutation... mutations) {}
 
   private static final List<PlantedBug> BUGS =
       List.of(
@@ -123,30 +111,12 @@ class PlantedBugTest {
   public static final class SeedSearch implements Supplier<String> {
     @Override
     public String get() {
-      return SeedRunner.run(new QuorumScenario(), 0, MAX_SEED_COUNT, 1, 1).failures().stream()
-          .map(failure -> SimulatorCommand.describeFailure("quorum", failure))
-          .collect(Collectors.joining());
+      return PlantedBug.findFailure("quorum", new QuorumScenario(), MAX_SEED_COUNT);
     }
   }
 
   @Test
   void catchesEveryPlantedBug(@TempDir Path directory) throws Exception {
-    var failures = new LinkedHashMap<PlantedBug, Future<String>>();
-    try (ExecutorService executor = Executors.newFixedThreadPool(4)) {
-      for (PlantedBug bug : BUGS) {
-        Path bugDirectory = Files.createDirectory(directory.resolve(bug.name));
-        failures.put(
-            bug,
-            executor.submit(() ->
-                MutantLoader.runMutated(bugDirectory, List.of(bug.mutations), SeedSearch.class)));
-      }
-    }
-    for (PlantedBug bug : BUGS) {
-      System.out.println(
-          bug.name + ": " + failures.get(bug).get().lines().findFirst().orElse("not caught"));
-    }
-    for (PlantedBug bug : BUGS) {
-      assertThat(failures.get(bug).get()).as(bug.name).containsPattern(bug.expectedFailure);
-    }
+    PlantedBug.assertCaught(BUGS, SeedSearch.class, directory);
   }
 }

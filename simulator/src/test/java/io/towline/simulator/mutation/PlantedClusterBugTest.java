@@ -1,0 +1,85 @@
+package io.towline.simulator.mutation;
+
+import io.towline.broker.partition.Replica;
+import io.towline.controller.cluster.BrokerRegistrationHandler;
+import io.towline.controller.engine.ControllerEngine;
+import io.towline.simulator.cluster.ClusterScenario;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * The whole-cluster checks can fail: random seeds catch each of these controller and broker bugs.
+ */
+class PlantedClusterBugTest {
+  private static final int MAX_SEED_COUNT = 1_500;
+
+  /** Returns the first failure among the seeds, or an empty string. */
+  public static final class SeedSearch implements Supplier<String> {
+    @Override
+    public String get() {
+      return PlantedBug.findFailure("cluster", new ClusterScenario(), MAX_SEED_COUNT);
+    }
+  }
+
+  @Test
+  void catchesEveryPlantedBug(@TempDir Path directory) throws Exception {
+    Class<?> partitionChange = Class.forName("io.towline.controller.partition.PartitionChange");
+    List<PlantedBug> bugs =
+        List.of(
+            new PlantedBug(
+                "answer without confirming leadership",
+                "Wrong answer",
+                new Mutation(ControllerEngine.class, "!changes.needsConfirmation()", "true")),
+            new PlantedBug(
+                "answer before the commit",
+                "Wrong answer",
+                new Mutation(
+                    ControllerEngine.class,
+                    "active.addWaiter(new WritePipeline.Waiter(operation, null));",
+                    "operation.complete(0);")),
+            new PlantedBug(
+                "trust a broker that lost its disk",
+                "Records:",
+                new Mutation(
+                    BrokerRegistrationHandler.class, "if (isCleanRestart) {", "if (true) {")),
+            new PlantedBug(
+                "keep every former ISR member eligible",
+                "Records:",
+                new Mutation(
+                    partitionChange, "&& isr.length < rules.getMinIsr(image, topic)) {", ") {")),
+            new PlantedBug(
+                "elect outside the ISR",
+                "Records:",
+                new Mutation(partitionChange, "election == Election.UNCLEAN", "true")),
+            new PlantedBug(
+                "complete a reassignment at once",
+                "Records:|inconsistent|Progress",
+                new Mutation(partitionChange, "if (canCompleteReassignment()) {", "if (true) {")),
+            new PlantedBug(
+                "commit below the minimum ISR",
+                "Records:",
+                new Mutation(
+                    Replica.class,
+                    "leadership == null || leadership.getIsrSize() < getMinIsrSize()",
+                    "leadership == null"),
+                new Mutation(Replica.class, "leader.getIsrSize() < getMinIsrSize()", "false")),
+            new PlantedBug(
+                "fetch before the follower's fsync",
+                "Records:",
+                new Mutation(
+                    Replica.class,
+                    "current.getDurableEndOffset() < current.getEndOffset()",
+                    "false")),
+            new PlantedBug(
+                "acknowledge without the followers",
+                "Records:",
+                new Mutation(
+                    Replica.class,
+                    "leadership.getReplicatedOffset(getLog().getDurableEndOffset())",
+                    "getLog().getDurableEndOffset()")));
+    PlantedBug.assertCaught(bugs, SeedSearch.class, directory);
+  }
+}
