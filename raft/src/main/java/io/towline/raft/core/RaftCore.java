@@ -94,7 +94,7 @@ public final class RaftCore implements QuorumReplica {
     ReplicaLog log = context.log();
     replica = new Replica(context, stored.election());
     delivery = new CommitDelivery(log, disk, listener);
-    maintenance = new DiskMaintenance(log, disk, clock, config.canVote());
+    maintenance = new DiskMaintenance(log, disk, clock, context.random(), config.canVote());
     recovery = new Recovery(context, replica, stored);
     leadership = new Leadership(context, replica);
     resignation = new Resignation(context, replica, leadership);

@@ -56,7 +56,9 @@ public final class StockReplica implements QuorumReplica {
         ReplicaContext.create(config, stored, effects, seed, new ReplicaClock(monotonicMs, 0));
     state = new StockState(context, stored.election(), isRelease4);
     delivery = new CommitDelivery(context.log(), context.disk(), listener);
-    maintenance = new DiskMaintenance(context.log(), context.disk(), context.clock(), false);
+    maintenance =
+        new DiskMaintenance(
+            context.log(), context.disk(), context.clock(), context.random(), false);
     leader = new StockLeader(state);
     elections = new StockElections(state, leader::begin);
     fetcher = new StockFetcher(state, delivery);

@@ -128,6 +128,22 @@ class VoterChangeTest {
     assertThat(getVoterIds(quorum)).containsExactly(1, 2, 3);
   }
 
+  /** KAFKA-19850. */
+  @Test
+  void removedVoterDoesNotJoinAgainUntilItRestarts() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(3).withDynamicVoters(0, true));
+    QuorumNode removed = quorum.cluster.getNode(3);
+
+    assertThat(removeVoter(quorum, 3)).isEqualTo(ErrorCode.NONE);
+    quorum.runFor(10_000);
+    assertThat(getVoterIds(quorum)).containsExactly(1, 2);
+
+    removed.kill();
+    removed.start();
+    quorum.runFor(1000);
+    assertThat(getVoterIds(quorum)).containsExactly(1, 2, 3);
+  }
+
   @Test
   void upgradesStaticQuorumOnceEveryVoterHasReported() {
     var quorum = new ScriptedQuorum(ClusterSpec.create(3));

@@ -3,6 +3,7 @@ package io.towline.raft.core.log;
 import io.towline.raft.core.io.DiskTask;
 import io.towline.raft.core.runtime.DiskQueue;
 import io.towline.raft.core.runtime.ReplicaClock;
+import java.util.random.RandomGenerator;
 
 /** Submits the periodic disk tasks: log retention, and the sync of a changed witness. */
 public final class DiskMaintenance {
@@ -12,15 +13,22 @@ public final class DiskMaintenance {
   private final ReplicaLog log;
   private final DiskQueue disk;
   private final ReplicaClock clock;
+  private final RandomGenerator random;
   private final boolean hasWitness;
   private long nextRetentionMs = RETENTION_INTERVAL_MS;
   private long nextWitnessSyncMs;
   private long syncedOffset;
 
-  public DiskMaintenance(ReplicaLog log, DiskQueue disk, ReplicaClock clock, boolean hasWitness) {
+  public DiskMaintenance(
+      ReplicaLog log,
+      DiskQueue disk,
+      ReplicaClock clock,
+      RandomGenerator random,
+      boolean hasWitness) {
     this.log = log;
     this.disk = disk;
     this.clock = clock;
+    this.random = random;
     this.hasWitness = hasWitness;
     syncedOffset = log.getDurableOffset();
   }
@@ -37,7 +45,9 @@ public final class DiskMaintenance {
     if (hasWitness
         && syncedOffset != log.getDurableOffset()
         && clock.hasExpired(nextWitnessSyncMs)) {
-      nextWitnessSyncMs = clock.getNowMs() + WITNESS_SYNC_INTERVAL_MS;
+      // Jitter keeps a majority from delaying the same commit.
+      nextWitnessSyncMs =
+          clock.getNowMs() + random.nextInt(WITNESS_SYNC_INTERVAL_MS / 2, WITNESS_SYNC_INTERVAL_MS);
       syncedOffset = log.getDurableOffset();
       disk.submit(new DiskTask.SyncWitness());
     }

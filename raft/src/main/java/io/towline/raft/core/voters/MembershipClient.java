@@ -29,6 +29,9 @@ public final class MembershipClient {
   /** The last epoch whose static leader has this node's report, or cannot take one. */
   private int reportedEpoch = -1;
 
+  /** A voter that an operator removes stays out until it restarts (KAFKA-19850). */
+  private boolean hasBeenVoter;
+
   public MembershipClient(ReplicaContext context, Replica replica) {
     this.context = context;
     this.replica = replica;
@@ -37,6 +40,11 @@ public final class MembershipClient {
   }
 
   public void poll() {
+    hasBeenVoter =
+        hasBeenVoter
+            || (context.isVoter()
+                && context.log().isVoterSetCommitted()
+                && replica.getView().isCaughtUp());
     if (!config.canVote()
         || !(replica.getRole() instanceof Follower follower)
         || !replica.getView().isCaughtUp()
@@ -52,6 +60,7 @@ public final class MembershipClient {
       }
     } else if (isDynamic
         && config.isAutoJoinEnabled()
+        && !hasBeenVoter
         && requests.isReady(follower.getLeaderId())) {
       sendJoin(follower);
     }

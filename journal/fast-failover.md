@@ -1,0 +1,54 @@
+# Failover without new messages
+
+## Problem
+
+Stock's commit gap is 2.2 to 3.8 s when the leader is killed, 0.4 to 1.8 s when it stops cleanly and 2.2 s when it is
+paused. Nearly all of it is waiting: 2 s for the fetch timeout, and 1 to 2 s more after a split vote. We may change only
+timing, and a single voter's mistake must not cost an election.
+
+## What each change gains
+
+Simulated: five voters and one observer under load, 0.5 ms syncs, 100 seeds a cell. Each cell is the median and worst
+time in milliseconds from the failure until the observer has a record of the next leader, and the share of runs that
+needed one epoch where it is not 100%. Each row but the first removes one change.
+
+| Round trip 0.2 ms | Killed | Clean stop | Silent |
+|---|---|---|---|
+| All changes | 4, 25 | 4, 5 | 600, 601 |
+| No suspicion on a reset or refusal | 600, 602 | 601, 603 | 600, 601 |
+| No idle cadence | 4, 25 | 4, 5 | 2,027, 2,029 |
+| No stagger by rank | 4, 254 (97%) | 4, 6 | 600, 817 (98%) |
+| No deferral between rival rounds | 4, 25 | 4, 5 | 600, 602 |
+
+| Round trip 30 ms | Killed | Clean stop | Silent |
+|---|---|---|---|
+| All changes | 169, 199 | 176, 221 | 666, 688 |
+| No suspicion on a reset or refusal | 664, 691 | 696, 744 | 666, 688 |
+| No idle cadence | 169, 199 | 176, 221 | 2,153, 2,191 |
+| No stagger by rank | 162, 200 | 184, 243 | 663, 691 |
+| No deferral between rival rounds | 171, 847 (82%) | 175, 221 | 675, 2,092 (71%) |
+
+The model of stock 4.4 at 0.2 ms has medians of 3,107, 251 and 4,203 ms (`FailoverGapTest`, 50 seeds). Its silent figure
+includes its observer's 2 s request timeouts.
+
+The stagger matters only when the round trip is shorter than it, and deferral only when it is longer, so both stay.
+
+## Choices
+
+- **Recognizing the cadence.** A stock leader holds an idle Fetch for 500 ms, so a 500 ms timeout would be wrong under it.
+  A follower uses the short timeout only after an empty response that came early and moved nothing, which stock never
+  sends. A saturated leader is never idle, so it gives each voter one such response at the first opportunity.
+- **500 ms.** It is five idle responses, and leaves the observer's 600 ms within a third of stock's gap. The silent gap is
+  bound by the observer, which cannot suspect a leader before its own 500 ms long poll ends.
+- **The silence timer starts when a Fetch is sent,** not at the last response. Otherwise a stall of all disks, which on one
+  machine is one event, would look like a dead leader to a majority.
+- **Pauses** are subtracted from the clock instead of being handled by each timer. In 20 pauses of 8 s on a follower of
+  five, there were no epoch changes with either pre-vote or this rule, and 18 with neither (`StalledVoterTest`).
+- **Not built:** a binding Vote on a refused connection when Towline voters are a minority. It would be faster there, but
+  one voter's error would depose a live leader.
+
+## Wrong guess
+
+The voters elected in 4 ms, yet the observer's gap was 100 ms. It noticed the reset at the same instant as they did, asked
+a follower that had not yet noticed, was told the old leader, and waited a full interval. Its retry now starts at 2 ms and
+doubles.

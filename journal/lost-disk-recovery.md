@@ -1,0 +1,50 @@
+# Recovery of a voter with an old or empty disk
+
+## Problem
+
+Stock lets a reformatted voter vote and acknowledge at once, so one lost disk and one stopped leader lose committed
+metadata. The fix must work beside stock voters, with stock's messages only.
+
+## Options
+
+Each simpler rule was planted in a copy of the core and run against random seeds.
+
+| Rule | Result |
+|---|---|
+| No recovery; only ask the leader at start-up | A leader lacks committed records by seed 41 |
+| Survey epochs, then vote | The same, at seed 41 |
+| Both floors, but acknowledge during the survey | Two histories for one offset, at seed 8,175 |
+| Epoch floor, then log floor (chosen) | No violation in the long run of docs/simulator.md |
+
+The marker for "recovering" is a status in the witness, not a file in the directory. A missing witness already means
+recovering, so no crash or restore can drop the marker and keep the doubt.
+
+## Additions that the first design lacked
+
+- **A recovering voter marks its answer to a probe** with BROKER_NOT_AVAILABLE. Without that, the shortcut for five voters
+  cannot tell which answers come from nodes that have forgotten too.
+- **A Vote request can be stale evidence.** A leader's binding request predates everything that it appended. Only a
+  pre-vote in at least the answered epoch, or a binding request above it, gives a log end.
+- **A candidate stops counting votes at its deadline in real time,** pauses included, because the shortcut relies on that.
+- **An old dynamic log has an old voter set,** so a survey of it may miss the voters that hold the data. A recovering voter
+  first fetches the leader's committed log anonymously. With no leader, it does not support a healthy candidate whose
+  longer log it cannot see.
+
+The last rule trades availability for safety. About 3 in 10,000 random runs end waiting for `towline quorum recover`; in
+each, the voters that were not recovering were no majority. Dropping the rule would risk data only if a disk were rolled
+back across voter changes under the same directory id. We kept it because that loss would be silent.
+
+## Bugs that the simulator found
+
+| Found at | Bug |
+|---|---|
+| 1 in 70 seeds | A leader that removed itself stayed resigned for ever: its successor sends it nothing, and it did not ask |
+| 1 in 15,000 | The anonymous catch-up chased a moving high watermark, and never ended on a slow link |
+| 1 in 170,000 | Two recovering voters that had both taken the shortcut never probed each other, so neither accepted the other's log end |
+| 1 in 40,000 | By its source, stock 4.x resumes a lost candidacy after a restart even if it has fetched from the winner. The usual INVALID_REQUEST then halts it unless the response names a leader, so Towline denies without an error. Seen on the model only |
+
+## Forced recovery
+
+Rewriting the voter set on every node offline would give several logs the same position with different content.
+`towline quorum recover` changes one node instead, by appending a record in a far higher epoch. That log then wins every
+election, and the ordinary divergence check repairs the others. The same step serves a lost majority and changed host names.
