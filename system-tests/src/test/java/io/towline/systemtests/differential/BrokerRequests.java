@@ -24,6 +24,8 @@ import java.util.stream.IntStream;
 
 /** Generates what brokers and controllers send. */
 final class BrokerRequests {
+  private static final int SPARE_BROKER_ID = 106;
+
   private BrokerRequests() {}
 
   static Call register(RequestChoices choices) {
@@ -32,7 +34,7 @@ final class BrokerRequests {
     int brokerId =
         choices.pickMostly(
             RequestChoices.FIRST_BROKER_ID + choices.random.nextInt(RequestChoices.BROKER_COUNT),
-            106);
+            SPARE_BROKER_ID);
     Broker previous = choices.image.getBroker(brokerId);
     boolean isSameProcess =
         previous != null
@@ -194,14 +196,11 @@ final class BrokerRequests {
   }
 
   private static Call unregisterBroker(RequestChoices choices) {
-    int brokerId = choices.pickBrokerId();
-    // Stock leaves an unregistered broker in the ELRs, and Towline does not: a documented
-    // difference.
-    boolean affectsElr =
-        choices.image.features().isElrEnabled()
-            && choices.image.getPartitionsOfBroker(brokerId).stream()
-                .anyMatch(
-                    entry -> entry.partition().isInIsr(brokerId) || entry.partition().hasElr());
-    return choices.callAsClient(new UnregisterBrokerRequest(affectsElr ? 999 : brokerId));
+    // Stock leaves an unregistered broker in the ELRs, and fails if one of those topics was
+    // deleted.
+    // So with ELR only a broker without replicas is unregistered.
+    return choices.callAsClient(
+        new UnregisterBrokerRequest(
+            choices.image.features().isElrEnabled() ? SPARE_BROKER_ID : choices.pickBrokerId()));
   }
 }

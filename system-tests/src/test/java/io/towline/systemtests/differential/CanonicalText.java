@@ -1,5 +1,6 @@
 package io.towline.systemtests.differential;
 
+import io.towline.metadata.BrokerIds;
 import io.towline.protocol.Response;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.topic.ElectLeadersResponse;
@@ -100,10 +101,15 @@ final class CanonicalText {
   private String printComponent(Record record, RecordComponent component) {
     try {
       Object value = component.getAccessor().invoke(record);
-      // Stock writes the ELR in hash order.
-      if (value instanceof int[] brokerIds
+      // Stock writes the ELR in hash order, and keeps members that a reassignment has removed.
+      if (record instanceof PartitionRecord partition
           && component.getName().equals("eligibleLeaderReplicas")) {
-        return print(IntStream.of(brokerIds).sorted().toArray());
+        int[] elr = value == null ? BrokerIds.NONE : (int[]) value;
+        return print(
+            IntStream.of(elr)
+                .filter(id -> BrokerIds.contains(partition.replicas(), id))
+                .sorted()
+                .toArray());
       }
       // These directories are parallel to the replicas, so their order matters.
       return record instanceof PartitionRecord && value instanceof List<?> directories

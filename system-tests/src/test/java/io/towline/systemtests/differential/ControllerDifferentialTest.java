@@ -3,13 +3,17 @@ package io.towline.systemtests.differential;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.metadata.Broker;
+import io.towline.metadata.BrokerIds;
 import io.towline.metadata.MetadataChanges;
 import io.towline.metadata.MetadataImage;
+import io.towline.metadata.Partition;
 import io.towline.metadata.PartitionCondition;
 import io.towline.metadata.PartitionEntry;
+import io.towline.metadata.Topic;
 import io.towline.metadata.feature.MetadataVersion;
 import io.towline.metadata.log.RecordFraming;
 import io.towline.protocol.message.admin.DescribeConfigsRequest;
+import io.towline.protocol.message.topic.DeleteTopicsRequest;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.testkit.Distribution;
 import io.towline.testkit.Node;
@@ -151,6 +155,16 @@ class ControllerDifferentialTest {
   private void retryElections(
       int step, MetadataImage before, ControllerUnderTest stock, ControllerUnderTest towline)
       throws IOException {
+    for (Topic topic : stock.getImage().getTopics()) {
+      if (topic
+          .partitions()
+          .streamValues()
+          .anyMatch(ControllerDifferentialTest::leadsToDocumentedDifference)) {
+        var deletion =
+            new Call(new DeleteTopicsRequest(List.of(), List.of(topic.name()), 60_000), 5, null);
+        compareStep(step, _ -> deletion, 0, stock, towline);
+      }
+    }
     var changes = new MetadataChanges(before, stock.getImage());
     if (!changes.getChangedTopics().isEmpty()
         || !changes.getChangedConfigResources().isEmpty()
@@ -160,6 +174,13 @@ class ControllerDifferentialTest {
             step, choices -> TopicRequests.retryElection(choices, entry), 0, stock, towline);
       }
     }
+  }
+
+  /** Only stock would complete this reassignment, or has a former replica in the ELR. */
+  private static boolean leadsToDocumentedDifference(Partition partition) {
+    int[] adding = partition.addingReplicas();
+    return (adding.length > 0 && BrokerIds.containsAll(partition.isr(), adding))
+        || !BrokerIds.containsAll(partition.replicas(), partition.elr());
   }
 
   /** Restarts both controllers, which lets fenced brokers register as new processes. */

@@ -1,0 +1,54 @@
+# The metadata image
+
+## Problem
+
+Controller and broker need the same state after every batch, and the leader needs two versions of it (pending and
+committed). Stock keeps timeline collections in the controller and a second, immutable image in the loader. It
+replays each record twice, and its image copies a topic's whole partition map for one changed partition. The goal
+was one structure whose cost follows the change: microseconds for a one-record batch, about 20 ms for 50,000
+changes, and a heap that leaves a controller under 600 MiB.
+
+## Design
+
+- Partitions are immutable records in a 32-way trie per topic. Topics are in the same kind of trie, keyed by a
+  local slot number, so a partition change leaves the hash tries by name and id untouched.
+- A builder owns the nodes that it has copied and changes them in place. `build()` only replaces its owner token.
+  The controller therefore builds an image after every operation, and a failed operation needs no undo.
+- Nothing tracks changes. `MetadataChanges` compares two images and skips shared subtrees, so a slow broker can
+  skip images, and a snapshot load needs no separate path.
+- B+ trees of `slot << 32 | partition` index the partitions by broker and by condition (leaderless, reassigning,
+  not on the preferred leader, with ELR). The broker index covers replicas, so ISR changes do not touch it.
+- A transaction is a reference to the image before it, and an abort restores that image.
+- The leader passes its pending images to the log follower, and so replays its own records once.
+
+## Measurements
+
+`io.towline.bench.image.ImageBenchmark BROKERS TOPICS PARTITIONS_PER_TOPIC` gives the same bytes to Towline's
+image and to stock 4.4.0's `MetadataDelta`, decoding included. Stock's column leaves out its controller's second
+replay, which is where its indexes are. Times are medians of 7 runs in ms, Towline / stock, on JDK 25 with G1 and a
+3 GiB heap. The 32-core EPYC VM had a load average of 23 to 40 from other work, the two were not alternated, and
+single runs were up to five times the median. Only factors of two or more mean anything.
+
+| Brokers, topics x partitions | 300, 1,200 x 100 | 300, 100,000 x 1 | 1,000, 12,000 x 100 | 300, 1 x 100,000 |
+|---|---|---|---|---|
+| Heap of the image, MB | 18 / 36 | 38 / 67 | 186 / 362 | 15 / 32 |
+| Snapshot load | 101 / 83 | 282 / 414 | 1,300 / 671 | 43 / 64 |
+| 50,000 ISR changes in topic order | 31 / 47 | 44 / 258 | 81 / 188 | 20 / 1,801 |
+| The same in random order | 105 / 393 | 113 / 490 | 161 / 801 | 98 / 1,825 |
+| 50,000 added replicas | 83 / 63 | 124 / 324 | 257 / 187 | 106 / 1,885 |
+| 1,000 one-record batches | 2.7 / 9.3 | 3.1 / 5.9 | 3.6 / 14.6 | 2.2 / 12,687 |
+
+A one-record batch costs about 3 microseconds at every size. The 20 ms goal was met only for ISR changes, in one huge topic or with
+`-XX:+UseTransparentHugePages`, which alone took the first column's snapshot load from 101 to 65 ms, ISR changes
+from 31 to 19 ms and added replicas from 83 to 64 ms.
+
+## Wrong guesses and open options
+
+- The expected cost was copying. A profile of the random-order runs has about 5% in array copies and 6% in
+  decoding; most of the rest is at the first load of a trie or tree node, which points to cache and TLB misses.
+- Snapshot load was expected to beat stock's image and does not. The indexes take 40% of it, and interning
+  directory ids 14%. Stock's image has neither.
+- Building the indexes lazily, from the difference to the last indexed image, would remove that 40% from every node.
+  It was not built: a new leader would then pay for the whole cluster at its first fencing, on the failover path.
+  Brokers could skip the indexes without that risk, for about 40 ms at 120,000 partitions.
+- Decoding snapshot batches on several threads was not tried. Decoding is 24% of a load.
