@@ -5,6 +5,7 @@ import io.towline.metadata.log.RecordFraming;
 import io.towline.protocol.WireWriter;
 import io.towline.protocol.metadata.MetadataRecord;
 import io.towline.protocol.record.Compression;
+import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordBatchBuilder;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
@@ -16,12 +17,13 @@ import java.util.List;
  */
 final class BatchEncoder {
   /** Smaller batches gain too few bytes to pay for 300 decompressions. */
-  private static final int MIN_COMPRESSED_BYTES = 4_096;
+  private static final int MIN_COMPRESSED_BYTES = 512;
 
   private final boolean isCompressionEnabled;
   private final RecordBatchBuilder batch = new RecordBatchBuilder();
   private final WireWriter stagedValues = new WireWriter();
   private final IntArrayList stagedEnds = new IntArrayList();
+  private int longestValueBytes;
   private ByteBuffer stagedBuffer = ByteBuffer.allocate(0);
 
   BatchEncoder(boolean isCompressionEnabled) {
@@ -44,6 +46,7 @@ final class BatchEncoder {
     stagedBuffer
         .limit(stagedEnds.getInt(index))
         .position(index == 0 ? 0 : stagedEnds.getInt(index - 1));
+    longestValueBytes = Math.max(longestValueBytes, stagedBuffer.remaining());
     batch.append(timestampMs, null, stagedBuffer);
   }
 
@@ -57,7 +60,19 @@ final class BatchEncoder {
 
   /** Returns the open batch, whose offset and epoch the log will set, and starts another. */
   ByteBuffer finishBatch() {
-    boolean compresses = isCompressionEnabled && batch.sizeBytes() >= MIN_COMPRESSED_BYTES;
-    return batch.setCompression(compresses ? Compression.ZSTD : Compression.NONE).build(0, 0);
+    ByteBuffer plain = batch.build(0, 0);
+    int longestRecordBytes = longestValueBytes + RecordBatchBuilder.MAX_RECORD_OVERHEAD_BYTES;
+    longestValueBytes = 0;
+    if (!isCompressionEnabled || plain.remaining() < MIN_COMPRESSED_BYTES) {
+      return plain;
+    }
+    RecordBatch compressed =
+        RecordBatch.wrap(plain).recompress(Compression.ZSTD, plain.remaining());
+    // Stock halts, and again at each restart, on a record that is longer than its compressed batch.
+    boolean isReadableByStock =
+        compressed.sizeBytes() - RecordBatch.HEADER_BYTES >= longestRecordBytes;
+    return isReadableByStock && compressed.sizeBytes() < plain.remaining()
+        ? compressed.toBuffer()
+        : plain;
   }
 }

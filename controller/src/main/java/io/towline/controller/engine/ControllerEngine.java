@@ -35,6 +35,8 @@ public final class ControllerEngine {
 
   private static final int MAX_RECORDS_PER_POLL = 1_000;
 
+  private static final long MAX_COMPRESSION_LINGER_MS = 30;
+
   private static final String NOT_CONTROLLER_MESSAGE = "This node is not the active controller.";
 
   private record QueuedOperation(Operation operation, long arrivalMs) {}
@@ -174,12 +176,27 @@ public final class ControllerEngine {
       changes.append(new NoOpRecord());
       active.write(changes, time);
     }
-    active.flush(time);
+    boolean isLingering = shouldLinger(active, nowMs);
+    if (!isLingering) {
+      active.flush(time);
+    }
     if (executeBulkOperation(active, time) || hasSmallWork) {
       return nowMs;
     }
     // Nothing signals the observers' progress, so waiting bulk work polls for it.
-    return bulkQueue.isEmpty() ? Math.min(nextTaskMs, getIdleDeadlineMs(active)) : nowMs + 1;
+    return bulkQueue.isEmpty() && !isLingering
+        ? Math.min(nextTaskMs, getIdleDeadlineMs(active))
+        : nowMs + 1;
+  }
+
+  /**
+   * Returns whether to keep the batch open. Small batches do not compress, and while the brokers
+   * are behind they would not receive this one any sooner.
+   */
+  private boolean shouldLinger(WritePipeline active, long nowMs) {
+    return isCompressionEnabled
+        && nowMs < active.getLastAppendMs() + MAX_COMPRESSION_LINGER_MS
+        && log.getObserverBacklogBytes() > BulkPacer.MIN_WINDOW_BYTES / 4;
   }
 
   /** Returns whether it stopped at the limit for one poll. */

@@ -23,7 +23,7 @@ public final class EngineSettings {
    * <p>Gain: change records shrink 3.6 times and creations 10 times, and a burst on a saturated
    * link ends that much sooner. Off by default because stock controllers never write such batches,
    * although they read them. Enable it when the leader's link limits a burst. See
-   * journal/controller-bulk-pacing.md.
+   * journal/metadata-compression.md.
    */
   public static final Setting<Boolean> COMPRESSION =
       Setting.defineBoolean(

@@ -149,7 +149,8 @@ public final class FanOut {
           call.fetchOffset(),
           fetchPolicy.getReadLimit(current, call.replicaKey()),
           System.currentTimeMillis());
-      session.fetchOffset = isOnDisk ? -1 : call.fetchOffset();
+      // Tools and surveying voters use a negative id, and must not pace bulk writes.
+      session.fetchOffset = isOnDisk || call.replicaKey().nodeId() < 0 ? -1 : call.fetchOffset();
     }
     ObserverLoop loop = loops.get(session.loopIndex);
     exchange.connection().moveTo(isOnDisk ? catchUpLoop.eventLoop() : loop.eventLoop());

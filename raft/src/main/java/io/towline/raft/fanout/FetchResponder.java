@@ -101,7 +101,13 @@ final class FetchResponder implements ObserverLoop.Responder {
     ByteBuffer batches =
         slice == null ? tail.read(fromOffset, toOffset, maxBytes) : slice.batches();
     if (slice != null) {
-      fetch.exchange().setWriteListener(slice.owner()::release);
+      fetch.session().isWritePending = true;
+      fetch
+          .exchange()
+          .setWriteListener(() -> {
+            fetch.session().isWritePending = false;
+            slice.owner().release();
+          });
     }
     budget.addTransfer(fetch.session(), batches.remaining(), MonotonicClock.getMs());
     sendBatches(fetch, view, batches);

@@ -24,6 +24,9 @@ final class ObserverSession {
   /** When the last Fetch was answered; {@link #NEVER} while it is pending. */
   volatile long answeredMs = NEVER;
 
+  /** Whether a reply holds a buffer of the shared window because its socket has not taken it. */
+  volatile boolean isWritePending;
+
   ObserverSession(Connection connection, int loopIndex) {
     this.connection = connection;
     this.loopIndex = loopIndex;

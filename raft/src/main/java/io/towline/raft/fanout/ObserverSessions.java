@@ -67,13 +67,13 @@ final class ObserverSessions {
             .getSizeBytes(offsets[count / IGNORED_SLOWEST_DIVISOR], view.highWatermark());
   }
 
-  /** Closes the connections of observers that stopped following in the middle of the log. */
+  /** Closes the connections of observers that do not read their reply. */
   void closeStalledConnections() {
     long oldestMs = MonotonicClock.getMs() - STALL_TIMEOUT_MS;
     for (ObserverSession session : sessions) {
-      if (session.fetchOffset >= 0 && session.answeredMs < oldestMs) {
+      if (session.isWritePending && session.answeredMs < oldestMs) {
         LOG.info(
-            "Closing the connection of an observer at offset {}: no Fetch for {} ms",
+            "Closing the connection of an observer at offset {}: its reply is unread after {} ms",
             session.fetchOffset,
             STALL_TIMEOUT_MS);
         session.connection.close();
