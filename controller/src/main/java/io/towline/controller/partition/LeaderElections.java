@@ -66,8 +66,8 @@ public final class LeaderElections {
 
   /** Elects for the leaderless partitions of a broker that has just been unfenced. */
   public void electAfterUnfencing(ChangeSet changes, int brokerId) {
-    for (PartitionEntry entry : changes.getImage().getPartitions(PartitionCondition.LEADERLESS)) {
-      if (entry.partition().hasReplica(brokerId)) {
+    for (PartitionEntry entry : changes.getImage().getPartitionsOfBroker(brokerId)) {
+      if (!entry.partition().hasLeader()) {
         new PartitionChange(rules, changes, entry).append(Election.CONFIGURED);
       }
     }

@@ -115,6 +115,14 @@ final class PartitionChange {
       // Without an ELR, only the last ISR remembers who has every acknowledged record.
       isr = current.isr();
     }
+    if (isr.length + elr.length == 0
+        && current.isr().length + current.elr().length > 0
+        && !allowsLastLeader()) {
+      LOG.warn(
+          "{}-{} has no replica that is known to hold every acknowledged record. It stays offline until an unclean election: kafka-leader-election --election-type unclean",
+          topic.name(),
+          index);
+    }
     boolean bumpsLeaderEpoch =
         leader != current.leader()
             || !BrokerIds.containsAll(replicas, current.replicas())
@@ -197,11 +205,9 @@ final class PartitionChange {
     boolean allowsAnyReplica =
         election == Election.UNCLEAN
             || (election == Election.CONFIGURED && rules.allowsUncleanElection(image, topic));
-    // A sole replica cannot lack records that another one has.
-    boolean allowsLastLeader =
-        allowsAnyReplica || rules.electsLastKnownLeader() || replicas.length == 1;
+
     int leader = Partition.NO_LEADER;
-    if (allowsLastLeader
+    if ((allowsAnyReplica || allowsLastLeader())
         && isElrEnabled
         && isr.length == 0
         && elr.length == 0
@@ -225,6 +231,11 @@ final class PartitionChange {
       recoveryState = Partition.RECOVERING;
     }
     return leader;
+  }
+
+  private boolean allowsLastLeader() {
+    // A sole replica cannot lack records that another one has.
+    return rules.electsLastKnownLeader() || replicas.length == 1;
   }
 
   /** Returns the first electable member of {@code candidates} in assignment order. */
