@@ -75,7 +75,7 @@ class FailoverTest {
     try (Cluster cluster = builder.start();
         var producer =
             ProducerWorkload.start(cluster.buildClientProperties(Security.NODE_USER), TOPIC);
-        var changes = AdminWorkload.start(cluster.buildClientProperties(Security.NODE_USER))) {
+        var changes = AdminWorkload.start(cluster, Security.NODE_USER)) {
       producer.waitForProgress(RECORDS_PER_STEP);
       for (Consumer<Cluster> fault : faults) {
         fault.accept(cluster);

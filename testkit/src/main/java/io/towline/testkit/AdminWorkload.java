@@ -26,17 +26,20 @@ public final class AdminWorkload extends Workload {
   private static final String TOPIC_PREFIX = "change-";
   private static final String CONFIG_KEY = "retention.bytes";
 
+  private final Cluster cluster;
   private final Admin admin;
+  private final Set<String> undeterminedTopics = ConcurrentHashMap.newKeySet();
   private final Map<String, String> expectedConfigValues = new ConcurrentHashMap<>();
   private final AtomicLong acknowledgedCount = new AtomicLong();
 
-  private AdminWorkload(Map<String, String> clientProperties) {
+  private AdminWorkload(Cluster cluster, String user) {
     super(INTERVAL);
-    admin = Admin.create(Map.copyOf(clientProperties));
+    this.cluster = cluster;
+    admin = Admin.create(Map.copyOf(cluster.buildClientProperties(user)));
   }
 
-  public static AdminWorkload start(Map<String, String> clientProperties) {
-    var workload = new AdminWorkload(clientProperties);
+  public static AdminWorkload start(Cluster cluster, String user) {
+    var workload = new AdminWorkload(cluster, user);
     workload.startSteps();
     return workload;
   }
@@ -80,9 +83,15 @@ public final class AdminWorkload extends Workload {
           Set.of());
       expectedConfigValues.put(topic, Integer.toString(index));
     } else {
-      applyChange(
-          () -> admin.deleteTopics(List.of(topic)).all(),
-          Set.of(UnknownTopicOrPartitionException.class));
+      boolean isConfirmed =
+          applyChange(
+              () -> admin.deleteTopics(List.of(topic)).all(),
+              Set.of(UnknownTopicOrPartitionException.class));
+      // A new stock leader looks up topic names before it has replayed its log, so it can call an
+      // existing topic unknown. Towline must not.
+      if (!isConfirmed && cluster.findLeader().getDistribution().isStock()) {
+        undeterminedTopics.add(topic);
+      }
     }
   }
 
@@ -94,30 +103,32 @@ public final class AdminWorkload extends Workload {
   /**
    * Repeats a change while it times out. Clients and brokers also retry by themselves, so {@code
    * duplicateErrors}, which mean that an earlier attempt took effect, count as success.
+   *
+   * @return false if the change ended with one of {@code duplicateErrors}
    */
-  private void applyChange(
+  private boolean applyChange(
       Supplier<KafkaFuture<Void>> change, Set<Class<? extends ApiException>> duplicateErrors)
       throws ExecutionException, InterruptedException {
     while (true) {
       try {
         change.get().get();
-        break;
+        acknowledgedCount.incrementAndGet();
+        return true;
       } catch (ExecutionException e) {
         if (duplicateErrors.stream().anyMatch(type -> type.isInstance(e.getCause()))) {
-          break;
+          return false;
         }
         if (!(e.getCause() instanceof TimeoutException)) {
           throw e;
         }
       }
     }
-    acknowledgedCount.incrementAndGet();
   }
 
   private Map<String, String> readConfigValues() throws ExecutionException, InterruptedException {
     List<ConfigResource> resources =
         admin.listTopics().names().get().stream()
-            .filter(name -> name.startsWith(TOPIC_PREFIX))
+            .filter(name -> name.startsWith(TOPIC_PREFIX) && !undeterminedTopics.contains(name))
             .map(AdminWorkload::createResource)
             .toList();
     var values = new TreeMap<String, String>();
