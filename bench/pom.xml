@@ -11,6 +11,10 @@
   <dependencies>
     <dependency>
       <groupId>io.towline</groupId>
+      <artifactId>towline-storage</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.towline</groupId>
       <artifactId>towline-testkit</artifactId>
     </dependency>
     <dependency>

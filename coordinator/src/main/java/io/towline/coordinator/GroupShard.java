@@ -133,8 +133,10 @@ public final class GroupShard {
       return ConsumerHeartbeats.handle(consumer, request, client);
     }
     if (request.memberEpoch() != ConsumerGroupHeartbeatRequest.JOIN_EPOCH) {
-      // Unlike GROUP_ID_NOT_FOUND, this makes a member of a deleted group join again.
-      throw new ApiException(ErrorCode.UNKNOWN_MEMBER_ID, "The group has no KIP-848 members");
+
+      throw new ApiException(
+          ErrorCode.GROUP_ID_NOT_FOUND,
+          "Consumer group %s not found.".formatted(request.groupId()));
     }
     ConsumerGroup consumer =
         group instanceof ClassicGroup classic

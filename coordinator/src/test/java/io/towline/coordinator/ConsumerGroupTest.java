@@ -165,7 +165,7 @@ class ConsumerGroupTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"(", "(((a{1000}){1000}){1000}){1000}"})
+  @ValueSource(strings = {"(", "(((a{1000}){1000}){1000}){1000}", "(a?b?c?d?){1000}"})
   void refusesAnInvalidOrExplosiveRegularExpression(String regex) {
     Member member = new Member("member");
     member.regex = regex;
@@ -175,7 +175,7 @@ class ConsumerGroupTest {
   @Test
   void survivesADeeplyNestedRegularExpression() {
     Member member = new Member("member");
-    member.regex = "(".repeat(4900) + "a" + ")".repeat(4900);
+    member.regex = "(".repeat(2400) + "a" + ")".repeat(2400);
     assertThat(getError(member.send())).isEqualTo(ErrorCode.INVALID_REGULAR_EXPRESSION);
   }
 

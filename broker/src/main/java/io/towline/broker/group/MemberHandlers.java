@@ -31,6 +31,7 @@ import java.util.function.Supplier;
 /** Serves the requests with which members join, stay in and leave a group. */
 record MemberHandlers(GroupRequests requests, Supplier<MetadataImage> images) {
   private static final int BATCHED_LEAVE_VERSION = 3;
+  private static final int NAMED_PROTOCOL_SYNC_VERSION = 5;
 
   void registerApis(ApiRegistry registry) {
     registry.register(JoinGroupRequest.class, this::handleJoin);
@@ -55,6 +56,11 @@ record MemberHandlers(GroupRequests requests, Supplier<MetadataImage> images) {
 
   private void handleSync(Exchange<SyncGroupRequest, SyncGroupResponse> exchange) {
     SyncGroupRequest request = exchange.request();
+    if (exchange.version() >= NAMED_PROTOCOL_SYNC_VERSION
+        && (request.protocolType() == null || request.protocolName() == null)) {
+      exchange.sendResponse(SyncGroupResponse.ofError(ErrorCode.INCONSISTENT_GROUP_PROTOCOL));
+      return;
+    }
     // Clients treat a loading coordinator here as a fatal error, so they are told to rejoin
     // instead.
     respond(

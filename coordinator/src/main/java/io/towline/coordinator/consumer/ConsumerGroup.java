@@ -50,6 +50,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class ConsumerGroup implements Group {
   private static final Logger LOGGER = LoggerFactory.getLogger(ConsumerGroup.class);
+  private static final int INITIAL_EPOCH = 1;
   private static final int MEMBER_EPOCH_COMMIT_VERSION = 9;
 
   final ShardContext context;
@@ -58,8 +59,8 @@ public final class ConsumerGroup implements Group {
   private final Map<String, ConsumerMember> staticMembers = new HashMap<>();
   private final Set<PartitionKey> heldPartitions = new HashSet<>();
   private final RegexSubscriptions regexes;
-  private int epoch;
-  private int targetEpoch;
+  private int epoch = INITIAL_EPOCH;
+  private int targetEpoch = INITIAL_EPOCH;
   private long metadataHash;
 
   /** The subscribed topic names, or null if they must be collected again. */

@@ -26,6 +26,9 @@ final class RegexSubscriptions {
   /** Counted repetitions multiply a pattern's compiled size, so their product is limited. */
   private static final long MAX_EXPANDED_LENGTH = 1_000_000;
 
+  /** Bounds the time of a match and the depth of its recursion. */
+  private static final int MAX_PROGRAM_SIZE = 2_000;
+
   private static final Pattern REPETITION_BOUND = Pattern.compile("[{,](\\d{1,4}),?}");
 
   private final ShardContext context;
@@ -49,7 +52,14 @@ final class RegexSubscriptions {
       }
     }
     try {
-      return Pattern.compile(regex);
+      Pattern pattern = Pattern.compile(regex);
+      if (pattern.programSize() > MAX_PROGRAM_SIZE) {
+        throw new ApiException(
+            ErrorCode.INVALID_REGULAR_EXPRESSION,
+            "SubscribedTopicRegex compiles to more than %d instructions"
+                .formatted(MAX_PROGRAM_SIZE));
+      }
+      return pattern;
     } catch (PatternSyntaxException | StackOverflowError e) {
       throw new ApiException(
           ErrorCode.INVALID_REGULAR_EXPRESSION,

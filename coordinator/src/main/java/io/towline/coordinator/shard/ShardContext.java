@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * batch.
  */
 public final class ShardContext {
-  /** A string of this length fits an int16 byte count in any encoding, with room for a suffix. */
-  private static final int MAX_STRING_LENGTH = 10_000;
+  /** Two strings of this length, as in an error message, fit an int16 byte count in UTF-8. */
+  private static final int MAX_STRING_LENGTH = 5_000;
 
   private final Config config;
   private final EffectiveConfigs groupConfigs;

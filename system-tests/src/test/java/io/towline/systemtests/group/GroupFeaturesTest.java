@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.towline.testkit.ChildProcess;
 import io.towline.testkit.Cluster;
 import io.towline.testkit.Distribution;
+import io.towline.testkit.WireConnection;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -154,6 +157,29 @@ class GroupFeaturesTest {
               () -> IntStream.range(0, 600).forEach(_ -> consumer.poll(Duration.ofMillis(200))))
           .hasStackTraceContaining("does not support the share group protocol");
     }
+  }
+
+  @Test
+  void survivesAGroupIdThatCannotBeEchoed() throws Exception {
+    // DescribeGroups v0. Each invalid byte decodes to three, which overflows the string's length.
+    var invalid = new byte[20_000];
+    Arrays.fill(invalid, (byte) 0xff);
+    ByteBuffer frame =
+        ByteBuffer.allocate(21_000)
+            .putShort((short) 15)
+            .putShort((short) 0)
+            .putInt(1)
+            .putShort((short) -1)
+            .putInt(1)
+            .putShort((short) invalid.length)
+            .put(invalid)
+            .flip();
+    try (var connection = new WireConnection(cluster.getBrokers().getFirst())) {
+      connection.writeFrame(frame);
+      assertThat(connection.waitForClose()).isTrue();
+    }
+    assertThat(GroupFixture.create(cluster, "after-invalid-id").readCommittedOffsets()).isEmpty();
+    cluster.requireNoCrash();
   }
 
   @Test

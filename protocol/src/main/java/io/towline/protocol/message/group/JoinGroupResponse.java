@@ -28,6 +28,6 @@ public record JoinGroupResponse(
       byte[] metadata) {}
 
   public static JoinGroupResponse ofError(ErrorCode error, String memberId) {
-    return new JoinGroupResponse(0, error.code(), -1, null, "", "", false, memberId, List.of());
+    return new JoinGroupResponse(0, error.code(), -1, null, null, "", false, memberId, List.of());
   }
 }

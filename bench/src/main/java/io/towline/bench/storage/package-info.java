@@ -1,0 +1,5 @@
+/** Measures the storage module alone, on a real disk. */
+@NullMarked
+package io.towline.bench.storage;
+
+import org.jspecify.annotations.NullMarked;
