@@ -1,6 +1,8 @@
 package io.towline.testkit;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -46,6 +48,10 @@ public final class Node {
 
   public String getAddress() {
     return PortBlock.HOST + ":" + port;
+  }
+
+  public InetSocketAddress getSocketAddress() {
+    return new InetSocketAddress(InetAddress.ofLiteral(PortBlock.HOST), port);
   }
 
   /** Returns the address of the status pages, which only Towline serves. */

@@ -8,10 +8,11 @@ import io.towline.protocol.WireReader;
 import io.towline.protocol.WireWriter;
 import java.io.DataInputStream;
 import java.io.IOException;
-import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 
 /** A blocking plaintext connection on which a test chooses every byte and version. */
 public final class WireConnection implements AutoCloseable {
@@ -20,8 +21,14 @@ public final class WireConnection implements AutoCloseable {
   private int correlationId;
 
   public WireConnection(Node node) throws IOException {
-    socket = new Socket(InetAddress.ofLiteral(PortBlock.HOST), node.getPort());
-    socket.setSoTimeout((int) Waits.TIMEOUT.toMillis());
+    this(node.getSocketAddress(), Waits.TIMEOUT);
+  }
+
+  /** Connects to {@code address}. The timeout applies to connecting and to each read. */
+  public WireConnection(InetSocketAddress address, Duration timeout) throws IOException {
+    socket = new Socket();
+    socket.connect(address, (int) timeout.toMillis());
+    socket.setSoTimeout((int) timeout.toMillis());
     socket.setTcpNoDelay(true);
     input = new DataInputStream(socket.getInputStream());
   }

@@ -1,0 +1,38 @@
+// Preloaded into a node's JVM by FaultShim.java. It works on Towline and on stock alike.
+#define _GNU_SOURCE
+#include <arpa/inet.h>
+#include <dlfcn.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+
+// Reroutes connections from 127.0.0.1 to FAULT_PROXY_HOST, which tells the proxy who connects.
+int connect(int descriptor, const struct sockaddr *address, socklen_t length) {
+  int (*next)(int, const struct sockaddr *, socklen_t) = dlsym(RTLD_NEXT, "connect");
+  struct sockaddr_storage copy;
+  memcpy(&copy, address, length);
+  in_addr_t *host = NULL;
+  if (address->sa_family == AF_INET) {
+    host = &((struct sockaddr_in *)&copy)->sin_addr.s_addr;
+  } else if (address->sa_family == AF_INET6) {
+    struct in6_addr *mapped = &((struct sockaddr_in6 *)&copy)->sin6_addr;
+    host = IN6_IS_ADDR_V4MAPPED(mapped) ? &mapped->s6_addr32[3] : NULL;
+  }
+  if (host != NULL && *host == htonl(INADDR_LOOPBACK)) {
+    *host = inet_addr(getenv("FAULT_PROXY_HOST"));
+  }
+  return next(descriptor, (struct sockaddr *)&copy, length);
+}
+
+// Blocks while FAULT_STALL_FILE exists, then calls the C library's function.
+static int sync_after_stall(const char *function_name, int descriptor) {
+  while (access(getenv("FAULT_STALL_FILE"), F_OK) == 0) {
+    usleep(10000);
+  }
+  int (*next)(int) = dlsym(RTLD_NEXT, function_name);
+  return next(descriptor);
+}
+
+int fsync(int descriptor) { return sync_after_stall("fsync", descriptor); }
+
+int fdatasync(int descriptor) { return sync_after_stall("fdatasync", descriptor); }

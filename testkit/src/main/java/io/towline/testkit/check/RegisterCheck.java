@@ -1,0 +1,50 @@
+package io.towline.testkit.check;
+
+import io.towline.testkit.history.Event.RegisterRead;
+import io.towline.testkit.history.Event.RegisterWrite;
+import io.towline.testkit.history.History;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Checks committed offsets and replica assignments: a read returns a value that was written, and
+ * that no acknowledged write had replaced before the read started.
+ */
+final class RegisterCheck {
+  private RegisterCheck() {}
+
+  static void check(History history, Report report) {
+    var writesByRegister = history.groupEvents(RegisterWrite.class, RegisterWrite::register);
+    history
+        .groupEvents(RegisterRead.class, RegisterRead::register)
+        .forEach((register, reads) -> {
+          List<RegisterWrite> writes = writesByRegister.getOrDefault(register, List.of());
+          reads.forEach(read -> checkRead(read, writes, report));
+          String kind = register.replaceFirst("/.*", "");
+          report.addCount(kind + " reads", reads.size());
+          report.addCount(
+              kind + " writes", writes.stream().filter(RegisterWrite::acknowledged).count());
+        });
+    report.addRequiredCount("register reads", history.selectEvents(RegisterRead.class).size());
+  }
+
+  private static void checkRead(RegisterRead read, List<RegisterWrite> writes, Report report) {
+    Optional<RegisterWrite> latest =
+        writes.stream()
+            .filter(write -> write.acknowledged() && write.endMicros() < read.startMicros())
+            .max(Comparator.comparingLong(RegisterWrite::startMicros));
+    long replacedBeforeMicros = latest.map(RegisterWrite::startMicros).orElse(Long.MIN_VALUE);
+    boolean isPossible =
+        read.value().equals(RegisterRead.UNSET)
+            ? latest.isEmpty()
+            : writes.stream()
+                .anyMatch(write ->
+                    write.value().equals(read.value())
+                        && write.startMicros() <= read.endMicros()
+                        && (!write.definite() || write.endMicros() >= replacedBeforeMicros));
+    if (!isPossible) {
+      report.addViolation("read returns the latest write", read, latest);
+    }
+  }
+}

@@ -1,0 +1,235 @@
+package io.towline.testkit.fault;
+
+import io.towline.testkit.ChildProcess;
+import io.towline.testkit.Cluster;
+import io.towline.testkit.Node;
+import io.towline.testkit.Waits;
+import io.towline.testkit.WireConnection;
+import io.towline.testkit.history.Event.Fault;
+import io.towline.testkit.history.HistoryWriter;
+import io.towline.testkit.load.Recorder;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.DescribeTopicsOptions;
+
+/** Applies one fault at a time to the nodes of one role, and undoes it. */
+final class FaultInjector {
+  private static final int MAX_FAULT_MS = 4000;
+  private static final int LONG_FAULT_MS = 10_000;
+  private static final int MAX_GAP_MS = 2000;
+  private static final int MAX_LINK_DELAY_MS = 600;
+
+  private final Cluster cluster;
+  private final boolean isControllerRole;
+  private final List<Node> nodes;
+  private final ProxyNetwork network;
+  private final HistoryWriter history;
+  private final Random random;
+
+  FaultInjector(
+      Cluster cluster, List<Node> nodes, ProxyNetwork network, HistoryWriter history, long seed) {
+    this.cluster = cluster;
+    this.nodes = nodes;
+    this.network = network;
+    this.history = history;
+    isControllerRole = nodes.equals(cluster.getControllers());
+    random = new Random(seed);
+  }
+
+  /** Injects every kind of fault once, in random order. */
+  void runRound() throws IOException {
+    var kinds = new ArrayList<>(List.of(FaultKind.values()));
+    Collections.shuffle(kinds, random);
+    for (FaultKind kind : kinds) {
+      Waits.sleep(Duration.ofMillis(random.nextInt(MAX_GAP_MS)));
+      cluster.requireNoCrash();
+      List<Node> victims = kind == FaultKind.KILL_ALL ? nodes : List.of(chooseVictim(kind));
+      long startMicros = history.getTimeMicros();
+      try {
+        injectFault(kind, victims);
+      } finally {
+        history.append(
+            new Fault(
+                (isControllerRole ? "controller " : "broker ") + kind,
+                victims.stream().map(Node::getId).toList(),
+                startMicros,
+                history.getTimeMicros()));
+      }
+    }
+  }
+
+  private Node chooseVictim(FaultKind kind) {
+    List<Node> eligible =
+        nodes.stream()
+            .filter(node -> !kind.losesData() || !node.getDistribution().isStock())
+            .toList();
+    Node drawn = eligible.get(random.nextInt(eligible.size()));
+    boolean prefersLeader = random.nextInt(4) > 0;
+    if (isControllerRole && prefersLeader) {
+      Node leader = cluster.findLeader();
+      return eligible.contains(leader) ? leader : drawn;
+    }
+    return drawn;
+  }
+
+  private void injectFault(FaultKind kind, List<Node> victims) throws IOException {
+    Node victim = victims.getFirst();
+    // One fault in eight outlasts a broker's lease.
+    var duration =
+        Duration.ofMillis(random.nextInt(8) == 0 ? LONG_FAULT_MS : random.nextInt(MAX_FAULT_MS));
+    var peers = new ArrayList<>(cluster.getNodes());
+    peers.remove(victim);
+    switch (kind) {
+      case KILL, KILL_ALL, TERMINATE -> {
+        stopNodes(victims, kind == FaultKind.TERMINATE ? Node::terminate : Node::kill);
+        Waits.sleep(duration.dividedBy(2));
+        startNodes(victims);
+      }
+      case PAUSE -> {
+        victim.pause();
+        Waits.sleep(duration);
+        victim.resume();
+      }
+      case PARTITION -> impairLinks(listLinks(victim, peers), Optional.empty(), duration);
+      case PARTITION_OUTBOUND, PARTITION_INBOUND -> {
+        Set<ProxyNetwork.Link> links = listLinks(victim, peers);
+        links.removeIf(
+            link -> link.sender().equals(victim) != (kind == FaultKind.PARTITION_OUTBOUND));
+        impairLinks(links, Optional.empty(), duration);
+      }
+      case PARTITION_PARTIAL -> {
+        Collections.shuffle(peers, random);
+        impairLinks(
+            listLinks(victim, peers.subList(0, peers.size() / 2)), Optional.empty(), duration);
+      }
+      case SLOW_LINK -> {
+        var delay = Duration.ofMillis(random.nextInt(MAX_LINK_DELAY_MS));
+        impairLinks(listLinks(victim, peers), Optional.of(delay), duration);
+      }
+      case DISK_STALL -> {
+        Path stallFile = Files.createFile(FaultShim.getStallFile(victim));
+        Waits.sleep(duration);
+        Files.delete(stallFile);
+      }
+      case WIPE_DISK -> wipeDisk(victim);
+      case RESTORE_DISK -> restoreDisk(victim, duration);
+    }
+  }
+
+  private void wipeDisk(Node node) throws IOException {
+    stopNodes(List.of(node), Node::kill);
+    runShell(node, random.nextBoolean() ? "rm -r data" : "rm -rf data witness");
+    ChildProcess.run(
+            node.getDistribution()
+                .createCommand(
+                    "format",
+                    "--config",
+                    node.getConfigFile().toString(),
+                    "--cluster-id",
+                    cluster.getClusterId()),
+            node.getDirectory())
+        .requireSuccess();
+    startNodes(List.of(node));
+    waitForRecovery(node);
+  }
+
+  private void restoreDisk(Node node, Duration age) throws IOException {
+    String directories = isControllerRole && random.nextBoolean() ? "data witness" : "data";
+    stopNodes(List.of(node), random.nextBoolean() ? Node::kill : Node::terminate);
+    runShell(node, "mkdir backup && cp -a " + directories + " backup");
+    startNodes(List.of(node));
+    waitForRecovery(node);
+    Waits.sleep(age.dividedBy(2));
+    stopNodes(List.of(node), Node::kill);
+    runShell(node, "rm -r " + directories + " && mv backup/* . && rmdir backup");
+    startNodes(List.of(node));
+    waitForRecovery(node);
+  }
+
+  /** The guarantees cover one lost disk at a time, so the next fault waits for this node. */
+  private void waitForRecovery(Node node) {
+    URI uri = URI.create("http://" + node.getHttpAddress() + "/ready");
+    cluster.waitUntil(
+        node + " to be ready",
+        () -> {
+          // Any status other than 200 throws.
+          uri.toURL().openStream().close();
+          return isControllerRole || isInSync(node);
+        });
+  }
+
+  private boolean isInSync(Node broker) throws ExecutionException, InterruptedException {
+    var options = new DescribeTopicsOptions().timeoutMs(MAX_FAULT_MS);
+    return cluster
+        .getAdmin()
+        .describeTopics(Recorder.listReplicatedTopics(), options)
+        .allTopicNames()
+        .get()
+        .values()
+        .stream()
+        .flatMap(topic -> topic.partitions().stream())
+        .filter(partition ->
+            partition.replicas().stream().anyMatch(replica -> replica.id() == broker.getId()))
+        .allMatch(partition ->
+            partition.isr().stream().anyMatch(replica -> replica.id() == broker.getId()));
+  }
+
+  private void stopNodes(List<Node> victims, Consumer<Node> stop) throws IOException {
+    for (Node victim : victims) {
+      stop.accept(victim);
+      network.closeListeners(victim);
+    }
+  }
+
+  private void startNodes(List<Node> victims) throws IOException {
+    for (Node victim : victims) {
+      network.openListeners(victim);
+      victim.start();
+    }
+    // A signal that arrives before the launcher has started the JVM would not test the node.
+    for (Node victim : victims) {
+      cluster.waitUntil(
+          victim + " to listen",
+          () -> {
+            new WireConnection(victim).close();
+            return true;
+          });
+    }
+  }
+
+  private void impairLinks(
+      Set<ProxyNetwork.Link> links, Optional<Duration> delay, Duration duration) {
+    var impairment = new ProxyNetwork.Impairment(links, delay);
+    network.addImpairment(impairment);
+    Waits.sleep(duration);
+    network.removeImpairment(impairment);
+  }
+
+  private static Set<ProxyNetwork.Link> listLinks(Node node, List<Node> peers) {
+    return peers.stream()
+        .flatMap(
+            peer -> Stream.of(new ProxyNetwork.Link(node, peer), new ProxyNetwork.Link(peer, node)))
+        .collect(Collectors.toCollection(HashSet::new));
+  }
+
+  private static void runShell(Node node, String script) {
+    ChildProcess.run(
+            new ProcessBuilder("sh", "-c", script).directory(node.getDirectory().toFile()),
+            node.getDirectory())
+        .requireSuccess();
+  }
+}

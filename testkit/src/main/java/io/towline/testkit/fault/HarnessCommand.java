@@ -1,0 +1,104 @@
+package io.towline.testkit.fault;
+
+import io.towline.testkit.check.Report;
+import io.towline.testkit.history.History;
+import io.towline.testkit.history.HistoryWriter;
+import io.towline.testkit.load.Recorder;
+import io.towline.testkit.load.Target;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The command line of {@code scripts/fault-harness}. */
+@Command(
+    name = "fault-harness",
+    mixinStandardHelpOptions = true,
+    scope = CommandLine.ScopeType.INHERIT,
+    showDefaultValues = true,
+    description =
+        "Records what clients see under faults, and checks it. Exits with 1 on a violation.")
+public final class HarnessCommand {
+  private HarnessCommand() {}
+
+  public static void main(String[] arguments) {
+    System.exit(
+        new CommandLine(new HarnessCommand())
+            .registerConverter(InetSocketAddress.class, HarnessCommand::parseAddress)
+            .execute(arguments));
+  }
+
+  @Command(
+      name = "run",
+      description = "Starts a local cluster, injects faults and checks the history.")
+  int runLocalCluster(
+      @Parameters(paramLabel = "DIRECTORY", description = "A new directory for all files.")
+          Path directory,
+      @Option(names = "--rounds", defaultValue = "10", description = "Rounds of 24 faults.")
+          int roundCount,
+      @Option(
+              names = "--stock-controllers",
+              defaultValue = "0",
+              description = "How many of the five are stock.")
+          int stockControllerCount,
+      @Option(names = "--seed", defaultValue = "1", description = "Seeds the faults.") long seed)
+      throws Exception {
+    return printReport(
+        new FaultRun(directory.toAbsolutePath(), stockControllerCount, roundCount, seed).execute());
+  }
+
+  @Command(
+      name = "record",
+      description = "Loads a new cluster until SIGINT or SIGTERM, then reads its final state.")
+  void recordHistory(
+      @Parameters(paramLabel = "HISTORY", description = "The file to create.") Path historyFile,
+      @Option(names = "--controllers", required = true, split = ",", paramLabel = "ID=HOST:PORT")
+          Map<Integer, InetSocketAddress> controllers,
+      @Option(names = "--brokers", required = true, split = ",", paramLabel = "ID=HOST:PORT")
+          Map<Integer, InetSocketAddress> brokers,
+      @Option(names = "--stock-controller-ids", split = ",", paramLabel = "ID")
+          @Nullable Set<Integer> stockIds)
+      throws Exception {
+    var target = new Target(controllers, brokers, Objects.requireNonNullElse(stockIds, Set.of()));
+    var stopRequest = new CompletableFuture<Boolean>();
+    var completion = new CompletableFuture<Boolean>();
+    Runtime.getRuntime()
+        .addShutdownHook(
+            new Thread(() -> {
+              stopRequest.complete(true);
+              completion.join();
+            }));
+    try (var history = new HistoryWriter(historyFile);
+        var recorder = new Recorder(target, history)) {
+      System.out.println("Recording to " + historyFile);
+      stopRequest.join();
+      recorder.finish();
+    } finally {
+      completion.complete(true);
+    }
+  }
+
+  @Command(name = "check", description = "Checks a history against the guarantees.")
+  int checkHistory(@Parameters(paramLabel = "HISTORY") Path historyFile) throws IOException {
+    return printReport(Report.check(History.read(historyFile)));
+  }
+
+  private static int printReport(Report report) {
+    System.out.println(report);
+    return report.getViolatedRules().isEmpty() ? 0 : 1;
+  }
+
+  private static InetSocketAddress parseAddress(String text) {
+    URI uri = URI.create("tcp://" + text);
+    return new InetSocketAddress(uri.getHost(), uri.getPort());
+  }
+}

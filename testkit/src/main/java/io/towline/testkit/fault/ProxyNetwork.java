@@ -1,0 +1,133 @@
+package io.towline.testkit.fault;
+
+import io.towline.testkit.Node;
+import io.towline.testkit.PortBlock;
+import io.towline.testkit.Waits;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/**
+ * A TCP proxy on each link between two nodes. Clients connect directly, so they still reach a node
+ * that is cut off from its peers.
+ */
+final class ProxyNetwork implements AutoCloseable {
+  private static final int BUFFER_BYTES = 16 << 10;
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+
+  /** One direction between two nodes, on the connections that either of them opened. */
+  record Link(Node sender, Node receiver) {}
+
+  /** Delays each buffer on {@code links}. Without a delay, it holds all bytes until its removal. */
+  record Impairment(Set<Link> links, Optional<Duration> delay) {}
+
+  private final List<Node> nodes;
+  private final List<Impairment> impairments = new CopyOnWriteArrayList<>();
+  private final Map<Link, ServerSocket> listeners = new ConcurrentHashMap<>();
+
+  ProxyNetwork(List<Node> nodes) {
+    this.nodes = nodes;
+  }
+
+  void addImpairment(Impairment impairment) {
+    impairments.add(impairment);
+  }
+
+  void removeImpairment(Impairment impairment) {
+    impairments.remove(impairment);
+  }
+
+  void openListeners(Node destination) throws IOException {
+    for (Node source : nodes) {
+      var link = new Link(source, destination);
+      var listener =
+          new ServerSocket(
+              destination.getPort(), 0, InetAddress.ofLiteral(FaultShim.getProxyHost(source)));
+      listeners.put(link, listener);
+      Thread.startVirtualThread(() -> acceptConnections(listener, link));
+    }
+  }
+
+  /** Makes connections to {@code destination} fail as they do when its process is gone. */
+  void closeListeners(Node destination) throws IOException {
+    for (Node source : nodes) {
+      ServerSocket listener = listeners.remove(new Link(source, destination));
+      if (listener != null) {
+        listener.close();
+      }
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    impairments.clear();
+    for (Node node : nodes) {
+      closeListeners(node);
+    }
+  }
+
+  private void acceptConnections(ServerSocket listener, Link link) {
+    try {
+      while (!listener.isClosed()) {
+        Socket inbound = listener.accept();
+        Thread.startVirtualThread(() -> relayConnection(inbound, link));
+      }
+    } catch (IOException e) {
+      if (!listener.isClosed()) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+
+  private void relayConnection(Socket inbound, Link link) {
+    try (inbound;
+        var outbound =
+            new Socket(InetAddress.ofLiteral(PortBlock.HOST), link.receiver().getPort())) {
+      inbound.setTcpNoDelay(true);
+      outbound.setTcpNoDelay(true);
+      Thread.startVirtualThread(() ->
+          copyBytes(
+              outbound,
+              inbound,
+              new Link(/* sender= */ link.receiver(), /* receiver= */ link.sender())));
+      copyBytes(inbound, outbound, link);
+    } catch (IOException _) {
+      // The destination is not listening yet. The source sees its connection close.
+    }
+  }
+
+  private void copyBytes(Socket source, Socket destination, Link link) {
+    byte[] buffer = new byte[BUFFER_BYTES];
+    try (destination) {
+      int count;
+      do {
+        count = source.getInputStream().read(buffer);
+        // The end of the stream is held as well, since a partition would also lose it.
+        waitForLink(link);
+        destination.getOutputStream().write(buffer, 0, Math.max(count, 0));
+      } while (count >= 0);
+    } catch (IOException _) {
+      // One side has reset or closed the connection, and the other side now sees the same.
+    }
+  }
+
+  private void waitForLink(Link link) {
+    for (Impairment impairment : impairments) {
+      if (impairment.links().contains(link)) {
+        impairment.delay().ifPresent(Waits::sleep);
+        while (impairment.delay().isEmpty() && impairments.contains(impairment)) {
+          Waits.sleep(POLL_INTERVAL);
+        }
+      }
+    }
+  }
+}

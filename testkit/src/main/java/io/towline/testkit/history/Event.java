@@ -1,0 +1,130 @@
+package io.towline.testkit.history;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * One line of a history. Times are microseconds on the recorder's monotonic clock: {@code
+ * startMicros} is read before a request is sent, and {@code endMicros} after its reply arrives.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "event")
+public sealed interface Event {
+  /** The first event. Promises about replies apply to Towline's controllers only. */
+  record Setup(Set<Integer> stockControllerIds, Set<Integer> brokerIds) implements Event {}
+
+  /** The last event: faults had ended, the cluster had recovered, and the final reads are done. */
+  record Completion(long timeMicros) implements Event {}
+
+  /** An injected fault. No check depends on it; it helps to explain a violation. */
+  record Fault(String kind, List<Integer> nodeIds, long startMicros, long endMicros)
+      implements Event {}
+
+  /** An error that the cluster must never give to this client, or a failure to recover. */
+  record Failure(String client, String error, long timeMicros) implements Event {}
+
+  /** What a {@link TopicOperation} asks for. */
+  enum TopicAction {
+    CREATE,
+    DELETE,
+    GROW
+  }
+
+  /** The answer to a {@link TopicOperation}. {@code UNKNOWN} may take effect at any later time. */
+  enum Outcome {
+    SUCCESS,
+    TOPIC_EXISTS,
+    NO_SUCH_TOPIC,
+    TOO_FEW_PARTITIONS,
+    UNKNOWN
+  }
+
+  /**
+   * A request that the client sent once to {@code nodeId}: a controller, or a broker if {@code
+   * forwarded}. {@code partitionCount} is the count that it asks for, and 0 for a deletion.
+   */
+  record TopicOperation(
+      String topic,
+      TopicAction action,
+      int partitionCount,
+      boolean validateOnly,
+      int nodeId,
+      boolean forwarded,
+      Outcome outcome,
+      long startMicros,
+      long endMicros)
+      implements Event {}
+
+  /** The offsets, exclusive at the end, and the identity of one batch of the metadata log. */
+  record FetchedBatch(long baseOffset, long endOffset, int epoch, int checksum) {}
+
+  /**
+   * Controller {@code nodeId}'s reply to an observer that holds committed records only. Ids, epochs
+   * and offsets that the reply lacks are -1.
+   */
+  record QuorumFetch(
+      int nodeId,
+      int leaderId,
+      int epoch,
+      long fetchOffset,
+      long highWatermark,
+      List<FetchedBatch> batches,
+      long divergingOffset,
+      long snapshotOffset,
+      long timeMicros)
+      implements Event {}
+
+  /** The creation of entry {@code index} in the metadata. One client creates them in order. */
+  record SequenceWrite(int index, boolean acknowledged, long startMicros, long endMicros)
+      implements Event {}
+
+  /** The entries that one broker shows: those below {@code endIndex}, except the missing ones. */
+  record SequenceView(
+      int brokerId, int endIndex, Set<Integer> missingIndexes, boolean isFinal, long timeMicros)
+      implements Event {}
+
+  /** A record sent with {@code acks=all}. The offset is -1 unless an acknowledgement named one. */
+  record Produced(
+      String partition,
+      int producerId,
+      long sequence,
+      String key,
+      boolean acknowledged,
+      long offset,
+      long timeMicros)
+      implements Event {}
+
+  /** A record that a consumer returned. A reader's events are in the order of its polls. */
+  record Consumed(
+      String reader, String partition, long offset, int producerId, long sequence, String key)
+      implements Event {
+    /** The reader that reads every partition from its start, after recovery. */
+    public static final String FINAL_READER = "final";
+
+    /** The start of the name of a reader that is a consumer group. It may read a record again. */
+    public static final String GROUP_PREFIX = "group-";
+
+    /** The start of the name of a compacted topic. */
+    public static final String COMPACTED_PREFIX = "compacted";
+  }
+
+  /**
+   * A write to a single value: a group's committed offset or a partition's replicas. Unless it is
+   * {@code definite}, it was not acknowledged or may have been resent, and may apply at any time.
+   */
+  record RegisterWrite(
+      String register,
+      String value,
+      boolean acknowledged,
+      boolean definite,
+      long startMicros,
+      long endMicros)
+      implements Event {}
+
+  /** A read of the value that {@link RegisterWrite} sets. */
+  record RegisterRead(String register, String value, long startMicros, long endMicros)
+      implements Event {
+    /** The value of a register that was never written. */
+    public static final String UNSET = "unset";
+  }
+}

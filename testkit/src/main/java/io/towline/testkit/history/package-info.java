@@ -1,0 +1,5 @@
+/** The record of what clients sent and received, and its file format. */
+@NullMarked
+package io.towline.testkit.history;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,115 @@
+package io.towline.testkit.load;
+
+import io.towline.testkit.Waits;
+import io.towline.testkit.history.Event.Consumed;
+import io.towline.testkit.history.Event.RegisterWrite;
+import io.towline.testkit.history.HistoryWriter;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.clients.consumer.CommitFailedException;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RebalanceInProgressException;
+import org.apache.kafka.common.errors.RetriableException;
+
+/** A stock consumer in a group that commits its offsets after each poll. */
+final class GroupMember implements Client {
+  private static final Duration INTERVAL = Duration.ofMillis(100);
+
+  /** Stock's consumer fails so if its network thread sees a leader change during a poll. */
+  private static final String POSITION_RACE_MESSAGE =
+      "Cannot set a new position without a valid current position";
+
+  private final HistoryWriter history;
+  private final String groupId;
+  private final Target target;
+  private final String protocol;
+  private KafkaConsumer<String, String> consumer;
+
+  /** Joins the group of {@code protocol}, which is {@code classic} or {@code consumer}. */
+  GroupMember(String protocol, Target target, HistoryWriter history) {
+    this.history = history;
+    groupId = Consumed.GROUP_PREFIX + protocol;
+    this.target = target;
+    this.protocol = protocol;
+    consumer = joinGroup();
+  }
+
+  private KafkaConsumer<String, String> joinGroup() {
+    KafkaConsumer<String, String> member =
+        target.createConsumer(
+            Map.of(
+                "group.id",
+                groupId,
+                "group.protocol",
+                protocol,
+                "auto.offset.reset",
+                "earliest",
+                "max.poll.records",
+                "10000"));
+    member.subscribe(List.of(DataTopics.PLAIN));
+    return member;
+  }
+
+  static String formatRegister(String groupId, TopicPartition partition) {
+    return "offset/" + groupId + "/" + partition;
+  }
+
+  @Override
+  public void runStep() {
+    ConsumerRecords<String, String> records;
+    try {
+      records = consumer.poll(INTERVAL);
+    } catch (IllegalStateException e) {
+      if (!POSITION_RACE_MESSAGE.equals(e.getMessage())) {
+        throw e;
+      }
+      // The failed poll may have dropped records, so resume from the committed offsets.
+      consumer.close();
+      consumer = joinGroup();
+      return;
+    }
+    DataTopics.recordPoll(groupId, records, history);
+    if (!records.isEmpty()) {
+      commitOffsets(records.nextOffsets());
+    }
+    Waits.sleep(INTERVAL);
+  }
+
+  @Override
+  public void close() {
+    consumer.close();
+  }
+
+  private void commitOffsets(Map<TopicPartition, OffsetAndMetadata> offsets) {
+    long startMicros = history.getTimeMicros();
+    boolean acknowledged = tryCommit(offsets);
+    long endMicros = history.getTimeMicros();
+    // The client resends after a timeout, and the first copy can still arrive later.
+    boolean definite =
+        acknowledged
+            && endMicros - startMicros < TimeUnit.MICROSECONDS.convert(Target.REQUEST_TIMEOUT);
+    offsets.forEach((partition, offset) ->
+        history.append(
+            new RegisterWrite(
+                formatRegister(groupId, partition),
+                Long.toString(offset.offset()),
+                acknowledged,
+                definite,
+                startMicros,
+                endMicros)));
+  }
+
+  private boolean tryCommit(Map<TopicPartition, OffsetAndMetadata> offsets) {
+    try {
+      consumer.commitSync(offsets);
+      return true;
+    } catch (RetriableException | CommitFailedException | RebalanceInProgressException _) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,77 @@
+package io.towline.testkit.load;
+
+import io.towline.testkit.Waits;
+import io.towline.testkit.history.Event.Produced;
+import io.towline.testkit.history.HistoryWriter;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.serialization.StringSerializer;
+
+/** An idempotent stock producer with {@code acks=all} that favors a few partitions and keys. */
+final class RecordProducer implements Client {
+  private static final int KEY_COUNT = 2000;
+  private static final int MAX_RECORDS_PER_STEP = 16;
+  private static final Duration INTERVAL = Duration.ofMillis(20);
+
+  private final HistoryWriter history;
+  private final int producerId;
+  private final KafkaProducer<String, String> producer;
+  private long nextSequence;
+
+  RecordProducer(int producerId, Target target, HistoryWriter history) {
+    this.history = history;
+    this.producerId = producerId;
+    var properties = Map.of("acks", "all", "enable.idempotence", "true", "linger.ms", "0");
+    producer =
+        new KafkaProducer<>(
+            target.buildClientProperties(properties),
+            new StringSerializer(),
+            new StringSerializer());
+  }
+
+  @Override
+  public void runStep() {
+    for (int remaining = Client.drawSkewed(MAX_RECORDS_PER_STEP); remaining >= 0; remaining--) {
+      sendRecord();
+    }
+    Waits.sleep(INTERVAL);
+  }
+
+  @Override
+  public void close() {
+    // Records that are still unanswered then fail with an error that is not retriable.
+    producer.close(Waits.TIMEOUT);
+  }
+
+  private void sendRecord() {
+    String topic =
+        DataTopics.NAMES.get(ThreadLocalRandom.current().nextInt(DataTopics.NAMES.size()));
+    var partition = new TopicPartition(topic, Client.drawSkewed(DataTopics.PARTITION_COUNT));
+    String key = "key-" + Client.drawSkewed(KEY_COUNT);
+    long sequence = nextSequence++;
+    String value = DataTopics.formatValue(producerId, sequence);
+    var _ =
+        producer.send(
+            new ProducerRecord<>(topic, partition.partition(), key, value),
+            (metadata, error) -> {
+              boolean acknowledged = error == null;
+              history.append(
+                  new Produced(
+                      partition.toString(),
+                      producerId,
+                      sequence,
+                      key,
+                      acknowledged,
+                      acknowledged ? metadata.offset() : -1,
+                      history.getTimeMicros()));
+              if (!acknowledged && !(error instanceof RetriableException)) {
+                history.appendFailure("producer " + producerId + " of " + partition, error);
+              }
+            });
+  }
+}

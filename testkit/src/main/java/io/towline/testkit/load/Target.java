@@ -1,0 +1,63 @@
+package io.towline.testkit.load;
+
+import io.towline.testkit.Cluster;
+import io.towline.testkit.Node;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.serialization.StringDeserializer;
+
+/** The plaintext addresses of a cluster's nodes, by node id. It has at least three brokers. */
+public record Target(
+    Map<Integer, InetSocketAddress> controllers,
+    Map<Integer, InetSocketAddress> brokers,
+    Set<Integer> stockControllerIds) {
+  /** A stock client gives up on a connection after this, and resends on another. */
+  static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(3);
+
+  public static Target describeCluster(Cluster cluster) {
+    return new Target(
+        listAddresses(cluster.getControllers()),
+        listAddresses(cluster.getBrokers()),
+        cluster.getControllers().stream()
+            .filter(node -> node.getDistribution().isStock())
+            .map(Node::getId)
+            .collect(Collectors.toSet()));
+  }
+
+  /** Returns the settings that all stock clients share, followed by {@code overrides}. */
+  Map<String, Object> buildClientProperties(Map<String, String> overrides) {
+    var properties = new HashMap<String, Object>();
+    properties.put(
+        "bootstrap.servers",
+        brokers.values().stream()
+            .map(address -> address.getHostString() + ":" + address.getPort())
+            .collect(Collectors.joining(",")));
+    properties.put("request.timeout.ms", Long.toString(REQUEST_TIMEOUT.toMillis()));
+    properties.put("socket.connection.setup.timeout.ms", "1000");
+    properties.put("socket.connection.setup.timeout.max.ms", "2000");
+    properties.putAll(overrides);
+    return properties;
+  }
+
+  Admin createAdmin() {
+    return Admin.create(buildClientProperties(Map.of("default.api.timeout.ms", "5000")));
+  }
+
+  KafkaConsumer<String, String> createConsumer(Map<String, String> overrides) {
+    Map<String, Object> properties = buildClientProperties(overrides);
+    properties.put("enable.auto.commit", "false");
+    properties.put("default.api.timeout.ms", "5000");
+    return new KafkaConsumer<>(properties, new StringDeserializer(), new StringDeserializer());
+  }
+
+  private static Map<Integer, InetSocketAddress> listAddresses(List<Node> nodes) {
+    return nodes.stream().collect(Collectors.toMap(Node::getId, Node::getSocketAddress));
+  }
+}

@@ -1,0 +1,263 @@
+package io.towline.testkit.check;
+
+import static io.towline.testkit.history.Event.Outcome.NO_SUCH_TOPIC;
+import static io.towline.testkit.history.Event.Outcome.SUCCESS;
+import static io.towline.testkit.history.Event.Outcome.TOO_FEW_PARTITIONS;
+import static io.towline.testkit.history.Event.Outcome.TOPIC_EXISTS;
+import static io.towline.testkit.history.Event.Outcome.UNKNOWN;
+import static io.towline.testkit.history.Event.TopicAction.CREATE;
+import static io.towline.testkit.history.Event.TopicAction.DELETE;
+import static io.towline.testkit.history.Event.TopicAction.GROW;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.testkit.history.Event;
+import io.towline.testkit.history.Event.Completion;
+import io.towline.testkit.history.Event.Consumed;
+import io.towline.testkit.history.Event.Failure;
+import io.towline.testkit.history.Event.FetchedBatch;
+import io.towline.testkit.history.Event.Outcome;
+import io.towline.testkit.history.Event.Produced;
+import io.towline.testkit.history.Event.QuorumFetch;
+import io.towline.testkit.history.Event.RegisterRead;
+import io.towline.testkit.history.Event.RegisterWrite;
+import io.towline.testkit.history.Event.SequenceView;
+import io.towline.testkit.history.Event.SequenceWrite;
+import io.towline.testkit.history.Event.Setup;
+import io.towline.testkit.history.Event.TopicAction;
+import io.towline.testkit.history.Event.TopicOperation;
+import io.towline.testkit.history.History;
+import io.towline.testkit.history.HistoryWriter;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each test appends events to a valid history. Controller 5 is stock; times are microseconds. */
+class ReportTest {
+  private static final String PLAIN = "events-0";
+  private static final String COMPACTED = "compacted-0";
+  private static final String FINAL = Consumed.FINAL_READER;
+  private static final FetchedBatch FIRST_BATCH = new FetchedBatch(0, 2, 1, 11);
+  private static final List<Event> VALID_EVENTS =
+      List.of(
+          new Setup(Set.of(5), Set.of(101)),
+          createOperation(CREATE, 2, SUCCESS, 0, 10),
+          createFetch(1, 1, 0, 2, FIRST_BATCH),
+          new SequenceWrite(0, true, 0, 1),
+          new SequenceWrite(1, false, 2, 3),
+          new SequenceWrite(2, true, 4, 5),
+          new SequenceView(101, 3, Set.of(1), true, 100),
+          createProduced(PLAIN, 0, 0),
+          createConsumed(FINAL, PLAIN, 0, 0),
+          new RegisterWrite("offset/0", "1", true, true, 0, 10),
+          new RegisterRead("offset/0", "1", 20, 30),
+          new Completion(200));
+
+  @Test
+  void acceptsValidHistoryFromFile(@TempDir Path directory) throws IOException {
+    Path file = directory.resolve("history.jsonl");
+    try (var writer = new HistoryWriter(file)) {
+      VALID_EVENTS.forEach(writer::append);
+    }
+    History history = History.read(file);
+    assertThat(history.events()).isEqualTo(VALID_EVENTS);
+    assertThat(Report.check(history).toString()).endsWith("PASS");
+  }
+
+  @Test
+  void rejectsEmptyHistoryAndFatalErrors() {
+    assertThat(Report.check(new History(VALID_EVENTS.subList(0, 1))).getViolatedRules())
+        .containsExactly("coverage", "recovery");
+    assertViolation("no fatal error", new Failure("producer", "OutOfOrderSequence", 1));
+  }
+
+  @Test
+  void rejectsLostChangeAndStaleRefusals() {
+    String rule = "linearizable metadata";
+    assertViolation(rule, createOperation(CREATE, 1, SUCCESS, 20, 30));
+    assertViolation(rule, createOperation(DELETE, 0, NO_SUCH_TOPIC, 20, 30));
+    assertViolation(rule, createOperation(GROW, 3, TOO_FEW_PARTITIONS, 20, 30));
+    assertViolation(
+        rule,
+        createOperation(DELETE, 0, SUCCESS, 20, 30),
+        createOperation(CREATE, 1, TOPIC_EXISTS, 40, 50));
+    assertViolation(rule, new TopicOperation("t", CREATE, 1, true, 1, false, SUCCESS, 20, 30));
+  }
+
+  @Test
+  void ordersConcurrentAndUnansweredOperationsFreely() {
+    assertValid(
+        createOperation(DELETE, 0, SUCCESS, 20, 45),
+        createOperation(CREATE, 1, TOPIC_EXISTS, 40, 50));
+    assertValid(
+        createOperation(DELETE, 0, UNKNOWN, 20, 30),
+        createOperation(CREATE, 1, TOPIC_EXISTS, 40, 50),
+        createOperation(GROW, 3, NO_SUCH_TOPIC, 60, 70));
+  }
+
+  @Test
+  void appliesUnansweredOperationAtMostOnce() {
+    assertViolation(
+        "linearizable metadata",
+        createOperation(DELETE, 0, UNKNOWN, 20, 30),
+        createOperation(CREATE, 1, SUCCESS, 40, 50),
+        createOperation(CREATE, 1, SUCCESS, 60, 70));
+  }
+
+  @Test
+  void allowsResendOnlyWhileForwardedOperationRuns() {
+    var resent = new TopicOperation("t", DELETE, 0, false, 101, true, NO_SUCH_TOPIC, 20, 30);
+    assertThat(findViolationsWithoutStock(resent)).isEmpty();
+    assertThat(
+            findViolationsWithoutStock(
+                new TopicOperation("t", DELETE, 0, false, 101, true, SUCCESS, 20, 30),
+                createOperation(CREATE, 1, SUCCESS, 40, 50),
+                createOperation(CREATE, 1, SUCCESS, 60, 70)))
+        .containsExactly("linearizable metadata");
+  }
+
+  @Test
+  void exemptsRefusalsButNotChangesOfStockController() {
+    assertValid(new TopicOperation("t", DELETE, 0, false, 5, false, NO_SUCH_TOPIC, 20, 30));
+    assertViolation(
+        "linearizable metadata",
+        new TopicOperation("t", CREATE, 1, false, 5, false, SUCCESS, 20, 30));
+  }
+
+  @Test
+  void rejectsSecondLeaderAndChangedLog() {
+    assertValid(createFetch(2, 2, 0, 2, FIRST_BATCH));
+    assertViolation("one leader per epoch", createFetch(2, 1, 0, 2, FIRST_BATCH));
+    assertViolation("one committed log", createFetch(2, 2, 0, 2, new FetchedBatch(0, 2, 1, 12)));
+    assertViolation("one committed log", createFetch(2, 2, 1, 3, new FetchedBatch(1, 3, 1, 11)));
+    assertViolation(
+        "committed log is never revoked", new QuorumFetch(2, 2, 2, 2, 1, List.of(), 1, -1, 0));
+    assertViolation(
+        "no commit by a deposed leader",
+        createFetch(2, 2, 2, 3, new FetchedBatch(2, 3, 2, 12)),
+        createFetch(1, 1, 3, 4, new FetchedBatch(3, 4, 1, 13)));
+  }
+
+  @Test
+  void rejectsGapAndUncommittedBatchForObserver() {
+    var next = new FetchedBatch(2, 3, 1, 12);
+    assertViolation("observer log has no gap", createFetch(1, 1, 0, 3, next));
+    assertViolation("observers get committed records only", createFetch(1, 1, 2, 2, next));
+    assertValid(createFetch(5, 2, 2, 2, next));
+  }
+
+  @Test
+  void rejectsBrokerViewThatIsNoCommittedPrefix() {
+    assertValid(new SequenceView(102, 1, Set.of(), false, 10));
+    assertViolation("broker view has no gap", new SequenceView(102, 3, Set.of(0, 1), false, 10));
+    assertViolation("broker view is committed", new SequenceView(102, 2, Set.of(), false, 10));
+    assertViolation("broker view only grows", new SequenceView(101, 1, Set.of(), false, 110));
+    assertViolation("acknowledged change survives", new SequenceWrite(3, true, 6, 7));
+  }
+
+  @Test
+  void rejectsLostRecord() {
+    String rule = "acknowledged record survives";
+    var unacknowledged = new Produced(PLAIN, 0, 1, "key", false, -1, 0);
+    assertValid(unacknowledged);
+    assertViolation(rule, createProduced(PLAIN, 1, 1));
+    assertViolation(
+        rule,
+        unacknowledged,
+        createConsumed("tail", PLAIN, 0, 0),
+        createConsumed("tail", PLAIN, 1, 1));
+  }
+
+  @Test
+  void rejectsDuplicatedReplacedReorderedAndInventedRecords() {
+    assertViolation("one offset per record", createConsumed(FINAL, PLAIN, 0, 1));
+    assertViolation("only sent records are read", createConsumed(FINAL, PLAIN, 1, 1));
+    assertThat(findViolations(VALID_EVENTS, createProduced(PLAIN, 1, 0)))
+        .contains("one record per offset");
+    assertViolation(
+        "producer order",
+        createProduced(PLAIN, 2, 1),
+        createConsumed(FINAL, PLAIN, 2, 1),
+        createProduced(PLAIN, 1, 2),
+        createConsumed(FINAL, PLAIN, 1, 2));
+  }
+
+  @Test
+  void allowsOnlyGroupToRepeatAndNoReaderToSkip() {
+    Consumed first = createConsumed("group-a", PLAIN, 0, 0);
+    assertValid(first, first);
+    assertViolation("reader order", createConsumed(FINAL, PLAIN, 0, 0));
+    assertViolation(
+        "reader order",
+        createProduced(PLAIN, 1, 1),
+        createConsumed(FINAL, PLAIN, 1, 1),
+        createConsumed("group-a", PLAIN, 1, 1));
+  }
+
+  @Test
+  void allowsCompactionToRemoveOnlySupersededRecords() {
+    Produced older = createProduced(COMPACTED, 0, 0);
+    Produced newer = createProduced(COMPACTED, 1, 1);
+    assertValid(older, newer, createConsumed(FINAL, COMPACTED, 1, 1));
+    assertViolation(
+        "acknowledged record survives", older, newer, createConsumed(FINAL, COMPACTED, 0, 0));
+  }
+
+  @Test
+  void rejectsLostOrInventedRegisterValue() {
+    String rule = "read returns the latest write";
+    var second = new RegisterWrite("offset/0", "2", true, true, 40, 50);
+    assertValid(second, new RegisterRead("offset/0", "1", 45, 60));
+    assertViolation(rule, second, new RegisterRead("offset/0", "1", 55, 60));
+    assertViolation(rule, second, new RegisterRead("offset/0", "2", 20, 30));
+    assertViolation(rule, new RegisterRead("offset/0", RegisterRead.UNSET, 20, 30));
+    assertValid(
+        new RegisterWrite("offset/0", "3", false, false, 20, 30),
+        second,
+        new RegisterRead("offset/0", "3", 55, 60));
+  }
+
+  private static void assertValid(Event... events) {
+    assertThat(findViolations(VALID_EVENTS, events)).isEmpty();
+  }
+
+  private static void assertViolation(String rule, Event... events) {
+    assertThat(findViolations(VALID_EVENTS, events)).containsExactly(rule);
+  }
+
+  private static Set<String> findViolationsWithoutStock(Event... events) {
+    var prefix = new ArrayList<>(VALID_EVENTS);
+    prefix.set(0, new Setup(Set.of(), Set.of(101)));
+    return findViolations(prefix, events);
+  }
+
+  private static Set<String> findViolations(List<Event> prefix, Event... events) {
+    return Report.check(new History(Stream.concat(prefix.stream(), Stream.of(events)).toList()))
+        .getViolatedRules();
+  }
+
+  private static TopicOperation createOperation(
+      TopicAction action, int partitionCount, Outcome outcome, long startMicros, long endMicros) {
+    return new TopicOperation(
+        "t", action, partitionCount, false, 1, false, outcome, startMicros, endMicros);
+  }
+
+  private static QuorumFetch createFetch(
+      int leaderId, int epoch, long fetchOffset, long highWatermark, FetchedBatch batch) {
+    return new QuorumFetch(
+        leaderId, leaderId, epoch, fetchOffset, highWatermark, List.of(batch), -1, -1, 0);
+  }
+
+  private static Produced createProduced(String partition, long sequence, long offset) {
+    return new Produced(partition, 0, sequence, "key", true, offset, 0);
+  }
+
+  private static Consumed createConsumed(
+      String reader, String partition, long sequence, long offset) {
+    return new Consumed(reader, partition, offset, 0, sequence, "key");
+  }
+}
