@@ -1,6 +1,7 @@
 package io.towline.server.cli;
 
 import io.towline.config.ConfigException;
+import io.towline.config.ConfigFile;
 import io.towline.server.demo.DemoCommand;
 import io.towline.server.format.FormatCommand;
 import io.towline.server.format.RandomUuidCommand;
@@ -9,8 +10,11 @@ import io.towline.server.inspect.StatusCommand;
 import io.towline.server.local.UpCommand;
 import io.towline.server.training.TrainCommand;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.nio.charset.Charset;
 import java.nio.file.FileSystemException;
+import java.nio.file.Path;
 import java.util.Objects;
 import picocli.AutoComplete;
 import picocli.CommandLine;
@@ -45,14 +49,19 @@ public final class Main implements CommandLine.IVersionProvider {
   /** The exit status of invalid arguments or configuration, which a restart does not repair. */
   public static final int EXIT_USAGE = 2;
 
-  public static void main(String[] arguments) {
+  public static void main(String[] arguments) throws Exception {
+    // Building the parser takes a quarter of a node's restart, and this form needs none.
+    if (arguments.length == 2 && arguments[0].equals("server") && !arguments[1].startsWith("-")) {
+      System.exit(runServer(Path.of(arguments[1])));
+    }
     System.exit(createCommandLine().execute(arguments));
   }
 
   static CommandLine createCommandLine() {
     return new CommandLine(new Main())
         .setExpandAtFiles(false)
-        .setExecutionExceptionHandler(Main::reportFailure);
+        .setExecutionExceptionHandler(
+            (failure, command, _) -> reportFailure(failure, command.getErr()));
   }
 
   @Override
@@ -70,8 +79,15 @@ public final class Main implements CommandLine.IVersionProvider {
         : failure.getMessage();
   }
 
-  private static int reportFailure(
-      Exception failure, CommandLine command, CommandLine.ParseResult arguments) throws Exception {
+  private static int runServer(Path configFile) throws Exception {
+    try {
+      return ServerCommand.runNode(ConfigFile.load(configFile), false);
+    } catch (Exception e) {
+      return reportFailure(e, new PrintWriter(System.err, true, Charset.defaultCharset()));
+    }
+  }
+
+  private static int reportFailure(Exception failure, PrintWriter errorOutput) throws Exception {
     String message =
         switch (failure) {
           case ConfigException _, CommandException _ -> failure.getMessage();
@@ -80,7 +96,7 @@ public final class Main implements CommandLine.IVersionProvider {
               describeFailure(Objects.requireNonNull(wrapper.getCause()));
           default -> throw failure;
         };
-    command.getErr().println("towline: " + message);
+    errorOutput.println("towline: " + message);
     return failure instanceof ConfigException ? EXIT_USAGE : EXIT_FAILURE;
   }
 }

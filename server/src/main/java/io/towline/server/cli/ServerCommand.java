@@ -1,5 +1,6 @@
 package io.towline.server.cli;
 
+import io.towline.config.Config;
 import io.towline.config.ConfigException;
 import io.towline.config.ConfigFile;
 import io.towline.server.Node;
@@ -45,8 +46,14 @@ final class ServerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    return runNode(ConfigFile.load(configFile).withOverrides(overrides), stopsAtEndOfInput);
+  }
+
+  /** Runs a node until the process ends. */
+  static int runNode(Config config, boolean stopsAtEndOfInput)
+      throws IOException, InterruptedException {
     Thread.setDefaultUncaughtExceptionHandler(ServerCommand::haltProcess);
-    var node = new Node(ConfigFile.load(configFile).withOverrides(overrides));
+    var node = new Node(config);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(node), "shutdown"));
     if (stopsAtEndOfInput) {
       Thread.ofPlatform().daemon().name("input-watcher").start(ServerCommand::exitAtEndOfInput);
