@@ -32,7 +32,13 @@ final class JavaProducer implements LoadProducer {
   }
 
   @Override
-  public void offer(int stream, long dueNanos) {
+  public void offer(int stream, int recordCount, long dueNanos) {
+    for (int index = 0; index < recordCount; index++) {
+      sendRecord(stream, dueNanos);
+    }
+  }
+
+  private void sendRecord(int stream, long dueNanos) {
     Ledger ledger = context.ledger();
     Meters meters = context.meters();
     int sequence = nextSequences[stream % nextSequences.length]++;

@@ -2,8 +2,8 @@ package io.towline.bench.data;
 
 /** One idempotent producer identity with {@code acks=all}. One event loop calls it. */
 interface LoadProducer {
-  /** Writes the next record of {@code stream}, which was due at {@code dueNanos}. */
-  void offer(int stream, long dueNanos);
+  /** Writes the next records of {@code stream}, which was due at {@code dueNanos}. */
+  void offer(int stream, int recordCount, long dueNanos);
 
   void close();
 }

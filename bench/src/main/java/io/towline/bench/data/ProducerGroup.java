@@ -26,6 +26,7 @@ final class ProducerGroup {
   final WireProducer.Buffers buffers;
   private final LoadContext context;
   private final double recordsPerSecond;
+  private final int recordsPerArrival;
   private final SplittableRandom random = new SplittableRandom();
   private final List<Member> members = new ArrayList<>();
   private int activeCount;
@@ -36,6 +37,7 @@ final class ProducerGroup {
     this.context = context;
     this.eventLoop = eventLoop;
     recordsPerSecond = context.workload().getDouble("records.per.producer.second");
+    recordsPerArrival = context.workload().getInt("records.per.arrival");
     buffers =
         new WireProducer.Buffers(
             new RecordBatchBuilder(), ByteBuffer.allocate(context.ledger().getRecordBytes()));
@@ -76,13 +78,15 @@ final class ProducerGroup {
   private long issueDueRecords() {
     long nowNanos = System.nanoTime();
     int streamsPerProducer = context.ledger().getStreamsPerProducer();
-    double meanIntervalNanos = 1e9 / (recordsPerSecond * activeCount);
+    double meanIntervalNanos = 1e9 * recordsPerArrival / (recordsPerSecond * activeCount);
     while (nextDueNanos - nowNanos <= 0) {
       Member member = members.get(random.nextInt(activeCount));
-      context.meters().offeredCount.increment();
+      context.meters().offeredCount.add(recordsPerArrival);
       Meters.recordSince(context.meters().generatorDelayMicros, nextDueNanos, nowNanos);
       member.producer.offer(
-          member.index * streamsPerProducer + random.nextInt(streamsPerProducer), nextDueNanos);
+          member.index * streamsPerProducer + random.nextInt(streamsPerProducer),
+          recordsPerArrival,
+          nextDueNanos);
       nextDueNanos += (long) (meanIntervalNanos * random.nextExponential());
     }
     return Math.max(MIN_SLEEP_NANOS, nextDueNanos - nowNanos);

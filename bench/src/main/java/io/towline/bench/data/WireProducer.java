@@ -101,9 +101,11 @@ final class WireProducer implements LoadProducer {
   }
 
   @Override
-  public void offer(int stream, long dueNanos) {
+  public void offer(int stream, int recordCount, long dueNanos) {
     Outbox outbox = outboxes[stream % outboxes.length];
-    outbox.unsentDueNanos.enqueue(dueNanos);
+    for (int index = 0; index < recordCount; index++) {
+      outbox.unsentDueNanos.enqueue(dueNanos);
+    }
     route(outbox);
   }
 
