@@ -6,17 +6,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.control.VotersRecord;
 import io.towline.protocol.message.quorum.DescribeQuorumResponse;
+import io.towline.protocol.message.quorum.FetchSnapshotRequest;
+import io.towline.protocol.message.quorum.SnapshotId;
 import io.towline.protocol.message.quorum.VoteRequest;
+import io.towline.raft.LogPosition;
 import io.towline.raft.RaftStatus;
 import io.towline.raft.TestBatches;
 import io.towline.raft.core.wire.MetadataPartition;
 import io.towline.raft.core.wire.QuorumRequests;
 import io.towline.raft.disk.BootstrapSnapshot;
+import io.towline.raft.disk.MetadataPaths;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -95,6 +102,37 @@ class RaftDriverTest {
     List<TestNode> returned = List.of(quorum.start(followerId), quorum.start(10));
     quorum.waitUntilAllHaveCommittedValues();
     assertThat(returned).allMatch(node -> node.getSnapshotChunkCount() > 0);
+  }
+
+  @Test
+  void threeHundredDownloadsFinishAfterTheirSnapshotIsSuperseded() throws IOException {
+    quorum.overrides.put("metadata.max.retention.bytes", "-1");
+    quorum.overrides.put("metadata.max.retention.ms", "1");
+    quorum.startControllers();
+    quorum.commit(createValues("value", 20, 1000));
+    TestNode leader = quorum.waitForLeader();
+    LogPosition id = leader.writeSnapshot(quorum.committedValues);
+    waitUntil(
+        "the snapshot is served", () -> leader.driver.getStatus().latestSnapshot().equals(id));
+    byte[] expected =
+        Files.readAllBytes(
+            MetadataPaths.getSnapshotPath(
+                MetadataPaths.getPartitionDirectory(quorum.getDirectory(leader.id)), id));
+    assertThat(fetchChunk(leader, id, 0, 100).join()).isEqualTo(ByteBuffer.wrap(expected, 0, 100));
+
+    for (int round = 0; round < 3; round++) {
+      quorum.commit("round" + round);
+      LogPosition laterId = leader.writeSnapshot(quorum.committedValues);
+      waitUntil(
+          "retention has been queued",
+          () -> leader.driver.getStatus().latestSnapshot().equals(laterId));
+    }
+    List<CompletableFuture<ByteBuffer>> chunks =
+        Stream.generate(() -> fetchChunk(leader, id, 100, expected.length)).limit(300).toList();
+    assertThat(chunks)
+        .allSatisfy(chunk ->
+            assertThat(chunk.join())
+                .isEqualTo(ByteBuffer.wrap(expected, 100, expected.length - 100)));
   }
 
   @Test // KAFKA-14205
@@ -195,6 +233,24 @@ class RaftDriverTest {
     assertThat(partition.observers())
         .extracting(DescribeQuorumResponse.ReplicaState::replicaId)
         .containsExactly(10);
+  }
+
+  private CompletableFuture<ByteBuffer> fetchChunk(
+      TestNode leader, LogPosition id, long position, int maxBytes) {
+    var partition =
+        new FetchSnapshotRequest.Partition(
+            0, leader.ledEpoch, new SnapshotId(id.endOffset(), id.epoch()), position, Uuid.ZERO);
+    var request =
+        new FetchSnapshotRequest(
+            10,
+            maxBytes,
+            List.of(
+                new FetchSnapshotRequest.Topic(MetadataPartition.TOPIC_NAME, List.of(partition))),
+            TestQuorum.CLUSTER_ID);
+    return quorum
+        .send(leader.id, request)
+        .thenApply(response ->
+            response.topics().getFirst().partitions().getFirst().unalignedRecords().toBuffer());
   }
 
   private static String[] createValues(String prefix, int count, int paddingBytes) {

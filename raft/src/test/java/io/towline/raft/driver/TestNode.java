@@ -90,7 +90,7 @@ final class TestNode implements RaftListener, AutoCloseable {
   }
 
   /** Replaces the whole history with {@code snapshotValues}, as a compaction would. */
-  void writeSnapshot(List<String> snapshotValues) throws IOException {
+  LogPosition writeSnapshot(List<String> snapshotValues) throws IOException {
     LogPosition position;
     synchronized (this) {
       position = appliedPosition;
@@ -99,6 +99,7 @@ final class TestNode implements RaftListener, AutoCloseable {
         position,
         0,
         snapshotValues.stream().map(value -> TestBatches.buildBatch(0, 0, value)).iterator());
+    return position;
   }
 
   @Override
