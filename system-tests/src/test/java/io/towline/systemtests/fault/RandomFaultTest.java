@@ -1,9 +1,7 @@
 package io.towline.systemtests.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.towline.testkit.ChildProcess;
 import io.towline.testkit.check.Report;
 import io.towline.testkit.fault.FaultRun;
 import java.nio.file.Path;
@@ -13,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One round of the fault harness: every kind of fault hits a controller and a broker. */
+@NeedsCompiler
 class RandomFaultTest {
   @TempDir Path directory;
 
@@ -20,10 +19,6 @@ class RandomFaultTest {
   @ParameterizedTest(name = "stockControllerCount={0}")
   @ValueSource(ints = {0, 2})
   void keepsEveryGuaranteeUnderRandomFaults(int stockControllerCount) throws Exception {
-    boolean hasCompiler =
-        ChildProcess.run(new ProcessBuilder("sh", "-c", "command -v cc"), directory).exitStatus()
-            == 0;
-    assumeTrue(hasCompiler || "true".equals(System.getenv("CI")), "cc is not installed");
     Report report =
         new FaultRun(directory, stockControllerCount, 1, 1 + stockControllerCount).execute();
     assertThat(report.getViolatedRules()).as("%s%n%s", directory, report).isEmpty();

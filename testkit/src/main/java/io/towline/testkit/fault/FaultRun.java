@@ -32,14 +32,9 @@ public record FaultRun(Path directory, int stockControllerCount, int roundCount,
 
   public Report execute() throws IOException, ExecutionException, InterruptedException {
     Path historyFile = Files.createDirectories(directory).resolve("history.jsonl");
-    var shim = new FaultShim(directory);
     try (Cluster cluster = formatCluster();
-        var network = new ProxyNetwork(cluster.getNodes())) {
-      for (Node node : cluster.getNodes()) {
-        shim.install(node);
-        network.openListeners(node);
-        node.start();
-      }
+        var network = new ProxyNetwork(cluster)) {
+      cluster.getNodes().forEach(Node::start);
       cluster.waitUntilServing();
       try (var history = new HistoryWriter(historyFile);
           var recorder = new Recorder(Target.describeCluster(cluster), history)) {

@@ -3,11 +3,13 @@ package io.towline.testkit.fault;
 import io.towline.testkit.ChildProcess;
 import io.towline.testkit.Distribution;
 import io.towline.testkit.Node;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** The preloaded library, {@code fault-shim.c}, that reroutes connections and stalls disk syncs. */
-final class FaultShim {
+public final class FaultShim {
   private final Path library;
 
   /** Compiles the library into {@code directory} with the system's C compiler. */
@@ -26,6 +28,11 @@ final class FaultShim {
                 "-ldl"),
             directory)
         .requireSuccess();
+  }
+
+  public static boolean isCompilerInstalled() {
+    return Stream.of(System.getenv("PATH").split(":"))
+        .anyMatch(directory -> Files.isExecutable(Path.of(directory, "cc")));
   }
 
   /** Returns the loopback address to which the connections of {@code source} are rerouted. */

@@ -1,5 +1,6 @@
 package io.towline.testkit.fault;
 
+import io.towline.testkit.Cluster;
 import io.towline.testkit.Node;
 import io.towline.testkit.PortBlock;
 import io.towline.testkit.Waits;
@@ -20,29 +21,35 @@ import java.util.concurrent.CopyOnWriteArrayList;
  * A TCP proxy on each link between two nodes. Clients connect directly, so they still reach a node
  * that is cut off from its peers.
  */
-final class ProxyNetwork implements AutoCloseable {
+public final class ProxyNetwork implements AutoCloseable {
   private static final int BUFFER_BYTES = 16 << 10;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 
   /** One direction between two nodes, on the connections that either of them opened. */
-  record Link(Node sender, Node receiver) {}
+  public record Link(Node sender, Node receiver) {}
 
   /** Delays each buffer on {@code links}. Without a delay, it holds all bytes until its removal. */
-  record Impairment(Set<Link> links, Optional<Duration> delay) {}
+  public record Impairment(Set<Link> links, Optional<Duration> delay) {}
 
   private final List<Node> nodes;
   private final List<Impairment> impairments = new CopyOnWriteArrayList<>();
   private final Map<Link, ServerSocket> listeners = new ConcurrentHashMap<>();
 
-  ProxyNetwork(List<Node> nodes) {
-    this.nodes = nodes;
+  /** Routes the later processes of {@code cluster} through proxies, with {@link FaultShim}. */
+  public ProxyNetwork(Cluster cluster) throws IOException {
+    nodes = cluster.getNodes();
+    var shim = new FaultShim(cluster.getDirectory());
+    for (Node node : nodes) {
+      shim.install(node);
+      openListeners(node);
+    }
   }
 
-  void addImpairment(Impairment impairment) {
+  public void addImpairment(Impairment impairment) {
     impairments.add(impairment);
   }
 
-  void removeImpairment(Impairment impairment) {
+  public void removeImpairment(Impairment impairment) {
     impairments.remove(impairment);
   }
 
