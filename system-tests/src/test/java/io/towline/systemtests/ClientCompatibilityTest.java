@@ -3,6 +3,7 @@ package io.towline.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.towline.systemtests.group.ClientProgram;
 import io.towline.testkit.ChildProcess;
 import io.towline.testkit.PortBlock;
 import io.towline.testkit.Waits;
@@ -249,6 +250,7 @@ class ClientCompatibilityTest {
   }
 
   private static String runKcat(String... arguments) {
+    ClientProgram.KCAT.requireInstalled();
     var command = new ProcessBuilder("kcat", "-q", "-b", cluster.getBootstrapServers());
     command.command().addAll(List.of(arguments));
     return ChildProcess.run(command, directory).requireSuccess();

@@ -56,6 +56,7 @@ public final class StorageBenchmark {
               new Shape(1200, 200, 8),
               new Shape(1200, 200, 256),
               new Shape(12, 16 << 10, 256),
+              new Shape(12, 16 << 10, 1024),
               new Shape(12, 1 << 20, 24))) {
         for (int bypassBytes : new int[] {0, 32 << 10, Integer.MAX_VALUE}) {
           measureStore(Files.createTempDirectory(root, "store"), shape, bypassBytes);

@@ -4,6 +4,7 @@ import io.towline.protocol.Records;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 
 /** An open file with positional access. Thread-safe, but an interrupt closes it. */
 public interface DiskFile extends Closeable {
@@ -24,6 +25,17 @@ public interface DiskFile extends Closeable {
 
   /** Writes the remainder of {@code source}, without changing its position. */
   void write(ByteBuffer source, long position) throws IOException;
+
+  /**
+   * Writes the remainders of {@code sources} one after another, without changing their positions.
+   */
+  default void write(List<ByteBuffer> sources, long position) throws IOException {
+    long next = position;
+    for (ByteBuffer source : sources) {
+      write(source, next);
+      next += source.remaining();
+    }
+  }
 
   /** Shortens the file, if it is longer than {@code sizeBytes}. */
   void truncate(long sizeBytes) throws IOException;

@@ -24,6 +24,9 @@ public final class LocalDisk implements Disk {
   /** The JDK copies a heap buffer through a per-thread direct buffer of the transfer's size. */
   private static final int MAX_TRANSFER_BYTES = 1 << 20;
 
+  private static final ThreadLocal<ByteBuffer> GATHER_BUFFER =
+      ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(MAX_TRANSFER_BYTES));
+
   /** Closing any descriptor of a file releases the process's lock, so never open one twice. */
   private final Set<Path> lockedDirectories = ConcurrentHashMap.newKeySet();
 
@@ -144,6 +147,26 @@ public final class LocalDisk implements Disk {
         written +=
             channel.write(sliceTransfer(source, source.position() + written), position + written);
       }
+    }
+
+    /** Gathers the sources, since the page cache takes large writes at a lower cost per byte. */
+    @Override
+    public void write(List<ByteBuffer> sources, long position) throws IOException {
+      ByteBuffer gathered = GATHER_BUFFER.get().clear();
+      long next = position;
+      for (ByteBuffer source : sources) {
+        for (int index = source.position(); index < source.limit(); ) {
+          int count = Math.min(source.limit() - index, gathered.remaining());
+          gathered.put(source.slice(index, count));
+          index += count;
+          if (!gathered.hasRemaining()) {
+            write(gathered.flip(), next);
+            next += gathered.limit();
+            gathered.clear();
+          }
+        }
+      }
+      write(gathered.flip(), next);
     }
 
     @Override

@@ -118,7 +118,7 @@ final class SegmentWriter {
         truncate(segment, file, write.truncation);
       }
       rewriteUnverified(segment, file, write.position);
-      writeBuffers(file, write);
+      file.write(write.buffers, write.position);
       adjustFileSize(segment, file, write);
       if (syncs) {
         file.sync();
@@ -201,22 +201,6 @@ final class SegmentWriter {
       file.write(file.read(position, (int) Math.min(COPY_BYTES, endPosition - position)), position);
     }
     segment.unverifiedPosition = Segment.NO_TRUNCATION;
-  }
-
-  private static void writeBuffers(DiskFile file, Write write) throws IOException {
-    int sizeBytes = write.endPosition - write.position;
-    if (write.buffers.size() > 1 && sizeBytes <= COPY_BYTES / 4) {
-      // A copy of small blocks costs less than a system call for each.
-      var joined = ByteBuffer.allocate(sizeBytes);
-      write.buffers.forEach(buffer -> joined.put(buffer.duplicate()));
-      file.write(joined.flip(), write.position);
-      return;
-    }
-    long position = write.position;
-    for (ByteBuffer buffer : write.buffers) {
-      file.write(buffer, position);
-      position += buffer.remaining();
-    }
   }
 
   private void adjustFileSize(Segment segment, DiskFile file, Write write) throws IOException {

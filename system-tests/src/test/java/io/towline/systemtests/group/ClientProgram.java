@@ -16,7 +16,7 @@ import java.util.Locale;
  * A Kafka client as a process. Its producer sends the lines of its input, and its consumer prints
  * each value on a line. {@code scripts/install-test-clients} installs those that are not Java.
  */
-enum ClientProgram {
+public enum ClientProgram {
   JAVA_4_4,
   JAVA_4_4_KIP_848,
   JAVA_3_9,
@@ -35,7 +35,7 @@ enum ClientProgram {
       List.of("session.timeout.ms=6000", "heartbeat.interval.ms=500");
 
   /** Skips the test if this client is absent, except in CI, where that is a failure. */
-  void requireInstalled() {
+  public void requireInstalled() {
     boolean isInstalled =
         switch (this) {
           case JAVA_4_4, JAVA_4_4_KIP_848, JAVA_3_9 -> true;

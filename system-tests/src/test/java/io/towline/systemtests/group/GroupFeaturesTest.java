@@ -9,6 +9,7 @@ import io.towline.testkit.Distribution;
 import io.towline.testkit.WireConnection;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -141,6 +142,28 @@ class GroupFeaturesTest {
       assertThatThrownBy(producer::initTransactions)
           .hasStackTraceContaining("Towline does not support transactions");
     }
+  }
+
+  @Test
+  void refusesATransactionalLibrdkafkaProducerWithAReason() throws IOException {
+    ClientProgram.KCAT.requireInstalled();
+    var command =
+        new ProcessBuilder(
+            "kcat",
+            "-P",
+            "-b",
+            cluster.getBootstrapServers(),
+            "-t",
+            "payments",
+            "-X",
+            "transactional.id=payments");
+    ChildProcess.Result result =
+        ChildProcess.run(
+            command.redirectInput(
+                Files.writeString(directory.resolve("payments.txt"), "payment").toFile()),
+            directory);
+    assertThat(result.exitStatus()).isNotZero();
+    assertThat(result.output()).contains("Towline does not support transactions");
   }
 
   @Test

@@ -1,0 +1,60 @@
+# A write-ahead log, or direct segment writes
+
+## Problem
+
+`acks=all` should mean durable. A broker has 1,200 to 7,000 replicas that each get small appends, so
+a sync per partition costs about one sync per request. A shared write-ahead log needs one sync for
+all, but writes each byte twice, which halves the rate of large batches.
+
+## Options
+
+All three are values of `towline.log.wal.bypass.bytes`:
+
+- **Direct** (0): eight threads sync segments. The write-ahead log records only each new end.
+- **Logged** (the maximum): every batch goes through the write-ahead log.
+- **Both** (32 KiB): a partition goes direct while that much awaits a sync.
+
+`bench/storage`: a closed loop with skewed partitions for 3 s plus the final checkpoint, three
+alternating runs, with the 2 ms commit interval. The machine (32 cores, ext4 without a journal on a
+virtual disk) had a load average of 30 to 50. One sequential writer reached 968, 1,187 and 860 MB/s.
+
+| Partitions, value, batches in flight | Direct | Logged | Both |
+|---|---|---|---|
+| 1,200, 200 B, 8: thousand batches/s | 2.7, 3.6, 3.0 | 3.4, 3.5, 3.5 | 3.2, 3.6, 3.4 |
+| 1,200, 200 B, 256: thousand batches/s | 17, 19, 16 | 105, 107, 91 | 95, 112, 90 |
+| The same: p99, ms | 22, 21, 38 | 4.2, 4.4, 7.7 | 6.2, 3.6, 6.5 |
+| 12, 16 KiB, 256: MB/s | 515, 632, 497 | 453, 395, 331 | 620, 577, 464 |
+| 12, 1 MiB, 24: MB/s | 1,527, 1,382, 1,011 | 931, 636, 545 | 1,640, 1,324, 911 |
+
+Alone, the write-ahead log gains about 6 times on small batches, and the bypass 1.7 to 2.1 on large.
+"Both" is the default. The first row is bound by the commit interval and tells nothing apart.
+
+"Direct" pays a second, shared sync that a design without any write-ahead log would not. It buys an
+exact recovery point: recovery can tell lost records from a torn tail.
+
+## Gathered writes
+
+The 16 KiB row reached only 49 to 64% of the disk. The first guess was too few bytes in flight, but
+1,024 batches gave the same: 626, 637 and 633 MB/s. The cause was one `pwrite` for each batch.
+Gathering them into 1 MiB writes, with 1,024 in flight, in alternating runs:
+
+| | MB/s | Share of the sequential writer in the same run |
+|---|---|---|
+| One write per batch | 600, 688, 646 | 57%, 76%, 66% |
+| Gathered | 1,008, 927, 795 | 95%, 112%, 91% |
+
+## Ordering
+
+Replay cannot simply be "truncate to each entry's offset and append": that would cut off later
+batches that bypassed the log. So each change of a partition has a number, and a segment sync is
+recorded with the number that it covers. Replay folds the entries after it, stops appending at a
+gap in the numbers, and still applies removals. A file loses bytes only after the entry that
+explains it is durable; otherwise a truncation would look like damage.
+
+## Mistakes
+
+- Compaction first left the recovery point where it was. Replay then truncated inside a compacted
+  gap, and a crash during that replay would have looked like lost records. It now records a segment
+  sync first.
+- Recovery first checked only that the segments reach the recovery point. The fuzz test changed a
+  last batch outside its CRC and lost records without a report. Offset and epoch must now match.
