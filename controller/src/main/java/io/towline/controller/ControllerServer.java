@@ -12,7 +12,6 @@ import io.towline.controller.engine.EngineStatistics;
 import io.towline.controller.engine.RequestOperation;
 import io.towline.controller.operation.RequestContext;
 import io.towline.controller.operation.RequestHandler;
-import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataImage;
 import io.towline.network.Authorizer;
 import io.towline.network.Exchange;
@@ -48,7 +47,6 @@ import org.jspecify.annotations.Nullable;
 public final class ControllerServer implements AutoCloseable {
   private static final long HISTOGRAM_INTERVAL_MS = 10_000;
 
-  private final MetadataPublisher publisher;
   private final ControllerCore core;
   private final ControllerThread thread;
   private final Server server;
@@ -68,7 +66,7 @@ public final class ControllerServer implements AutoCloseable {
       MetadataPublisher publisher,
       Authorizer authorizer,
       LocalAdminApis localAdmin) {
-    this.publisher = publisher;
+
     var random = new SplittableRandom(new SecureRandom().nextLong());
     core =
         new ControllerCore(
@@ -87,6 +85,7 @@ public final class ControllerServer implements AutoCloseable {
     exitDetector =
         config.get(ClusterSettings.FAST_FENCING)
             ? new BrokerExitDetector(
+                identity.nodeId(),
                 network::probe,
                 network.eventLoops(),
                 (brokerId, brokerEpoch) ->
@@ -113,6 +112,9 @@ public final class ControllerServer implements AutoCloseable {
     registrationChannel =
         new ActiveControllerChannel(network, raft, Integer.toString(identity.nodeId()));
     publisher.addListener(new LogListener());
+    if (exitDetector != null) {
+      publisher.addListener(exitDetector);
+    }
     publisher.addListener(
         new ControllerRegistrar(
             identity.nodeId(),
@@ -200,10 +202,8 @@ public final class ControllerServer implements AutoCloseable {
         && exchange.request() instanceof BrokerHeartbeatRequest heartbeat
         && response instanceof BrokerHeartbeatResponse result
         && !result.isFenced()) {
-      Broker broker = publisher.getImage().getBroker(heartbeat.brokerId());
-      if (broker != null && broker.epoch() == heartbeat.brokerEpoch()) {
-        exitDetector.watchBroker(broker, exchange.connection());
-      }
+      exitDetector.handleHeartbeat(
+          heartbeat.brokerId(), heartbeat.brokerEpoch(), exchange.connection());
     }
     exchange.sendResponse(response);
   }

@@ -1,23 +1,34 @@
 package io.towline.controller.cluster;
 
-import io.netty.util.AttributeKey;
 import io.towline.metadata.Broker;
+import io.towline.metadata.MetadataImage;
+import io.towline.metadata.collection.IntTrie;
 import io.towline.network.Connection;
 import io.towline.network.ConnectionException;
 import io.towline.network.Network;
+import io.towline.node.follower.MetadataListener;
+import io.towline.node.follower.MetadataUpdate;
 import io.towline.protocol.metadata.RegisteredEndpoint;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Detects a broker's death long before its lease ends: its heartbeat connection closes, and a
+ * Detects a broker's death long before its lease ends: it has no heartbeat connection, and a
  * registered listener that used to accept connections now refuses them. Silence, a timeout or an
- * address that never accepted proves nothing, and is left to the lease. Thread-safe.
+ * address that never accepted proves nothing, and is left to the lease.
+ *
+ * <p>Standbys learn which listeners accept too, so that a new leader can tell a broker that died
+ * during the failover. Thread-safe.
  */
-public final class BrokerExitDetector {
+public final class BrokerExitDetector implements MetadataListener {
   /** Opens and closes a TCP connection, like {@link Network#probe}. */
   @FunctionalInterface
   public interface Prober {
@@ -30,47 +41,46 @@ public final class BrokerExitDetector {
     void handleBrokerExit(int brokerId, long brokerEpoch);
   }
 
-  private static final AttributeKey<Watch> WATCH =
-      AttributeKey.valueOf(BrokerExitDetector.class, "watch");
+  private static final Logger LOG = LoggerFactory.getLogger(BrokerExitDetector.class);
   private static final int PROBE_TIMEOUT_MS = 1_000;
 
   /** A dying process closes its sockets one by one, so its listener may accept for a moment. */
-  private static final int MAX_EXIT_PROBE_COUNT = 8;
+  private static final long FIRST_RETRY_DELAY_MS = 5;
 
-  private static final int FIRST_RETRY_DELAY_MS = 5;
+  private static final long FIRST_SEARCH_DELAY_MS = 80;
 
-  /** A stock broker opens its listeners only after it has been unfenced. */
-  private static final int MAX_SEARCH_RETRY_COUNT = 11;
+  /** Leaves the first moments after an election to the requests that have waited for it. */
+  private static final long FAILOVER_DELAY_MS = 160;
 
-  /** One broker incarnation on one heartbeat connection. */
+  /** Delays double up to this. A stock broker opens its listeners only after it is unfenced. */
+  private static final long MAX_RETRY_DELAY_MS = 10_240;
+
+  /** One broker incarnation. */
   private final class Watch {
     private final Broker broker;
-    private final Connection connection;
+    private volatile @Nullable Connection connection;
     private volatile @Nullable RegisteredEndpoint acceptingEndpoint;
 
-    Watch(Broker broker, Connection connection) {
+    Watch(Broker broker) {
       this.broker = broker;
-      this.connection = connection;
     }
 
-    void findAcceptingEndpoint(int retryCount) {
-      if (acceptingEndpoint != null || !connection.isOpen()) {
-        return;
-      }
-      for (RegisteredEndpoint endpoint : broker.endpoints()) {
-        var _ =
-            prober
-                .probe(endpoint.host(), endpoint.port(), PROBE_TIMEOUT_MS)
-                .thenRun(() -> acceptingEndpoint = endpoint);
-      }
-      if (retryCount < MAX_SEARCH_RETRY_COUNT) {
-        scheduleRetry(retryCount + 2, () -> findAcceptingEndpoint(retryCount + 1));
+    void findAcceptingEndpoint(long retryDelayMs) {
+      if (acceptingEndpoint == null && isCurrent()) {
+        for (RegisteredEndpoint endpoint : broker.endpoints()) {
+          var _ =
+              prober
+                  .probe(endpoint.host(), endpoint.port(), PROBE_TIMEOUT_MS)
+                  .thenRun(() -> adoptEndpoint(endpoint));
+        }
+        scheduleRetry(retryDelayMs, this::findAcceptingEndpoint);
       }
     }
 
-    void checkExit(int retryCount) {
+    void checkExit(long retryDelayMs) {
       RegisteredEndpoint endpoint = acceptingEndpoint;
-      if (endpoint == null) {
+      Connection latest = connection;
+      if (endpoint == null || !isLeader || !isCurrent() || (latest != null && latest.isOpen())) {
         return;
       }
       var _ =
@@ -79,37 +89,92 @@ public final class BrokerExitDetector {
               .whenComplete((_, error) -> {
                 if (isRefusal(error)) {
                   listener.handleBrokerExit(broker.id(), broker.epoch());
-                } else if (retryCount + 1 < MAX_EXIT_PROBE_COUNT) {
-                  scheduleRetry(retryCount, () -> checkExit(retryCount + 1));
+                } else {
+                  scheduleRetry(retryDelayMs, this::checkExit);
                 }
               });
     }
+
+    private void adoptEndpoint(RegisteredEndpoint endpoint) {
+      if (acceptingEndpoint == null) {
+        acceptingEndpoint = endpoint;
+        LOG.info(
+            "Broker {} accepts connections on {}:{}, so a refusal there will fence it",
+            broker.id(),
+            endpoint.host(),
+            endpoint.port());
+      }
+    }
+
+    private boolean isCurrent() {
+      return equals(watches.get(broker.id()));
+    }
   }
 
+  private final int nodeId;
   private final Prober prober;
   private final ScheduledExecutorService timer;
   private final ExitListener listener;
 
-  public BrokerExitDetector(Prober prober, ScheduledExecutorService timer, ExitListener listener) {
+  /** The unfenced brokers, by id. */
+  private final Map<Integer, Watch> watches = new ConcurrentHashMap<>();
+
+  private IntTrie<Broker> brokers = IntTrie.createEmpty();
+  private volatile boolean isLeader;
+
+  public BrokerExitDetector(
+      int nodeId, Prober prober, ScheduledExecutorService timer, ExitListener listener) {
+    this.nodeId = nodeId;
     this.prober = prober;
     this.timer = timer;
     this.listener = listener;
   }
 
-  /** Watches the connection on which an unfenced {@code broker} has sent an accepted heartbeat. */
-  public void watchBroker(Broker broker, Connection connection) {
-    var watch = new Watch(broker, connection);
-    if (connection.attributes().attr(WATCH).setIfAbsent(watch) == null) {
-      connection.addCloseListener(() -> watch.checkExit(0));
-      watch.findAcceptingEndpoint(0);
+  @Override
+  public void handleUpdate(MetadataUpdate update) {
+    IntTrie<Broker> latest = update.image().cluster().brokers();
+    if (!update.isCaughtUp() || latest.equals(brokers)) {
+      return;
+    }
+    brokers = latest;
+    watches
+        .values()
+        .removeIf(watch -> {
+          Broker broker = latest.get(watch.broker.id());
+          return broker == null || broker.isFenced() || broker.epoch() != watch.broker.epoch();
+        });
+    for (Broker broker : latest) {
+      if (!broker.isFenced() && !watches.containsKey(broker.id())) {
+        var watch = new Watch(broker);
+        watches.put(broker.id(), watch);
+        watch.findAcceptingEndpoint(FIRST_SEARCH_DELAY_MS);
+      }
     }
   }
 
-  private void scheduleRetry(int doublingCount, Runnable retry) {
-    if (!timer.isShutdown()) {
-      var _ =
-          timer.schedule(
-              retry, (long) FIRST_RETRY_DELAY_MS << doublingCount, TimeUnit.MILLISECONDS);
+  @Override
+  public void handleLeaderChange(int leaderId, int epoch, MetadataImage latestImage) {
+    isLeader = leaderId == nodeId;
+    if (isLeader) {
+      watches.values().forEach(watch -> scheduleRetry(FAILOVER_DELAY_MS, watch::checkExit));
+    }
+  }
+
+  /** Notes the connection on which a broker has sent an accepted heartbeat. */
+  public void handleHeartbeat(int brokerId, long brokerEpoch, Connection connection) {
+    Watch watch = watches.get(brokerId);
+    if (watch != null
+        && watch.broker.epoch() == brokerEpoch
+        && !connection.equals(watch.connection)) {
+      watch.connection = connection;
+      connection.addCloseListener(() -> watch.checkExit(FIRST_RETRY_DELAY_MS));
+    }
+  }
+
+  /** Calls {@code retry} after {@code delayMs}, with the delay of the retry after it. */
+  private void scheduleRetry(long delayMs, LongConsumer retry) {
+    if (delayMs <= MAX_RETRY_DELAY_MS && !timer.isShutdown()) {
+      var _ = timer.schedule(() -> retry.accept(2 * delayMs), delayMs, TimeUnit.MILLISECONDS);
     }
   }
 

@@ -85,7 +85,7 @@ public final class BrokerFencing {
       failures.put(
           brokerId,
           new Failure(
-              brokerEpoch, "its heartbeat connection closed and its listener refuses connections"));
+              brokerEpoch, "it has no heartbeat connection and its listener refuses connections"));
       submitFencing();
     }
   }

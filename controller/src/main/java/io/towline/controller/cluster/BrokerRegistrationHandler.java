@@ -35,6 +35,7 @@ public final class BrokerRegistrationHandler
   private final IntSupplier kraftVersion;
   private final BrokerSessions sessions;
   private final LeaderElections elections;
+  private Uuid lastRefusedIncarnationId = Uuid.ZERO;
 
   public BrokerRegistrationHandler(
       String clusterId,
@@ -81,8 +82,11 @@ public final class BrokerRegistrationHandler
       checkFeatures(features, image);
       RegisteredEndpoints.check(endpoints);
     } catch (ApiException e) {
-      // The response has no field for the reason.
-      LOG.info("Refusing the registration of broker {}: {}", request.brokerId(), e.getMessage());
+      // The response has no field for the reason. A broker retries many times a second.
+      if (!request.incarnationId().equals(lastRefusedIncarnationId)) {
+        lastRefusedIncarnationId = request.incarnationId();
+        LOG.info("Refusing the registration of broker {}: {}", request.brokerId(), e.getMessage());
+      }
       throw e;
     }
     changes.allowSplit();

@@ -1,5 +1,6 @@
 package io.towline.controller.cluster;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.EventLoop;
@@ -7,9 +8,10 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.util.AttributeMap;
 import io.netty.util.DefaultAttributeMap;
 import io.towline.controller.ControllerFixture;
-import io.towline.metadata.Broker;
+import io.towline.metadata.MetadataImage;
 import io.towline.network.Connection;
 import io.towline.network.ConnectionException;
+import io.towline.node.follower.MetadataUpdate;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -21,7 +23,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class BrokerExitDetectorTest {
-  private static final Broker BROKER = new ControllerFixture().startBrokers(1).getBroker(1);
+  private static final MetadataImage IMAGE = new ControllerFixture().startBrokers(1).getImage();
+  private static final int NODE_ID = 7;
 
   private static final class FakeConnection implements Connection {
     private final AttributeMap attributes = new DefaultAttributeMap();
@@ -72,13 +75,19 @@ class BrokerExitDetectorTest {
   private ConnectionException.@Nullable Reason probeFailure;
   private final BrokerExitDetector detector =
       new BrokerExitDetector(
-          this::probe, clock.eventLoop(), (brokerId, _) -> exitedIds.add(brokerId));
+          NODE_ID, this::probe, clock.eventLoop(), (brokerId, _) -> exitedIds.add(brokerId));
 
   private CompletableFuture<Void> probe(String host, int port, int timeoutMs) {
     probedAddresses.add(host + ":" + port);
     return probeFailure == null
         ? CompletableFuture.completedFuture(null)
         : CompletableFuture.failedFuture(new ConnectionException(probeFailure, "test"));
+  }
+
+  private void sendHeartbeat() {
+    detector.handleLeaderChange(NODE_ID, 1, IMAGE);
+    detector.handleUpdate(new MetadataUpdate(IMAGE, 0, true));
+    detector.handleHeartbeat(1, requireNonNull(IMAGE.getBroker(1)).epoch(), connection);
   }
 
   private void runAllRetries() {
@@ -95,8 +104,9 @@ class BrokerExitDetectorTest {
 
   @Test
   void reportsABrokerOnceItsListenerStopsAccepting() {
-    detector.watchBroker(BROKER, connection);
-    detector.watchBroker(BROKER, connection);
+    sendHeartbeat();
+    sendHeartbeat();
+    runAllRetries();
     connection.close();
     assertThat(exitedIds).isEmpty();
     probeFailure = ConnectionException.Reason.REFUSED;
@@ -108,7 +118,7 @@ class BrokerExitDetectorTest {
   @Test
   void learnsOfAListenerThatOpensAfterTheUnfencing() {
     probeFailure = ConnectionException.Reason.REFUSED;
-    detector.watchBroker(BROKER, connection);
+    sendHeartbeat();
     probeFailure = null;
     runAllRetries();
     probeFailure = ConnectionException.Reason.REFUSED;
@@ -119,7 +129,7 @@ class BrokerExitDetectorTest {
   @Test
   void ignoresAListenerThatNeverAccepted() {
     probeFailure = ConnectionException.Reason.REFUSED;
-    detector.watchBroker(BROKER, connection);
+    sendHeartbeat();
     runAllRetries();
     connection.close();
     runAllRetries();
@@ -128,9 +138,29 @@ class BrokerExitDetectorTest {
 
   @Test
   void leavesAReconnectingOrUnreachableBrokerToItsLease() {
-    detector.watchBroker(BROKER, connection);
+    sendHeartbeat();
     connection.close();
     probeFailure = ConnectionException.Reason.TIMED_OUT;
+    runAllRetries();
+    assertThat(exitedIds).isEmpty();
+  }
+
+  @Test
+  void newLeaderReportsABrokerThatDiedWhileItWasAStandby() {
+    detector.handleUpdate(new MetadataUpdate(IMAGE, 0, true));
+    probeFailure = ConnectionException.Reason.REFUSED;
+    runAllRetries();
+    assertThat(exitedIds).isEmpty();
+    detector.handleLeaderChange(NODE_ID, 2, IMAGE);
+    runAllRetries();
+    assertThat(exitedIds).containsExactly(1);
+  }
+
+  @Test
+  void openHeartbeatConnectionOutweighsARefusal() {
+    sendHeartbeat();
+    probeFailure = ConnectionException.Reason.REFUSED;
+    detector.handleLeaderChange(NODE_ID, 2, IMAGE);
     runAllRetries();
     assertThat(exitedIds).isEmpty();
   }
