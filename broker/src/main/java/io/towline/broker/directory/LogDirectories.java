@@ -9,9 +9,11 @@ import io.towline.metadata.DirectoryIds;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Partition;
 import io.towline.protocol.Uuid;
+import io.towline.storage.log.CorruptLogException;
 import io.towline.storage.log.LogStore;
 import io.towline.storage.log.PartitionLog;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -130,21 +132,31 @@ public final class LogDirectories {
     replica.getStore().delete(replica.getLog());
   }
 
-  /** Deletes the recovered logs that {@code image} no longer assigns to broker {@code brokerId}. */
+  /** Removes the recovered logs that {@code image} no longer assigns to broker {@code brokerId}. */
   public synchronized void removeStrayLogs(MetadataImage image, int brokerId) {
-    unclaimedLogs
-        .entrySet()
-        .removeIf(entry -> {
-          Partition partition =
-              image.getPartition(entry.getKey().topicId(), entry.getKey().index());
-          if (partition != null && partition.hasReplica(brokerId)) {
-            return false;
-          }
-          ReplicaLog log = entry.getValue();
-          LOG.info("Deleting {}: it was deleted or reassigned while this broker was down", log);
-          log.getStore().delete(log.get());
-          return true;
-        });
+    for (PartitionId id : List.copyOf(unclaimedLogs.keySet())) {
+      Partition partition = image.getPartition(id.topicId(), id.index());
+      if (partition == null || !partition.hasReplica(brokerId)) {
+        removeStrayLog(requireNonNull(unclaimedLogs.remove(id)), partition != null);
+      }
+    }
+  }
+
+  private static void removeStrayLog(ReplicaLog log, boolean isReassigned) {
+    if (isReassigned || log.get().getSizeBytes() == 0) {
+      LOG.info("Deleting {}: this broker no longer has a replica of it", log);
+      log.getStore().delete(log.get());
+      return;
+    }
+    try {
+      // A deleted topic looks the same as one that the controllers have lost with their disks.
+      LOG.warn(
+          "The metadata does not know the topic of {}. Its files are now in {}; remove them if the topic was deleted",
+          log,
+          log.getStore().setAside(log.get()));
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot set aside " + log, e);
+    }
   }
 
   private boolean recover(LogStore store, long wallClockMs) {
@@ -153,6 +165,9 @@ public final class LogDirectories {
       for (PartitionLog log : store.getLogs()) {
         logs.add(ReplicaLog.recover(store, log, wallClockMs));
       }
+    } catch (CorruptLogException e) {
+      store.failForRepair(e);
+      return false;
     } catch (IOException e) {
       LOG.error("Log directory {} is offline: {}", store.getDirectory(), e.toString());
       return false;

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 
 /** Serves Fetch to consumers and followers, and keeps their sessions. Thread-safe. */
@@ -18,13 +19,14 @@ public final class FetchHandler {
   private static final int FINAL_EPOCH = -1;
   private static final long MAX_IDLE_MS = 120_000;
 
-  /** The most partitions in one session, which bounds the memory that a client can hold. */
-  private static final int MAX_SESSION_SIZE = 100_000;
+  /** The most partitions in all sessions, which bounds the memory that clients can hold. */
+  private static final int MAX_TOTAL_SIZE = 1_000_000;
 
   private final Replicas replicas;
   private final ResponseReader reader;
   private final int maxConsumerSessionCount;
   private final RandomGenerator random;
+  private final AtomicInteger totalSize = new AtomicInteger();
   private final Map<Integer, FetchSession> sessions = new ConcurrentHashMap<>();
 
   /** Each follower has one session, which does not count toward the limit. */
@@ -60,7 +62,7 @@ public final class FetchHandler {
     boolean isFull =
         request.sessionEpoch() == INITIAL_EPOCH || request.sessionEpoch() == FINAL_EPOCH;
     if (session != null && isOwner) {
-      if (!isFull && session.getSize() <= MAX_SESSION_SIZE) {
+      if (!isFull && (totalSize.get() <= MAX_TOTAL_SIZE || isRegisteredFollower(request))) {
         session.handleIncremental(request, fetcher);
         return;
       }
@@ -106,17 +108,28 @@ public final class FetchHandler {
   }
 
   private FetchSession createSession(FetchRequest request, Fetcher fetcher) {
-    boolean isFollower = request.getSenderId() >= 0;
+    boolean isFollower = isRegisteredFollower(request);
+    boolean isFull =
+        sessions.size() - followerSessions.size() >= maxConsumerSessionCount
+            || totalSize.get() > MAX_TOTAL_SIZE;
     if (request.sessionEpoch() == FINAL_EPOCH
-        || (!isFollower && sessions.size() - followerSessions.size() >= maxConsumerSessionCount)) {
-      return new FetchSession(FetchSession.NO_SESSION_ID, request, fetcher, replicas, reader);
+        || (isFull && !isFollower)
+        // A follower that this broker does not know yet gets its session once it does.
+        || (!isFollower && request.getSenderId() >= 0)) {
+      return new FetchSession(
+          FetchSession.NO_SESSION_ID, request, fetcher, replicas, reader, totalSize);
     }
     FetchSession session;
     synchronized (this) {
       do {
         session =
             new FetchSession(
-                random.nextInt(1, Integer.MAX_VALUE), request, fetcher, replicas, reader);
+                random.nextInt(1, Integer.MAX_VALUE),
+                request,
+                fetcher,
+                replicas,
+                reader,
+                totalSize);
       } while (sessions.putIfAbsent(session.getId(), session) != null);
     }
     FetchSession previous =
@@ -125,6 +138,11 @@ public final class FetchHandler {
       remove(previous);
     }
     return session;
+  }
+
+  private boolean isRegisteredFollower(FetchRequest request) {
+    return request.getSenderId() >= 0
+        && replicas.getBroker().getImage().getBroker(request.getSenderId()) != null;
   }
 
   private void remove(FetchSession session) {

@@ -15,6 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,9 @@ final class FetchSession {
   /** The shortest poll that {@link #shortenPolls} causes. */
   private static final long MIN_POLL_MS = 2;
 
+  /** The longest poll, which bounds how long the request of a closed connection is kept. */
+  private static final long MAX_POLL_MS = 30_000;
+
   private record Poll(FetchRequest request, Fetcher fetcher, long deadlineMs) {}
 
   private final int id;
@@ -36,6 +40,10 @@ final class FetchSession {
   private final boolean usesTopicIds;
   private final Replicas replicas;
   private final ResponseReader reader;
+
+  /** The number of partitions in all sessions of the broker. */
+  private final AtomicInteger totalSize;
+
   private final Map<SessionEntry.Key, SessionEntry> entries = new HashMap<>();
 
   /** The entries that may have news, with those that were served longest ago first. */
@@ -51,10 +59,16 @@ final class FetchSession {
   private long shortenedAtMs;
   private boolean isClosed;
   private volatile long lastUseMs;
-  private volatile int size;
+  private int size;
 
   FetchSession(
-      int id, FetchRequest request, Fetcher fetcher, Replicas replicas, ResponseReader reader) {
+      int id,
+      FetchRequest request,
+      Fetcher fetcher,
+      Replicas replicas,
+      ResponseReader reader,
+      AtomicInteger totalSize) {
+    this.totalSize = totalSize;
     this.id = id;
     this.replicas = replicas;
     this.reader = reader;
@@ -76,10 +90,6 @@ final class FetchSession {
 
   long getLastUseMs() {
     return lastUseMs;
-  }
-
-  int getSize() {
-    return size;
   }
 
   /** Whether the sender of {@code request} is the one that created this session. */
@@ -133,6 +143,11 @@ final class FetchSession {
   synchronized void close() {
     isClosed = true;
     entries.values().forEach(SessionEntry::remove);
+    // The timer may keep this object for the rest of a poll.
+    entries.clear();
+    candidates.clear();
+    joining.clear();
+    updateSize();
     if (poll != null) {
       Fetcher fetcher = poll.fetcher;
       poll = null;
@@ -168,7 +183,8 @@ final class FetchSession {
       }
     }
     long nowMs = fetcher.scheduler().getNowMs();
-    long maxWaitMs = Math.min(request.maxWaitMs(), Math.max(MIN_POLL_MS, nowMs - shortenedAtMs));
+    long maxWaitMs =
+        Math.min(request.maxWaitMs(), Math.clamp(nowMs - shortenedAtMs, MIN_POLL_MS, MAX_POLL_MS));
     poll = new Poll(request, fetcher, entries.isEmpty() ? nowMs : nowMs + maxWaitMs);
     lastUseMs = nowMs;
   }
@@ -197,7 +213,14 @@ final class FetchSession {
         }
       }
     }
-    size = entries.size();
+    updateSize();
+  }
+
+  private void updateSize() {
+    if (size != entries.size() && id != NO_SESSION_ID) {
+      totalSize.addAndGet(entries.size() - size);
+      size = entries.size();
+    }
   }
 
   private void resumePoll() {

@@ -13,6 +13,7 @@ import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.record.Compression;
 import io.towline.protocol.record.RecordBatch;
+import io.towline.storage.log.CorruptLogException;
 import io.towline.storage.log.PartitionLog;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -38,12 +39,12 @@ public final class ResponseReader {
 
   private final Replicas replicas;
   private final Executor diskExecutor;
-  private final int maxResponseBytes;
+  private final ResponseMemory memory;
 
-  public ResponseReader(Replicas replicas, Executor diskExecutor, int maxResponseBytes) {
+  public ResponseReader(Replicas replicas, Executor diskExecutor, ResponseMemory memory) {
     this.replicas = replicas;
     this.diskExecutor = diskExecutor;
-    this.maxResponseBytes = maxResponseBytes;
+    this.memory = memory;
   }
 
   /** Returns the bytes that {@code plan} would read, or {@code limit} if they are at least that. */
@@ -85,10 +86,11 @@ public final class ResponseReader {
       this.plans = plans;
       this.fetcher = fetcher;
       readsCommitted = request.isolationLevel() != 0;
-      remainingBytes = Math.clamp(request.maxBytes(), 0, maxResponseBytes);
+      remainingBytes = request.maxBytes();
     }
 
     void run(boolean mayBlock) {
+      remainingBytes = Math.clamp(remainingBytes, 0, memory.getMaxResponseBytes());
       for (; nextIndex < plans.size(); nextIndex++) {
         ReadPlan plan = plans.get(nextIndex);
         try {
@@ -111,6 +113,9 @@ public final class ResponseReader {
               plan.replica(),
               plan.position().fetchOffset(),
               e.toString());
+          if (e instanceof CorruptLogException corruption) {
+            requireNonNull(plan.replica()).handleCorruption(corruption);
+          }
           add(plan, ReadBounds.ofError(ErrorCode.KAFKA_STORAGE_ERROR), Records.EMPTY);
         }
       }

@@ -55,6 +55,10 @@ final class SessionEntry implements ReplicaWatcher {
   }
 
   void setPosition(FetchRequest.Partition position) {
+    if (position.currentLeaderEpoch() != this.position.currentLeaderEpoch()) {
+      // A follower discards a response from before its change of epoch.
+      reportedHighWatermark = -1;
+    }
     this.position = position;
   }
 
@@ -76,7 +80,8 @@ final class SessionEntry implements ReplicaWatcher {
   boolean recordProgress(Replicas replicas, long brokerEpoch) {
     isProgressStale = false;
     try {
-      return attach(replicas).recordFollowerFetch(followerId, brokerEpoch, position);
+      return attach(replicas)
+          .recordFollowerFetch(followerId, brokerEpoch, position, reportedHighWatermark);
     } catch (ApiException e) {
       // The response carries the error, which plan() finds again.
       return false;
@@ -98,10 +103,13 @@ final class SessionEntry implements ReplicaWatcher {
         detach();
       }
       boolean hasNewStart = bounds.startOffset() != reportedStartOffset;
-      boolean mustReport =
-          bounds.isRefusal() || hasNewStart || bounds.highWatermark() != reportedHighWatermark;
-      // DeleteRecords waits until the followers have adopted the new start offset.
-      boolean isUrgent = bounds.isRefusal() || (followerId >= 0 && hasNewStart);
+      boolean hasNewHighWatermark = bounds.highWatermark() != reportedHighWatermark;
+      boolean mustReport = bounds.isRefusal() || hasNewStart || hasNewHighWatermark;
+      // DeleteRecords, and Produce at the minimum ISR size, wait until the followers know these.
+      boolean isUrgent =
+          bounds.isRefusal()
+              || (followerId >= 0
+                  && (hasNewStart || (hasNewHighWatermark && current.isAtMinIsr())));
       if (!mustReport && bounds.maxOffset() <= position.fetchOffset()) {
         return null;
       }
@@ -124,7 +132,8 @@ final class SessionEntry implements ReplicaWatcher {
   }
 
   void markReported(ReadBounds bounds) {
-    reportedHighWatermark = bounds.highWatermark();
+    // A follower ignores the high watermark that comes with a divergence.
+    reportedHighWatermark = bounds.isRefusal() ? -1 : bounds.highWatermark();
     reportedStartOffset = bounds.startOffset();
   }
 

@@ -6,6 +6,7 @@ import io.towline.broker.directory.DataDirectory;
 import io.towline.broker.directory.LogDirectories;
 import io.towline.broker.directory.LogDirsHandler;
 import io.towline.broker.fetch.FetchHandler;
+import io.towline.broker.fetch.ResponseMemory;
 import io.towline.broker.fetch.ResponseReader;
 import io.towline.broker.partition.LeadershipListener;
 import io.towline.broker.partition.LocalBroker;
@@ -42,6 +43,7 @@ public final class DataPlane {
   private final DynamicConfigs configs;
   private final ProduceHandler produceHandler;
   private final FetchHandler fetchHandler;
+  private final ResponseMemory responseMemory;
   private final ReplicaRoles roles;
   private volatile Runnable directoryFailureListener = () -> {};
 
@@ -56,11 +58,11 @@ public final class DataPlane {
             config.get(ReplicaSettings.REPLICA_LAG_TIME_MAX_MS));
     replicas = new Replicas(broker);
     produceHandler = new ProduceHandler(replicas);
+    responseMemory = new ResponseMemory(config.get(ReplicaSettings.FETCH_MAX_BYTES));
     fetchHandler =
         new FetchHandler(
             replicas,
-            new ResponseReader(
-                replicas, environment.diskExecutor(), config.get(ReplicaSettings.FETCH_MAX_BYTES)),
+            new ResponseReader(replicas, environment.diskExecutor(), responseMemory),
             config.get(ReplicaSettings.FETCH_SESSION_COUNT),
             environment.random());
     var limits =
@@ -123,6 +125,10 @@ public final class DataPlane {
 
   public FetchHandler getFetchHandler() {
     return fetchHandler;
+  }
+
+  ResponseMemory getResponseMemory() {
+    return responseMemory;
   }
 
   public ReplicaStatus getStatus() {

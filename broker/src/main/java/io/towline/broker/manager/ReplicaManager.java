@@ -145,7 +145,7 @@ public final class ReplicaManager implements Closeable {
                         exchange.version(),
                         exchange.listenerName(),
                         new EventLoopScheduler(exchange.eventLoop()),
-                        exchange::sendResponse)));
+                        response -> plane.getResponseMemory().send(exchange, response))));
     registry.register(
         ListOffsetsRequest.class,
         exchange -> {

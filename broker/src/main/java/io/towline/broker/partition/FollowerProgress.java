@@ -12,6 +12,9 @@ final class FollowerProgress {
   /** The follower's last fetch offset. It has every record before that on disk. */
   long endOffset = UNKNOWN;
 
+  /** The high watermark that the follower is known to have received. */
+  long highWatermark = UNKNOWN;
+
   /** The latest time at which the follower had all that the leader had. */
   long caughtUpMs = NEVER_MS;
 

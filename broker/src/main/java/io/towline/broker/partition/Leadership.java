@@ -123,6 +123,17 @@ final class Leadership {
     return offset;
   }
 
+  /** Returns the high watermark that every member of the ISR is known to have. */
+  long getConfirmedOffset(long highWatermark) {
+    long offset = highWatermark;
+    for (FollowerProgress follower : followers) {
+      if (isInIsr(follower.brokerId)) {
+        offset = Math.min(offset, follower.highWatermark);
+      }
+    }
+    return offset;
+  }
+
   /** Returns the lowest start offset among the replicas on live brokers. */
   long getLowWatermark(long leaderStartOffset) {
     long offset = leaderStartOffset;

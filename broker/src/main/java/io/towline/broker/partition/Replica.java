@@ -12,6 +12,7 @@ import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.EpochCache;
+import io.towline.storage.log.CorruptLogException;
 import io.towline.storage.log.LogStore;
 import io.towline.storage.log.PartitionLog;
 import java.io.IOException;
@@ -45,6 +46,7 @@ public final class Replica {
   private volatile ReplicaLog log;
   private volatile TopicPolicy policy;
   private volatile int leaderEpoch = -1;
+  private volatile boolean isAtMinIsr;
   private int replicaCount;
   private @Nullable Leadership leadership;
 
@@ -92,6 +94,11 @@ public final class Replica {
 
   public int getLeaderEpoch() {
     return leaderEpoch;
+  }
+
+  /** Whether acknowledgements wait until the followers have received the high watermark. */
+  public boolean isAtMinIsr() {
+    return isAtMinIsr;
   }
 
   public synchronized boolean isLeader() {
@@ -203,7 +210,9 @@ public final class Replica {
     // A retry waits for the log end too, which keeps the waiters in order of offset.
     waiters.add(getLog().getEndOffset(), deadlineMs, request.executor(), request.callback());
     waiters.completeUpTo(
-        request.waitsForReplicas() ? getLog().getHighWatermark() : getLog().getDurableEndOffset());
+        request.waitsForReplicas()
+            ? getAcknowledgeableOffset(leader)
+            : getLog().getDurableEndOffset());
     waiterTimer.arm(scheduler, deadlineMs);
     return result;
   }
@@ -224,10 +233,11 @@ public final class Replica {
   /**
    * Takes a follower's fetch, on its arrival, as proof of what that follower has on disk.
    *
+   * @param knownHighWatermark the last one in a response that the follower has processed
    * @return whether the follower is in the ISR
    */
   public synchronized boolean recordFollowerFetch(
-      int followerId, long brokerEpoch, FetchRequest.Partition position) {
+      int followerId, long brokerEpoch, FetchRequest.Partition position, long knownHighWatermark) {
     // A diverged offset counts other records than the leader's.
     if (getReadBounds(followerId, position).isRefusal()) {
       return false;
@@ -241,6 +251,7 @@ public final class Replica {
     long nowMs = broker.getScheduler().getNowMs();
     follower.brokerEpoch = brokerEpoch;
     follower.startOffset = position.logStartOffset();
+    follower.highWatermark = knownHighWatermark;
     follower.recordFetch(position.fetchOffset(), getLog().getEndOffset(), nowMs);
     boolean isInIsr = leader.isInIsr(followerId);
     if (!isInIsr) {
@@ -346,6 +357,17 @@ public final class Replica {
         && log.applyFetch(response, batches, leaderEpoch, broker.getScheduler().getWallClockMs());
   }
 
+  /**
+   * Gives up the log directory if another in-sync replica can serve the records that a read found
+   * corrupt. The only copy stays as it is, since a repair would also drop the records after them.
+   */
+  public void handleCorruption(CorruptLogException corruption) {
+    Partition state = broker.getImage().getPartition(id.topicId(), id.index());
+    if (state != null && state.isr().length > 1) {
+      getStore().failForRepair(corruption);
+    }
+  }
+
   public synchronized List<DescribeProducersResponse.Producer> describeProducers() {
     return log.getProducers().describe();
   }
@@ -406,17 +428,30 @@ public final class Replica {
   }
 
   private void advanceHighWatermark() {
-    // Below the minimum the controller keeps former members electable, which is safe only if they
-    // still have everything below the high watermark.
-    if (leadership == null || leadership.getIsrSize() < getMinIsrSize()) {
+    if (leadership == null) {
       return;
     }
+    isAtMinIsr = leadership.getIsrSize() <= getMinIsrSize();
     long offset = leadership.getReplicatedOffset(getLog().getDurableEndOffset());
-    if (offset > getLog().getHighWatermark()) {
+    // Below the minimum the controller keeps former members electable, which is safe only if they
+    // still have everything below the high watermark.
+    if (leadership.getIsrSize() >= getMinIsrSize() && offset > getLog().getHighWatermark()) {
       getLog().setHighWatermark(offset);
-      commitWaiters.completeUpTo(offset);
-      notifyWatchers(ReplicaWatcher.Change.COMMITTED);
+      notifyWatchers(
+          isAtMinIsr
+              ? ReplicaWatcher.Change.COMMITTED_AT_MIN_ISR
+              : ReplicaWatcher.Change.COMMITTED);
     }
+    commitWaiters.completeUpTo(getAcknowledgeableOffset(leadership));
+  }
+
+  /**
+   * If this leader fails at the minimum ISR size, its successor cannot advance the high watermark.
+   * A record stays fetchable then only if the followers knew that it was committed.
+   */
+  private long getAcknowledgeableOffset(Leadership leader) {
+    long highWatermark = getLog().getHighWatermark();
+    return isAtMinIsr ? leader.getConfirmedOffset(highWatermark) : highWatermark;
   }
 
   private void notifyWatchers(ReplicaWatcher.Change change) {

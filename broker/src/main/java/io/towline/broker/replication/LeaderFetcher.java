@@ -145,7 +145,7 @@ final class LeaderFetcher {
     long nowMs = scheduler.getNowMs();
     while (!delays.isEmpty() && delays.element().untilMs <= nowMs) {
       Entry entry = delays.remove().entry;
-      if (entry.equals(entries.get(entry.replica.getId()))) {
+      if (entry.equals(entries.get(entry.replica.getId())) && !delayIfThrottled(entry)) {
         changed.add(entry);
       }
     }
@@ -314,9 +314,7 @@ final class LeaderFetcher {
     PartitionLog log = entry.replica.getLog();
     if (byteCount > 0 && isThrottled(entry)) {
       broker.getFollowerThrottle().record(byteCount);
-      long delayMs = broker.getFollowerThrottle().getDelayMs();
-      if (delayMs > 0) {
-        delay(entry, delayMs);
+      if (delayIfThrottled(entry)) {
         return;
       }
     }
@@ -324,6 +322,15 @@ final class LeaderFetcher {
         || log.getStartOffset() != position.logStartOffset()) {
       changed.add(entry);
     }
+  }
+
+  private boolean delayIfThrottled(Entry entry) {
+    long delayMs = isThrottled(entry) ? broker.getFollowerThrottle().getDelayMs() : 0;
+    if (delayMs > 0) {
+      // The wait is cut into steps, since the operator may raise the rate meanwhile.
+      delay(entry, Math.min(delayMs, MAX_BACKOFF_MS));
+    }
+    return delayMs > 0;
   }
 
   private boolean isThrottled(Entry entry) {

@@ -1,5 +1,6 @@
 package io.towline.simulator.dataplane;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,8 +9,11 @@ import io.towline.protocol.message.data.AlterReplicaLogDirsRequest;
 import io.towline.protocol.message.data.AlterReplicaLogDirsResponse;
 import io.towline.protocol.message.data.DescribeLogDirsRequest;
 import io.towline.protocol.message.data.DescribeLogDirsResponse;
+import io.towline.protocol.metadata.RemoveTopicRecord;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,6 +54,49 @@ class LogDirectoriesTest {
     first.isDiskStalled = true;
     cluster.run(ScriptedCluster.SETTLE_MS);
     assertThat(pending.isDone() && pending.join().errorCode() == ErrorCode.NONE.code()).isFalse();
+  }
+
+  @Test
+  void refetchesALogInWhichAReadFindsAFlippedBit() throws IOException {
+    cluster.write("x".repeat(200_000));
+    cluster.write("b");
+    first.getReplica(0).getStore().checkpoint();
+    first.disk.killProcess();
+    first.disk.flipBit(
+        first.paths.getFirst().resolve("shipments-0/00000000000000000000.log"), 8_000);
+    cluster.start(1);
+    cluster.elect(1, 1, 2, 3);
+    assertThat(cluster.consume(1, 0).errorCode()).isEqualTo(ErrorCode.KAFKA_STORAGE_ERROR.code());
+    assertThat(first.getPlane().getStatus().offlineDirectoryCount()).isEqualTo(1);
+
+    first.losePower();
+    cluster.elect(2, 2, 3);
+    cluster.start(1);
+    assertThat(first.getDirectories().getPreviousBrokerEpoch()).isEqualTo(-1);
+    cluster.run(ScriptedCluster.FETCH_TIMEOUT_MS);
+    assertThat(first.readLog()).containsExactly("x".repeat(200_000), "b");
+  }
+
+  @Test
+  void keepsTheFilesOfATopicThatTheMetadataDoesNotKnow() throws IOException {
+    cluster.write("a");
+    first.losePower();
+    cluster.apply(new RemoveTopicRecord(cluster.getTopicId()));
+    cluster.start(1);
+    first
+        .getDirectories()
+        .getOnline()
+        .forEach(directory -> assertThat(requireNonNull(directory.store()).getLogs()).isEmpty());
+    requireNonNull(first.getDirectories().getAll().getFirst().store()).checkpoint();
+    Path stray =
+        first.disk.list(first.paths.getFirst()).stream()
+            .filter(path -> path.toString().endsWith("-stray"))
+            .findFirst()
+            .orElseThrow();
+    assertThat(
+            Batches.readValues(
+                ByteBuffer.wrap(first.disk.readAll(stray.resolve("00000000000000000000.log")))))
+        .containsExactly("a");
   }
 
   @Test

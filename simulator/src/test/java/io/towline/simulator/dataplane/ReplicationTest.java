@@ -94,6 +94,21 @@ class ReplicationTest {
   }
 
   @Test
+  void servesAnAcknowledgedRecordFromTheLastReplicaThatIsLeft() {
+    third.losePower();
+    cluster.apply(cluster.buildChange().setIsr(new int[] {1, 2}).build());
+    cluster.run(MAX_LAG_MS);
+    var result = first.produce(-1, createBatch("a"));
+    for (int elapsedMs = 0; elapsedMs < SETTLE_MS && !result.isDone(); elapsedMs++) {
+      cluster.run(1);
+    }
+    first.losePower();
+    cluster.elect(2, 2);
+    assertThat(cluster.awaitError(result)).isEqualTo(ErrorCode.NONE);
+    assertThat(readValues(cluster.consume(2, 0))).containsExactly("a");
+  }
+
+  @Test
   void doesNotClaimItsEpochOnADirectoryRestoredFromABackup() throws IOException {
     var backup = second.disk.createBackup(second.paths.getFirst());
     cluster.write("a");

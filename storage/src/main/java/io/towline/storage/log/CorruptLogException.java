@@ -1,10 +1,20 @@
 package io.towline.storage.log;
 
 import java.io.IOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /** Stored bytes are not what was written. */
 public final class CorruptLogException extends IOException {
+  /** The index file that lets recovery skip the corrupt bytes, if they are in a segment. */
+  final transient @Nullable Path indexFile;
+
   CorruptLogException(String message) {
+    this(message, null);
+  }
+
+  CorruptLogException(String message, @Nullable Path indexFile) {
     super(message);
+    this.indexFile = indexFile;
   }
 }

@@ -223,6 +223,36 @@ public final class LogStore implements Closeable {
     }
   }
 
+  /** Removes a recovered log from the store, but keeps its files under a name ending in -stray. */
+  public Path setAside(PartitionLog log) throws IOException {
+    Path stray = directory.resolve(Uuid.generate(new SecureRandom()) + StoreRecovery.STRAY_SUFFIX);
+    log.flushSegments();
+    if (files.disk.exists(log.directory)) {
+      files.disk.rename(log.directory, stray);
+      // The deletion below expects a directory to remove.
+      files.disk.createDirectory(log.directory);
+      files.disk.syncDirectory(directory);
+    }
+    delete(log);
+    return stray;
+  }
+
+  /**
+   * Fails the store because a read found {@code corruption}. The next recovery then scans that
+   * segment, reports the damage, and cuts the log there so that the rest is fetched again.
+   */
+  public void failForRepair(CorruptLogException corruption) {
+    try {
+      if (corruption.indexFile != null) {
+        files.disk.delete(corruption.indexFile);
+        files.disk.syncDirectory(Disk.getParent(corruption.indexFile));
+      }
+    } catch (IOException e) {
+      corruption.addSuppressed(e);
+    }
+    fail(corruption);
+  }
+
   /** Returns whether the disk is so far behind that callers must delay further appends. */
   public boolean isOverloaded() {
     return unwrittenBytes.get() > config.cacheBytes()
@@ -284,9 +314,15 @@ public final class LogStore implements Closeable {
   /** Runs one compaction pass on each log that is due for one. */
   public void compact(long nowMs) throws IOException {
     for (PartitionLog log : logs.values()) {
-      if (log.getPolicy().compacts()
-          && new Compactor(log, nowMs, config.compactionBufferBytes(), () -> isClosing).compact()) {
-        markCheckpointStale();
+      try {
+        if (log.getPolicy().compacts()
+            && new Compactor(log, nowMs, config.compactionBufferBytes(), () -> isClosing)
+                .compact()) {
+          markCheckpointStale();
+        }
+      } catch (CorruptLogException e) {
+        // Failing here would fail every restart too, since recovery trusts the segment's index.
+        LOGGER.error("Cannot compact {}: {}", log.directory, e.getMessage());
       }
     }
   }

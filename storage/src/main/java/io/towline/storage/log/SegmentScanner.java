@@ -96,6 +96,8 @@ final class SegmentScanner {
 
   private CorruptLogException createCorruptionError() {
     return new CorruptLogException(
-        "%s has an invalid batch at position=%d, offset=%d".formatted(path, position, offset));
+        "%s has an invalid batch at position=%d, offset=%d".formatted(path, position, offset),
+        path.resolveSibling(
+            path.getFileName().toString().replace(Segment.SUFFIX, IndexFile.SUFFIX)));
   }
 }

@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
 final class StoreRecovery {
   private static final Logger LOGGER = LoggerFactory.getLogger(StoreRecovery.class);
   private static final Pattern LOG_DIRECTORY_NAME = Pattern.compile("(.+)-(\\d{1,9})");
-  private static final String STRAY_SUFFIX = "-stray";
+  static final String STRAY_SUFFIX = "-stray";
 
   /** The recovered logs by id. All their records are durable. */
   final Map<Long, PartitionLog> logs = new ConcurrentSkipListMap<>();
