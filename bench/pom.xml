@@ -30,6 +30,10 @@
       <artifactId>towline-metadata</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.towline</groupId>
+      <artifactId>towline-controller</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.apache.kafka</groupId>
       <artifactId>kafka-server-common</artifactId>
       <version>${kafka.version}</version>
