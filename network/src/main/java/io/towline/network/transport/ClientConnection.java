@@ -8,7 +8,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
-import io.netty.channel.uring.IoUringSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.handler.ssl.SslHandshakeTimeoutException;
@@ -198,7 +198,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     call.future().complete(response);
   }
 
-  private void start(IoUringSocketChannel socket) {
+  private void start(EpollSocketChannel socket) {
     TlsContext tls = client.tls();
     channel = socket;
     output = new FrameWriter(socket, tls != null);

@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.uring.IoUringIoHandler;
+import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.towline.config.Config;
 import io.towline.network.Client;
@@ -38,7 +38,7 @@ public final class ClientNetwork implements AutoCloseable {
             : null;
     eventLoops =
         new MultiThreadIoEventLoopGroup(
-            1, new DefaultThreadFactory("client", true), IoUringIoHandler.newFactory());
+            1, new DefaultThreadFactory("client", true), EpollIoHandler.newFactory());
   }
 
   public Client createClient(String clientId) {

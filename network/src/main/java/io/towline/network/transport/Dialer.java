@@ -7,7 +7,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
-import io.netty.channel.uring.IoUringSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.util.NetUtil;
 import io.towline.network.ConnectionException;
 import io.towline.network.ConnectionException.Reason;
@@ -23,13 +23,13 @@ record Dialer(Executor blockingExecutor) {
    * Connects to the first address of {@code host} that accepts. The future completes on {@code
    * eventLoop}, and fails with a {@link ConnectionException}.
    */
-  CompletableFuture<IoUringSocketChannel> connect(
+  CompletableFuture<EpollSocketChannel> connect(
       EventLoop eventLoop, String host, int port, long timeoutMs) {
-    var result = new CompletableFuture<IoUringSocketChannel>();
+    var result = new CompletableFuture<EpollSocketChannel>();
     Bootstrap bootstrap =
         new Bootstrap()
             .group(eventLoop)
-            .channel(IoUringSocketChannel.class)
+            .channel(EpollSocketChannel.class)
             .disableResolver()
             .option(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT)
             .option(ChannelOption.AUTO_READ, false)
@@ -47,7 +47,7 @@ record Dialer(Executor blockingExecutor) {
 
   /** Resolves {@code host} and returns the step that follows on the event loop. */
   private static Runnable resolve(
-      Bootstrap bootstrap, String host, int port, CompletableFuture<IoUringSocketChannel> result) {
+      Bootstrap bootstrap, String host, int port, CompletableFuture<EpollSocketChannel> result) {
     try {
       List<InetAddress> addresses = List.of(InetAddress.getAllByName(host));
       return () -> connect(bootstrap, addresses, port, result);
@@ -62,11 +62,11 @@ record Dialer(Executor blockingExecutor) {
       Bootstrap bootstrap,
       List<InetAddress> addresses,
       int port,
-      CompletableFuture<IoUringSocketChannel> result) {
+      CompletableFuture<EpollSocketChannel> result) {
     ChannelFuture attempt = bootstrap.connect(addresses.getFirst(), port);
     attempt.addListener(_ -> {
       if (attempt.isSuccess()) {
-        result.complete((IoUringSocketChannel) attempt.channel());
+        result.complete((EpollSocketChannel) attempt.channel());
       } else if (addresses.size() > 1) {
         connect(bootstrap, addresses.subList(1, addresses.size()), port, result);
       } else {

@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.uring.IoUringIoHandler;
+import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.towline.config.Config;
 import io.towline.config.ConfigException;
@@ -90,7 +90,7 @@ public final class NettyNetwork implements Network {
     var index = new AtomicInteger();
     ThreadFactory threads =
         task -> new FastThreadLocalThread(task, name + "-" + index.getAndIncrement());
-    var group = new MultiThreadIoEventLoopGroup(threadCount, threads, IoUringIoHandler.newFactory());
+    var group = new MultiThreadIoEventLoopGroup(threadCount, threads, EpollIoHandler.newFactory());
     groups.add(group);
     return group;
   }

@@ -7,8 +7,8 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.uring.IoUringServerSocketChannel;
-import io.netty.channel.uring.IoUringSocketChannel;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.util.concurrent.GlobalEventExecutor;
@@ -139,14 +139,14 @@ final class NettyServer implements Server {
     ChannelFuture bound =
         new ServerBootstrap()
             .group(eventLoops)
-            .channel(IoUringServerSocketChannel.class)
+            .channel(EpollServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.SO_BACKLOG, config.get(NetworkSettings.LISTEN_BACKLOG))
             .childOption(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT)
             .childHandler(
-                new ChannelInitializer<IoUringSocketChannel>() {
+                new ChannelInitializer<EpollSocketChannel>() {
                   @Override
-                  protected void initChannel(IoUringSocketChannel channel) {
+                  protected void initChannel(EpollSocketChannel channel) {
                     accept(channel, listener);
                   }
                 })
@@ -168,7 +168,7 @@ final class NettyServer implements Server {
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // Nothing follows the closing of a socket.
-  private void accept(IoUringSocketChannel channel, Listener listener) {
+  private void accept(EpollSocketChannel channel, Listener listener) {
     String name = listener.endpoint().listenerName();
     InetAddress address = channel.remoteAddress().getAddress();
     int throttleMs = connectionThrottle.applyAsInt(address);

@@ -9,8 +9,8 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
-import io.netty.channel.uring.IoUringSocketChannel;
-import io.netty.channel.uring.IoUringTcpInfo;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
@@ -51,7 +51,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
   /** Idleness is sampled this often per timeout, which saves a clock read per request. */
   private static final int IDLE_SAMPLE_COUNT = 4;
 
-  private final IoUringSocketChannel channel;
+  private final EpollSocketChannel channel;
   private final Listener listener;
   private final FrameReader input;
   private final FrameWriter output;
@@ -72,7 +72,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
   private @Nullable EventLoop nextEventLoop;
   private @Nullable ScheduledFuture<?> timer;
 
-  ServerConnection(IoUringSocketChannel channel, Listener listener) {
+  ServerConnection(EpollSocketChannel channel, Listener listener) {
     this.channel = channel;
     this.listener = listener;
     input = new FrameReader(listener.options().requestBudget());
@@ -168,7 +168,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
 
   @Override
   public void moveTo(EventLoop eventLoop) {
-    nextEventLoop = null;
+    nextEventLoop = eventLoop.equals(eventLoop()) ? null : eventLoop;
   }
 
   @Override
@@ -184,7 +184,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
   @Override
   public long getUnacknowledgedBytes() {
     try {
-      IoUringTcpInfo info = channel.tcpInfo();
+      EpollTcpInfo info = channel.tcpInfo();
       return info.unacked() * info.sndMss();
     } catch (ChannelException e) {
       LOG.debug("No TCP state for {}: it has closed", channel, e);

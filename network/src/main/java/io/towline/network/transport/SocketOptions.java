@@ -1,7 +1,7 @@
 package io.towline.network.transport;
 
 import io.netty.channel.WriteBufferWaterMark;
-import io.netty.channel.uring.IoUringSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.stream.ChunkedWriteHandler;
 import io.towline.config.Config;
@@ -23,7 +23,7 @@ record SocketOptions(
   private static final WriteBufferWaterMark WATER_MARK =
       new WriteBufferWaterMark(128 << 10, 256 << 10);
 
-  private static final io.netty.channel.RecvByteBufAllocator SHARED_RECEIVE_BUFFER = new io.netty.channel.AdaptiveRecvByteBufAllocator(256, 2048, 256 << 10);
+  private static final SharedReceiveBuffer SHARED_RECEIVE_BUFFER = new SharedReceiveBuffer();
 
   static SocketOptions read(Config config) {
     int maxRequestBytes = config.get(NetworkSettings.MAX_REQUEST_BYTES);
@@ -42,7 +42,7 @@ record SocketOptions(
   }
 
   /** Sets the socket options and, if {@code tlsHandler} is not null, installs it. */
-  void configure(IoUringSocketChannel channel, @Nullable SslHandler tlsHandler) {
+  void configure(EpollSocketChannel channel, @Nullable SslHandler tlsHandler) {
     channel.config().setTcpNoDelay(true).setKeepAlive(true).setWriteBufferWaterMark(WATER_MARK);
     if (sendBufferBytes > 0) {
       channel.config().setSendBufferSize(sendBufferBytes);

@@ -89,7 +89,7 @@ public final class FanOut {
                 Math.clamp(
                     Runtime.getRuntime().availableProcessors() / 3, 1, MAX_DEFAULT_THREAD_COUNT));
     sessions = new ObserverSessions(threadCount);
-    EventLoopGroup eventLoops = network.eventLoops();
+    EventLoopGroup eventLoops = network.createEventLoops("raft-fan-out", threadCount);
     for (int index = 0; index < threadCount; index++) {
       loops.add(
           new ObserverLoop(
@@ -152,7 +152,7 @@ public final class FanOut {
       // Tools and surveying voters use a negative id, and must not pace bulk writes.
       session.fetchOffset = isOnDisk || call.replicaKey().nodeId() < 0 ? -1 : call.fetchOffset();
     }
-    ObserverLoop loop = loops.stream().filter(l -> l.eventLoop().equals(exchange.eventLoop())).findFirst().orElseThrow();
+    ObserverLoop loop = loops.get(session.loopIndex);
     exchange.connection().moveTo(isOnDisk ? catchUpLoop.eventLoop() : loop.eventLoop());
     loop.submit(
         new PendingFetch(exchange, call, session, MonotonicClock.getMs() + call.maxWaitMs()));
