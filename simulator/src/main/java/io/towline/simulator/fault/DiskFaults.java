@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.towline.protocol.MalformedInputException;
 import io.towline.protocol.record.RecordBatch;
+import io.towline.raft.core.model.QuorumView;
 import io.towline.raft.core.model.RecoveryPhase;
 import io.towline.raft.core.model.ReplicaKey;
 import io.towline.raft.core.model.VoterSet;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /**
@@ -75,6 +77,8 @@ final class DiskFaults {
               && node.hasView(view -> view.recoveryPhase() == RecoveryPhase.CURRENT)
               && (voterSet.contains(node.getKey()) || voterSet.find(node.getId()) == null));
     }
+    // An upgrade can name a directory that was replaced an instant before.
+    cluster.getNodes().stream().filter(this::isListedWithLostDirectory).forEach(damaged::add);
     return damaged.isEmpty();
   }
 
@@ -136,6 +140,13 @@ final class DiskFaults {
     for (QuorumNode node : cluster.getNodes()) {
       node.getMachine().getDisk().clearFaults();
     }
+  }
+
+  private boolean isListedWithLostDirectory(QuorumNode node) {
+    Predicate<QuorumView> hasLostKey =
+        view ->
+            view.voterSet().find(node.getId()) != null && !view.voterSet().contains(node.getKey());
+    return cluster.getNodes().stream().anyMatch(other -> other.hasView(hasLostKey));
   }
 
   private boolean canDamage(QuorumNode node) {

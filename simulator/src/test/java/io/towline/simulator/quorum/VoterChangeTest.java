@@ -8,6 +8,7 @@ import io.towline.protocol.message.quorum.AddRaftVoterRequest;
 import io.towline.protocol.message.quorum.AddRaftVoterResponse;
 import io.towline.protocol.message.quorum.RemoveRaftVoterRequest;
 import io.towline.protocol.message.quorum.RemoveRaftVoterResponse;
+import io.towline.protocol.message.quorum.UpdateRaftVoterRequest;
 import io.towline.raft.core.model.RoleName;
 import io.towline.raft.core.model.Voter;
 import java.util.ArrayList;
@@ -161,6 +162,21 @@ class VoterChangeTest {
     assertThat(stopped.getView().voterHistory().kraftVersion()).isOne();
     assertThat(stopped.getView().voterSet().find(3).key()).isEqualTo(stopped.getKey());
     assertThat(removeVoter(quorum, 3)).isEqualTo(ErrorCode.NONE);
+  }
+
+  @Test
+  void refusesUpgradeWithDirectoryIdOfReplacedDisk() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(3));
+    QuorumNode replaced = quorum.cluster.getNode(3);
+    quorum.runFor(100);
+    quorum.network.block(message -> message.body() instanceof UpdateRaftVoterRequest);
+
+    replaced.reformat(true);
+    replaced.start();
+    quorum.converge();
+    quorum.runFor(100);
+
+    assertThat(upgrade(quorum)).contains("Voter 3", "directory id");
   }
 
   private static String upgrade(ScriptedQuorum quorum) {

@@ -142,7 +142,7 @@ public final class FetchServer {
     VoterProgress voter = leader.findVoter(key);
     if (voter != null) {
       long nowMs = context.clock().getNowMs();
-      voter.recordContact(nowMs, nowMs + context.config().timeouts().fetchMs() / 2);
+      voter.recordContact(key, nowMs, nowMs + context.config().timeouts().fetchMs() / 2);
     }
     return voter;
   }

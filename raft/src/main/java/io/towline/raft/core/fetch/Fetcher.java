@@ -27,8 +27,7 @@ import org.slf4j.LoggerFactory;
 public final class Fetcher {
   private static final Logger LOG = LoggerFactory.getLogger(Fetcher.class);
 
-  /** A response this much earlier than the requested wait is not that wait's expiry. */
-  private static final int EARLY_RESPONSE_MS = QuorumRequests.FETCH_MAX_WAIT_MS * 4 / 5;
+  private static final int EXPIRY_MARGIN_MS = 100;
 
   /** An observer's suspicion only makes it ask other nodes, so a false one costs little. */
   private static final int OBSERVER_SUSPICION_MS = QuorumRequests.FETCH_MAX_WAIT_MS + 100;
@@ -102,12 +101,14 @@ public final class Fetcher {
   }
 
   private void sendFetch(Follower follower) {
-    long sendTimeMs = context.clock().getMonotonicMs();
+
     FetchRequest request =
         context
             .requests()
             .buildFetch(
                 replica.getFetchKey(), replica.getEpoch(), log.getEnd(), log.getHighWatermark());
+    // A response before this time is not the expiry of the requested wait.
+    long earlyUntilMs = context.clock().getMonotonicMs() + request.maxWaitMs() - EXPIRY_MARGIN_MS;
     follower
         .getFetches()
         .send(
@@ -115,7 +116,7 @@ public final class Fetcher {
             context.getLeaderEndpoint(follower),
             request,
             FetchResponse.class,
-            response -> handleFetchResponse(follower, response, sendTimeMs),
+            response -> handleFetchResponse(follower, response, earlyUntilMs),
             failure -> handleFailure(follower, failure));
   }
 
@@ -139,7 +140,7 @@ public final class Fetcher {
     }
   }
 
-  private void handleFetchResponse(Follower follower, FetchResponse response, long sendTimeMs) {
+  private void handleFetchResponse(Follower follower, FetchResponse response, long earlyUntilMs) {
     LeaderHint hint = LeaderHint.read(response, context.config().listenerName());
     if (hint == null) {
       handleRequestError(follower, response.errorCode());
@@ -166,7 +167,7 @@ public final class Fetcher {
       // Stock answers early only with records or a higher high watermark.
       if (previousHighWatermark >= 0
           && partition.highWatermark() == previousHighWatermark
-          && context.clock().getMonotonicMs() - sendTimeMs < EARLY_RESPONSE_MS) {
+          && context.clock().getMonotonicMs() < earlyUntilMs) {
         follower.recordIdleCadence();
       }
     }

@@ -2,6 +2,7 @@ package io.towline.raft.core.state;
 
 import io.towline.raft.core.model.ReplicaKey;
 import io.towline.raft.core.model.ReplicaProgress;
+import org.jspecify.annotations.Nullable;
 
 /** What the leader knows about one other voter. */
 public final class VoterProgress {
@@ -9,7 +10,7 @@ public final class VoterProgress {
   private long matchOffset = -1;
   private long lastContactMs;
   private long nextAnnouncementMs;
-  private boolean hasFetched;
+  private @Nullable ReplicaKey senderKey;
   private boolean hasShownIdleCadence;
 
   VoterProgress(ReplicaKey key, long nowMs) {
@@ -35,11 +36,16 @@ public final class VoterProgress {
   }
 
   public boolean hasFetched() {
-    return hasFetched;
+    return senderKey != null;
   }
 
-  public void recordContact(long nowMs, long nextAnnouncementMs) {
-    hasFetched = true;
+  /** Returns whether the voter's last request came from the directory {@code key}. */
+  public boolean isLastSender(ReplicaKey key) {
+    return key.equals(senderKey);
+  }
+
+  public void recordContact(ReplicaKey senderKey, long nowMs, long nextAnnouncementMs) {
+    this.senderKey = senderKey;
     lastContactMs = nowMs;
     this.nextAnnouncementMs = nextAnnouncementMs;
   }

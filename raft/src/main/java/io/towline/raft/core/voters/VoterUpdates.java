@@ -16,6 +16,7 @@ import io.towline.raft.core.model.VoterSet;
 import io.towline.raft.core.state.Leader;
 import io.towline.raft.core.state.Replica;
 import io.towline.raft.core.state.ReplicaContext;
+import io.towline.raft.core.state.VoterProgress;
 import io.towline.raft.core.wire.Listeners;
 import io.towline.raft.core.wire.RequestChecks;
 import java.util.ArrayList;
@@ -83,6 +84,11 @@ public final class VoterUpdates {
               : leader.getReportedVoters().get(listed.nodeId());
       if (reported == null || !reported.supports((short) 1)) {
         return "Voter %d has not reported support for kraft.version 1".formatted(listed.nodeId());
+      }
+      // A report from a disk that has been replaced since would make a voter of a lost directory.
+      VoterProgress progress = leader.findVoter(listed.key());
+      if (progress != null && !progress.isLastSender(reported.key())) {
+        return "Voter %d has not reported its current directory id".formatted(listed.nodeId());
       }
       voters.add(reported);
     }

@@ -19,6 +19,9 @@ import java.util.List;
 public final class QuorumRequests {
   public static final int FETCH_MAX_WAIT_MS = 500;
 
+  /** Short, because the first acknowledgement of a recovering voter waits behind this Fetch. */
+  private static final int ANONYMOUS_MAX_WAIT_MS = 50;
+
   /** The key of a Fetch that acknowledges nothing, because no leader tracks it. */
   public static final ReplicaKey ANONYMOUS = new ReplicaKey(-1, Uuid.ZERO);
 
@@ -87,7 +90,8 @@ public final class QuorumRequests {
 
   public FetchRequest buildFetch(
       ReplicaKey sender, int epoch, LogPosition logEnd, long highWatermark) {
-    return buildFetch(sender, epoch, logEnd, highWatermark, FETCH_MAX_WAIT_MS);
+    int maxWaitMs = sender.equals(ANONYMOUS) ? ANONYMOUS_MAX_WAIT_MS : FETCH_MAX_WAIT_MS;
+    return buildFetch(sender, epoch, logEnd, highWatermark, maxWaitMs);
   }
 
   /** Returns a Fetch that every role answers at once with its epoch and leader. */
