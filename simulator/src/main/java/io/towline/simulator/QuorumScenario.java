@@ -12,6 +12,7 @@ import io.towline.simulator.quorum.QuorumCluster;
 import io.towline.simulator.quorum.QuorumNode;
 import io.towline.simulator.quorum.Workload;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -49,12 +50,12 @@ public final class QuorumScenario implements Scenario {
     scheduler.trace(() -> "faults stop");
     faults.stop();
     long targetOffset = cluster.getChecker().getCommitOffset() + 1;
-    if (scheduler.runUntil(() -> cluster.hasConverged(targetOffset), PROGRESS_TIMEOUT_MS)) {
-      return;
+    BooleanSupplier hasConverged = () -> cluster.hasConverged(targetOffset);
+    if (!scheduler.runUntil(hasConverged, PROGRESS_TIMEOUT_MS) && faults.mayNeedOperator()) {
+      faults.recoverAsOperator();
+      scheduler.runUntil(hasConverged, PROGRESS_TIMEOUT_MS);
     }
-    if (faults.mayNeedOperator()) {
-      scheduler.count("left waiting for an operator");
-    } else {
+    if (!hasConverged.getAsBoolean()) {
       throw new IllegalStateException(
           "Progress: offset %d has not reached every node %d ms after the faults stopped%n%s"
               .formatted(targetOffset, PROGRESS_TIMEOUT_MS, cluster.describeNodes()));

@@ -11,6 +11,8 @@ import io.towline.simulator.engine.SimulatedProcess;
 import io.towline.simulator.quorum.QuorumCluster;
 import io.towline.simulator.quorum.QuorumNode;
 import io.towline.simulator.quorum.ReplicaHost;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.function.Consumer;
@@ -75,6 +77,22 @@ public final class FaultInjector {
         .map(QuorumNode::getView)
         .filter(view -> view.voterHistory().kraftVersion() > 0)
         .anyMatch(view -> lacksHealthyMajority(view.voterSet()));
+  }
+
+  /** Follows the runbook for a lost majority: the controller with the latest log starts alone. */
+  public void recoverAsOperator() {
+    scheduler.count("recovered by an operator");
+    List<QuorumNode> controllers =
+        cluster.getNodes().stream().filter(QuorumNode::isController).toList();
+    QuorumNode best =
+        Collections.max(controllers, Comparator.comparing(node -> node.getView().log().end()));
+    int highestEpoch =
+        controllers.stream().mapToInt(node -> node.getView().epoch()).max().orElseThrow();
+    controllers.forEach(QuorumNode::kill);
+    best.forceRecovery(highestEpoch);
+    best.start();
+    scheduler.runFor(MAX_DURATION_MS);
+    cluster.startAll();
   }
 
   /** Ends every fault and starts every node. */

@@ -8,14 +8,17 @@ import io.towline.raft.core.log.VoterRecords;
 import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.QuorumView;
 import io.towline.raft.core.model.ReplicaKey;
+import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.model.VoterSet;
 import io.towline.raft.disk.BootstrapSnapshot;
+import io.towline.raft.disk.ForcedRecovery;
 import io.towline.simulator.disk.MemoryDisk;
 import io.towline.simulator.engine.Machine;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -125,6 +128,23 @@ public final class QuorumNode {
 
   public void restore(MemoryDisk.Backup backup) {
     changeDisk("restore", disk -> disk.restore(backup));
+  }
+
+  /** Runs {@code towline quorum recover} on this stopped node, leaving it the only voter. */
+  public void forceRecovery(int highestEpoch) {
+    trace("forced recovery");
+    var self = new Voter(getKey(), List.of(getEndpoint()), (short) 0, (short) 1);
+    try {
+      ForcedRecovery.apply(
+          machine.getDisk(),
+          cluster.createDirectoryConfig(),
+          cluster.createRaftConfig(this),
+          ForcedRecovery.chooseEpoch(highestEpoch, getId()),
+          new VoterSet(List.of(self)),
+          machine.getWallClockMs());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** A change to the files of a stopped node. */

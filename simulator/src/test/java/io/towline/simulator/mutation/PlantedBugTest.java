@@ -9,6 +9,8 @@ import io.towline.raft.core.recovery.Recovery;
 import io.towline.raft.core.state.Leader;
 import io.towline.raft.core.state.Replica;
 import io.towline.simulator.QuorumScenario;
+import io.towline.simulator.Scenario;
+import io.towline.simulator.check.SafetyViolation;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Supplier;
@@ -107,11 +109,22 @@ class PlantedBugTest {
                   "highWatermark = leader.getHighWatermark();",
                   "highWatermark = Math.max(highWatermark, leader.getHighWatermark());")));
 
-  /** Returns the first failure among the seeds, or an empty string. */
+  /** Returns the first safety violation among the seeds, or an empty string. */
   public static final class SeedSearch implements Supplier<String> {
     @Override
     public String get() {
-      return PlantedBug.findFailure("quorum", new QuorumScenario(), MAX_SEED_COUNT);
+      Scenario safetyOnly =
+          (scheduler, isTracing) -> {
+            try {
+              new QuorumScenario().run(scheduler, isTracing);
+            } catch (IllegalStateException e) {
+              // A bug may also stall or halt a node, which shows less than a broken promise does.
+              if (e instanceof SafetyViolation) {
+                throw e;
+              }
+            }
+          };
+      return PlantedBug.findFailure("quorum", safetyOnly, MAX_SEED_COUNT);
     }
   }
 
