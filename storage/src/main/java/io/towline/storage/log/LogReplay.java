@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Rebuilds one log from its checkpoint entry, its segments and its write-ahead log entries. */
@@ -13,6 +14,7 @@ final class LogReplay {
   private final long highWatermark;
   private final List<WalEntry> changes = new ArrayList<>();
   private CompactionProgress compaction;
+  private PartitionLog.@Nullable PendingCheckpoint checkpoint;
 
   /** Null if there is no checkpoint, and the segments are taken as they are. */
   private @Nullable Revision flushed;
@@ -64,18 +66,24 @@ final class LogReplay {
     var log = new PartitionLog(files, directory, identity, loader, null);
     log.truncate(loader.suspectOffset);
     if (flushed != null) {
+      log.writer.isRewriting = changes.stream().allMatch(WalEntry.Append.class::isInstance);
       fold(flushed);
       apply(log);
+      log.writer.isRewriting &= damage == null;
     } else {
       log.markUnsynced();
     }
     changes.clear();
     batches.clear();
+    checkpoint = log.beginCheckpoint();
+    log.writer.isRewriting = false;
     return log;
   }
 
-  /** Completes the log that {@link #recover} returned, once its segments are durable. */
-  void finish(PartitionLog log) throws IOException {
+  /** Completes the log that {@link #recover} returned, once the volume is synced. */
+  void finish() throws IOException {
+    PartitionLog log = Objects.requireNonNull(checkpoint).log();
+    log.completeCheckpoint(checkpoint);
     log.finishRecovery(highWatermark, compaction);
   }
 
@@ -120,7 +128,10 @@ final class LogReplay {
   }
 
   private void apply(PartitionLog log) throws IOException {
-    if (keptEndOffset <= startOffset) {
+    if (keptEndOffset == startOffset && log.getStartOffset() == startOffset) {
+      // Emptying the first segment takes no sync, unlike replacing it.
+      log.truncate(keptEndOffset);
+    } else if (keptEndOffset <= startOffset) {
       log.restartAt(keptEndOffset);
     } else {
       log.truncate(keptEndOffset);

@@ -58,6 +58,12 @@ final class SegmentWriter {
   private boolean needsIdentitySync;
 
   /**
+   * Set during recovery, if whatever is written after a truncation equals the bytes that it
+   * removed.
+   */
+  boolean isRewriting;
+
+  /**
    * Creates a writer that has not touched the directory yet.
    *
    * @param readerExclusion held while bytes that a reader may have located are removed
@@ -185,7 +191,9 @@ final class SegmentWriter {
       readerExclusion.unlock();
     }
     // Without this sync a crash could leave new batches followed by the removed ones.
-    file.sync();
+    if (!isRewriting) {
+      file.sync();
+    }
     segment.fileBytes = sizeBytes;
   }
 

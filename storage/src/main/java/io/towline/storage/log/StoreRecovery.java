@@ -73,11 +73,8 @@ final class StoreRecovery {
         List.copyOf(replays.values()),
         threadCount,
         replay -> logs.put(replay.identity.logId(), replay.recover(files, directory)));
-    BatchedWrites.checkpoint(List.copyOf(logs.values()), volume);
-    Parallel.forEach(
-        List.copyOf(replays.values()),
-        threadCount,
-        replay -> replay.finish(Objects.requireNonNull(logs.get(replay.identity.logId()))));
+    volume.sync();
+    Parallel.forEach(List.copyOf(replays.values()), threadCount, LogReplay::finish);
     replays.values().stream()
         .map(replay -> replay.damage)
         .filter(Objects::nonNull)
