@@ -30,8 +30,10 @@ The first 8,000 seeds had five failures, and none was a bug in the controller or
 
 - Two lost records: a data directory was rolled back, and a power loss then dropped the witness's unsynced page. That is
   the documented limit of the witness. The scenario now syncs the witness before a rollback, as the quorum scenario does.
-- Three stalled in dynamic quorums, after voter removals had left too few intact voters for the disk faults that followed.
-  They did not recur after the next changes to the quorum's recovery and fault limits.
+- Three stalled in dynamic quorums, and so did 3 of the next 40,000 seeds. A first guess, that a change to recovery had
+  removed the cause, was wrong: any change shifts what a seed does. In those three, every witness was lost and the
+  recovering majority would not vote for the one healthy, longer log. That is a deliberate limit (docs/quorum.md), so the
+  scenario now follows the runbook there, counts it, and then requires progress.
 - Earlier, one seed of 300 stalled because a wall clock jumped back and the broker refused the producer's timestamp as
   more than an hour ahead. That is the specified behavior; the producers now use an old timestamp.
 
@@ -39,7 +41,7 @@ The first 8,000 seeds had five failures, and none was a bug in the controller or
 
 `PlantedClusterBugTest` compiles each bug into a copy of the production code.
 
-| Bug | First failing seed |
+| Bug | First failing seed at c1f30ba |
 |---|---|
 | Answer without confirming leadership | 20 |
 | Answer before the commit | 0 |

@@ -38,6 +38,9 @@ public final class ClusterScenario implements Scenario {
   private static final int PROGRESS_TIMEOUT_MS = 120_000;
   private static final int RETRY_INTERVAL_MS = 200;
 
+  /** Enough that records which were in flight when the faults stopped do not count as recovery. */
+  private static final int MIN_RECOVERY_RECORD_COUNT = 5;
+
   @Override
   public void run(Scheduler scheduler, boolean isTracing) {
     try (var failures = new UncaughtFailures()) {
@@ -137,6 +140,14 @@ public final class ClusterScenario implements Scenario {
     faults.stop();
     brokerFaults.stop();
     admin.stop();
+    long endOffset = cluster.getHistory().getLatestImage().endOffset();
+    BooleanSupplier isCommitting =
+        () ->
+            cluster.getHistory().getLatestImage().endOffset()
+                > endOffset + MIN_RECOVERY_RECORD_COUNT;
+    if (!cluster.runUntil(isCommitting, PROGRESS_TIMEOUT_MS) && faults.mayNeedOperator()) {
+      faults.recoverAsOperator();
+    }
   }
 
   private static void checkRecovery(

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
  * The whole-cluster checks can fail: random seeds catch each of these controller and broker bugs.
  */
 class PlantedClusterBugTest {
-  private static final int MAX_SEED_COUNT = 1_500;
+  private static final int MAX_SEED_COUNT = 5_000;
 
   /** Returns the first failure among the seeds, or an empty string. */
   public static final class SeedSearch implements Supplier<String> {
@@ -61,10 +61,7 @@ class PlantedClusterBugTest {
             new PlantedBug(
                 "commit below the minimum ISR",
                 "Records:",
-                new Mutation(
-                    Replica.class,
-                    "leadership == null || leadership.getIsrSize() < getMinIsrSize()",
-                    "leadership == null"),
+                new Mutation(Replica.class, "leadership.getIsrSize() >= getMinIsrSize() &&", ""),
                 new Mutation(Replica.class, "leader.getIsrSize() < getMinIsrSize()", "false")),
             new PlantedBug(
                 "fetch before the follower's fsync",

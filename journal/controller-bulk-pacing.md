@@ -1,0 +1,82 @@
+# Pacing bulk writes, and the controller thread
+
+## Problem
+
+The headline is the delay of a small change during a burst of 50,000 records. The log is one queue and each of 300
+brokers needs all of it, so a small change waits for every byte ahead of it: up to 6.5 MB, which is 0.4 s on loopback and
+16 s at 1 Gbit/s. A faster controller makes that worse, because it appends the burst sooner.
+
+## Roofline
+
+A request is atomic, so one request of 1,000 reassignments (134 KB a broker) is the least that can be ahead of a probe,
+and its completions (126 KB) follow it. That is 15 ms on loopback and 620 ms at 1 Gbit/s. Records are at their minimum size
+without compression: more than a third of each is the `directories` array, which must accompany a changed replica list.
+
+## Options
+
+Each bulk request waits until the backlog, meaning the uncommitted bytes plus those that the typical broker lacks, is
+within a window.
+
+**A fixed window** (commit 22bbf1c). One run each on a shared machine at load 40 to 65, so only the order of magnitude counts.
+
+| Window | Burst visible, ms | Probe propagation p99, ms | Leader CPU, s |
+|---|---|---|---|
+| 16 KiB | 722 | 67 | 3.3 |
+| 128 KiB | 400 | 53 | 2.3 |
+| 512 KiB | 504 | 159 | 1.6 |
+| None | 1,731 | 1,561 | 2.2 |
+
+A small window costs time and CPU: each request gets its own fan-out rounds, and each broker sends one AlterPartition per
+request. But 128 KiB, the best value here, is another 315 ms of queue at 1 Gbit/s. No one value suits both links.
+
+**A window from the measured drain rate** (`BulkPacer`, chosen). Each admitted request is a sample of bytes ahead of it
+over time until delivered. The window is that rate times a target delay plus the lowest commit latency seen, so distant
+voters do not throttle a burst. On a slow link it falls to 16 KiB by itself. Two runs each on a quiet machine, with the
+voters on 7 cores and the log in memory:
+
+| `towline.controller.bulk.delay.ms` | Burst visible, ms | Probe propagation p99, ms | Probe commit p99, ms | Leader CPU, s |
+|---|---|---|---|---|
+| 0 | 855, 773 | 45, 39 | 35, 21 | 2.3, 2.2 |
+| 4 | 677, 722 | 28, 29 | 17, 18 | 2.0 |
+| 8 | 877, 771 | 46, 41 | 23, 16 | 2.6, 2.1 |
+| 15 | 722, 612 | 35, 41 | 18, 19 | 2.2, 1.9 |
+| 30 | 660, 494 | 68, 56 | 42, 32 | 1.9, 1.5 |
+| No pacing (100,000) | 499, 430 | 302, 543 | 129, 57 | 1.5, 1.4 |
+
+By itself, pacing lowers the headline about tenfold and lengthens the burst by about 45%. Below 15 the probe gains nothing,
+because one request and its completions are then the whole queue. The default is 20, between the two best rows; it was
+not itself in the sweep. With controller links capped at 1 Gbit/s on six machines (one run, delay 8), probe propagation
+p99 was 586 ms and the burst took 18.1 s, where the link alone needs 15.7 s.
+
+Not paced: fencing, because moving leaders off a dead broker is the most urgent change there is; and AlterPartition below
+1,000 partitions, because a broker has one request in flight and its next ISR change would wait behind the paced one.
+
+## The controller thread
+
+The expectation was that bulk requests would have to be sliced on this thread, with decoding and encoding moved off it.
+Only the second was needed: requests are decoded and responses encoded on the connections' event loops, and a request of
+1,000 items takes 1 to 3 ms. `bench/controller-thread BROKERS PARTITIONS`, third round, shared machine:
+
+| Shape | 300 brokers, 120,000 partitions: ns a record; longest step, ms | 1,000 brokers, 1.2 million partitions |
+|---|---|---|
+| Create topics of 30 partitions | 862; 1.5 | 1,132; 52 |
+| Start 25,000 reassignments | 2,372; 3.1 | 5,633; 7.3 |
+| Complete them, one request each | 3,717; 0.1 | 5,220; 0.1 |
+| Fence a third of the brokers | 3,377; 6.5 | 3,234; 17 |
+| Create 100,000 topics of one partition | 2,990; 7.9 | 2,661; 73 |
+| Grow one topic to 100,000 partitions | 917; 9.6 | 775; 8.5 |
+| Delete that topic (one record) | 48 ms | 52 ms |
+
+A burst is thus 150 ms of this thread, overlapped with the fan-out. Its profile is flat: about 30% is the index from broker
+to partitions, and the rest is spread over lookups in the image. The steps of 52 and 73 ms were not profiled; the same
+requests take a few milliseconds otherwise, which points to garbage collection.
+
+| Change | Gain by itself |
+|---|---|
+| Compare the cached configs by identity. `equals` on the record walked every topic's configs at each ISR change | 77% of the thread at saturation; 17,000 to 36,000 changes/s on a loaded machine |
+| Resolve a topic's 38 configs once per request, not once per topic | 5,757 to 2,449 ns a record for tiny topics |
+| Fence one broker per step, and end a poll after 1,000 records | Longest step in a zone failure: 178 to 5 ms; at 1.2 million partitions, 3,642 to 17 ms |
+
+Two things were never paid for, so they have no measured gain. The leader publishes its pending image at commit and does not
+replay its own records. A heartbeat that changes nothing is answered without a no-op, which would otherwise add 150
+fan-out rounds a second.
