@@ -60,7 +60,7 @@ spec:
       labels:
         app: towline-broker
     spec:
-      terminationGracePeriodSeconds: 120
+      terminationGracePeriodSeconds: 60
       securityContext:
         runAsNonRoot: true
         runAsUser: 10001

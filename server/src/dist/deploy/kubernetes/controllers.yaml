@@ -62,7 +62,7 @@ spec:
       labels:
         app: towline-controller
     spec:
-      terminationGracePeriodSeconds: 120
+      terminationGracePeriodSeconds: 60
       securityContext:
         runAsNonRoot: true
         runAsUser: 10001
