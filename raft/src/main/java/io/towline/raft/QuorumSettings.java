@@ -143,7 +143,7 @@ public final class QuorumSettings {
           "towline.quorum.fan.out.threads",
           null,
           1,
-          "The number of threads that answer observers. Default: a third of the processors, from 1 to 4.");
+          "The number of threads that answer observers. Default: half of the processors, from 1 to 6.");
 
   public static final Setting<Long> OBSERVER_IN_FLIGHT_BYTES =
       Setting.defineLong(
@@ -157,7 +157,14 @@ public final class QuorumSettings {
           "towline.quorum.observer.replies.per.second",
           20_000,
           1000,
-          "The sustained rate at which each fan-out thread answers observers. Above it, commits share replies, which saves processor time and delays propagation by a few milliseconds.");
+          "The sustained rate at which each fan-out thread answers observers; a reply above 2 KiB counts three times. Above it, commits share replies, which saves processor time and delays propagation by a few milliseconds.");
+
+  public static final Setting<Integer> FAN_OUT_SLICE_MS =
+      Setting.defineInt(
+          "towline.quorum.fan.out.slice.ms",
+          0,
+          0,
+          "The scheduler time slice of the threads that answer observers, which lets the commit path preempt them. 0 keeps the default policy.");
 
   public static final Setting<Path> WITNESS_DIR =
       Setting.defineString(

@@ -14,6 +14,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,7 +26,7 @@ import org.slf4j.LoggerFactory;
 public final class MetadataDirectory implements RaftStore, Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(MetadataDirectory.class);
 
-  /** Downloads delay retention only until the directory reaches this multiple of its limit. */
+  /** Readers delay retention only until the directory reaches this multiple of its limit. */
   private static final int PINNED_SIZE_FACTOR = 10;
 
   /** The log stays in memory until it is flushed, and a broker's core never asks for that. */
@@ -40,6 +41,7 @@ public final class MetadataDirectory implements RaftStore, Closeable {
   private @Nullable PartialSnapshot download;
   private long rolledAtSnapshotOffset;
   private long unflushedBytes;
+  private volatile LongSupplier oldestReadOffset = () -> Long.MAX_VALUE;
 
   MetadataDirectory(
       Disk disk,
@@ -75,6 +77,14 @@ public final class MetadataDirectory implements RaftStore, Closeable {
 
   public SnapshotStore snapshots() {
     return snapshots;
+  }
+
+  /**
+   * Makes retention keep the log that observers are reading. Otherwise one that is a second behind
+   * would need a whole snapshot as soon as snapshots alone exceed the size limit.
+   */
+  public void setOldestReadOffsetSupplier(LongSupplier supplier) {
+    oldestReadOffset = supplier;
   }
 
   @Override
@@ -212,7 +222,8 @@ public final class MetadataDirectory implements RaftStore, Closeable {
         log.getSizeBytes()
             + remaining.stream().mapToLong(entry -> entry.description.sizeBytes()).sum();
     boolean hasSizeLimit = config.retentionBytes() >= 0;
-    if (oldest.isPinned(wallClockMs)) {
+    if (oldest.isPinned(wallClockMs)
+        || oldestReadOffset.getAsLong() < remaining.get(1).id().endOffset()) {
       return hasSizeLimit
           && sizeBytes / PINNED_SIZE_FACTOR
               > Math.max(config.retentionBytes(), oldest.description.sizeBytes());

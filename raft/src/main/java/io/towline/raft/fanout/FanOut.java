@@ -26,6 +26,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /**
  * Answers observers' Fetch and FetchSnapshot requests without the Raft thread, and passes voters'
@@ -33,7 +34,7 @@ import java.util.concurrent.TimeUnit;
  * this package decides when and on which thread it is sent, and where its bytes come from.
  */
 public final class FanOut {
-  private static final int MAX_DEFAULT_THREAD_COUNT = 4;
+  private static final int MAX_DEFAULT_THREAD_COUNT = 6;
 
   /** Observers that catch up get this fraction of the live observers' bytes in flight. */
   private static final int CATCH_UP_BUDGET_DIVISOR = 4;
@@ -87,8 +88,9 @@ public final class FanOut {
             .find(QuorumSettings.FAN_OUT_THREADS)
             .orElse(
                 Math.clamp(
-                    Runtime.getRuntime().availableProcessors() / 3, 1, MAX_DEFAULT_THREAD_COUNT));
+                    Runtime.getRuntime().availableProcessors() / 2, 1, MAX_DEFAULT_THREAD_COUNT));
     sessions = new ObserverSessions(threadCount);
+    directory.setOldestReadOffsetSupplier(sessions::getOldestFetchOffset);
     EventLoopGroup eventLoops = network.createEventLoops("raft-fan-out", threadCount);
     for (int index = 0; index < threadCount; index++) {
       loops.add(
@@ -96,6 +98,12 @@ public final class FanOut {
               eventLoops.next(),
               responder,
               new SendBudget(inFlightBytes / threadCount, replyRate)));
+    }
+    int sliceMs = config.get(QuorumSettings.FAN_OUT_SLICE_MS);
+    if (sliceMs > 0) {
+      Stream.concat(loops.stream().map(ObserverLoop::eventLoop), Stream.of(catchUpLoop.eventLoop()))
+          .forEach(
+              eventLoop -> eventLoop.execute(() -> BulkScheduling.applyToCurrentThread(sliceMs)));
     }
     long periodMs = ObserverSessions.STALL_TIMEOUT_MS / 2;
     var _ =
@@ -149,9 +157,10 @@ public final class FanOut {
           call.fetchOffset(),
           fetchPolicy.getReadLimit(current, call.replicaKey()),
           System.currentTimeMillis());
-      // Tools and surveying voters use a negative id, and must not pace bulk writes.
-      session.fetchOffset = isOnDisk || call.replicaKey().nodeId() < 0 ? -1 : call.fetchOffset();
     }
+    // Tools and surveying voters use a negative id, and must not pace writes or delay retention.
+    session.fetchOffset =
+        decision.isValid() && call.replicaKey().nodeId() >= 0 ? call.fetchOffset() : -1;
     ObserverLoop loop = loops.get(session.loopIndex);
     exchange.connection().moveTo(isOnDisk ? catchUpLoop.eventLoop() : loop.eventLoop());
     loop.submit(

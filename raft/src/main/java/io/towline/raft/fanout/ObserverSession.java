@@ -18,7 +18,7 @@ final class ObserverSession {
   /** Before Fetch v18 a request does not say which high watermark its sender has. */
   volatile long lastSentHighWatermark = -1;
 
-  /** The offset of the last valid Fetch; -1 while the observer is not following the tail. */
+  /** The offset of the last valid Fetch; -1 while the observer is not reading the log. */
   volatile long fetchOffset = -1;
 
   /** When the last Fetch was answered; {@link #NEVER} while it is pending. */

@@ -43,7 +43,6 @@ final class ObserverSessions {
       session = createSession(connection);
     }
     session.requestCount.incrementAndGet();
-    session.fetchOffset = -1;
     session.answeredMs = ObserverSession.NEVER;
     return session;
   }
@@ -65,6 +64,17 @@ final class ObserverSessions {
         : view.log()
             .tail()
             .getSizeBytes(offsets[count / IGNORED_SLOWEST_DIVISOR], view.highWatermark());
+  }
+
+  /** Returns the lowest offset from which a live observer reads, or {@link Long#MAX_VALUE}. */
+  long getOldestFetchOffset() {
+    long oldestLiveMs = MonotonicClock.getMs() - STALL_TIMEOUT_MS;
+    return sessions.stream()
+        .filter(session -> session.answeredMs > oldestLiveMs)
+        .mapToLong(session -> session.fetchOffset)
+        .filter(offset -> offset >= 0)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   /** Closes the connections of observers that do not read their reply. */

@@ -21,7 +21,10 @@ final class SendBudget {
   /** A receiver may delay its acknowledgement of the last segment, which is at most this large. */
   private static final int DELAYED_ACK_BYTES = 9000;
 
-  private static final int MIN_COUNTED_BYTES = 2048;
+  private static final int MIN_LARGE_REPLY_BYTES = 2048;
+
+  /** Large replies mean a busy log, where processor time matters more than a few milliseconds. */
+  private static final int LARGE_REPLY_WEIGHT = 3;
 
   /** Unused rate is saved up for this long, so that a short run of commits is not delayed. */
   private static final long MAX_CREDIT_MS = 50;
@@ -60,8 +63,11 @@ final class SendBudget {
 
   /** Counts a reply that is about to be sent. */
   void addTransfer(ObserverSession session, int sizeBytes, long nowMs) {
-    nextReplyMs = Math.max(nextReplyMs, (double) (nowMs - MAX_CREDIT_MS)) + replyIntervalMs;
-    if (sizeBytes >= MIN_COUNTED_BYTES) {
+    boolean isLarge = sizeBytes >= MIN_LARGE_REPLY_BYTES;
+    nextReplyMs =
+        Math.max(nextReplyMs, (double) (nowMs - MAX_CREDIT_MS))
+            + replyIntervalMs * (isLarge ? LARGE_REPLY_WEIGHT : 1);
+    if (isLarge) {
       transfers.addLast(
           new Transfer(
               session, session.requestCount.get(), sizeBytes, nowMs + TRANSFER_TIMEOUT_MS));

@@ -132,6 +132,17 @@ class MetadataDirectoryTest {
     }
   }
 
+  @Test
+  void retentionKeepsLogThatAnObserverIsReading() throws IOException {
+    writeLogWithSnapshots();
+    try (MetadataDirectory directory = open()) {
+      directory.setOldestReadOffsetSupplier(() -> 19);
+      assertThat(directory.applyRetention(0)).isZero();
+      directory.setOldestReadOffsetSupplier(() -> 20);
+      assertThat(directory.applyRetention(0)).isEqualTo(20);
+    }
+  }
+
   @Test // KAFKA-14240
   void neverLoadsTrimmedLogWithoutSnapshot() throws IOException {
     writeLogWithSnapshots();

@@ -48,16 +48,16 @@ class SendBudgetTest {
   @Test
   void bytesCountUntilTcpHasDeliveredThem() {
     budget.addTransfer(session, 100_000, 0);
-    assertThat(budget.hasCapacity(1)).isFalse();
+    assertThat(budget.hasCapacity(10)).isFalse();
     connection.unacknowledgedBytes = 1448;
-    assertThat(budget.hasCapacity(1)).isTrue();
+    assertThat(budget.hasCapacity(10)).isTrue();
   }
 
   @Test
   void nextRequestProvesDelivery() {
     budget.addTransfer(session, 100_000, 0);
     session.requestCount.incrementAndGet();
-    assertThat(budget.hasCapacity(1)).isTrue();
+    assertThat(budget.hasCapacity(10)).isTrue();
   }
 
   @Test
