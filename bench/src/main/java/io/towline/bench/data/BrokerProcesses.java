@@ -1,11 +1,11 @@
 package io.towline.bench.data;
 
+import io.towline.bench.harness.ProcessUsage;
 import io.towline.testkit.Cluster;
 import io.towline.testkit.ClusterBuilder;
 import io.towline.testkit.Distribution;
 import io.towline.testkit.Node;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
@@ -72,24 +72,14 @@ final class BrokerProcesses implements AutoCloseable {
   /** Returns the user and system time of all brokers. */
   double getCpuSeconds() {
     return cluster.getBrokers().stream()
-        .mapToDouble(broker ->
-            ProcessHandle.of(broker.getPid())
-                    .flatMap(process -> process.info().totalCpuDuration())
-                    .orElseThrow()
-                    .toNanos()
-                / 1e9)
+        .mapToDouble(broker -> ProcessUsage.getCpuSeconds(broker.getPid()))
         .sum();
   }
 
-  long getResidentBytes() throws IOException {
-    long kibibytes = 0;
-    for (Node broker : cluster.getBrokers()) {
-      for (String line :
-          Files.readAllLines(Path.of("/proc", Long.toString(broker.getPid()), "status"))) {
-        kibibytes += line.startsWith("VmRSS:") ? Long.parseLong(line.replaceAll("\\D", "")) : 0;
-      }
-    }
-    return kibibytes << 10;
+  long getResidentBytes() {
+    return cluster.getBrokers().stream()
+        .mapToLong(broker -> ProcessUsage.getResidentBytes(broker.getPid()))
+        .sum();
   }
 
   @Override

@@ -1,6 +1,6 @@
 package io.towline.bench.data;
 
-import io.towline.testkit.Distribution;
+import io.towline.bench.harness.Summary;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
@@ -9,11 +9,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.ExecutionException;
-import java.util.stream.Collectors;
 
 /**
  * The entry point of {@code bench/data-load}. It runs a workload against each system in turn, and
@@ -28,12 +25,8 @@ public final class DataLoad {
       failure.printStackTrace(System.err);
       System.exit(1);
     });
-    Path root = Distribution.getRepositoryRoot();
-    Workload workload =
-        Workload.load(
-            List.of(
-                root.resolve("bench/workloads/data-defaults.properties"), Path.of(arguments[0])),
-            List.of(arguments).subList(2, arguments.length));
+    var workload =
+        new Workload(Path.of(arguments[0]), List.of(arguments).subList(2, arguments.length));
     Path outputDirectory = Path.of(arguments[1]).toAbsolutePath();
     Map<String, List<Map<String, Double>>> results = new LinkedHashMap<>();
     List<String> systems =
@@ -50,9 +43,7 @@ public final class DataLoad {
             .add(run(workload, system, directory));
       }
     }
-    String summary = formatSummary(results);
-    Files.writeString(outputDirectory.resolve("summary.md"), summary);
-    System.out.print(summary);
+    new Summary(results).write(outputDirectory, ".*");
     boolean hasViolations =
         results.values().stream()
             .flatMap(List::stream)
@@ -77,52 +68,5 @@ public final class DataLoad {
                     : brokers.getBootstrapServers())) {
       return new DataRun(load, brokers, timeline).run();
     }
-  }
-
-  private static String formatSummary(Map<String, List<Map<String, Double>>> results) {
-    var table = new StringBuilder();
-    table.append(
-        "| Figure: median (runs) | %s | first / last |%n"
-            .formatted(String.join(" | ", results.keySet())));
-    table.append("|---".repeat(results.size() + 2)).append("|\n");
-    for (String name :
-        results.values().stream()
-            .flatMap(List::stream)
-            .flatMap(figures -> figures.keySet().stream())
-            .distinct()
-            .toList()) {
-      table.append("| ").append(name);
-      var medians = new ArrayList<Double>();
-      for (List<Map<String, Double>> runs : results.values()) {
-        List<Double> values =
-            runs.stream()
-                .map(figures -> figures.get(name))
-                .filter(Objects::nonNull)
-                .sorted()
-                .toList();
-        medians.add(
-            values.isEmpty()
-                ? Double.NaN
-                : (values.get(values.size() / 2) + values.get((values.size() - 1) / 2)) / 2);
-        table.append(" | ").append(formatNumber(medians.getLast()));
-        if (values.size() > 1) {
-          table.append(
-              values.stream()
-                  .map(DataLoad::formatNumber)
-                  .collect(Collectors.joining(", ", " (", ")")));
-        }
-      }
-      table
-          .append(" | ")
-          .append(formatNumber(medians.getFirst() / medians.getLast()))
-          .append(" |\n");
-    }
-    return table.toString();
-  }
-
-  private static String formatNumber(double value) {
-    return Double.isFinite(value)
-        ? String.format(Locale.ROOT, value >= 100 ? "%.0f" : "%.2f", value)
-        : "-";
   }
 }

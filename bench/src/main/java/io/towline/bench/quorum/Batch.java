@@ -1,0 +1,49 @@
+package io.towline.bench.quorum;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** A record batch, shared by all observers that received it. {@code endOffset} is exclusive. */
+final class Batch {
+  /** Longs per cache line. Padding keeps the observer loops from writing to the same line. */
+  private static final int SLOT_STRIDE = 8;
+
+  final long baseOffset;
+  final long endOffset;
+  final int epoch;
+  final int crc;
+  volatile boolean committed;
+
+  /** The batch that last followed this one in a response. It saves a lookup and may be stale. */
+  volatile @Nullable Batch successorHint;
+
+  /** The encoded batch, or null after it has been decoded. */
+  byte @Nullable [] bytes;
+
+  /** One slot per observer loop. The later write of Observer.visibleOffset publishes a slot. */
+  private final long[] visibleNanosByLoop;
+
+  Batch(long baseOffset, long endOffset, int epoch, int crc, byte[] bytes, int observerLoopCount) {
+    this.baseOffset = baseOffset;
+    this.endOffset = endOffset;
+    this.epoch = epoch;
+    this.crc = crc;
+    this.bytes = bytes;
+    visibleNanosByLoop = new long[(observerLoopCount + 1) * SLOT_STRIDE];
+    Arrays.fill(visibleNanosByLoop, Long.MIN_VALUE);
+  }
+
+  void markVisible(int loopIndex, long nowNanos) {
+    visibleNanosByLoop[(loopIndex + 1) * SLOT_STRIDE] = nowNanos;
+  }
+
+  /** The value is final once every measured observer's visible offset has reached endOffset. */
+  long getLastVisibleNanos() {
+    return Arrays.stream(visibleNanosByLoop).max().orElseThrow();
+  }
+
+  @Override
+  public String toString() {
+    return "[offsets %d..%d epoch=%d crc=%08x]".formatted(baseOffset, endOffset - 1, epoch, crc);
+  }
+}

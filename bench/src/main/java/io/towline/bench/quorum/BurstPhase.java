@@ -1,0 +1,61 @@
+package io.towline.bench.quorum;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** Measures rebalance bursts and the latency of the probes that are due during them. */
+final class BurstPhase {
+  private record Sample(
+      long startNanos,
+      long endNanos,
+      double leaderCpuSeconds,
+      long receivedBytes,
+      long busiestLoopCpuNanos,
+      long controlLoopCpuNanos) {}
+
+  private BurstPhase() {}
+
+  static void runPhase(Simulation simulation, Figures figures, int burstCount) {
+    var probes = new ProbeLoad(simulation);
+    List<Sample> samples = new ArrayList<>();
+    for (int index = 0; index < burstCount; index++) {
+      var rebalance = new Rebalance(simulation);
+      Simulation.sleepMillis(simulation.workload.getInt("burst.interval.ms"));
+      int leaderId = simulation.checks.getLatestLeader().id();
+      double startCpuSeconds = simulation.quorum.getCpuSeconds(leaderId);
+      long startBytes = simulation.getReceivedBytes();
+      long[] startLoopCpuNanos = simulation.getLoopCpuNanos();
+      long startNanos = System.nanoTime();
+      long endNanos = rebalance.runUntilVisible();
+      samples.add(
+          new Sample(
+              startNanos,
+              endNanos,
+              simulation.quorum.getCpuSeconds(leaderId) - startCpuSeconds,
+              simulation.getReceivedBytes() - startBytes,
+              simulation.getBusiestLoopCpuNanos(startLoopCpuNanos),
+              simulation.controlLoop.getCpuNanos() - startLoopCpuNanos[0]));
+    }
+    probes.stop();
+    figures.putSamples(
+        "visible_ms",
+        samples.stream()
+            .map(sample -> Figures.toMillis(sample.endNanos() - sample.startNanos()))
+            .toList());
+    figures.putLatencies(
+        "probe_",
+        samples.stream()
+            .flatMap(
+                sample -> probes.getChangesBetween(sample.startNanos(), sample.endNanos()).stream())
+            .toList());
+    figures.putSamples("leader_cpu_s", samples.stream().map(Sample::leaderCpuSeconds).toList());
+    figures.putSamples(
+        "sent_mib", samples.stream().map(sample -> sample.receivedBytes() / 1048576.0).toList());
+    figures.putSamples(
+        "generator_busiest_thread_cpu_ms",
+        samples.stream().map(sample -> Figures.toMillis(sample.busiestLoopCpuNanos())).toList());
+    figures.putSamples(
+        "generator_control_cpu_ms",
+        samples.stream().map(sample -> Figures.toMillis(sample.controlLoopCpuNanos())).toList());
+  }
+}

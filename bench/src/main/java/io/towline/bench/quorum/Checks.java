@@ -1,0 +1,46 @@
+package io.towline.bench.quorum;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Collects the violations that fail a run, and tracks the leader of each epoch. Thread-safe. */
+final class Checks {
+  record Leader(int id, int epoch) {}
+
+  private static final int MAX_VIOLATION_COUNT = 50;
+
+  private final List<String> violations = new ArrayList<>();
+  private final ConcurrentHashMap<Integer, Integer> leaderIdByEpoch = new ConcurrentHashMap<>();
+  private volatile Leader latestLeader = new Leader(-1, 0);
+
+  synchronized void reportViolation(String message) {
+    if (violations.size() < MAX_VIOLATION_COUNT) {
+      violations.add(message);
+    }
+  }
+
+  synchronized List<String> getViolations() {
+    return List.copyOf(violations);
+  }
+
+  void recordLeader(int leaderId, int epoch) {
+    Leader latest = latestLeader;
+    if (latest.id() == leaderId && latest.epoch() == epoch) {
+      return;
+    }
+    Integer previousId = leaderIdByEpoch.putIfAbsent(epoch, leaderId);
+    if (previousId != null && previousId != leaderId) {
+      reportViolation("Epoch %d has two leaders: %d and %d".formatted(epoch, previousId, leaderId));
+    }
+    synchronized (this) {
+      if (epoch > latestLeader.epoch()) {
+        latestLeader = new Leader(leaderId, epoch);
+      }
+    }
+  }
+
+  Leader getLatestLeader() {
+    return latestLeader;
+  }
+}

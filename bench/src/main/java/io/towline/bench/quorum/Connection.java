@@ -1,0 +1,268 @@
+package io.towline.bench.quorum;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.reflect.Proxy;
+import java.net.InetSocketAddress;
+import java.net.StandardSocketOptions;
+import java.nio.ByteBuffer;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.SocketChannel;
+import java.util.function.Consumer;
+import javax.net.ssl.SSLContext;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.RequestHeaderData;
+import org.apache.kafka.common.message.ResponseHeaderData;
+import org.apache.kafka.common.network.ChannelMetadataRegistry;
+import org.apache.kafka.common.network.PlaintextTransportLayer;
+import org.apache.kafka.common.network.SslTransportLayer;
+import org.apache.kafka.common.network.TransportLayer;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.ObjectSerializationCache;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A non-blocking socket to one controller with at most one request in flight. It connects on
+ * demand, negotiates versions with ApiVersions, and is confined to its event loop.
+ */
+final class Connection {
+  private static final short API_VERSIONS_VERSION = 4;
+  private static final int MAX_FRAME_BYTES = 128 << 20;
+
+  /** The TLS layer only reports its cipher suite to this registry, which discards it. */
+  private static final ChannelMetadataRegistry UNUSED_REGISTRY =
+      (ChannelMetadataRegistry)
+          Proxy.newProxyInstance(
+              Connection.class.getClassLoader(),
+              new Class<?>[] {ChannelMetadataRegistry.class},
+              (_, _, _) -> null);
+
+  private final EventLoop loop;
+  private final InetSocketAddress address;
+  private final @Nullable SSLContext tlsContext;
+  private @Nullable TransportLayer transport;
+  private @Nullable ApiVersionsResponseData apiVersions;
+  private ByteBuffer sendBuffer = ByteBuffer.allocate(0);
+  private @Nullable ByteBuffer receiveBuffer;
+  private ApiKeys sentApiKey = ApiKeys.API_VERSIONS;
+  private short sentVersion;
+  private int correlationId;
+  private @Nullable ApiMessage request;
+  private Consumer<ApiMessage> responseHandler = _ -> {};
+  private Runnable failureHandler = () -> {};
+  private long deadlineNanos;
+
+  Connection(EventLoop loop, InetSocketAddress address, @Nullable SSLContext tlsContext) {
+    this.loop = loop;
+    this.address = address;
+    this.tlsContext = tlsContext;
+  }
+
+  static ApiVersionsRequestData buildApiVersionsRequest() {
+    return new ApiVersionsRequestData()
+        .setClientSoftwareName("quorum-load")
+        .setClientSoftwareVersion("1");
+  }
+
+  /** Record sets in the response are valid only until {@code responseHandler} returns. */
+  void send(
+      ApiMessage request,
+      long timeoutMs,
+      Consumer<ApiMessage> responseHandler,
+      Runnable failureHandler) {
+    this.request = request;
+    this.responseHandler = responseHandler;
+    this.failureHandler = failureHandler;
+    deadlineNanos = System.nanoTime() + timeoutMs * 1_000_000;
+    try {
+      if (transport == null) {
+        connect();
+      } else {
+        writeRequest(request);
+      }
+    } catch (IOException e) {
+      fail();
+    }
+  }
+
+  /** Closes the socket and drops the request in flight without calling a handler. */
+  void close() {
+    try {
+      if (transport != null) {
+        transport.socketChannel().close();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    if (receiveBuffer != null) {
+      loop.releaseBuffer(receiveBuffer);
+    }
+    transport = null;
+    apiVersions = null;
+    receiveBuffer = null;
+    request = null;
+  }
+
+  void failIfExpired(long nowNanos) {
+    if (request != null && nowNanos > deadlineNanos) {
+      fail();
+    }
+  }
+
+  void handleReady(SelectionKey key) {
+    try {
+      if (!key.isValid() || transport == null) {
+        return;
+      }
+      if (key.isConnectable()) {
+        if (transport.finishConnect()) {
+          advanceHandshake(transport);
+        }
+      } else if (!transport.ready()) {
+        advanceHandshake(transport);
+      } else if (key.isWritable()) {
+        flushSendBuffer(transport);
+      } else {
+        readFrame(transport);
+      }
+    } catch (IOException e) {
+      fail();
+    }
+  }
+
+  private void fail() {
+    boolean hadRequest = request != null;
+    close();
+    if (hadRequest) {
+      failureHandler.run();
+    }
+  }
+
+  private void connect() throws IOException {
+    var socket = SocketChannel.open();
+    socket.configureBlocking(false);
+    socket.setOption(StandardSocketOptions.TCP_NODELAY, true);
+    SelectionKey key = socket.register(loop.selector, SelectionKey.OP_CONNECT, this);
+    if (tlsContext == null) {
+      transport = new PlaintextTransportLayer(key);
+    } else {
+      var engine = tlsContext.createSSLEngine();
+      engine.setUseClientMode(true);
+      transport = SslTransportLayer.create(address.toString(), key, engine, UNUSED_REGISTRY);
+    }
+    if (socket.connect(address) && transport.finishConnect()) {
+      advanceHandshake(transport);
+    }
+  }
+
+  private void advanceHandshake(TransportLayer channel) throws IOException {
+    channel.handshake();
+    if (channel.ready()) {
+      writeRequest(buildApiVersionsRequest());
+    }
+  }
+
+  private short selectVersion(ApiKeys apiKey) {
+    if (apiKey == ApiKeys.API_VERSIONS) {
+      return API_VERSIONS_VERSION;
+    }
+    var supported = requireNonNull(apiVersions).apiKeys().find(apiKey.id);
+    if (supported == null) {
+      throw new IllegalStateException(address + " does not advertise " + apiKey);
+    }
+    return (short) Math.min(supported.maxVersion(), apiKey.latestVersion(false));
+  }
+
+  private void writeRequest(ApiMessage message) throws IOException {
+    sentApiKey = ApiKeys.forId(message.apiKey());
+    sentVersion = selectVersion(sentApiKey);
+    short headerVersion = sentApiKey.requestHeaderVersion(sentVersion);
+    var header =
+        new RequestHeaderData()
+            .setRequestApiKey(sentApiKey.id)
+            .setRequestApiVersion(sentVersion)
+            .setCorrelationId(++correlationId)
+            .setClientId("quorum-load");
+    var cache = new ObjectSerializationCache();
+    int sizeBytes = header.size(cache, headerVersion) + message.size(cache, sentVersion);
+    sendBuffer = ByteBuffer.allocate(Integer.BYTES + sizeBytes).putInt(sizeBytes);
+    var writer = new ByteBufferAccessor(sendBuffer);
+    header.write(writer, cache, headerVersion);
+    message.write(writer, cache, sentVersion);
+    sendBuffer.flip();
+    flushSendBuffer(requireNonNull(transport));
+  }
+
+  private void flushSendBuffer(TransportLayer channel) throws IOException {
+    channel.write(sendBuffer);
+    channel
+        .selectionKey()
+        .interestOps(
+            sendBuffer.hasRemaining() || channel.hasPendingWrites()
+                ? SelectionKey.OP_WRITE
+                : SelectionKey.OP_READ);
+  }
+
+  private void readFrame(TransportLayer channel) throws IOException {
+    if (receiveBuffer == null) {
+      receiveBuffer = loop.acquireBuffer(EventLoop.BUFFER_SIZE_BYTES);
+    }
+    int readBytes = channel.read(receiveBuffer);
+    if (readBytes < 0) {
+      throw new EOFException();
+    }
+    loop.receivedBytes.add(readBytes);
+    if (receiveBuffer.position() < Integer.BYTES) {
+      return;
+    }
+    int frameBytes = Integer.BYTES + receiveBuffer.getInt(0);
+    if (request == null || frameBytes < receiveBuffer.position() || frameBytes > MAX_FRAME_BYTES) {
+      close();
+      throw new IllegalStateException(
+          "Unexpected frame from " + address + ": frameBytes=" + frameBytes);
+    }
+    if (frameBytes > receiveBuffer.capacity()) {
+      ByteBuffer largerBuffer = loop.acquireBuffer(frameBytes).put(receiveBuffer.flip());
+      loop.releaseBuffer(receiveBuffer);
+      receiveBuffer = largerBuffer;
+      // TLS may hold decrypted bytes, for which the selector reports no event.
+      readFrame(channel);
+    } else if (frameBytes == receiveBuffer.position()) {
+      ByteBuffer frame = receiveBuffer.flip().position(Integer.BYTES);
+      receiveBuffer = null;
+      try {
+        dispatchResponse(new ByteBufferAccessor(frame));
+      } finally {
+        loop.releaseBuffer(frame);
+      }
+    }
+  }
+
+  private void dispatchResponse(ByteBufferAccessor reader) throws IOException {
+    var header = new ResponseHeaderData(reader, sentApiKey.responseHeaderVersion(sentVersion));
+    if (header.correlationId() != correlationId) {
+      throw new IllegalStateException(
+          "%s sent correlationId=%d, expected %d"
+              .formatted(address, header.correlationId(), correlationId));
+    }
+    ApiMessage response = sentApiKey.messageType.newResponse();
+    response.read(reader, sentVersion);
+    if (apiVersions == null) {
+      var versions = (ApiVersionsResponseData) response;
+      if (versions.errorCode() != 0) {
+        throw new IOException("ApiVersions failed: errorCode=" + versions.errorCode());
+      }
+      apiVersions = versions;
+      writeRequest(requireNonNull(request));
+    } else {
+      request = null;
+      responseHandler.accept(response);
+    }
+  }
+}

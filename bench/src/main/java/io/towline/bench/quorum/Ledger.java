@@ -1,0 +1,71 @@
+package io.towline.bench.quorum;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.apache.kafka.common.protocol.Errors;
+
+/** Matches acknowledged changes with committed records. Confined to the control loop. */
+final class Ledger {
+  final Map<String, Change> changesByKey = new HashMap<>();
+  final Map<String, Long> rejectionCounts = new TreeMap<>();
+  long acknowledgedCount;
+
+  private final Checks checks;
+  private final Set<Change> acknowledgedWithoutRecord = new HashSet<>();
+
+  Ledger(Checks checks) {
+    this.checks = checks;
+  }
+
+  void recordResponse(Change change, short errorCode) {
+    change.responseNanos = System.nanoTime();
+    if (errorCode == 0) {
+      change.acknowledged = true;
+      acknowledgedCount++;
+      if (change.batch == null) {
+        acknowledgedWithoutRecord.add(change);
+      }
+    } else {
+      change.rejected = true;
+      String suffix = change.attemptCount > 1 ? "_on_retry" : "";
+      rejectionCounts.merge(Errors.forCode(errorCode).name() + suffix, 1L, Long::sum);
+    }
+    releasePartitionIfSettled(change);
+    change.responseListener.accept(change);
+  }
+
+  void recordCommit(Change change, Batch batch) {
+    // A retried configuration change may commit once for each attempt.
+    int maxLogCount = change.kind == Change.Kind.CONFIG ? change.attemptCount : 1;
+    if (++change.logCount > maxLogCount) {
+      checks.reportViolation(
+          "%s is in the log %d times after %d attempts"
+              .formatted(change, change.logCount, change.attemptCount));
+    }
+    if (change.batch == null) {
+      change.batch = batch;
+      acknowledgedWithoutRecord.remove(change);
+      releasePartitionIfSettled(change);
+      change.logListener.accept(change);
+    }
+  }
+
+  /** Call this only when the view has applied the leader's whole committed log. */
+  void checkAcknowledgedChanges() {
+    for (Change change : acknowledgedWithoutRecord) {
+      checks.reportViolation(
+          "%s was acknowledged but is not in the committed log".formatted(change));
+    }
+  }
+
+  private static void releasePartitionIfSettled(Change change) {
+    if (change.isSettled()
+        && change.partition != null
+        && change.partition.pendingChange == change) {
+      change.partition.pendingChange = null;
+    }
+  }
+}

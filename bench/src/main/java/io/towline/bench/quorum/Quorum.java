@@ -1,0 +1,237 @@
+package io.towline.bench.quorum;
+
+import static java.util.Objects.requireNonNull;
+
+import io.towline.bench.harness.ProcessUsage;
+import io.towline.testkit.Distribution;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import javax.net.ssl.SSLContext;
+import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
+
+/** The nodes' addresses and, unless attached to a running quorum, their processes. */
+final class Quorum {
+  /** The node of {@link RealBrokerPhase}. Voters have lower ids. */
+  static final int REAL_BROKER_ID = 49;
+
+  final boolean attached;
+
+  private final Workload workload;
+  private final NodeFiles files;
+  private final Map<Integer, InetSocketAddress> voterAddresses = new TreeMap<>();
+  private final @Nullable SSLContext tlsContext;
+  private final Map<Integer, Process> servers = new TreeMap<>();
+  private final List<Process> startedProcesses = new ArrayList<>();
+  private final List<Path> dataDirectories = new ArrayList<>();
+  private boolean closed;
+
+  Quorum(Workload workload, Path outputDirectory) throws IOException {
+    this.workload = workload;
+    files = new NodeFiles(workload, outputDirectory);
+    for (String voter : workload.getList("attach.voters")) {
+      var matcher = Pattern.compile("(\\d+)@(.+):(\\d+)").matcher(voter);
+      if (!matcher.matches()) {
+        throw new IllegalArgumentException(
+            "attach.voters entry '" + voter + "' is not ID@HOST:PORT");
+      }
+      voterAddresses.put(
+          Integer.parseInt(matcher.group(1)),
+          new InetSocketAddress(
+              InetAddress.getAllByName(matcher.group(2))[0], Integer.parseInt(matcher.group(3))));
+    }
+    attached = !voterAddresses.isEmpty();
+    for (int id = 1; !attached && id <= workload.getInt("voter.count"); id++) {
+      voterAddresses.put(id, files.getListenerAddress(id));
+    }
+    tlsContext = workload.getBoolean("tls") ? files.getKeyStore().generate() : null;
+  }
+
+  Set<Integer> getVoterIds() {
+    return voterAddresses.keySet();
+  }
+
+  Connection createConnection(EventLoop loop, int id) {
+    return new Connection(
+        loop, voterAddresses.getOrDefault(id, files.getListenerAddress(id)), tlsContext);
+  }
+
+  void formatAndStart() throws IOException {
+    if (attached) {
+      return;
+    }
+    Runtime.getRuntime().addShutdownHook(new Thread(this::close));
+    formatNodes(getVoterIds());
+    long roundTripNanos = workload.getInt("voter.round.trip.ms") * 1_000_000L;
+    for (int id : getVoterIds()) {
+      if (roundTripNanos > 0) {
+        DelayProxy.startProxy(
+            files.getAdvertisedAddress(id), files.getListenerAddress(id), roundTripNanos / 2);
+      }
+      startNode(id);
+    }
+  }
+
+  void formatNodes(Collection<Integer> ids) {
+    var formatters = new TreeMap<Integer, Process>();
+    for (int id : ids) {
+      requireFreePort(files.getListenerAddress(id));
+      createFiles(id);
+      formatters.put(id, launchCommand(id, "format.command", Map.of()));
+    }
+    formatters.forEach((id, process) -> {
+      if (process.onExit().join().exitValue() != 0) {
+        throw new IllegalStateException("format.command failed; see " + files.getPath(id, ".log"));
+      }
+    });
+  }
+
+  synchronized void startNode(int id) {
+    servers.put(
+        id,
+        launchCommand(id, "server.command", workload.getSection(workload.getSystem(id) + ".env.")));
+  }
+
+  /** Sends KILL or TERM, and returns the process so that the caller can wait for its exit. */
+  synchronized Process stopNode(int id, boolean forcibly) {
+    Process process = requireNonNull(servers.remove(id));
+    if (forcibly) {
+      process.destroyForcibly();
+    } else {
+      process.destroy();
+    }
+    return process;
+  }
+
+  /** Suspends a node for {@code failover.pause.ms}, and returns once it runs again. */
+  void pauseNode(int id) {
+    sendSignal(id, "STOP");
+    Simulation.sleepMillis(workload.getInt("failover.pause.ms"));
+    sendSignal(id, "CONT");
+  }
+
+  synchronized long getPid(int id) {
+    return requireNonNull(servers.get(id)).pid();
+  }
+
+  synchronized void requireNodesAlive() {
+    servers.forEach((id, process) -> {
+      if (!process.isAlive()) {
+        throw new IllegalStateException(
+            "Node %d exited with status %d; see %s"
+                .formatted(id, process.exitValue(), files.getPath(id, ".log")));
+      }
+    });
+  }
+
+  /** Returns user plus system time, or NaN when attached. */
+  double getCpuSeconds(int id) {
+    return attached ? Double.NaN : ProcessUsage.getCpuSeconds(getPid(id));
+  }
+
+  double getResidentMebibytes(int id) {
+    return ProcessUsage.getResidentBytes(getPid(id)) / 1048576.0;
+  }
+
+  private void sendSignal(int id, String signalName) {
+    try {
+      var process =
+          new ProcessBuilder("bash", "-c", "kill -" + signalName + " " + getPid(id))
+              .inheritIO()
+              .start();
+      if (process.onExit().join().exitValue() != 0) {
+        throw new IllegalStateException("Cannot send SIG" + signalName + " to node " + id);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private synchronized void close() {
+    closed = true;
+    for (Process process : startedProcesses) {
+      if (process.isAlive()) {
+        List<ProcessHandle> descendants = process.descendants().toList();
+        process.destroyForcibly();
+        descendants.forEach(ProcessHandle::destroyForcibly);
+      }
+    }
+    startedProcesses.forEach(process -> process.onExit().join());
+    for (Path directory : workload.getBoolean("keep.data") ? List.<Path>of() : dataDirectories) {
+      try {
+        Utils.delete(directory.toFile());
+      } catch (IOException e) {
+        System.err.println("Cannot delete " + directory + ": " + e);
+      }
+    }
+  }
+
+  /** Keeps the generator from sending requests to a server that it did not start. */
+  private static void requireFreePort(InetSocketAddress address) {
+    try (var socket = new ServerSocket()) {
+      socket.setReuseAddress(true);
+      socket.bind(address);
+    } catch (IOException e) {
+      throw new IllegalArgumentException(
+          "Port " + address.getPort() + " is in use; change base.port", e);
+    }
+  }
+
+  private synchronized void createFiles(int id) {
+    Path dataDirectory = files.getPath(id, "-data");
+    if (Files.exists(dataDirectory)) {
+      throw new IllegalArgumentException(dataDirectory + " exists; use another output directory");
+    }
+    try {
+      dataDirectories.add(Files.createDirectory(dataDirectory));
+      files.writeConfig(id);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private synchronized Process launchCommand(
+      int id, String templateName, Map<String, String> environment) {
+    if (closed) {
+      throw new IllegalStateException("Cannot start node " + id + " during shutdown");
+    }
+    String command =
+        workload
+            .getString(workload.getSystem(id) + "." + templateName)
+            .replace("{root}", quotePath(Distribution.getRepositoryRoot()))
+            .replace("{config}", quotePath(files.getPath(id, ".properties")))
+            .replace("{cluster_id}", workload.getString("cluster.id"));
+    String cpus = workload.getString("server.cpus");
+    var builder =
+        new ProcessBuilder(
+                "bash",
+                "-c",
+                "exec " + (cpus.isEmpty() ? "" : "taskset -c " + cpus + " ") + command)
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(files.getPath(id, ".log").toFile()));
+    builder.environment().putAll(environment);
+    try {
+      Process process = builder.start();
+      startedProcesses.add(process);
+      return process;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static String quotePath(Path path) {
+    return "'" + path.toString().replace("'", "'\\''") + "'";
+  }
+}

@@ -1,0 +1,201 @@
+package io.towline.bench.quorum;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.common.message.DescribeQuorumResponseData;
+
+/** Wires the threads and simulated brokers together, and gives the phases their blocking waits. */
+final class Simulation {
+  static final int FIRST_BROKER_ID = 10_000;
+  private static final int POLL_INTERVAL_MS = 5;
+
+  final Workload workload;
+  final Quorum quorum;
+  final Checks checks = new Checks();
+  final Ledger ledger = new Ledger(checks);
+  final ClusterView view = new ClusterView(checks, ledger);
+  final EventLoop controlLoop = new EventLoop("control", checks);
+  final EventLoop decoderLoop = new EventLoop("decoder", checks);
+  final List<EventLoop> observerLoops = new ArrayList<>();
+  final List<EventLoop> requestLoops = new ArrayList<>();
+  final List<Broker> brokers = new ArrayList<>();
+  final SharedLog log;
+  final AdminClient admin;
+
+  /** The loaded topics and partitions, most popular first. */
+  final List<String> topicNames = new ArrayList<>();
+
+  final List<Partition> partitions = new ArrayList<>();
+
+  private final Random seedSource;
+  private final Random requestLoopSelector = new Random(0);
+
+  Simulation(Workload workload, Quorum quorum) {
+    this.workload = workload;
+    this.quorum = quorum;
+    seedSource = new Random(workload.getInt("seed"));
+    var decoder = new LogDecoder(checks, controlLoop, view);
+    log =
+        new SharedLog(
+            checks,
+            workload.getInt("observer.thread.count"),
+            batch -> decoderLoop.execute(() -> decoder.decodeBatch(batch)));
+    for (int index = 0; index < workload.getInt("request.thread.count"); index++) {
+      requestLoops.add(new EventLoop("request-" + index, checks));
+    }
+    admin = new AdminClient(this, () -> checks.getLatestLeader().id());
+    for (int index = 0; index < workload.getInt("observer.thread.count"); index++) {
+      observerLoops.add(new EventLoop("observer-" + index, checks));
+    }
+    for (int index = 0; index < workload.getInt("broker.count"); index++) {
+      brokers.add(
+          new Broker(
+              FIRST_BROKER_ID + index, observerLoops.get(index % observerLoops.size()), this));
+    }
+  }
+
+  static void sleepMillis(long durationMs) {
+    sleepUntil(System.nanoTime() + durationMs * 1_000_000);
+  }
+
+  static void sleepUntil(long deadlineNanos) {
+    for (long remaining; (remaining = deadlineNanos - System.nanoTime()) > 0; ) {
+      LockSupport.parkNanos(remaining);
+    }
+  }
+
+  Random createRandom() {
+    return new Random(seedSource.nextLong());
+  }
+
+  EventLoop selectRequestLoop() {
+    return requestLoops.get(requestLoopSelector.nextInt(requestLoops.size()));
+  }
+
+  List<EventLoop> getLoops() {
+    return Stream.of(List.of(controlLoop, decoderLoop), requestLoops, observerLoops)
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  Broker getBroker(int brokerId) {
+    return brokers.get(brokerId - FIRST_BROKER_ID);
+  }
+
+  /** Returns whether the broker may join an ISR or send AlterPartition. Control loop only. */
+  boolean isBrokerActive(int brokerId) {
+    return brokerId >= 0
+        && getBroker(brokerId).state == Broker.State.RUNNING
+        && view.unfencedBrokerIds.get(brokerId);
+  }
+
+  long getReceivedBytes() {
+    return getLoops().stream().mapToLong(loop -> loop.receivedBytes.sum()).sum();
+  }
+
+  /** Returns the CPU time of each loop, starting with the control loop. */
+  long[] getLoopCpuNanos() {
+    return getLoops().stream().mapToLong(EventLoop::getCpuNanos).toArray();
+  }
+
+  /**
+   * Returns the most CPU time that one loop has used since getLoopCpuNanos() returned the argument.
+   */
+  long getBusiestLoopCpuNanos(long[] startCpuNanos) {
+    long[] cpuNanos = getLoopCpuNanos();
+    return IntStream.range(0, cpuNanos.length)
+        .mapToLong(index -> cpuNanos[index] - startCpuNanos[index])
+        .max()
+        .orElseThrow();
+  }
+
+  void startBrokers() {
+    controlLoop.execute(() -> brokers.forEach(Broker::start));
+    waitUntilBrokersActive();
+  }
+
+  void waitUntilBrokersActive() {
+    waitUntil(
+        "all brokers are unfenced",
+        () -> brokers.stream().allMatch(broker -> isBrokerActive(broker.id)));
+  }
+
+  /**
+   * Polls {@code condition} on the control loop. Throws on a violation, a voter's exit or a
+   * timeout.
+   */
+  void waitUntil(String description, BooleanSupplier condition) {
+    int timeoutSeconds = workload.getInt("wait.timeout.s");
+    long deadlineNanos = System.nanoTime() + timeoutSeconds * 1_000_000_000L;
+    while (!controlLoop.call(condition::getAsBoolean)) {
+      quorum.requireNodesAlive();
+      if (!checks.getViolations().isEmpty()) {
+        throw new IllegalStateException("A check failed while waiting until " + description);
+      }
+      if (System.nanoTime() > deadlineNanos) {
+        throw new IllegalStateException(
+            "wait.timeout.s=%d expired while waiting until %s"
+                .formatted(timeoutSeconds, description));
+      }
+      sleepMillis(POLL_INTERVAL_MS);
+    }
+  }
+
+  <T> T waitForResult(String description, CompletableFuture<T> future) {
+    waitUntil(description, future::isDone);
+    return future.join();
+  }
+
+  DescribeQuorumResponseData.PartitionData describeQuorum() {
+    return waitForResult(
+        "the leader answers DescribeQuorum", controlLoop.call(admin::describeQuorum));
+  }
+
+  void waitUntilVisible(long offset) {
+    waitUntil(
+        "offset " + offset + " is visible on every broker",
+        () ->
+            view.appliedOffset >= offset
+                && brokers.stream()
+                    .allMatch(broker ->
+                        !broker.observer.measured || broker.observer.visibleOffset >= offset));
+  }
+
+  /** Returns the time at which {@code batch} became visible on the last broker. */
+  long waitForVisibleNanos(Batch batch) {
+    waitUntilVisible(batch.endOffset);
+    return batch.getLastVisibleNanos();
+  }
+
+  /** Waits until each change is rejected, or acknowledged and visible on every broker. */
+  void waitUntilSettled(List<Change> changes) {
+    var answeredCount = new int[1];
+    waitUntil(
+        "all changes are answered",
+        () -> {
+          while (answeredCount[0] < changes.size() && changes.get(answeredCount[0]).isAnswered()) {
+            answeredCount[0]++;
+          }
+          return answeredCount[0] == changes.size();
+        });
+    verifyLog();
+  }
+
+  /** Compares the acknowledgements with the leader's committed log. No request may be in flight. */
+  void verifyLog() {
+    waitUntilVisible(describeQuorum().highWatermark());
+    controlLoop.run(() -> {
+      ledger.checkAcknowledgedChanges();
+      log.checkContiguous();
+    });
+    if (!checks.getViolations().isEmpty()) {
+      throw new IllegalStateException("The committed log failed a check");
+    }
+  }
+}
