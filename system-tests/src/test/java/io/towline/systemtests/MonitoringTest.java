@@ -92,12 +92,7 @@ class MonitoringTest {
   // KAFKA-13137
   @Test
   void hasTheMBeansOfAStockControllerWithTheSameValues() throws Exception {
-    try (Cluster cluster =
-            new ClusterBuilder(directory)
-                .addControllers(1, Distribution.STOCK_4_4)
-                .addControllers(2, Distribution.TOWLINE)
-                .addBrokers(1, Distribution.TOWLINE)
-                .start();
+    try (Cluster cluster = startMixedCluster();
         JMXConnector stockConnector = connect(cluster.getNode(1));
         JMXConnector towlineConnector = connect(cluster.getNode(2))) {
       cluster.getAdmin().createTopics(List.of(new NewTopic("shipments", 5, (short) 1))).all().get();
@@ -147,6 +142,22 @@ class MonitoringTest {
         }
       }
     }
+  }
+
+  /** Stock creates no MBean for a broker that registered before its metrics publisher started. */
+  private Cluster startMixedCluster() throws IOException {
+    return new ClusterBuilder(directory)
+        .addControllers(1, Distribution.STOCK_4_4)
+        .addControllers(2, Distribution.TOWLINE)
+        .addBrokers(1, Distribution.TOWLINE)
+        .start(cluster ->
+            cluster.waitUntil(
+                "stock's metrics publisher",
+                () ->
+                    cluster
+                        .getNode(1)
+                        .readLog()
+                        .contains("initializing ControllerMetadataMetricsPublisher")));
   }
 
   @SuppressWarnings("BanJNDI") // The address is that of a process which this test started.

@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Properties;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -40,7 +41,10 @@ class OperatorCommandsTest {
             .addFormatArguments("--add-scram", "SCRAM-SHA-256=[name=auditor,password=secret]")
             .start()) {
       cluster = started;
-      cluster.getAdmin().createTopics(List.of(new NewTopic("shipments", 4, (short) 3))).all().get();
+      // The cluster's default is 1 if a stock controller happens to be the first leader.
+      var topic =
+          new NewTopic("shipments", 4, (short) 3).configs(Map.of("min.insync.replicas", "2"));
+      cluster.getAdmin().createTopics(List.of(topic)).all().get();
       checkStatus();
       checkLogDump();
       checkPreflight();

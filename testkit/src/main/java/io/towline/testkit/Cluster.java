@@ -173,6 +173,18 @@ public final class Cluster implements AutoCloseable {
     ports.close();
   }
 
+  /** Waits until the quorum has committed a record. It needs no broker. */
+  void waitForFirstCommit() {
+    var properties = new HashMap<String, Object>(buildSecurityProperties(Security.NODE_USER));
+    properties.put("bootstrap.controllers", getBootstrapControllers());
+    var options = new DescribeMetadataQuorumOptions().timeoutMs(QUERY_TIMEOUT_MS);
+    try (Admin client = Admin.create(properties)) {
+      waitUntil(
+          "the first commit",
+          () -> client.describeMetadataQuorum(options).quorumInfo().get().highWatermark() > 0);
+    }
+  }
+
   private Set<Integer> listLiveBrokerIds() throws ExecutionException, InterruptedException {
     var options = new DescribeClusterOptions().timeoutMs(QUERY_TIMEOUT_MS);
     return admin.describeCluster(options).nodes().get().stream()

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -69,9 +70,19 @@ public final class ClusterBuilder {
 
   /** Formats and starts every node, and returns once every broker serves. */
   public Cluster start() throws IOException {
+    // A stock broker can hang if it fetches a first voter set that a later leader truncates.
+    boolean needsCommittedVoters =
+        dynamicQuorum && brokerDistributions.stream().anyMatch(Distribution::isStock);
+    return start(needsCommittedVoters ? Cluster::waitForFirstCommit : _ -> {});
+  }
+
+  /** Like {@link #start()}, but runs {@code beforeBrokers} after it has started the controllers. */
+  public Cluster start(Consumer<Cluster> beforeBrokers) throws IOException {
     Cluster cluster = format();
     try {
-      cluster.getNodes().forEach(Node::start);
+      cluster.getControllers().forEach(Node::start);
+      beforeBrokers.accept(cluster);
+      cluster.getBrokers().forEach(Node::start);
       cluster.waitUntilServing();
       return cluster;
     } catch (RuntimeException | AssertionError e) {

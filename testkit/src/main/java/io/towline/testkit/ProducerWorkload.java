@@ -8,10 +8,12 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -37,10 +39,7 @@ public final class ProducerWorkload extends Workload {
   private ProducerWorkload(Map<String, String> clientProperties, NewTopic topic) {
     super(INTERVAL);
     this.clientProperties = clientProperties;
-    partitions =
-        IntStream.range(0, topic.numPartitions())
-            .mapToObj(index -> new TopicPartition(topic.name(), index))
-            .toList();
+    partitions = listPartitions(topic);
     var properties = new HashMap<String, Object>(clientProperties);
     properties.put("acks", "all");
     properties.put("enable.idempotence", "true");
@@ -52,6 +51,13 @@ public final class ProducerWorkload extends Workload {
       throws ExecutionException, InterruptedException {
     try (Admin admin = Admin.create(Map.copyOf(clientProperties))) {
       admin.createTopics(List.of(topic)).all().get();
+      // A stock broker that refuses a first batch, because it does not lead yet, may accept the
+      // second.
+      Map<TopicPartition, OffsetSpec> queries =
+          listPartitions(topic).stream()
+              .collect(Collectors.toMap(partition -> partition, _ -> OffsetSpec.latest()));
+      Waits.retryUntilSuccess(
+          "the leaders of " + topic.name(), () -> admin.listOffsets(queries).all().get());
     }
     var workload = new ProducerWorkload(clientProperties, topic);
     workload.startSteps();
@@ -133,5 +139,11 @@ public final class ProducerWorkload extends Workload {
   @Override
   void closeClient() {
     producer.close(Duration.ZERO);
+  }
+
+  private static List<TopicPartition> listPartitions(NewTopic topic) {
+    return IntStream.range(0, topic.numPartitions())
+        .mapToObj(index -> new TopicPartition(topic.name(), index))
+        .toList();
   }
 }

@@ -167,7 +167,9 @@ final class SecuredClusterTest {
           "the permitted creation",
           () -> catchThrowable(() -> admin.createTopics(topic).all().get()) == null);
     }
-    assertThatThrownBy(() -> produce(application)).hasMessageContaining("uthoriz");
+    // The denial of the producer id may arrive before the send, which then wraps it.
+    assertThatThrownBy(() -> produce(application))
+        .hasStackTraceContaining("AuthorizationException");
     allow(cluster, AclOperation.WRITE);
     long offset = Waits.retryUntilSuccess("a permitted write", () -> produce(application));
     try (var consumer =
