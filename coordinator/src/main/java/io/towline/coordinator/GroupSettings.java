@@ -70,7 +70,7 @@ public final class GroupSettings {
           "offsets.topic.replication.factor",
           null,
           1,
-          "The replicas with which __consumer_offsets is created. Default: 3, or the number of registered brokers if that is lower.");
+          "The replicas with which __consumer_offsets is created. Default: one for each registered broker up to 3, and replicas are added as brokers join.");
   public static final Setting<Integer> TOPIC_SEGMENT_BYTES =
       Setting.defineInt(
           "offsets.topic.segment.bytes",

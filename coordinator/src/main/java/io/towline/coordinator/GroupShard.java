@@ -187,7 +187,6 @@ public final class GroupShard {
         requireGroup(groupId)
             .findSubscribedTopics()
             .orElseThrow(() -> new ApiException(ErrorCode.NON_EMPTY_GROUP));
-    context.requireCommit();
     return (topic, partition) -> {
       if (subscribed.contains(topic)) {
         return ErrorCode.GROUP_SUBSCRIBED_TO_TOPIC;
@@ -211,6 +210,7 @@ public final class GroupShard {
   }
 
   public List<ListGroupsResponse.Group> listGroups() {
+    context.requireCommit();
     return groups.values().stream().map(Group::describeBriefly).toList();
   }
 
@@ -257,8 +257,10 @@ public final class GroupShard {
     request.protocols().forEach(protocol -> ShardContext.checkLengths(protocol.name()));
   }
 
+  /** The group, or its absence, reaches the client only after a commit confirms the leadership. */
   private Group requireGroup(String groupId) {
     ShardContext.checkLengths(groupId);
+    context.requireCommit();
     Group group = groups.get(groupId);
     if (group == null) {
       throw new ApiException(

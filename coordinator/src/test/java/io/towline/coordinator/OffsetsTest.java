@@ -10,6 +10,7 @@ import io.towline.protocol.message.group.OffsetCommitRequest;
 import io.towline.protocol.metadata.RemoveTopicRecord;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -51,6 +52,24 @@ class OffsetsTest {
     harness.coordinator.handleResignation(0);
     harness.advance(0);
     assertThat(getError(fetch)).isEqualTo(ErrorCode.NOT_COORDINATOR);
+  }
+
+  @Test
+  void givesNoListingOrDescriptionFromADeposedLeader() {
+    List<Function<GroupShard, Object>> reads =
+        List.of(
+            GroupShard::listGroups,
+            shard -> shard.describeClassicGroup(CoordinatorHarness.GROUP),
+            shard -> shard.describeConsumerGroup(CoordinatorHarness.GROUP),
+            shard -> shard.describeClassicGroup("created-by-the-successor"));
+    for (Function<GroupShard, Object> read : reads) {
+      harness.failOver();
+      assertThat(harness.commit("", -1, 0, 7)).isCompleted();
+      harness.holdAppends();
+      var response = harness.run(read);
+      harness.releaseAppends(ErrorCode.NOT_LEADER_OR_FOLLOWER);
+      assertThat(getError(response)).isEqualTo(ErrorCode.NOT_COORDINATOR);
+    }
   }
 
   // KAFKA-17190

@@ -20,8 +20,19 @@ public record Cluster(
     IntTrie<Broker> brokers,
     IntTrie<RegisterControllerRecord> controllers,
     HashTrie<Uuid, Integer> directoryOwners) {
+  /** The replica count at which a partition stays writable after the loss of one broker. */
+  public static final int SAFE_REPLICATION_FACTOR = 3;
+
   static final Cluster EMPTY =
       new Cluster(IntTrie.createEmpty(), IntTrie.createEmpty(), HashTrie.createEmpty());
+
+  /**
+   * Returns 3, or the broker count if that is lower. Brokers that are shutting down count, so that
+   * a rolling restart refuses a topic instead of weakening it.
+   */
+  public int getSafeReplicationFactor() {
+    return Math.clamp(brokers.size(), 1, SAFE_REPLICATION_FACTOR);
+  }
 
   Cluster replay(RegisterBrokerRecord record, long offset) {
     return replaceBroker(record.brokerId(), Broker.fromRecord(record, offset));

@@ -110,12 +110,12 @@ public final class NetworkSettings {
           1,
           "The number of unanswered requests at which a connection is no longer read.");
 
-  public static final Setting<Long> MAX_INCOMPLETE_BYTES =
+  public static final Setting<Long> REQUEST_MEMORY_BYTES =
       Setting.defineLong(
-          "towline.network.max.incomplete.request.bytes",
+          "towline.network.request.memory.bytes",
           null,
           1,
-          "The memory that partly received requests may hold together; a connection that needs more is closed. Default: a quarter of the heap.");
+          "The memory that partly received and unanswered requests may hold together. From half of it, connections are limited to one request at a time; a connection that needs more than all of it is closed. Default: a quarter of the heap.");
 
   private NetworkSettings() {}
 

@@ -147,6 +147,17 @@ class StockToolsTest {
   }
 
   @Test
+  void changesALogLevelWithConfigs() {
+    // The tool sends the request to the controller that --entity-name names.
+    String logger = "--entity-type broker-loggers --entity-name 1 ";
+    runOnControllers("configs", logger + "--alter --add-config io.towline.raft=DEBUG");
+    assertThat(runOnControllers("configs", logger + "--describe"))
+        .contains("io.towline.raft=DEBUG", "root=INFO");
+    runOnControllers("configs", logger + "--alter --delete-config io.towline.raft");
+    assertThat(runOnControllers("configs", logger + "--describe")).doesNotContain("=DEBUG");
+  }
+
+  @Test
   void addsListsAndRemovesWithAcls() {
     String acl = "--allow-principal User:auditor --operation Read --topic ledger";
     runOnBrokers("acls", "--add " + acl);

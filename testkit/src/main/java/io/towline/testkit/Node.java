@@ -141,6 +141,15 @@ public final class Node {
     }
   }
 
+  /** Waits for a process that is expected to exit by itself, and returns its output. */
+  public String waitForExit() {
+    try (ChildProcess exiting = getProcess()) {
+      exiting.waitForExit();
+      process = null;
+      return exiting.readOutput();
+    }
+  }
+
   public void pause() {
     getProcess().sendSignal("STOP");
   }

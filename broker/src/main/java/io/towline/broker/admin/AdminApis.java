@@ -46,6 +46,7 @@ public final class AdminApis implements AutoCloseable {
   private final RaftNode raft;
   private final Supplier<MetadataImage> images;
   private final Forwarder forwarder;
+  private final ReplicaExpander expander;
   private final TopicCreator topicCreator;
 
   private final BackgroundResponder background = new BackgroundResponder();
@@ -70,7 +71,8 @@ public final class AdminApis implements AutoCloseable {
             new ChannelPool(
                 () -> new ActiveControllerChannel(network, raft, Integer.toString(brokerId))),
             applier);
-    topicCreator = new TopicCreator(config, forwarder);
+    expander = new ReplicaExpander(config, images, forwarder);
+    topicCreator = new TopicCreator(config, forwarder, images, expander);
     raft.addLeaderListener(forwarder::refreshControllerVersions);
     forwarder.refreshControllerVersions();
   }
@@ -115,6 +117,7 @@ public final class AdminApis implements AutoCloseable {
 
   @Override
   public void close() {
+    expander.close();
     forwarder.close();
     background.close();
   }

@@ -14,6 +14,7 @@ import io.towline.protocol.message.data.ListOffsetsResponse;
 import io.towline.protocol.message.data.OffsetForLeaderEpochRequest;
 import io.towline.protocol.message.data.OffsetForLeaderEpochResponse;
 import io.towline.storage.EpochCache;
+import io.towline.storage.log.CorruptLogException;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.TimestampedOffset;
 import java.io.IOException;
@@ -71,12 +72,17 @@ public final class OffsetLookups {
           if (lookupCounts.getOrDefault(List.of(topic.name(), lookup.partitionIndex()), 0L) > 1) {
             throw new ApiException(ErrorCode.INVALID_REQUEST);
           }
-          found =
-              findOffset(
-                  replica.getLeaderView(lookup.currentLeaderEpoch()),
-                  lookup.timestamp(),
-                  version,
-                  request.replicaId() >= 0);
+          try {
+            found =
+                findOffset(
+                    replica.getLeaderView(lookup.currentLeaderEpoch()),
+                    lookup.timestamp(),
+                    version,
+                    request.replicaId() >= 0);
+          } catch (CorruptLogException e) {
+            replica.handleCorruption(e);
+            throw e;
+          }
         } catch (ApiException e) {
           error = e.error();
         } catch (IOException e) {

@@ -18,24 +18,19 @@ import io.towline.protocol.message.group.FindCoordinatorResponseBuilder;
 import io.towline.protocol.message.topic.CreateTopicsRequest;
 import io.towline.protocol.metadata.RegisteredEndpoint;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Serves FindCoordinator, and creates {@code __consumer_offsets} when a group first needs it. */
 final class CoordinatorLookup {
-  private static final Logger LOGGER = LoggerFactory.getLogger(CoordinatorLookup.class);
+
   private static final byte GROUP = 0;
   private static final byte TRANSACTION = 1;
   private static final int BATCHED_VERSION = 4;
-  private static final int SAFE_REPLICATION_FACTOR = 3;
 
   private final Config config;
   private final Supplier<MetadataImage> images;
   private final TopicCreator topicCreator;
-  private final AtomicBoolean hasWarned = new AtomicBoolean();
 
   CoordinatorLookup(Config config, Supplier<MetadataImage> images, TopicCreator topicCreator) {
     this.config = config;
@@ -103,14 +98,7 @@ final class CoordinatorLookup {
     int replicaCount =
         config
             .find(GroupSettings.TOPIC_REPLICATION_FACTOR)
-            .orElse(Math.min(SAFE_REPLICATION_FACTOR, image.getBrokers().size()));
-    if (replicaCount < SAFE_REPLICATION_FACTOR && !hasWarned.getAndSet(true)) {
-      LOGGER.warn(
-          "Creating {} with {} replicas. Reassign it to {} once the cluster has that many brokers.",
-          GroupCoordinator.TOPIC,
-          replicaCount,
-          SAFE_REPLICATION_FACTOR);
-    }
+            .orElse(image.cluster().getSafeReplicationFactor());
     topicCreator.createInternal(
         new CreateTopicsRequest.Topic(
             GroupCoordinator.TOPIC,

@@ -134,7 +134,7 @@ public final class CreateTopicsHandler
     validator.validateTopic(image, Map.of(), overrides);
     List<int[]> assignments =
         topic.assignments().isEmpty()
-            ? placeReplicas(topic, partitions)
+            ? placeReplicas(image, topic, partitions)
             : readAssignments(topic, partitions);
     account.charge(assignments.size());
 
@@ -184,7 +184,8 @@ public final class CreateTopicsHandler
     }
   }
 
-  private List<int[]> placeReplicas(CreateTopicsRequest.Topic topic, NewPartitions partitions) {
+  private List<int[]> placeReplicas(
+      MetadataView image, CreateTopicsRequest.Topic topic, NewPartitions partitions) {
     int factor = topic.replicationFactor();
     if (factor < 1 && factor != USE_DEFAULT) {
       throw new ApiException(
@@ -201,7 +202,7 @@ public final class CreateTopicsHandler
     return partitions.placeReplicas(
         countPartitions(topic),
         factor == USE_DEFAULT
-            ? defaultReplicationFactor.orElseGet(partitions::getSafeReplicationFactor)
+            ? defaultReplicationFactor.orElseGet(image.cluster()::getSafeReplicationFactor)
             : factor);
   }
 

@@ -16,7 +16,6 @@ import java.util.List;
 
 /** Chooses, checks and writes the partitions that one request adds. */
 final class NewPartitions {
-  private static final int SAFE_REPLICATION_FACTOR = 3;
 
   private final ChangeSet changes;
   private final MetadataView image;
@@ -42,14 +41,6 @@ final class NewPartitions {
           "The request adds %d partitions, but the limit is %d. Split it."
               .formatted(partitionCount, ChangeSet.MAX_ATOMIC_RECORD_COUNT));
     }
-  }
-
-  /**
-   * Returns 3, or the broker count if that is lower. Brokers that are shutting down count, so that
-   * a rolling restart refuses a topic instead of weakening it.
-   */
-  int getSafeReplicationFactor() {
-    return Math.clamp(image.cluster().brokers().size(), 1, SAFE_REPLICATION_FACTOR);
   }
 
   List<int[]> placeReplicas(int partitionCount, int replicationFactor) {

@@ -50,7 +50,9 @@ final class Call<R extends Response> {
   void write(WireWriter writer, short version, int correlationId, String clientId) {
     this.version = version;
     this.correlationId = correlationId;
-    api.writeRequest(writer, version, correlationId, clientId, request);
+    // Stock sends its SASL requests without a client id.
+    boolean isSasl = api.key() == ApiKey.SASL_HANDSHAKE || api.key() == ApiKey.SASL_AUTHENTICATE;
+    api.writeRequest(writer, version, correlationId, isSasl ? null : clientId, request);
   }
 
   /** Decodes the response, or throws {@link MalformedInputException}. */

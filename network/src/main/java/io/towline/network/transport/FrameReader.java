@@ -1,7 +1,6 @@
 package io.towline.network.transport;
 
 import io.netty.buffer.ByteBuf;
-import io.towline.network.NetworkSettings;
 import io.towline.protocol.MalformedInputException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -14,9 +13,6 @@ import org.jspecify.annotations.Nullable;
 final class FrameReader {
   private static final int GROWTH_FACTOR = 4;
   private static final byte[] EMPTY = {};
-
-  /** Frames up to this size bypass the budget, so that large ones cannot starve votes. */
-  private static final int UNBUDGETED_BYTES = 8192;
 
   private final MemoryBudget budget;
   private int prefixByteCount;
@@ -82,12 +78,8 @@ final class FrameReader {
 
   private void grow(int requiredBytes) {
     int capacity = (int) Math.min(frameSize, (long) GROWTH_FACTOR * requiredBytes);
-    if (requiredBytes < frameSize && capacity > UNBUDGETED_BYTES) {
-      if (!budget.tryReserve(capacity - reservedBytes)) {
-        throw new MalformedInputException(
-            "no memory for a frame of size=%d within %s"
-                .formatted(frameSize, NetworkSettings.MAX_INCOMPLETE_BYTES.name()));
-      }
+    if (requiredBytes < frameSize && capacity > MemoryBudget.EXEMPT_BYTES) {
+      budget.reserve(capacity - reservedBytes);
       reservedBytes = capacity;
     }
     frame = Arrays.copyOf(frame, capacity);

@@ -4,12 +4,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.DefaultFileRegion;
-import io.netty.handler.stream.ChunkedNioFile;
 import io.netty.util.concurrent.FastThreadLocal;
 import io.towline.protocol.Records;
 import io.towline.protocol.WireWriter;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 
@@ -20,7 +17,6 @@ import java.util.List;
 @SuppressWarnings("FutureReturnValueIgnored") // A void promise reports to exceptionCaught.
 final class FrameWriter {
   private static final int SCRATCH_BYTES = 64 << 10;
-  private static final int TLS_CHUNK_BYTES = 64 << 10;
 
   private static final FastThreadLocal<WireWriter> SCRATCH =
       new FastThreadLocal<>() {
@@ -119,15 +115,7 @@ final class FrameWriter {
         protected void deallocate() {}
       };
     }
-    try {
-      return new ChunkedNioFile(
-          file.channel(), file.position(), file.sizeBytes(), TLS_CHUNK_BYTES) {
-        @Override
-        public void close() {}
-      };
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return new FileChunks(channel, file);
   }
 
   private void write(Object message) {

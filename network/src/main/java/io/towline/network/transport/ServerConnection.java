@@ -55,6 +55,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
   private final Listener listener;
   private final FrameReader input;
   private final FrameWriter output;
+  private final MemoryBudget.Account memory;
   private final ConnectionIdentity identity;
   private final ArrayDeque<ByteBuffer> waitingFrames = new ArrayDeque<>(2);
   private final ArrayDeque<DirectExchange<?, ?>> unanswered = new ArrayDeque<>(2);
@@ -76,6 +77,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
     this.channel = channel;
     this.listener = listener;
     input = new FrameReader(listener.options().requestBudget());
+    memory = listener.options().requestBudget().openAccount();
     output = new FrameWriter(channel, listener.security().tls() != null);
     identity = new ConnectionIdentity(this, channel.remoteAddress().getAddress(), listener);
   }
@@ -123,6 +125,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
       while (bytes.isReadable() && isOpen()) {
         ByteBuffer frame = input.readFrame(bytes, identity.getMaxFrameBytes());
         if (frame != null) {
+          memory.add(frame.limit());
           waitingFrames.add(frame);
           dispatchWaiting();
         }
@@ -227,6 +230,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
         }
         unanswered.removeFirst();
         unansweredBytes -= exchange.frame().limit();
+        memory.subtract(exchange.frame().limit());
         needsFlush = true;
       }
     } catch (RuntimeException e) {
@@ -271,7 +275,10 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
     isDispatching = true;
     try {
       while (!waitingFrames.isEmpty() && canDispatch(waitingFrames.getFirst())) {
-        dispatch(waitingFrames.removeFirst());
+        ByteBuffer frame = waitingFrames.removeFirst();
+        if (!dispatch(frame)) {
+          memory.subtract(frame.limit());
+        }
       }
     } catch (RuntimeException e) {
       fail(e);
@@ -293,12 +300,14 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
             && frame.getShort(0) == ApiKey.PRODUCE.id()
             && unanswered.getLast().api() == ApiKey.PRODUCE
             && unanswered.size() < listener.options().maxPipelinedRequests()
-            && unansweredBytes < MAX_PIPELINED_BYTES);
+            && unansweredBytes < MAX_PIPELINED_BYTES
+            && !listener.options().requestBudget().isHalfUsed());
   }
 
-  private void dispatch(ByteBuffer frame) {
+  /** Returns whether {@code frame} went to a handler, which holds it until the response. */
+  private boolean dispatch(ByteBuffer frame) {
     if (identity.consumeUnframedToken(frame)) {
-      return;
+      return false;
     }
     WireReader reader = ReceivedRequest.createReader(frame);
     RequestHeader header = RequestHeader.read(reader);
@@ -307,19 +316,17 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
       throw new MalformedInputException(
           "apiKey=%d is not served on this listener".formatted(header.apiKey()));
     }
-    if (identity.admit(route.api().key())) {
-      dispatch(route, header, reader, frame);
-    }
+    return identity.admit(route.api().key()) && dispatch(route, header, reader, frame);
   }
 
-  private <Q extends Request<R>, R extends Response> void dispatch(
+  private <Q extends Request<R>, R extends Response> boolean dispatch(
       Route<Q, R> route, RequestHeader header, WireReader reader, ByteBuffer frame) {
     Api<Q, R> api = route.api();
     if (api.key() == ApiKey.API_VERSIONS
         && !api.requestCodec().supportsVersion(header.apiVersion())) {
       writeFrame(
           writer -> VersionNegotiation.writeUnsupportedVersion(writer, header.correlationId()));
-      return;
+      return false;
     }
     Q request = api.requestCodec().read(reader, header.apiVersion());
     var exchange = new DirectExchange<>(this, api, header, request, frame);
@@ -327,6 +334,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
     unansweredBytes += frame.limit();
     route.requestCount().increment();
     route.handler().accept(exchange);
+    return true;
   }
 
   private void requestFlush() {
@@ -425,6 +433,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
       timer.cancel(false);
     }
     input.reset();
+    memory.close();
     waitingFrames.clear();
     while (!unanswered.isEmpty()) {
       DirectExchange<?, ?> exchange = unanswered.removeFirst();

@@ -37,7 +37,7 @@ record SocketOptions(
         config.get(NetworkSettings.RECEIVE_BUFFER_BYTES),
         new MemoryBudget(
             config
-                .find(NetworkSettings.MAX_INCOMPLETE_BYTES)
+                .find(NetworkSettings.REQUEST_MEMORY_BYTES)
                 .orElse(Runtime.getRuntime().maxMemory() / 4)));
   }
 

@@ -23,17 +23,7 @@ final class FileTransfer {
     byte[] content = new byte[3 << 20];
     new Random(1).nextBytes(content);
     try (var file = FileChannel.open(Files.write(directory.resolve("segment"), content))) {
-      var partition =
-          new FetchResponseBuilder.Partition()
-              .setRecords(new Records.File(file, 7, content.length - 9))
-              .build();
-      var topic =
-          new FetchResponseBuilder.Topic().setPartitions(List.of(partition, partition)).build();
-      node.server.register(
-          FetchRequest.class,
-          exchange ->
-              exchange.sendResponse(
-                  new FetchResponseBuilder().setResponses(List.of(topic)).build()));
+      serve(node, new Records.File(file, 7, content.length - 9));
       FetchResponse response =
           node.start()
               .createSender()
@@ -46,5 +36,16 @@ final class FileTransfer {
                   .isEqualTo(ByteBuffer.wrap(content, 7, content.length - 9)));
       assertThat(file.isOpen()).isTrue();
     }
+  }
+
+  /** Answers each Fetch with two partitions that both hold {@code region}. */
+  static void serve(TestNode node, Records.File region) {
+    var partition = new FetchResponseBuilder.Partition().setRecords(region).build();
+    var topic =
+        new FetchResponseBuilder.Topic().setPartitions(List.of(partition, partition)).build();
+    node.server.register(
+        FetchRequest.class,
+        exchange ->
+            exchange.sendResponse(new FetchResponseBuilder().setResponses(List.of(topic)).build()));
   }
 }

@@ -1,6 +1,7 @@
 package io.towline.network.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
@@ -48,8 +49,8 @@ final class FrameReaderTest {
         .isNull();
     assertThatThrownBy(() -> reader.readFrame(Unpooled.buffer().writeZero(50_000), MAX_BYTES))
         .isInstanceOf(MalformedInputException.class)
-        .hasMessageContaining("towline.network.max.incomplete.request.bytes");
+        .hasMessageContaining("towline.network.request.memory.bytes");
     reader.reset();
-    assertThat(budget.tryReserve(100_000)).isTrue();
+    assertThatCode(() -> budget.reserve(100_000)).doesNotThrowAnyException();
   }
 }

@@ -88,6 +88,30 @@ final class ServerTest {
     }
   }
 
+  @Test
+  void boundsTheUnansweredRequestsOfAllConnectionsTogether() throws Exception {
+    ProduceRequest large =
+        new ProduceRequestBuilder().setTransactionalId("x".repeat(30_000)).build();
+    try (var node = new TestNode(Map.of("towline.network.request.memory.bytes", "40000"))) {
+      var produces = node.collect(ProduceRequest.class);
+      try (var first = new RawClient(node.start().port);
+          var second = new RawClient(node.port);
+          var small = new RawClient(node.port)) {
+        first.write(RawClient.encode(large, 9, 1), RawClient.encode(PRODUCE, 9, 2));
+        var unanswered = produces.take();
+        second.write(RawClient.encode(large, 9, 3));
+        assertThat(second.isClosedByServer()).isTrue();
+        assertThat(small.send(DESCRIBE, 0).errorCode()).isZero();
+        assertThat(produces).as("pipelined above half of the budget").isEmpty();
+
+        unanswered.sendResponse(PRODUCED);
+        assertThat(produces.take().correlationId()).isEqualTo(2);
+        small.write(RawClient.encode(large, 9, 4));
+        assertThat(produces.take().correlationId()).isEqualTo(4);
+      }
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

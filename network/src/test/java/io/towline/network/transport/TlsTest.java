@@ -11,10 +11,13 @@ import io.towline.config.ConfigException;
 import io.towline.network.ConnectionException.Reason;
 import io.towline.network.RequestSender;
 import io.towline.protocol.ApiKey;
+import io.towline.protocol.Records;
 import io.towline.protocol.message.client.MetadataRequest;
 import io.towline.protocol.message.client.MetadataRequestBuilder;
 import io.towline.protocol.message.client.MetadataResponseBuilder;
+import io.towline.protocol.message.fetch.FetchRequestBuilder;
 import java.io.OutputStream;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
@@ -54,6 +57,21 @@ final class TlsTest {
   void sendsFileRegionsThroughTls() throws Exception {
     try (var node = new TestNode(createConfig("PEM", issue("node", TestNode.HOST)))) {
       FileTransfer.verify(node, directory);
+    }
+  }
+
+  @Test
+  void closesOnlyTheConnectionWhoseFileRegionCannotBeRead() throws Exception {
+    try (var node = new TestNode(createConfig("PEM", issue("node", TestNode.HOST)));
+        var file = FileChannel.open(Files.write(directory.resolve("short"), new byte[300_000]))) {
+      FileTransfer.serve(node, new Records.File(file, 0, 400_000));
+      RequestSender sender = node.start().createSender();
+      assertThat(
+              TestNode.getFailure(
+                      sender.send(new FetchRequestBuilder().build(), TestNode.TIMEOUT_MS))
+                  .reason())
+          .isEqualTo(Reason.RESET);
+      assertThat(TestNode.getPrincipal(node.createSender())).startsWith("User:CN=node");
     }
   }
 

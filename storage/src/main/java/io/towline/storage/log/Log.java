@@ -408,6 +408,8 @@ public sealed class Log implements Closeable permits PartitionLog {
     Boundary floor;
     int limit;
     long truncationCount;
+    long segmentEndOffset;
+    EpochCache expectedEpochs;
     synchronized (this) {
       ByteBuffer cached = readCached(offset, maxOffset, maxBytes, minOneBatch);
       if (cached != null) {
@@ -417,11 +419,14 @@ public sealed class Log implements Closeable permits PartitionLog {
       floor = segment.findFloor(offset);
       limit = segment.writtenBytes;
       truncationCount = segments.truncationCount;
+      segmentEndOffset = segment.endOffset;
+      expectedEpochs = getEpochs();
     }
     try (FileCache.Lease lease = files.openForRead(segment.path)) {
       var scanner = new SegmentScanner(lease.file, segment.path, floor, limit, SEEK_WINDOW_BYTES);
       scanner.seek(offset);
-      ByteBuffer batches = scanner.read(maxOffset, maxBytes, minOneBatch);
+      ByteBuffer batches =
+          scanner.read(maxOffset, maxBytes, minOneBatch, expectedEpochs, segmentEndOffset);
       synchronized (this) {
         if (truncationCount == segments.truncationCount) {
           segment.addReadHint(scanner.getBoundary());

@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,7 @@ final class LogLoader {
   /** The offset from which the loaded batches cannot be trusted. */
   long suspectOffset = Long.MAX_VALUE;
 
+  private final TreeSet<Long> baseOffsets = new TreeSet<>();
   private final Disk disk;
   private final Path directory;
   private final boolean isPartitionLog;
@@ -76,6 +78,7 @@ final class LogLoader {
         obsoleteFiles.add(path);
       }
     }
+    candidates.forEach(segment -> baseOffsets.add(segment.baseOffset));
     var rejected = new ArrayList<Path>();
     for (Segment segment : candidates) {
       if (canFollow(segment)) {
@@ -143,6 +146,7 @@ final class LogLoader {
       long baseOffset = Batches.getBaseOffset(batch, 0);
       if (!Batches.hasValidChecksum(batch, 0)
           || (!isPartitionLog && baseOffset != segment.endOffset)
+          || !scanner.hasValidOffsets(endOffset -> isValidEnd(segment, endOffset))
           || !assignEpoch(segment, Batches.getEpoch(batch, 0), baseOffset)) {
         return;
       }
@@ -153,6 +157,14 @@ final class LogLoader {
       segment.addBatch(batch, 0);
       scanner.advance();
     }
+  }
+
+  /**
+   * Only a segment that compaction has merged extends past the next, and then up to a later one.
+   */
+  private boolean isValidEnd(Segment segment, long endOffset) {
+    Long nextBaseOffset = baseOffsets.higher(segment.baseOffset);
+    return nextBaseOffset == null || endOffset <= nextBaseOffset || baseOffsets.contains(endOffset);
   }
 
   private boolean assignEpoch(Segment segment, int epoch, long offset) {

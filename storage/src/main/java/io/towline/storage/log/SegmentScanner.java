@@ -1,9 +1,11 @@
 package io.towline.storage.log;
 
+import io.towline.storage.EpochCache;
 import io.towline.storage.disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.function.LongPredicate;
 
 /** A cursor over the batches in a segment file, which reads ahead through a window. */
 final class SegmentScanner {
@@ -43,6 +45,24 @@ final class SegmentScanner {
     return peek(Batches.getSize(window, position - windowPosition));
   }
 
+  /**
+   * Checks the base offset of the batch at the cursor, which its checksum does not cover. A gap
+   * before the batch is the result of compaction only if the batch does not overlap the next one.
+   *
+   * @param isValidEnd checks the end offset of a batch that no other follows in this file
+   */
+  boolean hasValidOffsets(LongPredicate isValidEnd) throws IOException {
+    if (Batches.getBaseOffset(peek(Batches.HEADER_BYTES), 0) == offset) {
+      return true;
+    }
+    int sizeBytes = Batches.getSize(window, position - windowPosition);
+    ByteBuffer bytes = peek(sizeBytes + Batches.HEADER_BYTES);
+    long endOffset = Batches.getEndOffset(bytes, 0);
+    return Batches.hasHeader(bytes, sizeBytes, limit - position - sizeBytes)
+        ? endOffset <= Batches.getBaseOffset(bytes, sizeBytes)
+        : isValidEnd.test(endOffset);
+  }
+
   /** Moves past the batch at the cursor. Call {@link #hasHeader} first. */
   void advance() {
     offset = Batches.getEndOffset(window, position - windowPosition);
@@ -67,14 +87,24 @@ final class SegmentScanner {
   /**
    * Reads as {@link Log#read} does from the batch that {@link #seek} found, and moves past them.
    */
-  ByteBuffer read(long maxOffset, int maxBytes, boolean minOneBatch) throws IOException {
+  ByteBuffer read(
+      long maxOffset, int maxBytes, boolean minOneBatch, EpochCache epochs, long segmentEndOffset)
+      throws IOException {
+    LongPredicate isValidEnd = endOffset -> endOffset <= segmentEndOffset;
+    // A base offset that was raised past maxOffset would otherwise give empty results forever.
+    if (!hasValidOffsets(isValidEnd)) {
+      throw createCorruptionError();
+    }
     int firstSize = Batches.getSize(window, position - windowPosition);
     ByteBuffer bytes = peek(minOneBatch ? Math.max(maxBytes, firstSize) : Math.max(maxBytes, 0));
     int end = Batches.skipBatches(bytes, 0, maxOffset, Integer.MAX_VALUE);
     int index = 0;
     while (index < end
         && Batches.getBaseOffset(bytes, index) >= offset
-        && Batches.hasValidChecksum(bytes, index)) {
+        && Batches.hasValidChecksum(bytes, index)
+        && hasValidOffsets(isValidEnd)
+        && Batches.getEpoch(bytes, index)
+            == epochs.getEpochAt(Batches.getEndOffset(bytes, index) - 1)) {
       index += Batches.getSize(bytes, index);
       advance();
     }

@@ -38,7 +38,7 @@ class RecoveryFuzzTest {
   }
 
   @MethodSource("createSeedInputs")
-  @FuzzTest
+  @FuzzTest(maxDuration = "1m")
   void recoversAPrefixOfADamagedLog(byte[] edits) throws IOException {
     Path directory = Files.createTempDirectory(parent, "log");
     List<String> written;
@@ -56,7 +56,7 @@ class RecoveryFuzzTest {
   }
 
   @MethodSource("createSeedInputs")
-  @FuzzTest
+  @FuzzTest(maxDuration = "1m")
   void recoversADamagedStoreOrReportsTheLoss(byte[] edits) throws IOException {
     Path root = Files.createTempDirectory(parent, "store");
     List<String> written;

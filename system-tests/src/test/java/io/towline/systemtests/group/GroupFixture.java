@@ -22,6 +22,7 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.GroupState;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
@@ -87,6 +88,16 @@ record GroupFixture(Cluster cluster, String name) {
 
   ConsumerGroupDescription describeGroup() throws Exception {
     return cluster.getAdmin().describeConsumerGroups(List.of(name)).all().get().get(name);
+  }
+
+  List<TopicPartitionInfo> describePartitions(String topic) throws Exception {
+    return cluster
+        .getAdmin()
+        .describeTopics(List.of(topic))
+        .allTopicNames()
+        .get()
+        .get(topic)
+        .partitions();
   }
 
   Node findCoordinator() throws Exception {

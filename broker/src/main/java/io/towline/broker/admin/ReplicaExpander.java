@@ -1,0 +1,197 @@
+package io.towline.broker.admin;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.towline.config.Config;
+import io.towline.config.NodeSettings;
+import io.towline.coordinator.GroupCoordinator;
+import io.towline.coordinator.GroupSettings;
+import io.towline.metadata.Broker;
+import io.towline.metadata.Cluster;
+import io.towline.metadata.MetadataImage;
+import io.towline.metadata.Partition;
+import io.towline.metadata.Topic;
+import io.towline.network.Futures;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Uuid;
+import io.towline.protocol.message.topic.AlterPartitionReassignmentsRequest;
+import io.towline.protocol.message.topic.AlterPartitionReassignmentsResponse;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reassigns automatically created topics to the safe replication factor once the cluster has the
+ * brokers for it. They have fewer replicas if a client arrived before the other brokers registered.
+ * A factor that the operator has configured is left alone. Thread-safe.
+ */
+final class ReplicaExpander implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaExpander.class);
+  private static final int CHECK_INTERVAL_SECONDS = 1;
+  private static final int RETRY_DELAY_SECONDS = 60;
+  private static final int TIMEOUT_MS = 30_000;
+  private static final int MAX_TOPIC_COUNT = 10_000;
+  private static final int MAX_PARTITIONS_PER_REQUEST = 1_000;
+
+  private final int brokerId;
+  private final boolean expandsOffsetsTopic;
+  private final Supplier<MetadataImage> images;
+  private final Forwarder forwarder;
+
+  /** The topics that this process has created for clients with too few replicas. */
+  private final Set<Uuid> topicIds = ConcurrentHashMap.newKeySet();
+
+  private final ScheduledExecutorService timer =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("replica-expander").daemon().factory());
+
+  ReplicaExpander(Config config, Supplier<MetadataImage> images, Forwarder forwarder) {
+    this.images = images;
+    this.forwarder = forwarder;
+    brokerId = config.get(NodeSettings.NODE_ID);
+    expandsOffsetsTopic = !config.isSet(GroupSettings.TOPIC_REPLICATION_FACTOR);
+    scheduleCheck(CHECK_INTERVAL_SECONDS);
+  }
+
+  /** Watches a new topic whose {@code replicationFactor} was limited by the broker count. */
+  void addTopic(Uuid topicId, int replicationFactor) {
+    if (replicationFactor < Cluster.SAFE_REPLICATION_FACTOR && topicIds.size() < MAX_TOPIC_COUNT) {
+      topicIds.add(topicId);
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    timer.shutdownNow();
+  }
+
+  private synchronized void scheduleCheck(int delaySeconds) {
+    if (!timer.isShutdown()) {
+      var _ = timer.schedule(() -> Futures.runOrHalt(this::expandTopics), delaySeconds, SECONDS);
+    }
+  }
+
+  private void expandTopics() {
+    MetadataImage image = images.get();
+    List<Broker> brokers = image.getBrokers().stream().filter(Broker::isActive).toList();
+    var changes = new ArrayList<AlterPartitionReassignmentsRequest.Topic>();
+    int remainingCount = MAX_PARTITIONS_PER_REQUEST;
+    for (Topic topic : listWatchedTopics(image)) {
+      List<AlterPartitionReassignmentsRequest.Partition> targets =
+          IntStream.range(0, topic.partitionCount())
+              .filter(index -> canExpand(topic.requirePartition(index), brokers))
+              .limit(remainingCount)
+              .mapToObj(index -> chooseReplicas(topic, index, brokers))
+              .toList();
+      if (!targets.isEmpty()) {
+        LOG.info(
+            "Adding replicas to {} partitions of {}, which was created with fewer than {}",
+            targets.size(),
+            topic.name(),
+            Cluster.SAFE_REPLICATION_FACTOR);
+        changes.add(new AlterPartitionReassignmentsRequest.Topic(topic.name(), targets));
+        remainingCount -= targets.size();
+      }
+    }
+    if (changes.isEmpty()) {
+      scheduleCheck(CHECK_INTERVAL_SECONDS);
+      return;
+    }
+    Futures.handleResult(
+        forwarder.sendAsBroker(
+            new AlterPartitionReassignmentsRequest(TIMEOUT_MS, true, changes),
+            response -> response.errorCode() == ErrorCode.NOT_CONTROLLER.code()),
+        (response, failure) -> {
+          Optional<String> problem =
+              response == null ? Optional.of(String.valueOf(failure)) : findError(response);
+          problem.ifPresent(reason ->
+              LOG.warn("Cannot add replicas; retrying in {} s: {}", RETRY_DELAY_SECONDS, reason));
+          scheduleCheck(problem.isPresent() ? RETRY_DELAY_SECONDS : CHECK_INTERVAL_SECONDS);
+        });
+  }
+
+  private List<Topic> listWatchedTopics(MetadataImage image) {
+    var topics = new ArrayList<Topic>();
+    Topic offsets = image.getTopic(GroupCoordinator.TOPIC);
+    // One broker decides for the whole topic, whichever broker created it.
+    if (expandsOffsetsTopic
+        && offsets != null
+        && offsets.requirePartition(0).leader() == brokerId) {
+      topics.add(offsets);
+    }
+    for (Uuid topicId : List.copyOf(topicIds)) {
+      Topic topic = image.getTopic(topicId);
+      if (topic == null) {
+        // The creation may not have reached this broker's image yet.
+        continue;
+      }
+      if (topic.partitions().streamValues().anyMatch(ReplicaExpander::lacksReplicas)) {
+        topics.add(topic);
+      } else {
+        topicIds.remove(topicId);
+      }
+    }
+    return topics;
+  }
+
+  private static boolean lacksReplicas(Partition partition) {
+    return partition.replicas().length < Cluster.SAFE_REPLICATION_FACTOR;
+  }
+
+  private static boolean canExpand(Partition partition, List<Broker> brokers) {
+    return lacksReplicas(partition)
+        && partition.hasLeader()
+        && !partition.isReassigning()
+        && brokers.stream().anyMatch(broker -> !partition.hasReplica(broker.id()));
+  }
+
+  /** Keeps every replica, and adds brokers in turn by {@code index}, from unused racks first. */
+  private static AlterPartitionReassignmentsRequest.Partition chooseReplicas(
+      Topic topic, int index, List<Broker> brokers) {
+    Partition partition = topic.requirePartition(index);
+    var replicas = new ArrayList<>(IntStream.of(partition.replicas()).boxed().toList());
+    var candidates = new ArrayList<>(brokers);
+    candidates.removeIf(broker -> partition.hasReplica(broker.id()));
+    Collections.rotate(candidates, index);
+    while (replicas.size() < Cluster.SAFE_REPLICATION_FACTOR && !candidates.isEmpty()) {
+      List<Broker> assigned =
+          brokers.stream().filter(broker -> replicas.contains(broker.id())).toList();
+      Broker next =
+          candidates.stream()
+              .filter(candidate ->
+                  assigned.stream()
+                      .noneMatch(broker -> Objects.equals(broker.rack(), candidate.rack())))
+              .findFirst()
+              .orElse(candidates.getFirst());
+      candidates.remove(next);
+      replicas.add(next.id());
+    }
+    // Otherwise the first broker would remain the preferred leader of every partition.
+    Collections.rotate(replicas, index);
+    return new AlterPartitionReassignmentsRequest.Partition(
+        index, replicas.stream().mapToInt(Integer::intValue).toArray());
+  }
+
+  private static Optional<String> findError(AlterPartitionReassignmentsResponse response) {
+    return Stream.concat(
+            Stream.of(response.errorCode()),
+            response.responses().stream()
+                .flatMap(topic -> topic.partitions().stream())
+                .map(AlterPartitionReassignmentsResponse.Partition::errorCode))
+        .map(ErrorCode::forCode)
+        .filter(error -> error != ErrorCode.NONE)
+        .map(ErrorCode::toString)
+        .findFirst();
+  }
+}

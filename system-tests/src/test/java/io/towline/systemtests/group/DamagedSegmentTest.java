@@ -1,0 +1,71 @@
+package io.towline.systemtests.group;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.testkit.Cluster;
+import io.towline.testkit.Node;
+import io.towline.testkit.Waits;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import org.apache.kafka.common.ElectionType;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DamagedSegmentTest {
+  private static final String SEGMENT = "damaged-0/00000000000000000000.log";
+
+  @TempDir Path directory;
+
+  @Test
+  void servesEveryRecordAndRepairsALeaderWhoseIndexedSegmentIsDamaged() throws Exception {
+    try (Cluster cluster = GroupFixture.describeCluster(directory).start()) {
+      var group = GroupFixture.create(cluster, "damaged");
+      // Only a segment of some size gets an index file, which replaces the scan at start-up.
+      List<String> expected = group.sendValues("v".repeat(100_000));
+      Node leader = cluster.getNode(describePartition(group).leader().id());
+      leader.terminate();
+      Path segment = leader.getDataDirectory().resolve(SEGMENT);
+      byte[] original = Files.readAllBytes(segment);
+      byte[] damaged = original.clone();
+      damaged[damaged.length / 2] ^= 1;
+      Files.write(segment, damaged);
+      leader.start();
+      waitUntilInSync(group);
+      cluster.waitUntil(
+          "the leadership of " + leader,
+          () -> {
+            cluster
+                .getAdmin()
+                .electLeaders(ElectionType.PREFERRED, Set.of(new TopicPartition(group.name(), 0)))
+                .partitions()
+                .get();
+            return describePartition(group).leader().id() == leader.getId();
+          });
+
+      try (var consumer = PollingConsumer.start(group)) {
+        Waits.waitUntil("every record", () -> consumer.values.containsAll(expected));
+        assertThat(expected.containsAll(consumer.values)).isTrue();
+      }
+      // The broker has no other directory, so it exits for its supervisor to restart it.
+      assertThat(leader.waitForExit()).contains("has an invalid batch");
+      leader.start();
+      cluster.waitUntil("the repair", () -> Arrays.equals(Files.readAllBytes(segment), original));
+      waitUntilInSync(group);
+    }
+  }
+
+  private static void waitUntilInSync(GroupFixture group) {
+    group
+        .cluster()
+        .waitUntil("three in-sync replicas", () -> describePartition(group).isr().size() == 3);
+  }
+
+  private static TopicPartitionInfo describePartition(GroupFixture group) throws Exception {
+    return group.describePartitions(group.name()).getFirst();
+  }
+}

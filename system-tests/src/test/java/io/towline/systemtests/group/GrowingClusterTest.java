@@ -1,0 +1,49 @@
+package io.towline.systemtests.group;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.coordinator.GroupCoordinator;
+import io.towline.testkit.Cluster;
+import io.towline.testkit.Node;
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class GrowingClusterTest {
+  @TempDir Path directory;
+
+  @Test
+  void replicatesTopicsThatClientsCreatedBeforeTheOtherBrokersStarted() throws Exception {
+    try (Cluster cluster =
+        GroupFixture.describeCluster(directory)
+            .setProperty("num.partitions", Integer.toString(GroupFixture.PARTITION_COUNT))
+            .setProperty("offsets.topic.num.partitions", "6")
+            .format()) {
+      Node first = cluster.getBrokers().getFirst();
+      cluster.getControllers().forEach(Node::start);
+      first.start();
+      cluster.waitUntilServing();
+      cluster.getAdmin().createTopics(List.of(new NewTopic("single", 1, (short) 1))).all().get();
+      var group = new GroupFixture(cluster, "early");
+      group.sendValues("value");
+      try (var _ = PollingConsumer.start(group)) {
+        group.waitUntilCommitted();
+      }
+
+      cluster.getBrokers().subList(1, 3).forEach(Node::start);
+      for (String topic : List.of(GroupCoordinator.TOPIC, group.name())) {
+        cluster.waitUntil(
+            "three in-sync replicas of " + topic,
+            () ->
+                group.describePartitions(topic).stream()
+                    .allMatch(partition -> partition.isr().size() == 3));
+      }
+      assertThat(group.describePartitions("single").getFirst().replicas()).hasSize(1);
+      first.kill();
+      group.waitUntilCommitted();
+      assertThat(group.readEndOffsets()).hasSize(GroupFixture.PARTITION_COUNT);
+    }
+  }
+}
