@@ -5,6 +5,7 @@ import io.towline.config.NodeSettings;
 import io.towline.metadata.ConfigResource;
 import io.towline.metadata.Configs;
 import io.towline.metadata.MetadataImage;
+import io.towline.metadata.config.BrokerConfigs;
 import io.towline.network.Network;
 import io.towline.node.follower.MetadataListener;
 import io.towline.node.follower.MetadataUpdate;
@@ -43,6 +44,7 @@ public final class NetworkReconfigurer implements MetadataListener {
     }
     examined = configs;
     var overrides = new HashMap<>(configs.get(ConfigResource.CLUSTER_DEFAULT));
+    overrides.keySet().removeIf(BrokerConfigs::isPerBroker);
     overrides.putAll(configs.get(ConfigResource.ofBroker(config.get(NodeSettings.NODE_ID))));
     overrides.keySet().removeIf(key -> !isDynamic(key));
     if (!overrides.equals(applied)) {

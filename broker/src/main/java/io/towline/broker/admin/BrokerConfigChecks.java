@@ -7,7 +7,6 @@ import io.towline.config.NodeSettings;
 import io.towline.config.Setting;
 import io.towline.metadata.config.BrokerConfigs;
 import io.towline.network.Network;
-import io.towline.network.NetworkSettings;
 import io.towline.node.NetworkReconfigurer;
 import io.towline.node.admin.ConfigAccess;
 import io.towline.protocol.ApiException;
@@ -16,12 +15,10 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** The checks of a dynamic broker config that only the broker itself can make. */
 final class BrokerConfigChecks {
-  private static final Pattern SECURITY_KEY = Pattern.compile("(ssl|sasl)\\..*");
 
   private final Config config;
   private final Network network;
@@ -56,8 +53,7 @@ final class BrokerConfigChecks {
 
   private void checkKey(String key, String value, boolean isClusterDefault) {
     String plainKey = BrokerConfigs.removeListenerPrefix(key);
-    boolean isSecurityKey =
-        SECURITY_KEY.matcher(plainKey).matches() || key.endsWith(".sasl.jaas.config");
+    boolean isSecurityKey = BrokerConfigs.isSecurityKey(key);
     if (BrokerConfigs.findDynamicType(key) == null && knownKeys.contains(key)) {
       throw createError(
           key + " cannot be changed at run time. Change the properties file and restart.");
@@ -65,10 +61,7 @@ final class BrokerConfigChecks {
     if (isSecurityKey && key.equals(plainKey)) {
       throw createError(key + " needs the prefix listener.name.NAME.");
     }
-    if (isClusterDefault
-        && (isSecurityKey
-            || key.equals(BrokerConfigs.CORDONED_LOG_DIRS)
-            || key.equals(NetworkSettings.LISTENERS.name()))) {
+    if (isClusterDefault && BrokerConfigs.isPerBroker(key)) {
       throw createError(key + " can be set only for one broker, not as the cluster default.");
     }
     // Accepting a security change that does not take effect would mislead the operator.

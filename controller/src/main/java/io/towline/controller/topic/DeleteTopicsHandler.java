@@ -91,7 +91,9 @@ public final class DeleteTopicsHandler
       } catch (ApiException e) {
         results.add(
             new DeleteTopicsResponse.Topic(
-                getVisibleName(reference, context, changes.getImage()),
+                group.size() > 1
+                    ? reference.name()
+                    : getVisibleName(reference, context, changes.getImage()),
                 reference.topicId(),
                 e.error().code(),
                 e.getMessage()));

@@ -119,6 +119,19 @@ public final class BrokerConfigs {
     return List.copyOf(DEFAULT_SETTINGS.values());
   }
 
+  /** Returns whether {@code name}, with or without a listener prefix, is a TLS or SASL key. */
+  public static boolean isSecurityKey(String name) {
+    String plainName = removeListenerPrefix(name);
+    return plainName.startsWith("ssl.")
+        || plainName.startsWith("sasl.")
+        || name.endsWith(".sasl.jaas.config");
+  }
+
+  /** Returns whether {@code name} has an effect only for one broker, not as a cluster default. */
+  public static boolean isPerBroker(String name) {
+    return isSecurityKey(name) || name.equals(CORDONED_LOG_DIRS) || name.equals("listeners");
+  }
+
   /** Returns {@code name} without a {@code listener.name.NAME.} prefix. */
   public static String removeListenerPrefix(String name) {
     return name.startsWith(LISTENER_PREFIX)

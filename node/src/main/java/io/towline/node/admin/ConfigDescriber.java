@@ -114,6 +114,7 @@ final class ConfigDescriber {
   private List<ConfigEntry> describeClusterDefaults(Map<String, String> overrides) {
     ConfigSource source = ConfigSource.DYNAMIC_CLUSTER_DEFAULT;
     return overrides.entrySet().stream()
+        .filter(entry -> !BrokerConfigs.isPerBroker(entry.getKey()))
         .map(entry ->
             new ConfigEntry(
                 getSetting(entry.getKey()),

@@ -39,7 +39,9 @@ final class BrokerRequests {
     boolean isSameProcess =
         previous != null
             && ((choices.isOneIn(5) && !previous.isInControlledShutdown())
-                || choices.controller.hasShutDown(brokerId));
+                || choices.controller.hasShutDown(brokerId))
+            // Only stock ends a shutdown's wait when its broker repeats the registration.
+            && (previous.isFenced() || !previous.isInControlledShutdown());
     List<BrokerRegistrationRequest.Feature> features = new ArrayList<>();
     for (SupportedFeature range : Feature.getSupportedRanges()) {
       if (!choices.isOneIn(60)) {
@@ -159,6 +161,16 @@ final class BrokerRequests {
             RequestChoices.getDirectory(brokerId, choices.random.nextInt(1 + brokerId % 3)),
             DirectoryIds.LOST,
             choices.pickDirectory(brokerId));
+    Broker broker = choices.image.getBroker(brokerId);
+    Partition partition =
+        choices.image.getPartition(topic.topicId(), topic.partitions().getFirst().partitionIndex());
+    // Stock writes two records for this and Towline one: a documented difference.
+    if (broker != null
+        && !broker.isDirectoryOnline(directory)
+        && partition != null
+        && partition.isInIsr(brokerId)) {
+      directory = partition.getDirectory(brokerId);
+    }
     return choices.callDirectly(
         new AssignReplicasToDirsRequest(
             brokerId,

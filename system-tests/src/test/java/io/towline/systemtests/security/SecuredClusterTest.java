@@ -28,6 +28,7 @@ import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.ListConfigResourcesOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.ScramCredentialInfo;
 import org.apache.kafka.clients.admin.ScramMechanism;
@@ -42,11 +43,16 @@ import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.ClusterAuthorizationException;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.errors.SaslAuthenticationException;
 import org.apache.kafka.common.errors.SslAuthenticationException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.UnsupportedByAuthenticationException;
+import org.apache.kafka.common.quota.ClientQuotaAlteration;
+import org.apache.kafka.common.quota.ClientQuotaEntity;
+import org.apache.kafka.common.quota.ClientQuotaFilter;
+import org.apache.kafka.common.quota.ClientQuotaFilterComponent;
 import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
@@ -86,6 +92,7 @@ final class SecuredClusterTest {
       Map<String, String> application = cluster.buildClientProperties(Security.APPLICATION_USER);
       verifyAcls(cluster, application);
       verifyScramAndTokens(cluster, application);
+      verifyQuotaAndConfigListings(cluster);
       assertThatThrownBy(() -> listTopics(cluster.buildClientProperties("stranger")))
           .hasCauseInstanceOf(SaslAuthenticationException.class);
       var withoutCertificate = new HashMap<>(application);
@@ -200,12 +207,31 @@ final class SecuredClusterTest {
         .get();
     Map<String, String> scram = withScramLogin(application, user, "pässword", false);
     Waits.retryUntilSuccess("a write over SCRAM", () -> produce(scram));
+    cluster.waitUntil(
+        "the description of the credential",
+        () ->
+            cluster
+                .getAdmin()
+                .describeUserScramCredentials()
+                .description(user)
+                .get()
+                .credentialInfos()
+                .equals(List.of(new ScramCredentialInfo(ScramMechanism.SCRAM_SHA_512, 4096))));
     assertThatThrownBy(() -> listTopics(withScramLogin(application, user, "wrong", false)))
         .hasCauseInstanceOf(SaslAuthenticationException.class);
 
     DelegationToken token;
     try (Admin admin = Admin.create(Map.copyOf(application))) {
       token = admin.createDelegationToken().delegationToken().get();
+      cluster.getAdmin().createDelegationToken().delegationToken().get();
+      cluster.waitUntil(
+          "both tokens for the super user",
+          () -> cluster.getAdmin().describeDelegationToken().delegationTokens().get().size() == 2);
+      cluster.waitUntil(
+          "only its own token for the owner",
+          () -> admin.describeDelegationToken().delegationTokens().get().equals(List.of(token)));
+      assertThatThrownBy(() -> admin.describeUserScramCredentials().all().get())
+          .hasCauseInstanceOf(ClusterAuthorizationException.class);
     }
     Map<String, String> byToken =
         withScramLogin(application, token.tokenInfo().tokenId(), token.hmacAsBase64String(), true);
@@ -225,6 +251,50 @@ final class SecuredClusterTest {
         () ->
             catchThrowable(() -> listTopics(scram)) instanceof ExecutionException e
                 && e.getCause() instanceof SaslAuthenticationException);
+  }
+
+  private static void verifyQuotaAndConfigListings(Cluster cluster) throws Exception {
+    Admin admin = cluster.getAdmin();
+    var user = new ClientQuotaEntity(Map.of(ClientQuotaEntity.USER, "carrier"));
+    var client =
+        new ClientQuotaEntity(
+            Map.of(ClientQuotaEntity.USER, "carrier", ClientQuotaEntity.CLIENT_ID, "scanner"));
+    var limit = List.of(new ClientQuotaAlteration.Op("producer_byte_rate", 1024.0));
+    admin
+        .alterClientQuotas(
+            List.of(
+                new ClientQuotaAlteration(user, limit), new ClientQuotaAlteration(client, limit)))
+        .all()
+        .get();
+    var filter = List.of(ClientQuotaFilterComponent.ofEntity(ClientQuotaEntity.USER, "carrier"));
+    cluster.waitUntil(
+        "both quotas of the user",
+        () ->
+            admin
+                .describeClientQuotas(ClientQuotaFilter.contains(filter))
+                .entities()
+                .get()
+                .keySet()
+                .equals(Set.of(user, client)));
+    cluster.waitUntil(
+        "one quota for a strict filter",
+        () ->
+            admin
+                .describeClientQuotas(ClientQuotaFilter.containsOnly(filter))
+                .entities()
+                .get()
+                .equals(Map.of(user, Map.of("producer_byte_rate", 1024.0))));
+    assertThat(
+            admin
+                .listConfigResources(
+                    Set.of(ConfigResource.Type.TOPIC, ConfigResource.Type.BROKER),
+                    new ListConfigResourcesOptions())
+                .all()
+                .get())
+        .containsExactlyInAnyOrder(
+            new ConfigResource(ConfigResource.Type.TOPIC, TOPIC),
+            new ConfigResource(ConfigResource.Type.BROKER, "101"),
+            new ConfigResource(ConfigResource.Type.BROKER, "102"));
   }
 
   private static Map<String, String> withScramLogin(
