@@ -109,6 +109,7 @@ final class FetchResponder implements ObserverLoop.Responder {
             slice.owner().release();
           });
     }
+    fetch.session().servedNanos = System.nanoTime();
     budget.addTransfer(fetch.session(), batches.remaining(), MonotonicClock.getMs());
     sendBatches(fetch, view, batches);
   }

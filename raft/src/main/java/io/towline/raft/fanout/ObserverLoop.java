@@ -48,9 +48,9 @@ final class ObserverLoop {
   private final AtomicBoolean isWakeQueued = new AtomicBoolean();
   private final ArrayDeque<PendingFetch> parkedFetches = new ArrayDeque<>();
 
-  /** The observer that is furthest behind goes first, since the last one decides propagation. */
+  /** Round robin, in which a reply without records does not cost an observer its turn. */
   private final PriorityQueue<PendingFetch> throttledFetches =
-      new PriorityQueue<>(Comparator.comparingLong(fetch -> fetch.call().fetchOffset()));
+      new PriorityQueue<>(Comparator.comparingLong(fetch -> fetch.session().servedNanos));
 
   private long timerDeadlineMs = Long.MAX_VALUE;
   private boolean isRetryScheduled;

@@ -27,6 +27,9 @@ final class ObserverSession {
   /** Whether a reply holds a buffer of the shared window because its socket has not taken it. */
   volatile boolean isWritePending;
 
+  /** When the observer last received records from the tail. Only its fan-out thread uses it. */
+  long servedNanos = Long.MIN_VALUE;
+
   ObserverSession(Connection connection, int loopIndex) {
     this.connection = connection;
     this.loopIndex = loopIndex;

@@ -51,7 +51,9 @@ final class SharedWindow {
     if (batchCount == 0 || hasGap) {
       restartAt(fromOffset);
     }
-    while (offsets[batchCount] < toOffset) {
+    // Copying further ahead could push out what the other observers have yet to read.
+    while (offsets[batchCount] < toOffset
+        && tail.getSizeBytes(fromOffset, offsets[batchCount]) <= maxBytes) {
       append(RecordBatch.wrap(tail.read(offsets[batchCount], toOffset, 0)));
     }
     int first = Arrays.binarySearch(offsets, 0, batchCount, fromOffset);

@@ -24,6 +24,8 @@ class SharedWindowTest {
     var random = new SplittableRandom(1);
     for (int round = 0; round < 3000; round++) {
       appendBatch(round == 1500 ? 9 << 20 : random.nextInt(1, 20_000));
+      requireNonNull(window.read(tail, endOffset - 1, endOffset, 0)).owner().release();
+      // Nothing before the oversized batch stays in the window.
       long fromOffset =
           round % 1500 == 0
               ? endOffset - 1
@@ -42,6 +44,9 @@ class SharedWindowTest {
     SharedWindow.Slice slice = requireNonNull(window.read(tail, 0, 1, 1));
     for (int index = 0; index < 20; index++) {
       appendBatch(1 << 20);
+    }
+    for (long offset = 1; offset < endOffset; offset++) {
+      requireNonNull(window.read(tail, offset, endOffset, 1)).owner().release();
     }
     assertThat(window.read(tail, 0, endOffset, 1)).isNull();
     assertThat(slice.batches()).isEqualTo(tail.read(0, 1, 1));
