@@ -161,11 +161,10 @@ class ControllerSwapTest {
     Node follower =
         cluster.getControllers().stream().filter(leaderKind.negate()).findFirst().orElseThrow();
     follower.terminate();
+    // quorum-state goes too: stock can halt if it remembers a leader but has no voter set. Losing
+    // the vote is safe here, since every voter follows the leader of this epoch.
     for (Path file : follower.listMetadataFiles("")) {
-      // The vote stays, because stock cannot tell that it has lost one.
-      if (!file.endsWith("quorum-state")) {
-        Files.delete(file);
-      }
+      Files.delete(file);
     }
     follower.start();
     cluster.waitUntilCaughtUp();
