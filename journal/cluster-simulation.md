@@ -37,6 +37,11 @@ The first 8,000 seeds had five failures, and none was a bug in the controller or
 - Earlier, one seed of 300 stalled because a wall clock jumped back and the broker refused the producer's timestamp as
   more than an hour ahead. That is the specified behavior; the producers now use an old timestamp.
 
+At 7777fdc, 50,000 further seeds (154 simulated hours, 9.1 million acknowledged records) had one failure, in the quorum:
+seed 125329 lost committed metadata. A lost write stayed latent on one of three voters until a power loss, and by then a
+second voter's disk had been rolled back. That is a damaged majority, which the fault injector does not intend, but the
+quorum elected the third voter's shorter log instead of waiting.
+
 ## The checks can fail
 
 `PlantedClusterBugTest` compiles each bug into a copy of the production code.
