@@ -1,0 +1,60 @@
+# JVM options: footprint, restart and pauses
+
+## Problem
+
+With default options the first full run had a leader RSS of 1,426 MiB, for about 100 MiB of live data, and a restart took
+2.6 s on a busy machine. The targets are 600 MiB and a third of stock's 3.6 s. After a kill, 127 ms passed from the first suspicion
+to an active controller, on code that had never run in those processes.
+
+## Heap size
+
+| Options (busy machine, one run each) | RSS of the five voters, MiB |
+|---|---|
+| Defaults | 735 to 1,426 |
+| Young generation of 128 MiB, `GCTimeRatio=4` | 483 to 549, and 1,621 on the leader |
+| Young generation of 128 MiB, `G1ExpandByPercentOfAvailable=0` | 404 to 542 |
+
+A wrong guess: that `GCTimeRatio` would stop the growth. The leader's heap grew by a fifth every few collections while they
+took about 4% of the time, because G1 scales its threshold down, as far as 1%, when the heap is far below its maximum. With the
+expansion step at its minimum, the heap follows the live data instead. A small `-Xmx` would be simpler, but the same options
+must hold 1.2 million partitions, where they ran without a full collection.
+
+## Collector
+
+On a quiet machine, 7 cores, log in memory, one or two runs each. The cache had been recorded with G1.
+
+| | G1 | ZGC | Generational Shenandoah |
+|---|---|---|---|
+| Steady commit p50; p99, ms | 2.4; 10.4 | 1.7; 5.5 | 2.0; 7.1 |
+| Burst: visible; probe propagation p99, ms | 771 to 877; 41 to 46 | 784; 45 | 906; 39 |
+| Burst: leader CPU, s | 2.1 to 2.6 | 2.3 | 2.7 |
+| Leader RSS, MiB | 495 | 554 | 964 |
+| Restart until loaded, ms | 990 | 1,611 | 1,209 |
+
+G1 stays the default: it meets both the footprint and the restart target, and brokers share these options. ZGC has the better
+commit tail and is documented as an option.
+
+## Restart
+
+Milliseconds from process start until a 15 MB snapshot is loaded, three alternating runs on a busy machine:
+
+| | Time | CPU |
+|---|---|---|
+| No cache, no parser | 2,968; 2,132; 2,569 | 7,170; 5,790; 5,730 |
+| Ahead-of-time cache, with picocli | 2,086; 2,122; 1,810 | 5,370; 5,090; 4,870 |
+| Ahead-of-time cache, no parser | 1,670; 1,706; 1,611 | 3,780; 4,290; 3,720 |
+
+picocli's class files are too old for the cache, and building its model was 39% of the main thread's samples. `towline server
+FILE` without options now skips it.
+
+The cache comes from `towline train`, a cluster inside one JVM that goes through an election and a restart. Recording it at the
+first start or during `format` was rejected: a node would spawn a second JVM that nobody asked for, and write into its
+installation. A stale cache would silently run old classes, so its name is a checksum of the JDK release and Towline's JAR files.
+
+## Pauses and the suspicion timeout
+
+With the machine at 1.2 to 2.5 times its cores in load, collections took 17 ms at the median and 143 ms at worst at
+`hollowmere` size, and 198 ms at worst with 1.2 million partitions. Such a pause, on top of the 100 ms between
+idle responses, exceeds a 200 ms suspicion timeout. At 500 ms ([fast-failover.md](fast-failover.md)) followers suspected a live
+leader in one run only, the one with no limit on observer bytes in flight. A shorter timeout would also gain little, because an
+observer cannot suspect a leader before its own 500 ms long poll ends.

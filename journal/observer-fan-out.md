@@ -1,0 +1,101 @@
+# Sending the log to 300 observers
+
+## Problem
+
+Stock answers observers and voters from one thread, and sends each record to an observer before the high watermark that
+covers it. In a burst of 50,000 records its probe commit p99 is 795 ms. The floors are in
+[metadata-path-rooflines.md](metadata-path-rooflines.md): a reply costs 11 µs plus 0.18 ns a byte, and at 1 Gbit/s the link
+is the only limit.
+
+Figures are from `hollowmere` (5 voters on 14 cores) on a quiet machine unless a table says otherwise.
+
+## Own threads, committed records only
+
+Tag `baseline` already had the structure: a connection moves to the Raft thread, a fan-out thread or the
+catch-up thread according to its requests; fan-out threads decide from an immutable view; one reply carries records and their
+high watermark. Medians of three alternating runs:
+
+| | Tuned stock | `baseline` |
+|---|---|---|
+| Burst: probe propagation p99; probe commit p99 | 666; 795 ms | 30; 22 ms |
+| Burst: visible; leader CPU | 1,060 ms; 5.1 s | 578 ms; 2.7 s |
+| Steady: commit p99; propagation p99 | 37; 45 ms | 9.1; 12.1 ms |
+
+This includes the controller's pacing and the missing linger timer; the parts were not measured separately.
+`towline.quorum.strict.stock.replies` gives up the cut at the high watermark, for comparison with captured traffic.
+
+In a profile of the steady phase the fan-out threads are 75% of the leader's CPU time, at 27 µs a reply, and 64% of that is
+the kernel. Decoding and deciding are a few percent, so nothing was gained by caching encoded replies, and it was not built.
+
+## Shared buffer or `sendfile`
+
+| µs of sender CPU per reply (C, loopback) | 4 KB | 64 KB | 256 KB | 1 MB |
+|---|---|---|---|---|
+| One `write` from shared memory | 11 | 21 | 57 | 344 |
+| Header, `sendfile`, trailer | 21 | 27 | 58 | 695 |
+
+`sendfile` lost at every size, so it was not built for the live log. It would also make delivery wait for the leader's own
+write, which a commit does not. Replies are slices of one off-heap window; below 4 KiB they are copied. Snapshots do use
+`sendfile`, on the catch-up thread, where it saves a read and a stalled disk delays nobody else. A network card that sends from
+the page cache may favor `sendfile` more than loopback does; that was not measured.
+
+## epoll or io_uring
+
+Commit `b87abcc` is the prototype. Moving a connection between event loops did not work on io_uring (no leader was elected),
+so both sides of this comparison run without moves. Three voters, 30,000-record bursts, both builds at the same time on a
+busy machine, two runs:
+
+| | epoll | io_uring |
+|---|---|---|
+| Steady: leader cores | 1.76, 1.81 | 1.76, 1.92 |
+| Steady: commit p99, ms | 12.2, 11.4 | 16.5, 13.2 |
+| Burst: leader CPU, s | 1.84, 1.94 | 1.53, 1.66 |
+| Burst: visible, ms | 352, 839 | 286, 653 |
+
+io_uring saves 15% in a burst and nothing in steady state, because the cost is TCP and wake-ups, not system call entry. It
+would cost the voters their own thread, and container runtimes often block it. epoll stays.
+
+## A limited link
+
+Three voters in network namespaces behind a 1 Gbit/s token bucket with 200 ms of queue; one 30,000-record burst a run. The
+burst took 11.1 to 11.3 s in every row, for about 1,250 MiB, which is the link's rate.
+
+| Variant | Probe commit p99 | Probe propagation p99 |
+|---|---|---|
+| No limit on bytes in flight; pacing by the median observer | 393 ms | 2,431 ms |
+| 4 MiB in flight | 97 ms | 4,219 ms |
+| And pacing by the 90th percentile | 79 ms | 721 ms |
+| And round robin in place of lowest offset first | 104 ms | 760 ms |
+
+- **The limit alone made propagation worse.** The likely cause: each thread has its own share, and a thread that falls behind
+  sends larger replies on fewer connections, so TCP gives it even less. The median observer did not show that.
+- **Lowest offset first** looked right, since the last observer decides propagation. But observers that are catching up
+  would then starve the live ones for the whole catch-up. Round robin costs little.
+- **A reply stops counting when TCP has delivered it** (`TCP_INFO`), not at the next Fetch. Otherwise brokers that process
+  slowly would look like a slow link. For the same reason the limit is fixed, not adapted to the delay of replies.
+
+On six machines with 1 Gbit/s links and a 3 ms round trip, the full burst took 18.1 s (2,103 MiB), with probe commit p99 164 ms
+and propagation p99 586 ms. Stock had 30 s or more, 4,768 ms and 33,243 ms in an earlier run on such machines.
+
+## Reply rate and thread count
+
+Under load every commit starts a round of small replies, which takes processors from commits. Each thread therefore has a
+sustained reply rate. A sweep on 7 cores with the log in memory, where the default was then 2 threads:
+
+| Variant | Steady commit p50; p99 | Steady propagation p50; p99 |
+|---|---|---|
+| No rate limit | 2.2; 7.9 ms | 4.0; 11.4 ms |
+| 20,000 replies/s a thread | 2.4; 10.4 | 7.0; 15.6 |
+| 10,000 | 1.7; 7.8 | 16; 21 |
+| 20,000, with 6 threads | p99 5.9 and 8.0 | p50 4.6 |
+
+A wrong guess: that the limit would only act in overload. 200 changes/s to 300 observers are 60,000 replies/s, so with two
+threads it acted all the time. Six threads also cut the burst from about 820 to 480 ms. The default is now half of the
+processors, up to 6.
+
+## Defects that only scale showed
+
+- With 1.2 million partitions a snapshot (148 MB) exceeds the retention size, so each new one deleted all earlier log at once.
+  Observers that were seconds behind then needed a snapshot. Retention now keeps what observers are reading.
+- The check for observers that never read closed a voter's connection, which had carried one anonymous survey Fetch before.
+  It now closes only connections with an unwritten reply.
