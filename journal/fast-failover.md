@@ -43,9 +43,17 @@ The stagger matters only when the round trip is shorter than it, and deferral on
 - **The silence timer starts when a Fetch is sent,** not at the last response. Otherwise a stall of all disks, which on one
   machine is one event, would look like a dead leader to a majority.
 - **Pauses** are subtracted from the clock instead of being handled by each timer. In 20 pauses of 8 s on a follower of
-  five, there were no epoch changes with either pre-vote or this rule, and 18 with neither (`StalledVoterTest`).
+  five, there were no epoch changes with either pre-vote or this rule, and 8 to 22 with neither, depending on the timing (`StalledVoterTest`).
 - **Not built:** a binding Vote on a refused connection when Towline voters are a minority. It would be faster there, but
   one voter's error would depose a live leader.
+
+## Writes on the election path
+
+On separate machines an election took 85 ms at a round trip of 3 ms, far above the simulated figure, which charges one
+delay for a whole group of writes. Each `quorum-state` write is a file sync and a directory sync, and a voter made three:
+the new epoch, its vote, and the leader. It now writes epoch and vote together, and the leader 300 to 600 ms later, since
+the stored vote already holds every promise. File syncs on a voter until the first commit fell from 6 to 4, and directory
+syncs from 3 to 1. The gain on real machines has not been measured.
 
 ## Wrong guess
 

@@ -31,8 +31,12 @@ recovering, so no crash or restore can drop the marker and keep the doubt.
   longer log it cannot see.
 
 The last rule trades availability for safety. About 3 in 10,000 random runs end waiting for `towline quorum recover`; in
-each, the voters that were not recovering were no majority. Dropping the rule would risk data only if a disk were rolled
+each, the voters that were not recovering were no majority. The simulator then runs that command and requires progress. Dropping the rule would risk data only if a disk were rolled
 back across voter changes under the same directory id. We kept it because that loss would be silent.
+
+A cluster run in which two of three voters were damaged, beyond what is promised, showed that the survey of log ends then
+loses committed records without a word, although both voters knew of their damage. A voter with proof of a loss now neither
+uses nor feeds that survey unless every majority includes a healthy voter.
 
 ## Bugs that the simulator found
 
@@ -42,6 +46,8 @@ back across voter changes under the same directory id. We kept it because that l
 | 1 in 15,000 | The anonymous catch-up chased a moving high watermark, and never ended on a slow link |
 | 1 in 170,000 | Two recovering voters that had both taken the shortcut never probed each other, so neither accepted the other's log end |
 | 1 in 40,000 | By its source, stock 4.x resumes a lost candidacy after a restart even if it has fetched from the winner. The usual INVALID_REQUEST then halts it unless the response names a leader, so Towline denies without an error. Seen on the model only |
+| 1 in 1,000,000 | The upgrade to `kraft.version` 1 used the directory id that a voter had reported before its disk was replaced |
+| 1 in 500,000 | The state machine wrote a snapshot with the id of a download that was not yet installed. The node then served one file with the other's size, which halts stock |
 
 ## Forced recovery
 

@@ -153,7 +153,8 @@ public final class RaftCore implements QuorumReplica {
       case FetchRequest request -> fetchServer.handleFetch(inbound, request);
       case FetchSnapshotRequest request -> fetchServer.handleFetchSnapshot(inbound, request);
       case VoteRequest request ->
-          outbox.respond(inbound, voteHandler.handleVote(request, listenerName));
+          outbox.respond(
+              inbound, replica.persistOnce(() -> voteHandler.handleVote(request, listenerName)));
       case BeginQuorumEpochRequest request ->
           outbox.respond(inbound, epochHandler.handleBegin(request, listenerName));
       case EndQuorumEpochRequest request ->

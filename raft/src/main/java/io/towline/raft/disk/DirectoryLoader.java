@@ -32,8 +32,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Turns whatever a crash, damage or stock left in a metadata directory into a {@link StoredState}.
  *
- * <p>It first inspects without writing. If anything that was durable is lost, it deletes the
- * witness before it repairs, so that no crash can leave a shortened log that looks current.
+ * <p>It first inspects without writing. If anything that was durable is lost, it marks the witness
+ * before it repairs, so that no crash can leave a shortened log that looks current.
  */
 final class DirectoryLoader {
   private static final Logger LOG = LoggerFactory.getLogger(DirectoryLoader.class);
@@ -90,6 +90,10 @@ final class DirectoryLoader {
 
     if (witness == null && raftConfig.canVote()) {
       witnessFile.delete();
+    }
+    if (!damage.isEmpty() && raftConfig.canVote()) {
+      witness = new Witness(0, -1, LogPosition.ORIGIN, Witness.Status.DAMAGED);
+      witnessFile.write(witness, true);
     }
     if (quorumState.isWrittenByStock()) {
       QuorumStateFile.markAsWrittenByTowline(disk, partitionDirectory);

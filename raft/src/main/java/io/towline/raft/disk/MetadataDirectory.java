@@ -151,9 +151,7 @@ public final class MetadataDirectory implements RaftStore, Closeable {
     // The old log goes only once the snapshot that replaces it is durable.
     synchronized (snapshots) {
       getDownload(id).publish();
-      if (snapshots.find(id) == null) {
-        snapshots.add(id);
-      }
+      snapshots.add(id);
     }
     discardDownload();
     log.restartAt(id.endOffset());

@@ -134,11 +134,20 @@ public final class SnapshotStore implements Closeable {
     return null;
   }
 
-  /** Opens a published snapshot that is later than all others. */
+  /**
+   * Opens a published snapshot. The state machine receives a download before it is installed, so it
+   * may already have written a later snapshot, or one with this id and other bytes.
+   */
   synchronized SnapshotFile add(LogPosition id) throws IOException {
     var entry =
         new Entry(id, disk.openForRead(MetadataPaths.getSnapshotPath(partitionDirectory, id)));
-    entries.add(entry);
+    Entry replaced = find(id);
+    entries.add(
+        (int) entries.stream().filter(other -> other.id().compareTo(id) < 0).count(), entry);
+    if (replaced != null) {
+      entries.remove(replaced);
+      replaced.file.close();
+    }
     return entry.description;
   }
 

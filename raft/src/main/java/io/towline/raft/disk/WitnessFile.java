@@ -28,7 +28,11 @@ public final class WitnessFile implements Closeable {
 
   /** A status is stored as its index in this list. */
   private static final List<Witness.Status> STATUS_CODES =
-      List.of(Witness.Status.CURRENT, Witness.Status.RECOVERING, Witness.Status.WRITE_FAILED);
+      List.of(
+          Witness.Status.CURRENT,
+          Witness.Status.RECOVERING,
+          Witness.Status.WRITE_FAILED,
+          Witness.Status.DAMAGED);
 
   private final Disk disk;
   private final Path path;

@@ -158,7 +158,7 @@ class MetadataDirectoryTest {
     voterCount = 3;
     StoredState stored = load();
     assertThat(stored.log().endOffset()).isZero();
-    assertThat(stored.witness()).isNull();
+    assertThat(stored.witness().status()).isEqualTo(Witness.Status.DAMAGED);
   }
 
   @Test // Jepsen, NATS 2.12.1
@@ -177,7 +177,7 @@ class MetadataDirectoryTest {
   }
 
   @Test // Jepsen, NATS 2.12.1
-  void discardsWitnessWhenBitFlipsInsideLog() throws IOException {
+  void marksWitnessWhenBitFlipsInsideLog() throws IOException {
     writeLogWithSnapshots();
     Path segment = getPartitionFile("00000000000000000020.log");
     byte[] bytes = Files.readAllBytes(segment);
@@ -185,7 +185,7 @@ class MetadataDirectoryTest {
     Files.write(segment, bytes);
 
     assertThat(load().log().endOffset()).isEqualTo(25);
-    assertThat(load().witness()).isNull();
+    assertThat(load().witness().status()).isEqualTo(Witness.Status.DAMAGED);
   }
 
   @Test // Can Applications Recover from fsync Failures? (2020)
@@ -213,6 +213,28 @@ class MetadataDirectoryTest {
     assertThat(log.end()).isEqualTo(id);
     assertThat(log.startOffset()).isEqualTo(90);
     assertThat(log.snapshots()).containsExactly(new SnapshotFile(id, bytes.limit()));
+  }
+
+  @Test
+  void servesDownloadThatReplacedLocalSnapshotWithSameId() throws IOException {
+    writeLogWithSnapshots();
+    var bytes = ByteBuffer.wrap(Files.readAllBytes(getSnapshotPath(20)));
+    var id = new LogPosition(90, 2);
+    try (MetadataDirectory directory = open()) {
+      directory.writeSnapshotChunk(id, 0, bytes);
+      directory
+          .snapshots()
+          .write(
+              id,
+              0,
+              VoterHistory.createStatic(createVoters()),
+              List.of(buildBatch(0, 0, "a longer state")).iterator(),
+              _ -> {});
+
+      directory.installSnapshot(id);
+
+      assertThat(directory.readSnapshot(id, 0, Integer.MAX_VALUE)).isEqualTo(bytes.rewind());
+    }
   }
 
   @Test

@@ -185,6 +185,9 @@ final class DiskFaults {
   private void endRunningFault(QuorumNode node) {
     if (reserved.contains(node)) {
       node.getMachine().getDisk().clearFaults();
+      // A node that is down must still lose power, or its lost write would surface during a later
+      // fault.
+      node.start();
       losePower(node);
       reserved.remove(node);
       restarter.accept(node);

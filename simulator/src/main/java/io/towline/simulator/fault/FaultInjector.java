@@ -3,6 +3,7 @@ package io.towline.simulator.fault;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.raft.core.io.QuorumReplica;
+import io.towline.raft.core.model.QuorumView;
 import io.towline.raft.core.model.VoterSet;
 import io.towline.simulator.engine.Machine;
 import io.towline.simulator.engine.Scheduler;
@@ -15,6 +16,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -65,9 +67,8 @@ public final class FaultInjector {
   }
 
   /**
-   * Returns whether the quorum may be waiting for {@code towline quorum recover}: a recovering
-   * voter of a dynamic quorum does not vote for a healthy one whose longer log may name other
-   * voters.
+   * Returns whether the quorum may be waiting for {@code towline quorum recover}: its healthy
+   * voters are no majority, and it is dynamic or one of the others has proof of a loss.
    */
   public boolean mayNeedOperator() {
     if (cluster.findLeader() != null) {
@@ -75,7 +76,7 @@ public final class FaultInjector {
     }
     return cluster.getNodes().stream()
         .map(QuorumNode::getView)
-        .filter(view -> view.voterHistory().kraftVersion() > 0)
+        .filter(view -> view.voterHistory().kraftVersion() > 0 || hasProvenLoss(view))
         .anyMatch(view -> lacksHealthyMajority(view.voterSet()));
   }
 
@@ -88,8 +89,14 @@ public final class FaultInjector {
         Collections.max(controllers, Comparator.comparing(node -> node.getView().log().end()));
     int highestEpoch =
         controllers.stream().mapToInt(node -> node.getView().epoch()).max().orElseThrow();
+    boolean isDynamic = best.getView().voterHistory().kraftVersion() > 0;
+    List<QuorumNode> replaced =
+        controllers.stream()
+            .filter(node -> !isDynamic && !node.equals(best) && hasProvenLoss(node.getView()))
+            .toList();
     controllers.forEach(QuorumNode::kill);
-    best.forceRecovery(highestEpoch);
+    replaced.forEach(node -> node.reformat(true));
+    best.forceRecovery(highestEpoch, isDynamic);
     best.start();
     scheduler.runFor(MAX_DURATION_MS);
     cluster.startAll();
@@ -239,5 +246,9 @@ public final class FaultInjector {
                 voter -> cluster.getNode(voter.nodeId()).getView().recoveryPhase().isRecovering())
             .count();
     return recoveringCount > 0 && voterSet.size() - recoveringCount < voterSet.getMajoritySize();
+  }
+
+  private static boolean hasProvenLoss(QuorumView view) {
+    return Objects.toString(view.recoveryStatus(), "").contains("has lost data");
   }
 }

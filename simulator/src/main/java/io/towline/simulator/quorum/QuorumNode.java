@@ -130,8 +130,8 @@ public final class QuorumNode {
     changeDisk("restore", disk -> disk.restore(backup));
   }
 
-  /** Runs {@code towline quorum recover} on this stopped node, leaving it the only voter. */
-  public void forceRecovery(int highestEpoch) {
+  /** Runs {@code towline quorum recover} on this stopped node, the only voter left if dynamic. */
+  public void forceRecovery(int highestEpoch, boolean isDynamic) {
     trace("forced recovery");
     var self = new Voter(getKey(), List.of(getEndpoint()), (short) 0, (short) 1);
     try {
@@ -140,7 +140,7 @@ public final class QuorumNode {
           cluster.createDirectoryConfig(),
           cluster.createRaftConfig(this),
           ForcedRecovery.chooseEpoch(highestEpoch, getId()),
-          new VoterSet(List.of(self)),
+          isDynamic ? new VoterSet(List.of(self)) : null,
           machine.getWallClockMs());
     } catch (IOException e) {
       throw new UncheckedIOException(e);

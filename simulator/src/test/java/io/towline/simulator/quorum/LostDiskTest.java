@@ -85,10 +85,11 @@ class LostDiskTest {
     SimulatedNetwork.Blockage lateVotes =
         quorum.network.block(message ->
             isBindingVote(message) && message.sourceId() == 2 && message.destinationId() != 3);
-    quorum.getLeader().getHost().getProcess().resetConnections();
+    quorum.call(
+        quorum.getLeader(), AdminRequests.buildTransfer(1, 2), EndQuorumEpochResponse.class);
     quorum.waitUntil(() -> wiped.getView().election().getVotedId() == 2);
     quorum.runFor(2);
-    int epoch = candidate.getView().epoch();
+
     quorum.network.block(
         message -> message.destinationId() == 2 && !(message.body() instanceof VoteResponse));
     var grants = new ArrayList<Integer>();
@@ -102,7 +103,7 @@ class LostDiskTest {
 
     wiped.reformat(true);
     wiped.start();
-    quorum.cluster.getNode(1).getHost().resign(epoch - 1);
+
     quorum.runFor(900);
 
     assertThat(candidate.getView().role()).isEqualTo(RoleName.CANDIDATE);
@@ -155,6 +156,26 @@ class LostDiskTest {
         .isEqualTo(RecoveryPhase.SURVEYING);
     assertThat(quorum.cluster.getNode(2).getView().recoveryStatus()).contains("voters [1]");
     assertNoElectionUntilRestart(quorum, leader);
+  }
+
+  @Test
+  void quorumWaitsForOperatorWhenBothHoldersLoseTheirDisks() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(3));
+    QuorumNode restored = quorum.cluster.getNode(2);
+    MemoryDisk.Backup backup = restored.createBackup(QuorumNode.METADATA_DIRECTORY);
+    quorum.cluster.getNode(3).kill();
+    quorum.commit();
+
+    quorum.cluster.getNode(1).reformat(true);
+    restored.restore(backup);
+    for (int restartCount = 0; restartCount < 2; restartCount++) {
+      restored.kill();
+      quorum.cluster.startAll();
+      quorum.runFor(ABSTENTION_MS);
+    }
+
+    assertThat(quorum.cluster.findLeader()).isNull();
+    assertThat(restored.getView().recoveryStatus()).contains("towline quorum recover");
   }
 
   /** A remembered offset: stock commits on an acknowledgement that the wiped voter has lost. */

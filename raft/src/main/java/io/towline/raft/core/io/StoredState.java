@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param snapshotControlBatches the first batch of the latest snapshot, which may be the bootstrap
  *     snapshot; empty if there is none
  * @param logControlBatches the control batches after that snapshot, in order
- * @param witness null if it is missing or invalid, if stock has run on the directory since it was
- *     written, or if the log or a snapshot was damaged
+ * @param witness null if it is missing or invalid, or if stock has run on the directory since it
+ *     was written
  */
 public record StoredState(
     ElectionState election,

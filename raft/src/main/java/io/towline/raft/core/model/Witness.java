@@ -17,6 +17,8 @@ public record Witness(int epoch, int votedId, LogPosition logEnd, Status status)
     /** The node may have forgotten a vote or an acknowledgement. */
     RECOVERING,
     /** A write failed: bytes after {@code logEnd} may be readable but not durable. */
-    WRITE_FAILED
+    WRITE_FAILED,
+    /** The node is recovering, and is known to have lost something that was durable. */
+    DAMAGED
   }
 }

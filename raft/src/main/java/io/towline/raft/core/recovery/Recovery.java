@@ -33,7 +33,7 @@ public final class Recovery {
     }
     String doubt = WitnessCheck.findDoubt(stored);
     if (doubt != null) {
-      replica.beginRecovery(doubt);
+      replica.beginRecovery(doubt, WitnessCheck.findLoss(stored) != null);
     } else {
       context.disk().submit(new DiskTask.SetWitnessStatus(Witness.Status.CURRENT));
       replica.setRecoveryPhase(RecoveryPhase.VERIFYING, null);

@@ -92,7 +92,7 @@ final class RecoveryAttempt {
 
   /** Returns whether the candidate holds every record that this node may have acknowledged. */
   boolean canSupport(VoteRequest.Partition vote) {
-    LogPosition floor = hasEpochFloor ? survey.findLogFloor() : null;
+    LogPosition floor = hasEpochFloor && canTrustSurvey() ? survey.findLogFloor() : null;
     var candidateEnd = new LogPosition(vote.lastOffset(), vote.lastOffsetEpoch());
     if (floor == null
         || candidateEnd.compareTo(floor) < 0
@@ -195,15 +195,27 @@ final class RecoveryAttempt {
         _ -> {});
   }
 
+  /**
+   * Returns whether the logs of all voters can bound what was committed. After a proven loss they
+   * cannot if the other holders may be recovering too. The node then keeps its own log end to
+   * itself, so that no other survey completes on it.
+   */
+  private boolean canTrustSurvey() {
+    return !replica.isLossProven() || survey.hasHealthyVoterInEveryMajority();
+  }
+
   private @Nullable String surveyLogs() {
-    LogPosition floor = survey.findLogFloor();
-    if (floor != null && context.log().getEnd().compareTo(floor) >= 0) {
-      return null;
-    }
     // A Vote request counts as evidence only beside its sender's answer to a probe.
     sendToVoters(
         id -> !survey.hasEpoch(id),
         (voter, endpoint) -> sendProbe(voter.nodeId(), endpoint, false));
+    if (!canTrustSurvey()) {
+      return "waiting for a leader, because this node has lost data and too few healthy voters answer; if none can come back, run towline quorum recover";
+    }
+    LogPosition floor = survey.findLogFloor();
+    if (floor != null && context.log().getEnd().compareTo(floor) >= 0) {
+      return null;
+    }
     sendToVoters(survey::hasEpoch, this::publishLogEnd);
     return floor == null
         ? "waiting for a leader, or the log ends of voters " + survey.listMissing(survey::hasLogEnd)

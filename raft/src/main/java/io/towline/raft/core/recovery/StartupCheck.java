@@ -67,7 +67,8 @@ final class StartupCheck {
     if (acknowledgedOffset > endOffset) {
       replica.beginRecovery(
           "the log ends at offset %d, but leader %d has an acknowledgement of offset %d"
-              .formatted(endOffset, description.leaderId(), acknowledgedOffset));
+              .formatted(endOffset, description.leaderId(), acknowledgedOffset),
+          /* isLossProven= */ true);
     }
     replica.observeLeader(new LeaderHint(description.epoch(), description.leaderId(), List.of()));
   }

@@ -101,6 +101,14 @@ final class Survey {
             || settledCount > voterSet.size() - voterSet.getMajoritySize());
   }
 
+  /** Returns whether every majority includes a voter that answered and was not recovering. */
+  boolean hasHealthyVoterInEveryMajority() {
+    VoterSet voterSet = context.getVoterSet();
+    long healthyCount =
+        listOtherIds().stream().filter(id -> hasEpoch(id) && !isRecovering(id)).count();
+    return healthyCount > voterSet.size() - voterSet.getMajoritySize();
+  }
+
   /** Returns the highest log end of all other voters, or null while one is unknown. */
   @Nullable LogPosition findLogFloor() {
     LogPosition floor = LogPosition.ORIGIN;

@@ -15,8 +15,19 @@ public final class WitnessCheck {
     if (witness == null) {
       return "the directory has no valid witness";
     }
-    if (witness.status() != Witness.Status.CURRENT) {
-      return "the witness has status " + witness.status();
+    return witness.status() == Witness.Status.CURRENT
+        ? findLoss(stored)
+        : "the witness has status " + witness.status();
+  }
+
+  /** Returns the proof that the directory has lost a promise, or null if there is none. */
+  static @Nullable String findLoss(StoredState stored) {
+    Witness witness = stored.witness();
+    if (witness == null) {
+      return null;
+    }
+    if (witness.status() == Witness.Status.DAMAGED) {
+      return "the directory was damaged";
     }
     ElectionState election = stored.election();
     // A known leader rules out a second vote as well as the stored vote would.

@@ -21,6 +21,7 @@ import io.towline.raft.core.wire.QuorumRequests;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,18 +30,23 @@ import org.slf4j.LoggerFactory;
 /** The epoch, vote and role of the local node. Every transition is a method of this class. */
 public final class Replica {
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+  private static final int MAX_WRITE_DELAY_MS = 600;
 
   private final ReplicaContext context;
   private final RaftConfig config;
   private final ReplicaLog log;
   private final ElectionTimer timer;
   private ElectionState election;
+  private ElectionState writtenElection;
+  private boolean isWriteDeferred;
+  private long delayedWriteMs;
   private Role role = new Role.Unattached();
   private RequestTracker roleRequests;
   private RecoveryPhase recoveryPhase = RecoveryPhase.CURRENT;
   private @Nullable String recoveryStatus;
   private @Nullable QuorumView view;
   private boolean isShuttingDown;
+  private boolean isLossProven;
 
   /** Resumes from {@code stored}. A candidacy or leadership is never resumed. */
   public Replica(ReplicaContext context, ElectionState stored) {
@@ -50,6 +56,7 @@ public final class Replica {
     timer = new ElectionTimer(context.clock(), context.random(), config.timeouts());
     roleRequests = context.createTracker(OutboundRequest.Lane.CONTROL);
     election = stored;
+    writtenElection = stored;
     if (stored.epoch() < log.getEnd().epoch()) {
       persist(new ElectionState(log.getEnd().epoch(), ElectionState.NO_LEADER, null));
     } else if (stored.leaderId() == config.localId()) {
@@ -105,6 +112,11 @@ public final class Replica {
     return recoveryPhase;
   }
 
+  /** Returns whether the last recovery began with proof of a loss, and not merely with doubt. */
+  public boolean isLossProven() {
+    return isLossProven;
+  }
+
   public void setRecoveryPhase(RecoveryPhase phase, @Nullable String status) {
     recoveryPhase = phase;
     recoveryStatus = status;
@@ -140,11 +152,13 @@ public final class Replica {
   }
 
   /** Stops voting and acknowledging, because the disk may lack a promise. */
-  public void beginRecovery(String reason) {
+  public void beginRecovery(String reason, boolean isLossProven) {
     if (config.canVote() && !recoveryPhase.isRecovering()) {
       LOG.info("Recovering before voting or acknowledging records: {}", reason);
       setRecoveryPhase(RecoveryPhase.SURVEYING, "waiting for the epochs of the other voters");
-      context.outbox().persist(new DiskTask.SetWitnessStatus(Witness.Status.RECOVERING));
+      this.isLossProven = isLossProven;
+      Witness.Status status = isLossProven ? Witness.Status.DAMAGED : Witness.Status.RECOVERING;
+      context.outbox().persist(new DiskTask.SetWitnessStatus(status));
       if (role instanceof Leader leader) {
         resign(leader, -1, reason);
       } else if (role instanceof Role.Prospective || role instanceof Role.Candidate) {
@@ -169,7 +183,9 @@ public final class Replica {
       return;
     }
     if (leaderId == config.localId() && (isNewEpoch || election.leaderId() != leaderId)) {
-      beginRecovery("a peer knows this node as the leader of epoch " + hint.epoch());
+      beginRecovery(
+          "a peer knows this node as the leader of epoch " + hint.epoch(),
+          /* isLossProven= */ true);
     }
     Follower follower = isNewEpoch ? null : findFollower();
     List<Endpoint> endpoints = leaderId == config.localId() ? List.of() : resolveEndpoints(hint);
@@ -195,6 +211,9 @@ public final class Replica {
   /** Records a successful response from the leader, which ends any suspicion. */
   public void confirmLeader(Follower follower) {
     follower.recordResponse();
+    if (context.clock().getNowMs() >= delayedWriteMs) {
+      writeElection();
+    }
     timer.reset();
     if (role instanceof Role.Prospective) {
       setRole(follower);
@@ -227,6 +246,15 @@ public final class Replica {
     Follower follower = findFollower();
     timer.clearDeadline();
     setRole(follower == null ? new Role.Unattached() : follower);
+  }
+
+  /** Runs {@code transitions}, which must send and append nothing, with one write for them all. */
+  public <T> T persistOnce(Supplier<T> transitions) {
+    isWriteDeferred = true;
+    T result = transitions.get();
+    isWriteDeferred = false;
+    writeElection();
+    return result;
   }
 
   public void grantVote(ReplicaKey candidate) {
@@ -334,7 +362,18 @@ public final class Replica {
     LOG.info("Following leader {} in epoch {}", leaderId, epoch);
     // Stock would resume a stored vote for itself as a candidacy.
     boolean isVoteKept = epoch == election.epoch() && election.getVotedId() != config.localId();
-    persist(new ElectionState(epoch, leaderId, isVoteKept ? election.votedKey() : null));
+    var next = new ElectionState(epoch, leaderId, isVoteKept ? election.votedKey() : null);
+    if (next.getVotedId() == leaderId) {
+      // The stored vote already holds every promise, so this write waits until the first commits
+      // are
+      // done. A random delay keeps a majority from writing at once.
+      election = next;
+      delayedWriteMs =
+          context.clock().getNowMs()
+              + context.random().nextInt(MAX_WRITE_DELAY_MS / 2, MAX_WRITE_DELAY_MS);
+    } else {
+      persist(next);
+    }
     timer.reset();
     setRole(new Follower(leaderId, endpoints, context.createTracker(OutboundRequest.Lane.FETCH)));
   }
@@ -363,12 +402,20 @@ public final class Replica {
   }
 
   private void persist(ElectionState next) {
-    if (!next.equals(election)) {
-      election = next;
+    election = next;
+    if (!isWriteDeferred) {
+      writeElection();
+    }
+  }
+
+  private void writeElection() {
+    if (!election.equals(writtenElection)) {
+      writtenElection = election;
       VoterHistory history = log.getVoterHistory();
       context
           .outbox()
-          .persist(new DiskTask.WriteElection(next, history.kraftVersion(), history.voterSet()));
+          .persist(
+              new DiskTask.WriteElection(election, history.kraftVersion(), history.voterSet()));
     }
   }
 }
