@@ -46,7 +46,7 @@ final class CheckingConsumer {
     boolean isInFlight;
 
     Session(int brokerId) {
-      sender = context.routes().connect(brokerId, eventLoop);
+      sender = context.routes().connect(brokerId, eventLoop, () -> {});
     }
   }
 

@@ -107,9 +107,11 @@ final class Routes {
                 : known);
   }
 
-  RequestSender connect(int brokerId, EventLoop owner) {
+  /** Returns a sender that runs {@code disconnectListener} when its connection ends. */
+  RequestSender connect(int brokerId, EventLoop owner, Runnable disconnectListener) {
     InetSocketAddress address = requireNonNull(addresses.get(brokerId));
-    return client.createSender(address.getHostString(), address.getPort(), owner, _ -> {});
+    return client.createSender(
+        address.getHostString(), address.getPort(), owner, _ -> disconnectListener.run());
   }
 
   /** Sends {@code request} to a random bootstrap broker. */

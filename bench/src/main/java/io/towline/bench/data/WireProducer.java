@@ -15,6 +15,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -152,13 +153,17 @@ final class WireProducer implements LoadProducer {
     }
     Link link = links.get(leader.id());
     if (link == null) {
-      link = new Link(context.routes().connect(leader.id(), eventLoop));
+      link = new Link(context.routes().connect(leader.id(), eventLoop, this::refreshMetadata));
       links.put(leader.id(), link);
       context.meters().connectionCount.increment();
     }
     outbox.isQueued = true;
     link.ready.add(outbox);
     sendRequest(link);
+  }
+
+  private void refreshMetadata() {
+    Arrays.stream(outboxes).forEach(outbox -> context.routes().markStale(outbox.partition));
   }
 
   private void sendRequest(Link link) {

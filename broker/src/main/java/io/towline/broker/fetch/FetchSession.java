@@ -29,6 +29,9 @@ final class FetchSession {
   /** The shortest poll that {@link #shortenPolls} causes. */
   private static final long MIN_POLL_MS = 2;
 
+  /** A shortened poll lasts this share of the time since the election. */
+  private static final int POLL_GROWTH_DIVISOR = 4;
+
   /** The longest poll, which bounds how long the request of a closed connection is kept. */
   private static final long MAX_POLL_MS = 30_000;
 
@@ -128,8 +131,8 @@ final class FetchSession {
   }
 
   /**
-   * Ends the current poll and keeps the next ones short, doubling their length, so that a follower
-   * can add a partition soon after it learns of this broker's new leadership.
+   * Ends the current poll and keeps the next ones short for a while, so that a follower can add a
+   * partition soon after it learns of this broker's new leadership.
    */
   synchronized void shortenPolls(long nowMs) {
     shortenedAtMs = nowMs;
@@ -184,7 +187,9 @@ final class FetchSession {
     }
     long nowMs = fetcher.scheduler().getNowMs();
     long maxWaitMs =
-        Math.min(request.maxWaitMs(), Math.clamp(nowMs - shortenedAtMs, MIN_POLL_MS, MAX_POLL_MS));
+        Math.min(
+            request.maxWaitMs(),
+            Math.clamp((nowMs - shortenedAtMs) / POLL_GROWTH_DIVISOR, MIN_POLL_MS, MAX_POLL_MS));
     poll = new Poll(request, fetcher, entries.isEmpty() ? nowMs : nowMs + maxWaitMs);
     lastUseMs = nowMs;
   }

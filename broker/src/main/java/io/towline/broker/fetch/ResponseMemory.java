@@ -37,8 +37,8 @@ public final class ResponseMemory {
     return Math.clamp((TOTAL_BYTES - unsentBytes.get()) / FREE_SHARE_DIVISOR, 0, maxResponseBytes);
   }
 
-  private static long countRecordBytes(FetchResponse response) {
-    long sizeBytes = 0;
+  public static int countRecordBytes(FetchResponse response) {
+    int sizeBytes = 0;
     for (FetchResponse.Topic topic : response.responses()) {
       for (FetchResponse.Partition partition : topic.partitions()) {
         sizeBytes += partition.records() == null ? 0 : partition.records().sizeBytes();

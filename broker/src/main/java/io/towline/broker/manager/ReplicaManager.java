@@ -7,14 +7,11 @@ import io.towline.broker.directory.LogDirectories;
 import io.towline.broker.directory.LogDirsHandler;
 import io.towline.broker.fetch.Fetcher;
 import io.towline.broker.fetch.OffsetLookups;
-import io.towline.broker.produce.ProduceHandler;
-import io.towline.broker.produce.Producer;
 import io.towline.broker.produce.ProducerIdAllocator;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
 import io.towline.metadata.MetadataImage;
 import io.towline.network.ApiRegistry;
-import io.towline.network.Exchange;
 import io.towline.network.Network;
 import io.towline.node.ControllerChannel;
 import io.towline.protocol.Uuid;
@@ -26,7 +23,6 @@ import io.towline.protocol.message.data.InitProducerIdRequest;
 import io.towline.protocol.message.data.ListOffsetsRequest;
 import io.towline.protocol.message.data.OffsetForLeaderEpochRequest;
 import io.towline.protocol.message.data.ProduceRequest;
-import io.towline.protocol.message.data.ProduceResponse;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.raft.QuorumSettings;
 import io.towline.storage.MetaProperties;
@@ -42,7 +38,6 @@ import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,7 +45,6 @@ import org.slf4j.LoggerFactory;
 public final class ReplicaManager implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaManager.class);
   private static final int DISK_THREAD_COUNT = 4;
-  private static final int BACKPRESSURE_MS = 5;
 
   private final LogDirectories directories;
   private final DataPlane plane;
@@ -132,7 +126,7 @@ public final class ReplicaManager implements Closeable {
     var lookups = new OffsetLookups(plane.getReplicas());
     var admin = new ReplicaAdmin(plane.getReplicas());
     LogDirsHandler logDirs = plane.createLogDirsHandler();
-    registry.register(ProduceRequest.class, this::handleProduce);
+    registry.register(ProduceRequest.class, new ProduceEndpoint(plane.getProduceHandler())::handle);
     registry.register(
         FetchRequest.class,
         exchange ->
@@ -228,30 +222,5 @@ public final class ReplicaManager implements Closeable {
       LOG.error("Log directory {} is offline: {}", path, e.toString());
       return new DataDirectory(id, path, null);
     }
-  }
-
-  private void handleProduce(Exchange<ProduceRequest, ProduceResponse> exchange) {
-    Consumer<ProduceResponse> responder =
-        exchange.request().acks() != 0
-            ? exchange::sendResponse
-            : response -> {
-              // Closing the connection is the only way to make such a client refresh its metadata.
-              if (ProduceHandler.hasError(response)) {
-                exchange.closeConnection();
-              } else {
-                exchange.sendNoResponse();
-              }
-            };
-    plane
-        .getProduceHandler()
-        .handle(
-            exchange.request(),
-            new Producer(
-                exchange.caller(),
-                exchange.version(),
-                exchange.listenerName(),
-                new EventLoopScheduler(exchange.eventLoop()),
-                () -> exchange.connection().throttle(BACKPRESSURE_MS),
-                responder));
   }
 }

@@ -54,6 +54,8 @@ final class ReplicaRoles {
 
   private final Set<Integer> expectedFollowers = new LinkedHashSet<>();
   private MetadataImage image = MetadataImage.EMPTY;
+  private int electionCount;
+  private int resignationCount;
   private boolean isClosed;
 
   ReplicaRoles(
@@ -91,6 +93,7 @@ final class ReplicaRoles {
         || (isFirst && (registration == null || registration.epoch() != broker.getEpoch()))) {
       return;
     }
+    long startMs = broker.getScheduler().getNowMs();
     var changes = new MetadataChanges(image, next);
     image = next;
     broker.setImage(next);
@@ -106,6 +109,16 @@ final class ReplicaRoles {
     fetchers.commitChanges();
     expectedFollowers.forEach(followerWaker::accept);
     expectedFollowers.clear();
+    if (electionCount + resignationCount > 0) {
+      LOG.info(
+          "Took over {} and gave up {} leaderships in {} ms, at metadata offset {}",
+          electionCount,
+          resignationCount,
+          broker.getScheduler().getNowMs() - startMs,
+          next.endOffset());
+    }
+    electionCount = 0;
+    resignationCount = 0;
   }
 
   /** Takes the replicas in a failed directory offline. */
@@ -209,9 +222,10 @@ final class ReplicaRoles {
           .forEach(expectedFollowers::add);
     }
     if (isLeader && isNewEpoch) {
-      LOG.debug("Leading {} in epoch {}", replica, state.leaderEpoch());
+      electionCount++;
       listeners.forEach(listener -> listener.handleElection(replica, state.leaderEpoch()));
     } else if (wasLeader && !isLeader) {
+      resignationCount++;
       listeners.forEach(listener -> listener.handleResignation(replica));
     }
   }

@@ -35,6 +35,9 @@ public final class Replica {
 
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
 
+  /** How long clients keep a former leader's address by default. */
+  private static final long CLIENT_METADATA_AGE_MS = 300_000;
+
   private final LocalBroker broker;
   private final BiConsumer<Replica, IsrProposal> proposalSender;
   private final PartitionId id;
@@ -48,7 +51,8 @@ public final class Replica {
   private volatile int leaderEpoch = -1;
   private volatile boolean isAtMinIsr;
   private int replicaCount;
-  private @Nullable Leadership leadership;
+  private volatile @Nullable Leadership leadership;
+  private volatile long resignationMs = Long.MIN_VALUE / 2;
 
   /** NONE while the replica is open, and afterwards the answer to every request. */
   private ErrorCode closeError = ErrorCode.NONE;
@@ -101,8 +105,23 @@ public final class Replica {
     return isAtMinIsr;
   }
 
-  public synchronized boolean isLeader() {
+  public boolean isLeader() {
     return leadership != null;
+  }
+
+  /**
+   * Whether a client that takes this follower for the leader is more likely ahead of this broker's
+   * metadata than behind it.
+   */
+  public boolean mayBeElected() {
+    if (isLeader()) {
+      return false;
+    }
+    Partition latest = broker.getImage().getPartition(id.topicId(), id.index());
+    return latest != null
+        && (latest.leader() == broker.getId()
+            || (latest.isInIsr(broker.getId())
+                && broker.getScheduler().getNowMs() - resignationMs > CLIENT_METADATA_AGE_MS));
   }
 
   public synchronized void setPolicy(TopicPolicy newPolicy) {
@@ -410,6 +429,9 @@ public final class Replica {
   }
 
   private void resign(ErrorCode error) {
+    if (leadership != null) {
+      resignationMs = broker.getScheduler().getNowMs();
+    }
     leadership = null;
     commitWaiters.failAll(error);
     durabilityWaiters.failAll(error);

@@ -3,6 +3,7 @@ package io.towline.broker.produce;
 import io.towline.broker.partition.AppendRequest;
 import io.towline.broker.partition.AppendResult;
 import io.towline.broker.partition.LeaderHint;
+import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.Replica;
 import io.towline.broker.partition.Replicas;
 import io.towline.broker.partition.Scheduler;
@@ -60,10 +61,21 @@ public final class ProduceHandler {
     return INTERNAL_TOPICS.contains(topic);
   }
 
-  public static boolean hasError(ProduceResponse response) {
-    return response.responses().stream()
-        .flatMap(topic -> topic.partitionResponses().stream())
-        .anyMatch(partition -> partition.errorCode() != ErrorCode.NONE.code());
+  /**
+   * Whether {@code request} names a follower here that the sender may know to have been elected.
+   */
+  public boolean mayPrecedeElection(ProduceRequest request) {
+    for (ProduceRequest.Topic data : request.topicData()) {
+      Topic topic = replicas.findTopic(data.name(), data.topicId());
+      for (ProduceRequest.Partition partition : data.partitionData()) {
+        Replica replica =
+            topic == null ? null : replicas.find(new PartitionId(topic.id(), partition.index()));
+        if (replica != null && replica.mayBeElected()) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   public void handle(ProduceRequest request, Producer producer) {

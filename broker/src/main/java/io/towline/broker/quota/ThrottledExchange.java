@@ -3,6 +3,7 @@ package io.towline.broker.quota;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.EventLoop;
+import io.towline.broker.fetch.ResponseMemory;
 import io.towline.network.Caller;
 import io.towline.network.Connection;
 import io.towline.network.Endpoint;
@@ -33,7 +34,8 @@ record ThrottledExchange<Q extends Request<R>, R extends Response>(
   @Override
   public void sendResponse(R response) {
     int throttleMs =
-        chargeResponse(response instanceof FetchResponse fetch ? measureRecords(fetch) : 0);
+        chargeResponse(
+            response instanceof FetchResponse fetch ? ResponseMemory.countRecordBytes(fetch) : 0);
     delegate.sendResponse(throttleMs == 0 ? response : setThrottleTime(response, throttleMs));
   }
 
@@ -55,16 +57,6 @@ record ThrottledExchange<Q extends Request<R>, R extends Response>(
       connection().throttle(throttleMs);
     }
     return Math.max(throttleMs, requestThrottleMs);
-  }
-
-  private static int measureRecords(FetchResponse response) {
-    int sizeBytes = 0;
-    for (var topic : response.responses()) {
-      for (var partition : topic.partitions()) {
-        sizeBytes += partition.records() == null ? 0 : partition.records().sizeBytes();
-      }
-    }
-    return sizeBytes;
   }
 
   /** Copies any response. Reflection is cheap enough for a client that is about to pause. */

@@ -163,6 +163,8 @@ class FetchTest {
 
   @Test
   void latestOffsetNeverDecreasesAcrossAnElection() {
+    // Once their polls are long, the followers learn the high watermark late.
+    cluster.run(ScriptedCluster.MAX_LAG_MS);
     cluster.write("a");
     assertThat(listOffset(1, ListOffsetsRequest.LATEST).offset()).isEqualTo(1);
     cluster.getBroker(3).isIsolated = true;

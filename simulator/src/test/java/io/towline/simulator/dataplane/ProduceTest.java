@@ -104,6 +104,15 @@ class ProduceTest {
   }
 
   @Test
+  void expectsAnElectionOnAFollowerButNotOnALeaderOrAFormerLeader() {
+    assertThat(first.getReplica(0).mayBeElected()).isFalse();
+    cluster.getBroker(2).isMetadataDelayed = true;
+    cluster.elect(2, 1, 2, 3);
+    assertThat(first.getReplica(0).mayBeElected()).isFalse();
+    assertThat(cluster.getBroker(2).getReplica(0).mayBeElected()).isTrue();
+  }
+
+  @Test
   void acksOneWaitsForTheLeadersDiskAlone() {
     cluster.getBroker(2).isDiskStalled = true;
     first.isDiskStalled = true;

@@ -1,0 +1,58 @@
+# Threads, locks and wake-ups in the data plane
+
+## Problem
+
+The traffic is one 200-byte record per request, on 1,200 to 7,000 replicas per broker, with
+replication between all pairs of 300 brokers. The work per record is a few microseconds; a hand-off
+between threads or a scan of a session costs more than that.
+
+## Roofline
+
+With three replicas and one consumer, a record that shares nothing with another takes four round
+trips (produce, two follower fetches, one consumer fetch) and three syncs. The brokers' side of that
+is 12 socket calls, about 7 wake-ups and 3 `fdatasync` calls. So at low rates the kernel sets the
+cost, and only batching lowers it. At high rates all but the produce round trip are shared.
+
+## Options
+
+| Design | Verdict |
+|---|---|
+| One thread owns all replicas | Not built. Deterministic, but two hand-offs per request and one core at most |
+| One lock for all replicas | Not built. A metadata change of 7,000 replicas would stop every event loop |
+| A lock per replica, work on the connection's event loop | Chosen. The simulator runs the same classes on one thread |
+
+A replica tells the sessions that watch it about a change through a leaf lock, and one task serves
+all changes that arrive before it runs. Timers are never cancelled (`DeadlineTimer`), so a request
+that ends early costs no timer operation. A follower is not woken for a new high watermark alone,
+which would double the replication round trips; `needsOneRoundTripPerFollowerForARecord` checks it.
+
+## Measurements
+
+`bench/data-load data-small`, 3 brokers that each see 4 processors, CPU time of all three per record.
+The machine had a load average of 50 to 70 on 32 cores, so the variants ran at the same time, once
+each, and the latencies say little. Load also raises batching, which lowers CPU time per record.
+
+| Variant | 5,000 records/s | p50 | 20,000 records/s | p50 |
+|---|---|---|---|---|
+| Two event loops, commits back to back | 380 µs | 5.7 ms | 120 µs | 40 ms |
+| Two event loops, 2 ms between commits (default) | 294 µs | 8.9 ms | 110 µs | 48 ms |
+| One event loop, 2 ms between commits | 232 µs | 9.8 ms | 88 µs | 96 ms |
+
+- The commit interval alone saves 23% at the low rate, for 2 to 3 ms of median latency. It paces
+  replication too, since a follower fetches only after its sync. An idle log still syncs at once.
+- One event loop saves another 21%, but halves the highest rate. `towline.network.threads=1` is
+  worth setting on a lightly loaded broker. Moving connections between loops by load was not built.
+- At 30,000 records/s the profile is flat: `sendto` 15%, `epoll` 7%, `fdatasync` 5%, `recvfrom` 4%,
+  and cache misses on per-partition state for most of the rest. No Java method is above 5%.
+
+## The generator against the Java producer
+
+40 producers at 50 records/s, at the same time on two clusters: 710 µs per record and p50 7.9 ms
+with the Java producer, 655 µs and 6.6 ms with the generator's. Three generators with 13,334
+producers each held 40,002 connections to 4 brokers at 20,000 records/s in all, with no violation
+and about 490 MiB resident per broker.
+
+The first run against stock failed its order check. A new stock leader refused a producer's first
+batch, accepted the second as the first of an unknown producer, and then refused the retry. The
+benchmark now waits until every leader answers. Towline remembers refused first batches
+(`RefusedFirstBatches`), so the second is refused too.
