@@ -71,6 +71,12 @@ public record Config(String source, Map<String, String> values, List<String> pre
         "%s: %s=%s: %s".formatted(source, resolveKey(setting), text, problem));
   }
 
+  /** Omits the values, which include passwords. */
+  @Override
+  public String toString() {
+    return source;
+  }
+
   private @Nullable String getText(Setting<?> setting) {
     String text = values.get(resolveKey(setting));
     return text == null ? setting.defaultText() : text.strip();

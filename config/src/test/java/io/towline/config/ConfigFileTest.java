@@ -34,6 +34,11 @@ class ConfigFileTest {
   }
 
   @Test
+  void showsNoValueWhenPrinted() throws IOException {
+    assertThat(load("ssl.key.password=secret").toString()).doesNotContain("secret");
+  }
+
+  @Test
   void namesTheEncodingOfAUtf16File() {
     assertThatThrownBy(() -> load(CLEAN_TEXT, StandardCharsets.UTF_16))
         .isInstanceOf(ConfigException.class)

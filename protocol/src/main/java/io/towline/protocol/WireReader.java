@@ -133,7 +133,15 @@ public final class WireReader {
     if (length > Short.MAX_VALUE) {
       throw new MalformedInputException("String length=" + length + " exceeds " + Short.MAX_VALUE);
     }
-    return length == 0 ? "" : new String(bytes, advance(length), length, StandardCharsets.UTF_8);
+    String value =
+        length == 0 ? "" : new String(bytes, advance(length), length, StandardCharsets.UTF_8);
+    // Each invalid byte decodes to a replacement character of three bytes. Responses and records
+    // repeat the strings of a request, so a string that was read must be writable.
+    if (length > Short.MAX_VALUE / 3
+        && value.getBytes(StandardCharsets.UTF_8).length > Short.MAX_VALUE) {
+      throw new MalformedInputException("String of length=" + length + " is not valid UTF-8");
+    }
+    return value;
   }
 
   public byte[] readBytes(boolean compact) {

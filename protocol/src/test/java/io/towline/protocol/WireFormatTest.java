@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Consumer;
@@ -56,6 +57,19 @@ class WireFormatTest {
       var reader = new WireReader(ByteBuffer.wrap(HexFormat.of().parseHex(hex)));
       assertThatThrownBy(() -> read.accept(reader)).isInstanceOf(MalformedInputException.class);
     }
+  }
+
+  @Test
+  void refusesAStringThatCouldNotBeWrittenAgain() {
+    var bytes = new byte[Short.MAX_VALUE / 3 + 1];
+    Arrays.fill(bytes, (byte) 0xff);
+    var frame =
+        ByteBuffer.allocate(Short.BYTES + bytes.length)
+            .putShort((short) bytes.length)
+            .put(bytes)
+            .flip();
+    assertThatThrownBy(() -> new WireReader(frame).readString(false))
+        .isInstanceOf(MalformedInputException.class);
   }
 
   @Test

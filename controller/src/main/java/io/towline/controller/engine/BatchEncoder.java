@@ -2,6 +2,8 @@ package io.towline.controller.engine;
 
 import io.towline.metadata.feature.MetadataVersion;
 import io.towline.metadata.log.RecordFraming;
+import io.towline.protocol.ApiException;
+import io.towline.protocol.ErrorCode;
 import io.towline.protocol.WireWriter;
 import io.towline.protocol.metadata.MetadataRecord;
 import io.towline.protocol.record.Compression;
@@ -23,6 +25,7 @@ final class BatchEncoder {
   private final RecordBatchBuilder batch = new RecordBatchBuilder();
   private final WireWriter stagedValues = new WireWriter();
   private final IntArrayList stagedEnds = new IntArrayList();
+  private int longestStagedBytes;
   private int longestValueBytes;
   private ByteBuffer stagedBuffer = ByteBuffer.allocate(0);
 
@@ -30,16 +33,33 @@ final class BatchEncoder {
     this.isCompressionEnabled = isCompressionEnabled;
   }
 
-  /** Replaces the staged records, and returns the size of their values. */
+  /**
+   * Replaces the staged records, and returns the size of their values.
+   *
+   * @throws ApiException if a value, such as a string built from a request, does not fit its field
+   */
   int stageRecords(List<MetadataRecord> records, MetadataVersion version) {
     stagedValues.reset();
     stagedEnds.clear();
+    longestStagedBytes = 0;
     for (MetadataRecord record : records) {
-      RecordFraming.write(stagedValues, record, version);
+      int startBytes = stagedValues.sizeBytes();
+      try {
+        RecordFraming.write(stagedValues, record, version);
+      } catch (IllegalArgumentException e) {
+        throw new ApiException(
+            ErrorCode.INVALID_REQUEST,
+            "Cannot encode %s: %s".formatted(record.getClass().getSimpleName(), e.getMessage()));
+      }
+      longestStagedBytes = Math.max(longestStagedBytes, stagedValues.sizeBytes() - startBytes);
       stagedEnds.add(stagedValues.sizeBytes());
     }
     stagedBuffer = stagedValues.toBuffer();
     return stagedValues.sizeBytes();
+  }
+
+  int getLongestStagedBytes() {
+    return longestStagedBytes;
   }
 
   void addStagedRecord(int index, long timestampMs) {

@@ -19,8 +19,11 @@ import org.jspecify.annotations.Nullable;
  * them, and runs each operation's completion when its last batch has committed.
  */
 final class WritePipeline {
-  /** Stock peers refuse batches above 8 MiB; the rest is room for the framing of each record. */
-  private static final int MAX_ATOMIC_BYTES = (8 << 20) - (256 << 10);
+  /**
+   * Stock peers refuse batches above 8 MiB. The rest is for the framing of each record, and for the
+   * records that precede a large one in a split operation.
+   */
+  private static final int MAX_ATOMIC_BYTES = (8 << 20) - (512 << 10);
 
   /** The size at which a batch takes no further operation. */
   private static final int TARGET_BATCH_BYTES = 256 << 10;
@@ -96,7 +99,8 @@ final class WritePipeline {
   /**
    * Adds the records of {@code changes} to the open batch, or to several if they may be split.
    *
-   * @throws ApiException if they are atomic and do not fit one batch; nothing is written then
+   * @throws ApiException if one cannot be encoded, or if what must be atomic does not fit one
+   *     batch; nothing is written then
    */
   void write(ChangeSet changes, Instants time) {
     int recordCount = changes.getRecordCount();
@@ -105,8 +109,9 @@ final class WritePipeline {
     }
     int sizeBytes =
         encoder.stageRecords(changes.getRecords(), changes.getImage().metadataVersion());
-    if (changes.isAtomic() && sizeBytes > MAX_ATOMIC_BYTES) {
-      throw createSizeError(sizeBytes + " bytes", MAX_ATOMIC_BYTES);
+    int atomicBytes = changes.isAtomic() ? sizeBytes : encoder.getLongestStagedBytes();
+    if (atomicBytes > MAX_ATOMIC_BYTES) {
+      throw createSizeError(atomicBytes + " bytes", MAX_ATOMIC_BYTES);
     }
     if (encoder.getBatchRecordCount() > 0 && isBatchFull(recordCount, sizeBytes)) {
       appendBatch(pendingImage, time);

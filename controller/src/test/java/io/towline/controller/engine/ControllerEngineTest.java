@@ -8,6 +8,7 @@ import io.towline.metadata.feature.MetadataVersion;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.cluster.AllocateProducerIdsRequest;
+import io.towline.protocol.message.cluster.BrokerRegistrationRequest;
 import io.towline.protocol.message.topic.CreateTopicsRequest;
 import io.towline.protocol.message.topic.CreateTopicsResponse;
 import io.towline.protocol.message.topic.DeleteTopicsRequest;
@@ -136,6 +137,30 @@ class ControllerEngineTest {
     controller.pause(51);
     assertThat(getError(controller.awaitResponse(response))).isEqualTo(ErrorCode.REQUEST_TIMED_OUT);
     assertThat(controller.getImage().topicCount()).isZero();
+  }
+
+  @Test
+  void recordThatCannotBeEncodedIsRefused() {
+    var response =
+        controller.call(
+            controller.beginRegistration(4).setRack("r".repeat(Short.MAX_VALUE + 1)).build());
+    assertThat(response.errorCode()).isEqualTo(ErrorCode.INVALID_REQUEST.code());
+    assertThat(controller.getImage().getBroker(4)).isNull();
+    controller.startBrokers(4);
+  }
+
+  @Test
+  void recordAboveTheBatchLimitIsRefusedEvenIfTheOperationMaySplit() {
+    var listeners =
+        IntStream.range(0, 300)
+            .mapToObj(index ->
+                new BrokerRegistrationRequest.Listener(
+                    "L" + index, "h".repeat(30_000), 9092, (short) 0))
+            .toList();
+    var response = controller.call(controller.beginRegistration(4).setListeners(listeners).build());
+    assertThat(response.errorCode()).isEqualTo(ErrorCode.POLICY_VIOLATION.code());
+    assertThat(controller.getImage().getBroker(4)).isNull();
+    controller.startBrokers(4);
   }
 
   @Test
