@@ -73,12 +73,11 @@ public final class OffsetLookups {
             throw new ApiException(ErrorCode.INVALID_REQUEST);
           }
           try {
-            found =
-                findOffset(
-                    replica.getLeaderView(lookup.currentLeaderEpoch()),
-                    lookup.timestamp(),
-                    version,
-                    request.replicaId() >= 0);
+            LeaderView leader = replica.getLeaderView(lookup.currentLeaderEpoch());
+            TimestampedOffset candidate =
+                findOffset(leader, lookup.timestamp(), version, request.replicaId() >= 0);
+            replica.confirmRead(leader.log(), leader.leaderEpoch());
+            found = candidate;
           } catch (CorruptLogException e) {
             replica.handleCorruption(e);
             throw e;

@@ -151,11 +151,9 @@ public final class ResponseReader {
       if (records == null) {
         return null;
       }
-      if (replica.getLeaderEpoch() != plan.bounds().leaderEpoch()) {
-        // The log may have been truncated and rewritten since the bounds were taken.
-        throw new ApiException(ErrorCode.NOT_LEADER_OR_FOLLOWER);
-      }
-      if (offset < log.getStartOffset()) {
+      long startOffset = log.getStartOffset();
+      replica.confirmRead(log, plan.bounds().leaderEpoch());
+      if (offset < startOffset) {
         throw new ApiException(ErrorCode.OFFSET_OUT_OF_RANGE);
       }
       remainingBytes = Math.max(0, remainingBytes - records.remaining());

@@ -34,7 +34,8 @@ import org.slf4j.LoggerFactory;
 public final class DataPlane {
   private static final Logger LOG = LoggerFactory.getLogger(DataPlane.class);
   private static final long MAX_REVIEW_INTERVAL_MS = 1_000;
-  private static final long EXPIRY_INTERVAL_MS = 60_000;
+  private static final long SESSION_EXPIRY_INTERVAL_MS = 60_000;
+  private static final long PRODUCER_EXPIRY_INTERVAL_MS = 600_000;
 
   private final Config config;
   private final LocalBroker broker;
@@ -93,7 +94,8 @@ public final class DataPlane {
     scheduler.repeat(
         () -> replicas.getAll().forEach(Replica::reviewIsr),
         Math.clamp(broker.getMaxLagMs() / 2, 1, MAX_REVIEW_INTERVAL_MS));
-    scheduler.repeat(this::expireIdleState, EXPIRY_INTERVAL_MS);
+    scheduler.repeat(fetchHandler::removeIdleSessions, SESSION_EXPIRY_INTERVAL_MS);
+    scheduler.repeat(this::expireProducers, PRODUCER_EXPIRY_INTERVAL_MS);
   }
 
   /** Brings the replicas in line with {@code image}. Earlier images may be skipped. */
@@ -196,8 +198,7 @@ public final class DataPlane {
             timeoutMs);
   }
 
-  private void expireIdleState() {
-    fetchHandler.removeIdleSessions();
+  private void expireProducers() {
     long beforeMs =
         broker.getScheduler().getWallClockMs()
             - configs.get(broker.getImage(), ReplicaSettings.PRODUCER_ID_EXPIRATION_MS);

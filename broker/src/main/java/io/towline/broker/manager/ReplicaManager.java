@@ -12,11 +12,13 @@ import io.towline.config.Config;
 import io.towline.config.NodeSettings;
 import io.towline.metadata.MetadataImage;
 import io.towline.network.ApiRegistry;
+import io.towline.network.Exchange;
 import io.towline.network.Network;
 import io.towline.node.ControllerChannel;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.data.AlterReplicaLogDirsRequest;
 import io.towline.protocol.message.data.DeleteRecordsRequest;
+import io.towline.protocol.message.data.DeleteRecordsResponse;
 import io.towline.protocol.message.data.DescribeLogDirsRequest;
 import io.towline.protocol.message.data.DescribeProducersRequest;
 import io.towline.protocol.message.data.InitProducerIdRequest;
@@ -160,7 +162,10 @@ public final class ReplicaManager implements Closeable {
     registry.register(
         DeleteRecordsRequest.class,
         exchange ->
-            admin.deleteRecords(exchange.request(), exchange.caller(), exchange::sendResponse));
+            admin.deleteRecords(
+                exchange.request(),
+                exchange.caller(),
+                response -> diskExecutor.execute(() -> respondOnceDurable(exchange, response))));
     registry.register(
         DescribeLogDirsRequest.class,
         exchange ->
@@ -202,6 +207,21 @@ public final class ReplicaManager implements Closeable {
       } else if (store != null) {
         store.close();
       }
+    }
+  }
+
+  /** Keeps a crash from bringing back records whose deletion was acknowledged. */
+  private void respondOnceDurable(
+      Exchange<DeleteRecordsRequest, DeleteRecordsResponse> exchange,
+      DeleteRecordsResponse response) {
+    try {
+      for (DataDirectory directory : directories.getOnline()) {
+        requireNonNull(directory.store()).commit();
+      }
+      exchange.sendResponse(response);
+    } catch (IOException e) {
+      LOG.warn("Cannot confirm a DeleteRecords request: {}", e.toString());
+      exchange.closeConnection();
     }
   }
 

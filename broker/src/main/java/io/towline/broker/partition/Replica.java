@@ -124,6 +124,18 @@ public final class Replica {
                 && broker.getScheduler().getNowMs() - resignationMs > CLIENT_METADATA_AGE_MS));
   }
 
+  /**
+   * Confirms a read that ran outside the lock. Since {@code epoch} began, {@code source} may have
+   * been truncated and rewritten, deleted, or replaced by a copy in another directory.
+   *
+   * @throws ApiException unless this replica still leads in {@code epoch} on {@code source}
+   */
+  public void confirmRead(PartitionLog source, int epoch) {
+    if (!isLeader() || leaderEpoch != epoch || !source.equals(getLog())) {
+      throw new ApiException(ErrorCode.NOT_LEADER_OR_FOLLOWER);
+    }
+  }
+
   public synchronized void setPolicy(TopicPolicy newPolicy) {
     policy = newPolicy;
     getLog().setPolicy(newPolicy.logPolicy());

@@ -206,6 +206,10 @@ public final class ReplicaLog {
         // The leader read these after a later election; the log before them may have changed.
         return false;
       }
+      if (batch.leaderEpoch() < log.getEpochs().getLastEpoch()) {
+        // No checksum covers the epoch, so the leader cannot see that its disk has changed it.
+        return false;
+      }
       if (batch.baseOffset() < log.getEndOffset()) {
         if (log.getStartOffset() < log.getEndOffset()) {
           return false;

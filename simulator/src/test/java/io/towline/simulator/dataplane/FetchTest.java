@@ -146,6 +146,28 @@ class FetchTest {
   }
 
   @Test
+  void readThatOutlivesItsReplicaIsNotReportedAsOutOfRange() throws IOException {
+    cluster.write("a");
+    for (int count = 0; count < 2; count++) {
+      // The second checkpoint evicts the idle log, so the read below is queued for the disk.
+      first.getReplica(0).getStore().checkpoint();
+    }
+    var read = first.fetch(buildFetch(topicId, createPosition(0, 0)).build(), CALLER);
+    assertThat(read).isNotDone();
+    int[] others = {2, 3};
+    cluster.apply(
+        cluster
+            .buildChange()
+            .setLeader(2)
+            .setIsr(others)
+            .setReplicas(others)
+            .setDirectories(cluster.getPartition().directories().subList(1, 3))
+            .build());
+    assertThat(getPartitions(read).getFirst().errorCode())
+        .isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER.code());
+  }
+
+  @Test
   void deniedCallerNeitherReadsNorPosesAsAFollower() {
     cluster.write("secret");
     var denied = new Caller(CALLER.principal(), CALLER.address(), new DenyingAuthorizer());
