@@ -4,7 +4,7 @@ import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.Replica;
 import io.towline.broker.partition.ReplicaLog;
 import io.towline.broker.partition.Replicas;
-import io.towline.broker.partition.Scheduler;
+import io.towline.broker.partition.Throttle;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.storage.log.LogStore;
@@ -85,10 +85,17 @@ public final class ReplicaMoves {
   }
 
   private void copyChunk(Move move) {
+    Throttle throttle = replicas.getBroker().getMoveThrottle();
+    if (throttle.getDelayMs() > 0) {
+      copyChunkLater(move);
+      return;
+    }
     PartitionLog source = move.source.get();
     long offset = Math.max(move.target.get().getEndOffset(), source.getStartOffset());
     try {
-      ByteBuffer batches = source.read(offset, source.getHighWatermark(), CHUNK_BYTES, true);
+      ByteBuffer batches =
+          source.read(offset, source.getHighWatermark(), throttle.limitBytes(CHUNK_BYTES), true);
+      throttle.record(batches.remaining());
       continueMove(move, batches);
     } catch (IOException e) {
       LOG.error(
@@ -100,11 +107,18 @@ public final class ReplicaMoves {
     }
   }
 
+  private void copyChunkLater(Move move) {
+    replicas
+        .getBroker()
+        .getScheduler()
+        .schedule(() -> diskExecutor.execute(() -> copyChunk(move)), RETRY_BACKOFF_MS);
+  }
+
   private synchronized void continueMove(Move move, ByteBuffer batches) {
     if (!move.equals(moves.get(move.replica.getId()))) {
       return;
     }
-    Scheduler scheduler = replicas.getBroker().getScheduler();
+
     if (!directories.isOnline(directories.getDirectory(move.target.getStore()))
         || !move.source.hasPrefix(move.target)) {
       LOG.warn(
@@ -119,7 +133,7 @@ public final class ReplicaMoves {
     } else if (batches.hasRemaining() && !move.target.getStore().isOverloaded()) {
       diskExecutor.execute(() -> copyChunk(move));
     } else {
-      scheduler.schedule(() -> diskExecutor.execute(() -> copyChunk(move)), RETRY_BACKOFF_MS);
+      copyChunkLater(move);
     }
   }
 

@@ -160,6 +160,7 @@ final class ReplicaRoles {
   }
 
   private void applyRates() {
+    broker.getMoveThrottle().setRate(configs.get(image, ReplicaSettings.LOG_DIR_MOVE_RATE));
     broker.getLeaderThrottle().setRate(configs.get(image, ReplicaSettings.LEADER_THROTTLED_RATE));
     broker
         .getFollowerThrottle()

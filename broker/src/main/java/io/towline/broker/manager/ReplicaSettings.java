@@ -59,5 +59,12 @@ public final class ReplicaSettings {
           0,
           "The bytes per second that throttled followers outside the ISR fetch.");
 
+  public static final Setting<Long> LOG_DIR_MOVE_RATE =
+      Setting.defineLong(
+          "replica.alter.log.dirs.io.max.bytes.per.second",
+          Long.MAX_VALUE,
+          0,
+          "The bytes per second that moves between log directories copy.");
+
   private ReplicaSettings() {}
 }

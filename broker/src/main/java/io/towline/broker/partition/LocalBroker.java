@@ -13,6 +13,7 @@ public final class LocalBroker {
   private final long maxLagMs;
   private final Throttle leaderThrottle;
   private final Throttle followerThrottle;
+  private final Throttle moveThrottle;
   private volatile long epoch = -1;
   private volatile MetadataImage image = MetadataImage.EMPTY;
 
@@ -23,6 +24,7 @@ public final class LocalBroker {
     this.maxLagMs = maxLagMs;
     leaderThrottle = new Throttle(scheduler);
     followerThrottle = new Throttle(scheduler);
+    moveThrottle = new Throttle(scheduler);
   }
 
   public int getId() {
@@ -45,6 +47,11 @@ public final class LocalBroker {
   /** Returns the limit on what this broker's throttled replicas fetch. */
   public Throttle getFollowerThrottle() {
     return followerThrottle;
+  }
+
+  /** Returns the limit on what moves between log directories copy. */
+  public Throttle getMoveThrottle() {
+    return moveThrottle;
   }
 
   /**

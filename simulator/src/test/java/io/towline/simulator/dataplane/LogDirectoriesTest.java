@@ -4,11 +4,13 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.towline.metadata.ConfigResource;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.data.AlterReplicaLogDirsRequest;
 import io.towline.protocol.message.data.AlterReplicaLogDirsResponse;
 import io.towline.protocol.message.data.DescribeLogDirsRequest;
 import io.towline.protocol.message.data.DescribeLogDirsResponse;
+import io.towline.protocol.metadata.ConfigRecord;
 import io.towline.protocol.metadata.RemoveTopicRecord;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -129,6 +131,24 @@ class LogDirectoriesTest {
     cluster.elect(-1, 1, 2, 3);
     cluster.start(1);
     assertThat(first.readLog()).containsExactly("a", "b");
+  }
+
+  @Test
+  void limitsTheRateOfAMove() throws IOException {
+    for (int count = 0; count < 10; count++) {
+      cluster.write("x".repeat(9_000));
+    }
+    // The second checkpoint evicts the idle log, so that all of it is copied from the disk.
+    first.getReplica(0).getStore().checkpoint();
+    first.getReplica(0).getStore().checkpoint();
+    cluster.apply(
+        new ConfigRecord(
+            ConfigResource.BROKER, "1", "replica.alter.log.dirs.io.max.bytes.per.second", "10000"));
+    startMove();
+    cluster.run(5_000);
+    assertThat(cluster.getPartition().getDirectory(1)).isEqualTo(first.getDirectoryId(0));
+    cluster.run(5_000);
+    assertThat(cluster.getPartition().getDirectory(1)).isEqualTo(first.getDirectoryId(1));
   }
 
   private void startMove() {
