@@ -32,6 +32,11 @@ final class StockReplay {
         if (!message.getClass().getSimpleName().endsWith("TransactionRecord")) {
           delta.replay(message);
         }
+        // A stock delta that removes a mechanism's last user drops the users that it adds to it.
+        if (message.getClass().getSimpleName().endsWith("UserScramCredentialRecord")) {
+          image = delta.apply(MetadataProvenance.EMPTY);
+          delta = new MetadataDelta.Builder().setImage(image).build();
+        }
       }
     }
     image = delta.apply(MetadataProvenance.EMPTY);
