@@ -67,12 +67,9 @@ public final class GroupCoordinator {
     environment.execute(() -> unload(partitionIndex));
   }
 
-  /** Runs an operation that has its result at once. */
-  public <T> CompletableFuture<T> run(String groupId, Function<GroupShard, T> operation) {
-    return runDeferred(groupId, shard -> CompletableFuture.completedFuture(operation.apply(shard)));
-  }
-
-  /** Runs an operation that may wait for other members. */
+  /**
+   * Runs an operation on the partition of {@code groupId}. Its result may wait for other members.
+   */
   public <T> CompletableFuture<T> runDeferred(
       String groupId, Function<GroupShard, CompletableFuture<T>> operation) {
     var response = new CompletableFuture<T>();

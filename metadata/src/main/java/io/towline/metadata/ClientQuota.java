@@ -4,6 +4,8 @@ import io.towline.protocol.metadata.QuotaEntityPart;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,8 +25,11 @@ public record ClientQuota(@Nullable String user, @Nullable String clientId, doub
 
   /** Returns the most specific quota for {@code key}, where the user outranks the client id. */
   public static @Nullable ClientQuota find(
-      MetadataView metadata, String user, String clientId, String key) {
-    if (metadata.quotas().size() == 0) {
+      Map<QuotaEntity, SortedMap<String, Double>> quotas,
+      String user,
+      String clientId,
+      String key) {
+    if (quotas.isEmpty()) {
       return null;
     }
     for (Match userMatch : Match.values()) {
@@ -33,10 +38,7 @@ public record ClientQuota(@Nullable String user, @Nullable String clientId, doub
         addPart(parts, QuotaEntity.USER, user, userMatch);
         addPart(parts, QuotaEntity.CLIENT_ID, clientId, clientMatch);
         Double value =
-            metadata
-                .quotas()
-                .getOrDefault(new QuotaEntity(parts), Collections.emptySortedMap())
-                .get(key);
+            quotas.getOrDefault(new QuotaEntity(parts), Collections.emptySortedMap()).get(key);
         if (value != null) {
           return new ClientQuota(
               userMatch == Match.ABSENT ? null : user,

@@ -36,6 +36,11 @@ public record Caller(Principal principal, InetAddress address, Authorizer author
     return authorizer.isAllowed(principal, address, operation, type, name);
   }
 
+  /** Decides an action on the cluster without logging. */
+  public boolean isAllowedOnCluster(AclOperation operation) {
+    return isAllowed(operation, ResourceType.CLUSTER, Authorizer.CLUSTER_NAME);
+  }
+
   /** Whether {@code operation} is allowed on at least one resource of {@code type}. */
   public boolean isAllowedOnAny(AclOperation operation, ResourceType type) {
     return authorizer.isAllowedOnAny(principal, address, operation, type);

@@ -1,6 +1,7 @@
 package io.towline.network;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,15 @@ public final class Futures {
       CompletableFuture<T> future, BiConsumer<@Nullable T, @Nullable Throwable> handler) {
     var _ =
         future.whenComplete((result, failure) -> runOrHalt(() -> handler.accept(result, failure)));
+  }
+
+  /**
+   * Returns the original failure, which a dependent stage wraps in a {@link CompletionException}.
+   */
+  public static Throwable unwrapFailure(Throwable failure) {
+    return failure instanceof CompletionException && failure.getCause() != null
+        ? failure.getCause()
+        : failure;
   }
 
   /** Runs {@code task}, and reports its exception as uncaught, which halts a server. */

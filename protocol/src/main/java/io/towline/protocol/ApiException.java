@@ -23,4 +23,18 @@ public class ApiException extends RuntimeException {
   public String getMessage() {
     return message;
   }
+
+  /** Throws INVALID_REQUEST with {@code message} unless {@code condition} holds. */
+  public static void requireValidRequest(boolean condition, String message) {
+    if (!condition) {
+      throw new ApiException(ErrorCode.INVALID_REQUEST, message);
+    }
+  }
+
+  /** Throws INVALID_CONFIG with {@code message} unless {@code condition} holds. */
+  public static void requireValidConfig(boolean condition, String message) {
+    if (!condition) {
+      throw new ApiException(ErrorCode.INVALID_CONFIG, message);
+    }
+  }
 }

@@ -1,5 +1,6 @@
 package io.towline.broker.admin;
 
+import static io.towline.protocol.ApiException.requireValidRequest;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.metadata.ConfigResource;
@@ -91,7 +92,7 @@ record AlterConfigsHandler(
     for (T original : resources) {
       IncrementalAlterConfigsRequest.Resource resource = converter.apply(original);
       try {
-        require(
+        requireValidRequest(
             counts.getOrDefault(identify(resource), 0L) == 1,
             "A resource may appear only once in a request.");
         checkOperations(resource.configs());
@@ -117,8 +118,9 @@ record AlterConfigsHandler(
   private static void checkOperations(List<IncrementalAlterConfigsRequest.Operation> operations) {
     var keys = new HashSet<String>();
     for (IncrementalAlterConfigsRequest.Operation operation : operations) {
-      require(keys.add(operation.name()), "Key %.200s appears twice.".formatted(operation.name()));
-      require(
+      requireValidRequest(
+          keys.add(operation.name()), "Key %.200s appears twice.".formatted(operation.name()));
+      requireValidRequest(
           operation.value() != null
               || operation.configOperation() == IncrementalAlterConfigsRequest.DELETE,
           "Key %.200s has a null value.".formatted(operation.name()));
@@ -176,11 +178,5 @@ record AlterConfigsHandler(
   private static List<AlterConfigsResult> merge(
       List<AlterConfigsResult> remote, List<AlterConfigsResult> local) {
     return Stream.concat(remote.stream(), local.stream()).toList();
-  }
-
-  private static void require(boolean condition, String problem) {
-    if (!condition) {
-      throw new ApiException(ErrorCode.INVALID_REQUEST, problem);
-    }
   }
 }

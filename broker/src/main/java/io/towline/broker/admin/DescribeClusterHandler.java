@@ -10,13 +10,11 @@ import java.util.function.Supplier;
 
 /** Answers DescribeCluster on a broker's listeners. */
 record DescribeClusterHandler(int brokerId, String clusterId, Supplier<MetadataImage> images) {
-  private static final byte BROKER_ENDPOINT = 1;
-  private static final byte CONTROLLER_ENDPOINT = 2;
 
   void handle(Exchange<DescribeClusterRequest, DescribeClusterResponse> exchange) {
     DescribeClusterRequest request = exchange.request();
     var response = new DescribeClusterResponseBuilder();
-    if (request.endpointType() == BROKER_ENDPOINT) {
+    if (request.endpointType() == DescribeClusterRequest.BROKER_ENDPOINT_TYPE) {
       var view = new ClusterView(images.get(), exchange.listenerName());
       response
           .setClusterId(clusterId)
@@ -36,7 +34,7 @@ record DescribeClusterHandler(int brokerId, String clusterId, Supplier<MetadataI
                   exchange.caller(), request.includeClusterAuthorizedOperations()));
     } else {
       ErrorCode error =
-          request.endpointType() == CONTROLLER_ENDPOINT
+          request.endpointType() == DescribeClusterRequest.CONTROLLER_ENDPOINT_TYPE
               ? ErrorCode.MISMATCHED_ENDPOINT_TYPE
               : ErrorCode.UNSUPPORTED_ENDPOINT_TYPE;
       response

@@ -7,7 +7,6 @@ import io.towline.config.NodeSettings;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Partition;
 import io.towline.metadata.Topic;
-import io.towline.network.Authorizer;
 import io.towline.network.Caller;
 import io.towline.network.Exchange;
 import io.towline.protocol.ErrorCode;
@@ -181,7 +180,7 @@ final class MetadataHandler {
     }
     ErrorCode error = ClusterView.getMissingTopicError(name);
     if (createsTopics && exchange.request().allowAutoTopicCreation()) {
-      if (!caller.isAllowed(AclOperation.CREATE, ResourceType.CLUSTER, Authorizer.CLUSTER_NAME)
+      if (!caller.isAllowedOnCluster(AclOperation.CREATE)
           && !caller.authorize(AclOperation.CREATE, ResourceType.TOPIC, name)) {
         return createError(ErrorCode.TOPIC_AUTHORIZATION_FAILED, name, Uuid.ZERO);
       }

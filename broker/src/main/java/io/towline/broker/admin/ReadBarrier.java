@@ -7,6 +7,7 @@ import io.towline.node.ControllerChannel;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.quorum.DescribeQuorumRequest;
 import io.towline.protocol.message.quorum.DescribeQuorumResponse;
+import io.towline.raft.core.wire.MetadataPartition;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -26,7 +27,7 @@ final class ReadBarrier {
       new DescribeQuorumRequest(
           List.of(
               new DescribeQuorumRequest.Topic(
-                  "__cluster_metadata", List.of(new DescribeQuorumRequest.Partition(0)))));
+                  MetadataPartition.TOPIC_NAME, List.of(new DescribeQuorumRequest.Partition(0)))));
 
   private final ControllerChannel channel;
   private final MetadataApplier applier;

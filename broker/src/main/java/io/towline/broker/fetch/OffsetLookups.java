@@ -3,12 +3,10 @@ package io.towline.broker.fetch;
 import io.towline.broker.partition.LeaderView;
 import io.towline.broker.partition.Replica;
 import io.towline.broker.partition.Replicas;
-import io.towline.network.Authorizer;
 import io.towline.network.Caller;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.acl.AclOperation;
-import io.towline.protocol.acl.ResourceType;
 import io.towline.protocol.message.data.ListOffsetsRequest;
 import io.towline.protocol.message.data.ListOffsetsResponse;
 import io.towline.protocol.message.data.OffsetForLeaderEpochRequest;
@@ -107,9 +105,7 @@ public final class OffsetLookups {
 
   public OffsetForLeaderEpochResponse findEpochEnds(
       OffsetForLeaderEpochRequest request, Caller caller) {
-    boolean isBroker =
-        caller.isAllowed(
-            AclOperation.CLUSTER_ACTION, ResourceType.CLUSTER, Authorizer.CLUSTER_NAME);
+    boolean isBroker = caller.isAllowedOnCluster(AclOperation.CLUSTER_ACTION);
     var topics = new ArrayList<OffsetForLeaderEpochResponse.Topic>();
     for (OffsetForLeaderEpochRequest.Topic topic : request.topics()) {
       var results = new ArrayList<OffsetForLeaderEpochResponse.Partition>();

@@ -5,7 +5,6 @@ import static io.towline.broker.group.GroupRequests.respond;
 import static io.towline.protocol.acl.AclOperation.DESCRIBE;
 
 import io.towline.network.ApiRegistry;
-import io.towline.network.Authorizer;
 import io.towline.network.Caller;
 import io.towline.network.Exchange;
 import io.towline.protocol.ApiException;
@@ -63,7 +62,7 @@ record GroupAdminHandlers(GroupRequests requests) {
   private void handleList(Exchange<ListGroupsRequest, ListGroupsResponse> exchange) {
     ListGroupsRequest request = exchange.request();
     Caller caller = exchange.caller();
-    boolean seesAll = caller.isAllowed(DESCRIBE, ResourceType.CLUSTER, Authorizer.CLUSTER_NAME);
+    boolean seesAll = caller.isAllowedOnCluster(DESCRIBE);
     CompletableFuture<ListGroupsResponse> response =
         requests
             .coordinator()

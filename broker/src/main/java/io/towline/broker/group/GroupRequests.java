@@ -45,8 +45,7 @@ record GroupRequests(GroupCoordinator coordinator) {
   static <T> CompletableFuture<T> recover(
       CompletableFuture<T> result, Function<ApiException, T> refusal) {
     return result.exceptionally(failure -> {
-      if ((failure instanceof CompletionException ? failure.getCause() : failure)
-          instanceof ApiException refused) {
+      if (Futures.unwrapFailure(failure) instanceof ApiException refused) {
         return refusal.apply(refused);
       }
       throw new CompletionException(failure);

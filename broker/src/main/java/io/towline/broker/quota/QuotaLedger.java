@@ -3,16 +3,17 @@ package io.towline.broker.quota;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.util.NetUtil;
+import io.towline.metadata.ClientQuota;
 import io.towline.metadata.QuotaEntity;
 import io.towline.protocol.metadata.QuotaEntityPart;
 import java.net.InetAddress;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the quota that applies to a client and accounts for its use. Thread-safe. */
@@ -53,27 +54,19 @@ final class QuotaLedger {
   /** Returns the most specific quota: a user's before a client id's, a name before the default. */
   static @Nullable Limit findLimit(
       Map<QuotaEntity, SortedMap<String, Double>> quotas, Kind kind, String user, String clientId) {
-    for (List<QuotaEntityPart> userPart : listCandidates(QuotaEntity.USER, user)) {
-      for (List<QuotaEntityPart> clientPart : listCandidates(QuotaEntity.CLIENT_ID, clientId)) {
-        Double rate =
-            findRate(quotas, kind, Stream.concat(userPart.stream(), clientPart.stream()).toList());
-        if (rate != null) {
-          return new Limit(
-              new Account(
-                  kind, userPart.isEmpty() ? null : user, clientPart.isEmpty() ? null : clientId),
-              rate);
-        }
-      }
-    }
-    return null;
+    ClientQuota quota = ClientQuota.find(quotas, user, clientId, kind.key);
+    return quota == null
+        ? null
+        : new Limit(new Account(kind, quota.user(), quota.clientId()), quota.value());
   }
 
   static @Nullable Limit findConnectionLimit(
       Map<QuotaEntity, SortedMap<String, Double>> quotas, InetAddress address) {
     for (String name :
         Arrays.asList(address.getHostAddress(), NetUtil.toAddressString(address), null)) {
+      var entity = new QuotaEntity(List.of(new QuotaEntityPart(QuotaEntity.IP, name)));
       Double rate =
-          findRate(quotas, Kind.CONNECTIONS, List.of(new QuotaEntityPart(QuotaEntity.IP, name)));
+          quotas.getOrDefault(entity, Collections.emptySortedMap()).get(Kind.CONNECTIONS.key);
       if (rate != null) {
         return new Limit(new Account(Kind.CONNECTIONS, address.getHostAddress(), null), rate);
       }
@@ -102,18 +95,5 @@ final class QuotaLedger {
     return buckets.computeIfAbsent(
         buckets.size() < MAX_BUCKETS ? account : new Account(account.kind(), "", ""),
         _ -> new TokenBucket(burstSeconds, nowNanos));
-  }
-
-  private static List<List<QuotaEntityPart>> listCandidates(String type, String name) {
-    return List.of(
-        List.of(new QuotaEntityPart(type, name)),
-        List.of(new QuotaEntityPart(type, null)),
-        List.of());
-  }
-
-  private static @Nullable Double findRate(
-      Map<QuotaEntity, SortedMap<String, Double>> quotas, Kind kind, List<QuotaEntityPart> parts) {
-    SortedMap<String, Double> values = quotas.get(new QuotaEntity(parts));
-    return values == null ? null : values.get(kind.key);
   }
 }

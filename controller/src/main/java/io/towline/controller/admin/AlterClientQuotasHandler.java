@@ -1,5 +1,7 @@
 package io.towline.controller.admin;
 
+import static io.towline.protocol.ApiException.requireValidRequest;
+
 import io.netty.util.NetUtil;
 import io.towline.controller.operation.ChangeSet;
 import io.towline.controller.operation.Priority;
@@ -88,7 +90,7 @@ final class AlterClientQuotasHandler
 
   private static List<ClientQuotaRecord> createRecords(
       QuotaEntity entity, List<Operation> operations, MetadataView image) {
-    check(
+    requireValidRequest(
         operations.stream().map(Operation::key).distinct().count() == operations.size(),
         "The request lists a quota key more than once.");
     Map<String, ValueRange> ranges = getKeysOf(entity);
@@ -112,19 +114,19 @@ final class AlterClientQuotasHandler
     Set<String> types = new HashSet<>();
     for (QuotaEntityPart part : entity.parts()) {
       String name = part.entityName();
-      check(
+      requireValidRequest(
           QuotaEntity.TYPES.contains(part.entityType()) && types.add(part.entityType()),
           "Entity types must be distinct members of " + QuotaEntity.TYPES);
-      check(name == null || !name.isEmpty(), "An entity name must not be empty.");
+      requireValidRequest(name == null || !name.isEmpty(), "An entity name must not be empty.");
       // A host name is refused: resolving it would block the controller thread.
-      check(
+      requireValidRequest(
           name == null
               || !part.entityType().equals(QuotaEntity.IP)
               || NetUtil.isValidIpV4Address(name)
               || NetUtil.isValidIpV6Address(name),
           "The name of an ip entity must be an IP address.");
     }
-    check(
+    requireValidRequest(
         !types.isEmpty() && (types.size() == 1 || !types.contains(QuotaEntity.IP)),
         "An entity is a user, a client-id, both, or an ip alone.");
     return types.contains(QuotaEntity.IP) ? IP_KEYS : CLIENT_KEYS;
@@ -138,17 +140,11 @@ final class AlterClientQuotasHandler
           "A quota key of this entity must be one of " + new TreeSet<>(ranges.keySet()));
     }
     double value = operation.value();
-    check(
+    requireValidRequest(
         value > 0 && value <= range.maximum(),
         "%s=%s must be above 0 and at most %s.".formatted(operation.key(), value, range.maximum()));
-    check(
+    requireValidRequest(
         !range.isIntegral() || value % 1 <= INTEGRAL_TOLERANCE,
         "%s=%s must be an integer.".formatted(operation.key(), value));
-  }
-
-  private static void check(boolean condition, String message) {
-    if (!condition) {
-      throw new ApiException(ErrorCode.INVALID_REQUEST, message);
-    }
   }
 }

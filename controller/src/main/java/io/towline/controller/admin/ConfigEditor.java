@@ -1,5 +1,7 @@
 package io.towline.controller.admin;
 
+import static io.towline.protocol.ApiException.requireValidConfig;
+
 import io.towline.config.Config;
 import io.towline.config.Setting;
 import io.towline.controller.operation.ChangeSet;
@@ -129,25 +131,26 @@ final class ConfigEditor {
   private static void checkRecord(
       ConfigRecord record, Map<String, String> previous, boolean isForwarded, MetadataView image) {
     String value = record.value();
-    check(
+    requireValidConfig(
         value == null || value.getBytes(StandardCharsets.UTF_8).length <= Short.MAX_VALUE,
         "A config value must not exceed 32767 bytes.");
     if (record.resourceType() != ConfigResource.BROKER) {
       return;
     }
     if (record.name().equals(MIN_ISR)) {
-      check(
+      requireValidConfig(
           !image.features().isElrEnabled() || (record.resourceName().isEmpty() && value != null),
           "While ELR is enabled, min.insync.replicas must have a cluster default and no per-broker value.");
       // Controllers read this value too, and a stock one fails on anything but an integer.
-      check(value == null || value.matches("\\d+"), "min.insync.replicas must be an integer.");
+      requireValidConfig(
+          value == null || value.matches("\\d+"), "min.insync.replicas must be an integer.");
     }
     if (record.name().equals(BrokerConfigs.CORDONED_LOG_DIRS)) {
-      check(
+      requireValidConfig(
           image.metadataVersion().supportsCordonedDirectories(),
           "cordoned.log.dirs needs metadata.version %s.".formatted(MetadataVersion.V4_3_IV0));
       // Only the broker knows its paths, so only it can validate an addition.
-      check(
+      requireValidConfig(
           isForwarded
               || value == null
               || Setting.parseList(previous.getOrDefault(record.name(), ""))
@@ -186,12 +189,6 @@ final class ConfigEditor {
       throw new ApiException(
           ErrorCode.BROKER_ID_NOT_REGISTERED,
           "No broker or controller has id %d.".formatted(nodeId));
-    }
-  }
-
-  private static void check(boolean condition, String message) {
-    if (!condition) {
-      throw new ApiException(ErrorCode.INVALID_CONFIG, message);
     }
   }
 }

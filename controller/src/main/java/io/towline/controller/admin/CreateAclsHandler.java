@@ -1,5 +1,7 @@
 package io.towline.controller.admin;
 
+import static io.towline.protocol.ApiException.requireValidRequest;
+
 import io.netty.util.NetUtil;
 import io.towline.controller.operation.ChangeSet;
 import io.towline.controller.operation.Lookups;
@@ -82,32 +84,33 @@ final class CreateAclsHandler implements RequestHandler<CreateAclsRequest, Creat
   private static void validate(Acl acl, MetadataView image) {
     ResourceType resourceType = ResourceType.fromCode(acl.resourceType());
     AclOperation operation = AclOperation.fromCode(acl.operation());
-    check(
+    requireValidRequest(
         resourceType != ResourceType.UNKNOWN && resourceType != ResourceType.ANY,
         "resourceType=%d is not a concrete type.".formatted(acl.resourceType()));
-    check(
+    requireValidRequest(
         operation != AclOperation.UNKNOWN && operation != AclOperation.ANY,
         "operation=%d is not a concrete operation.".formatted(acl.operation()));
-    check(
+    requireValidRequest(
         acl.patternType() == PatternType.LITERAL.code()
             || acl.patternType() == PatternType.PREFIXED.code(),
         "The pattern type must be LITERAL or PREFIXED.");
-    check(
+    requireValidRequest(
         acl.permissionType() == PermissionType.ALLOW.code()
             || acl.permissionType() == PermissionType.DENY.code(),
         "The permission type must be ALLOW or DENY.");
-    check(
+    requireValidRequest(
         resourceType != ResourceType.CLUSTER || acl.resourceName().equals(Authorizer.CLUSTER_NAME),
         "The cluster resource must be named " + Authorizer.CLUSTER_NAME);
-    check(
+    requireValidRequest(
         !acl.resourceName().isEmpty() && !acl.host().isEmpty(),
         "The resource name and the host must not be empty.");
-    check(
+    requireValidRequest(
         acl.principal().contains(":"),
         "The principal must have the form TYPE:NAME, such as User:alice.");
     if (acl.host().contains("/")) {
       Lookups.requireSupport(image, MetadataVersion::supportsCidrAcls, "CIDR hosts in ACLs");
-      check(isCidr(acl.host()), "The host must be an address, *, or a range such as 10.0.0.0/8.");
+      requireValidRequest(
+          isCidr(acl.host()), "The host must be an address, *, or a range such as 10.0.0.0/8.");
     }
   }
 
@@ -116,11 +119,5 @@ final class CreateAclsHandler implements RequestHandler<CreateAclsRequest, Creat
     byte[] address =
         matcher.matches() ? NetUtil.createByteArrayFromIpAddressString(matcher.group(1)) : null;
     return address != null && Integer.parseInt(matcher.group(2)) <= address.length * Byte.SIZE;
-  }
-
-  private static void check(boolean condition, String message) {
-    if (!condition) {
-      throw new ApiException(ErrorCode.INVALID_REQUEST, message);
-    }
   }
 }

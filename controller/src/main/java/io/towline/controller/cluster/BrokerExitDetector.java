@@ -5,13 +5,13 @@ import io.towline.metadata.MetadataImage;
 import io.towline.metadata.collection.IntTrie;
 import io.towline.network.Connection;
 import io.towline.network.ConnectionException;
+import io.towline.network.Futures;
 import io.towline.network.Network;
 import io.towline.node.follower.MetadataListener;
 import io.towline.node.follower.MetadataUpdate;
 import io.towline.protocol.metadata.RegisteredEndpoint;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -179,9 +179,8 @@ public final class BrokerExitDetector implements MetadataListener {
   }
 
   private static boolean isRefusal(@Nullable Throwable error) {
-    return error instanceof CompletionException
-        ? isRefusal(error.getCause())
-        : error instanceof ConnectionException failure
-            && failure.reason() == ConnectionException.Reason.REFUSED;
+    return error != null
+        && Futures.unwrapFailure(error) instanceof ConnectionException failure
+        && failure.reason() == ConnectionException.Reason.REFUSED;
   }
 }

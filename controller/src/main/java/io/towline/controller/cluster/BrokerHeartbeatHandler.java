@@ -10,11 +10,9 @@ import io.towline.controller.operation.RequestHandler;
 import io.towline.controller.partition.LeaderElections;
 import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataView;
-import io.towline.network.Authorizer;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.acl.AclOperation;
-import io.towline.protocol.acl.ResourceType;
 import io.towline.protocol.message.cluster.BrokerHeartbeatRequest;
 import io.towline.protocol.message.cluster.BrokerHeartbeatResponse;
 import io.towline.protocol.message.cluster.BrokerHeartbeatResponseBuilder;
@@ -60,9 +58,7 @@ public final class BrokerHeartbeatHandler
 
   @Override
   public void handleArrival(BrokerHeartbeatRequest request, RequestContext context, long nowMs) {
-    if (context
-        .caller()
-        .isAllowed(AclOperation.CLUSTER_ACTION, ResourceType.CLUSTER, Authorizer.CLUSTER_NAME)) {
+    if (context.caller().isAllowedOnCluster(AclOperation.CLUSTER_ACTION)) {
       sessions.renewLease(request.brokerId(), request.brokerEpoch(), nowMs);
     }
   }

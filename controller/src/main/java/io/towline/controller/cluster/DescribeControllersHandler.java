@@ -19,8 +19,6 @@ import java.util.function.Supplier;
 
 /** Answers DescribeCluster with the registered controllers, from committed state on any node. */
 public final class DescribeControllersHandler {
-  private static final byte BROKER_ENDPOINT_TYPE = 1;
-  private static final byte CONTROLLER_ENDPOINT_TYPE = 2;
 
   private final String clusterId;
   private final Supplier<MetadataImage> imageSupplier;
@@ -63,7 +61,7 @@ public final class DescribeControllersHandler {
     var response =
         new DescribeClusterResponseBuilder()
             .setClusterId(clusterId)
-            .setEndpointType(CONTROLLER_ENDPOINT_TYPE)
+            .setEndpointType(DescribeClusterRequest.CONTROLLER_ENDPOINT_TYPE)
             .setBrokers(controllers)
             .setControllerId(
                 controllers.stream().anyMatch(controller -> controller.brokerId() == leaderId)
@@ -77,15 +75,15 @@ public final class DescribeControllersHandler {
   }
 
   private static void checkEndpointType(byte endpointType, short version) {
-    if (endpointType != CONTROLLER_ENDPOINT_TYPE) {
+    if (endpointType != DescribeClusterRequest.CONTROLLER_ENDPOINT_TYPE) {
       ErrorCode error =
-          endpointType == BROKER_ENDPOINT_TYPE
+          endpointType == DescribeClusterRequest.BROKER_ENDPOINT_TYPE
               ? ErrorCode.MISMATCHED_ENDPOINT_TYPE
               : ErrorCode.UNSUPPORTED_ENDPOINT_TYPE;
       throw new ApiException(
           version == 0 ? ErrorCode.INVALID_REQUEST : error,
           "The request asks for endpoint type %d, but this is a controller (type %d). Use bootstrap.controllers, or connect to a broker."
-              .formatted(endpointType, CONTROLLER_ENDPOINT_TYPE));
+              .formatted(endpointType, DescribeClusterRequest.CONTROLLER_ENDPOINT_TYPE));
     }
   }
 }

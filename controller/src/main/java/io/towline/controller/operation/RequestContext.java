@@ -1,6 +1,5 @@
 package io.towline.controller.operation;
 
-import io.towline.network.Authorizer;
 import io.towline.network.Caller;
 import io.towline.network.Endpoint;
 import io.towline.protocol.ApiException;
@@ -32,7 +31,7 @@ public record RequestContext(
 
   /** Fails unless the caller may perform {@code operation} on the cluster or on the topic. */
   public void requireClusterOrTopicAccess(AclOperation operation, String topicName) {
-    if (!caller.isAllowed(operation, ResourceType.CLUSTER, Authorizer.CLUSTER_NAME)
+    if (!caller.isAllowedOnCluster(operation)
         && !caller.authorize(operation, ResourceType.TOPIC, topicName)) {
       throw new ApiException(ErrorCode.TOPIC_AUTHORIZATION_FAILED);
     }

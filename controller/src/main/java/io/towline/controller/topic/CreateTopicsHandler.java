@@ -23,6 +23,7 @@ import io.towline.protocol.message.topic.CreateTopicsResponse;
 import io.towline.protocol.message.topic.CreateTopicsResponseBuilder;
 import io.towline.protocol.metadata.ConfigRecord;
 import io.towline.protocol.metadata.TopicRecord;
+import io.towline.raft.core.wire.MetadataPartition;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -35,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 /** Creates topics. All of a request's topics commit in one batch. */
 public final class CreateTopicsHandler
     implements RequestHandler<CreateTopicsRequest, CreateTopicsResponse> {
-  private static final String METADATA_TOPIC_NAME = "__cluster_metadata";
+
   private static final int USE_DEFAULT = -1;
   private static final int STRICT_QUOTA_VERSION = 6;
 
@@ -87,7 +88,7 @@ public final class CreateTopicsHandler
       CreateTopicsRequest.Topic topic = group.getFirst();
       try {
         RequestItems.checkUnique(group);
-        if (topic.name().equals(METADATA_TOPIC_NAME)) {
+        if (topic.name().equals(MetadataPartition.TOPIC_NAME)) {
           throw new ApiException(
               ErrorCode.INVALID_REQUEST, "This name is reserved for the metadata log.");
         }

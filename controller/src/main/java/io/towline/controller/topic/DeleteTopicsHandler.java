@@ -9,7 +9,6 @@ import io.towline.controller.operation.RequestHandler;
 import io.towline.controller.operation.RequestItems;
 import io.towline.metadata.MetadataView;
 import io.towline.metadata.Topic;
-import io.towline.network.Authorizer;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
@@ -155,9 +154,7 @@ public final class DeleteTopicsHandler
   }
 
   private static boolean canDescribe(RequestContext context, String topicName) {
-    return context
-            .caller()
-            .isAllowed(AclOperation.DELETE, ResourceType.CLUSTER, Authorizer.CLUSTER_NAME)
+    return context.caller().isAllowedOnCluster(AclOperation.DELETE)
         || context.caller().authorize(AclOperation.DESCRIBE, ResourceType.TOPIC, topicName);
   }
 

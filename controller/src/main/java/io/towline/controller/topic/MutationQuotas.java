@@ -71,7 +71,7 @@ public final class MutationQuotas {
   Account openAccount(RequestContext context, ChangeSet changes, int strictSinceVersion) {
     String user = context.caller().principal().name();
     String clientId = Objects.requireNonNullElse(context.clientId(), "");
-    ClientQuota quota = ClientQuota.find(changes.getImage(), user, clientId, QUOTA_KEY);
+    ClientQuota quota = ClientQuota.find(changes.getImage().quotas(), user, clientId, QUOTA_KEY);
     if (quota == null) {
       return new Account(new Bucket(), 1, false);
     }

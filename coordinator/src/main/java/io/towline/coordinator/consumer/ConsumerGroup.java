@@ -24,7 +24,6 @@ import io.towline.protocol.message.group.OffsetCommitRequest;
 import io.towline.protocol.message.group.OffsetFetchRequest;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -205,10 +204,6 @@ public final class ConsumerGroup implements Group {
 
   int getTargetEpoch() {
     return targetEpoch;
-  }
-
-  Collection<ConsumerMember> getMembers() {
-    return members.values();
   }
 
   @Nullable ConsumerMember findStaticMember(@Nullable String instanceId) {

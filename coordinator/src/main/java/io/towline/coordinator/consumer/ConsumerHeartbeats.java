@@ -1,5 +1,6 @@
 package io.towline.coordinator.consumer;
 
+import static io.towline.protocol.ApiException.requireValidRequest;
 import static io.towline.protocol.message.group.ConsumerGroupHeartbeatRequest.JOIN_EPOCH;
 import static io.towline.protocol.message.group.ConsumerGroupHeartbeatRequest.LEAVE_EPOCH;
 import static io.towline.protocol.message.group.ConsumerGroupHeartbeatRequest.STATIC_LEAVE_EPOCH;
@@ -28,24 +29,26 @@ public final class ConsumerHeartbeats {
   public static void validate(
       ShardContext context, ConsumerGroupHeartbeatRequest request, Client client) {
     int epoch = request.memberEpoch();
-    check(!request.groupId().isBlank(), "GroupId must not be empty");
-    check(
+    requireValidRequest(!request.groupId().isBlank(), "GroupId must not be empty");
+    requireValidRequest(
         !request.memberId().isBlank() || (client.version() == 0 && epoch == JOIN_EPOCH),
         "MemberId must not be empty");
-    check(
+    requireValidRequest(
         request.instanceId() == null || !request.instanceId().isBlank(),
         "InstanceId must not be empty");
-    check(request.rackId() == null || !request.rackId().isBlank(), "RackId must not be empty");
-    check(epoch >= STATIC_LEAVE_EPOCH, "MemberEpoch must be at least -2");
-    check(
+    requireValidRequest(
+        request.rackId() == null || !request.rackId().isBlank(), "RackId must not be empty");
+    requireValidRequest(epoch >= STATIC_LEAVE_EPOCH, "MemberEpoch must be at least -2");
+    requireValidRequest(
         epoch != STATIC_LEAVE_EPOCH || request.instanceId() != null,
         "MemberEpoch -2 requires an InstanceId");
     if (epoch == JOIN_EPOCH) {
-      check(request.rebalanceTimeoutMs() != -1, "A joining member must give RebalanceTimeoutMs");
-      check(
+      requireValidRequest(
+          request.rebalanceTimeoutMs() != -1, "A joining member must give RebalanceTimeoutMs");
+      requireValidRequest(
           request.topicPartitions() != null && request.topicPartitions().isEmpty(),
           "A joining member must give empty TopicPartitions");
-      check(
+      requireValidRequest(
           request.subscribedTopicNames() != null || request.subscribedTopicRegex() != null,
           "A joining member must give SubscribedTopicNames or SubscribedTopicRegex");
     }
@@ -166,11 +169,5 @@ public final class ConsumerHeartbeats {
             : base.rebalanceTimeoutMs(),
         request.serverAssignor() != null ? request.serverAssignor() : base.serverAssignor(),
         null);
-  }
-
-  private static void check(boolean condition, String message) {
-    if (!condition) {
-      throw new ApiException(ErrorCode.INVALID_REQUEST, message);
-    }
   }
 }

@@ -1,5 +1,7 @@
 package io.towline.metadata.config;
 
+import static io.towline.protocol.ApiException.requireValidConfig;
+
 import io.towline.config.Setting;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
@@ -60,7 +62,7 @@ public final class ClientMetricsConfigs {
       }
     }
     for (String condition : MATCH.parse(values.getOrDefault(MATCH.name(), ""))) {
-      ValueRules.check(
+      requireValidConfig(
           isValidCondition(condition),
           "Each item of match must be SELECTOR=REGEX with a selector from "
               + new TreeSet<>(SELECTORS));

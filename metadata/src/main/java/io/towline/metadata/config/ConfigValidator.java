@@ -1,6 +1,6 @@
 package io.towline.metadata.config;
 
-import static io.towline.metadata.config.ValueRules.check;
+import static io.towline.protocol.ApiException.requireValidConfig;
 
 import io.towline.config.Config;
 import io.towline.config.Setting;
@@ -38,15 +38,15 @@ public final class ConfigValidator {
       MetadataView metadata, Map<String, String> previous, Map<String, String> values) {
     TopicConfigs.KEYS.validateEach(values);
     var topic = new TopicValues(defaults, metadata, values);
-    check(
+    requireValidConfig(
         topic.get(TopicConfigs.MIN_COMPACTION_LAG_MS)
             <= topic.get(TopicConfigs.MAX_COMPACTION_LAG_MS),
         "min.compaction.lag.ms must not exceed max.compaction.lag.ms.");
     if (topic.get(TopicConfigs.REMOTE_STORAGE_ENABLE)) {
-      check(
+      requireValidConfig(
           isRemoteStorageAllowed,
           "remote.storage.enable=true needs remote.log.storage.system.enable=true on the controllers.");
-      check(
+      requireValidConfig(
           !topic.get(TopicConfigs.CLEANUP_POLICY).contains("compact"),
           "remote.storage.enable=true cannot be combined with compaction.");
       validateLocalRetention(
@@ -60,7 +60,7 @@ public final class ConfigValidator {
           TopicConfigs.LOCAL_RETENTION_MS,
           TopicConfigs.REMOTE_COPY_LAG_MS);
     } else {
-      check(
+      requireValidConfig(
           !defaults.getValue(metadata, previous, TopicConfigs.REMOTE_STORAGE_ENABLE)
               || topic.get(TopicConfigs.REMOTE_LOG_DELETE_ON_DISABLE),
           "Turning remote.storage.enable off needs remote.log.delete.on.disable=true. To keep the remote data, set remote.log.copy.disable=true instead.");
@@ -82,13 +82,13 @@ public final class ConfigValidator {
       ConfigKey<Long> lagKey) {
     long total = topic.get(totalKey);
     long local = topic.get(localKey) == SAME_AS_TOTAL ? total : topic.get(localKey);
-    check(
+    requireValidConfig(
         total < 0 || (local != NO_LIMIT && local <= total),
         "%s=%d must not exceed %s=%d.".formatted(localKey.name(), local, totalKey.name(), total));
-    check(
+    requireValidConfig(
         local < 0 || topic.get(lagKey) <= local,
         "%s must not exceed the local retention of %d.".formatted(lagKey.name(), local));
-    check(
+    requireValidConfig(
         local == total || !topic.get(TopicConfigs.REMOTE_LOG_COPY_DISABLE),
         "With remote.log.copy.disable=true, %s must equal %s."
             .formatted(localKey.name(), totalKey.name()));

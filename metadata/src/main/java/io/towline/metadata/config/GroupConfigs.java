@@ -2,8 +2,8 @@ package io.towline.metadata.config;
 
 import static io.towline.config.Setting.defineBoolean;
 import static io.towline.config.Setting.defineInt;
-import static io.towline.metadata.config.ValueRules.check;
 import static io.towline.metadata.config.ValueRules.require;
+import static io.towline.protocol.ApiException.requireValidConfig;
 
 import io.towline.config.Config;
 import io.towline.config.Setting;
@@ -176,19 +176,19 @@ public final class GroupConfigs {
       int value = defaults.getValue(MetadataImage.EMPTY, values, bounds.key());
       int minimum = config.get(bounds.minimum());
       int maximum = config.get(bounds.maximum());
-      check(
+      requireValidConfig(
           !values.containsKey(name) || (value >= minimum && value <= maximum),
           "%s=%d is outside the range %d to %d.".formatted(name, value, minimum, maximum));
       numbers.put(name, value);
     }
     for (String type : GROUP_TYPES) {
-      check(
+      requireValidConfig(
           numbers.getOrDefault(type + ".session.timeout.ms", 0)
               > numbers.getOrDefault(type + ".heartbeat.interval.ms", 0),
           "%s.session.timeout.ms must exceed %s.heartbeat.interval.ms.".formatted(type, type));
     }
     String assignor = values.get("streams.assignor.name");
-    check(
+    requireValidConfig(
         assignor == null || config.get(STREAMS_ASSIGNORS).contains(assignor.strip()),
         "streams.assignor.name must be one of " + config.get(STREAMS_ASSIGNORS));
   }

@@ -57,13 +57,6 @@ final class ValueRules {
     });
   }
 
-  /** Throws INVALID_CONFIG with {@code message} unless {@code condition} holds. */
-  static void check(boolean condition, String message) {
-    if (!condition) {
-      throw new ApiException(ErrorCode.INVALID_CONFIG, message);
-    }
-  }
-
   static ApiException createValueError(String name, String text, IllegalArgumentException cause) {
     // A response's message holds at most 32,767 bytes.
     String shownText = text.length() > 200 ? text.substring(0, 200) + "..." : text;

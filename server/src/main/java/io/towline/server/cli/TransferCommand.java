@@ -8,6 +8,7 @@ import io.towline.protocol.message.quorum.DescribeQuorumResponse;
 import io.towline.protocol.message.quorum.EndQuorumEpochRequest;
 import io.towline.protocol.message.quorum.EndQuorumEpochResponse;
 import io.towline.raft.core.election.EpochHandler;
+import io.towline.raft.core.wire.MetadataPartition;
 import io.towline.server.client.QuorumClient;
 import io.towline.server.client.QuorumClient.Description;
 import io.towline.server.client.QuorumClient.Leader;
@@ -134,7 +135,7 @@ final class TransferCommand implements Callable<Integer> {
                     null,
                     List.of(
                         new EndQuorumEpochRequest.Topic(
-                            QuorumClient.METADATA_TOPIC, List.of(partition))),
+                            MetadataPartition.TOPIC_NAME, List.of(partition))),
                     List.of()));
     RequestException.requireSuccess("The transfer", response.errorCode());
     return response.topics().getFirst().partitions().getFirst().errorCode();

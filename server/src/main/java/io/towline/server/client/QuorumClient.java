@@ -9,6 +9,7 @@ import io.towline.protocol.message.quorum.DescribeQuorumRequest;
 import io.towline.protocol.message.quorum.DescribeQuorumResponse;
 import io.towline.protocol.message.quorum.Listener;
 import io.towline.raft.LogPosition;
+import io.towline.raft.core.wire.MetadataPartition;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds and queries the leader of a controller quorum, without joining it as a replica. */
 public final class QuorumClient implements AutoCloseable {
-  public static final String METADATA_TOPIC = "__cluster_metadata";
+
   static final int MAX_RESPONSE_BYTES = 8 << 20;
   private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(5);
 
@@ -97,7 +98,8 @@ public final class QuorumClient implements AutoCloseable {
         new DescribeQuorumRequest(
             List.of(
                 new DescribeQuorumRequest.Topic(
-                    METADATA_TOPIC, List.of(new DescribeQuorumRequest.Partition(0)))));
+                    MetadataPartition.TOPIC_NAME,
+                    List.of(new DescribeQuorumRequest.Partition(0)))));
     return Retry.runUntilSuccess(
         LEADER_TIMEOUT,
         () -> {
@@ -158,7 +160,8 @@ public final class QuorumClient implements AutoCloseable {
         .setMaxBytes(MAX_RESPONSE_BYTES)
         .setTopics(
             List.of(
-                new FetchRequest.Topic(METADATA_TOPIC, Uuid.METADATA_TOPIC_ID, List.of(partition))))
+                new FetchRequest.Topic(
+                    MetadataPartition.TOPIC_NAME, Uuid.METADATA_TOPIC_ID, List.of(partition))))
         .build();
   }
 

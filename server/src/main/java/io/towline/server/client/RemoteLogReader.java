@@ -9,6 +9,7 @@ import io.towline.protocol.message.quorum.SnapshotId;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.raft.LogPosition;
 import io.towline.raft.RaftListener;
+import io.towline.raft.core.wire.MetadataPartition;
 import io.towline.server.client.QuorumClient.Leader;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -96,7 +97,7 @@ public final class RemoteLogReader {
                       QuorumClient.MAX_RESPONSE_BYTES,
                       List.of(
                           new FetchSnapshotRequest.Topic(
-                              QuorumClient.METADATA_TOPIC, List.of(request))),
+                              MetadataPartition.TOPIC_NAME, List.of(request))),
                       null));
       RequestException.requireSuccess("FetchSnapshot", response.errorCode());
       chunk = response.topics().getFirst().partitions().getFirst();

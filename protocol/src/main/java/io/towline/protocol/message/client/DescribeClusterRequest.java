@@ -11,4 +11,7 @@ public record DescribeClusterRequest(
     boolean includeClusterAuthorizedOperations,
     @Field(since = 1, defaultValue = "1") byte endpointType,
     @Field(since = 2) boolean includeFencedBrokers)
-    implements Request<DescribeClusterResponse> {}
+    implements Request<DescribeClusterResponse> {
+  public static final byte BROKER_ENDPOINT_TYPE = 1;
+  public static final byte CONTROLLER_ENDPOINT_TYPE = 2;
+}
