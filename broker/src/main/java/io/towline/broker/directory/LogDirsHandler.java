@@ -19,8 +19,8 @@ import io.towline.storage.log.PartitionLog;
 import java.io.File;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -45,7 +45,8 @@ public final class LogDirsHandler {
       return new DescribeLogDirsResponse(
           0, ErrorCode.CLUSTER_AUTHORIZATION_FAILED.code(), List.of());
     }
-    Set<Replica> selected = new HashSet<>(request.topics() == null ? replicas.getAll() : List.of());
+    Set<Replica> selected =
+        new LinkedHashSet<>(request.topics() == null ? replicas.getAll() : List.of());
     for (DescribeLogDirsRequest.Topic requested :
         Objects.requireNonNullElse(request.topics(), List.<DescribeLogDirsRequest.Topic>of())) {
       Topic topic = replicas.findTopic(requested.topic(), Uuid.ZERO);

@@ -9,7 +9,6 @@ import io.towline.protocol.Principal;
 import io.towline.protocol.message.fetch.FetchRequest;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -53,7 +52,7 @@ final class FetchSession {
   private final Set<SessionEntry> candidates = new LinkedHashSet<>();
 
   /** A follower's entries that the next request reports to their leaders although it omits them. */
-  private final Set<SessionEntry> joining = new HashSet<>();
+  private final Set<SessionEntry> joining = new LinkedHashSet<>();
 
   private final ChangeQueue changes = new ChangeQueue(this::resumePoll);
   private final DeadlineTimer timer = new DeadlineTimer(this::resumePoll);
