@@ -107,12 +107,7 @@ public final class WireReader {
 
   /** Counts a list's elements, and returns a capacity that the remaining input pays for. */
   public int limitCapacity(int count) {
-    if (count > remainingElementCount) {
-      throw new MalformedInputException(
-          "A list has count=%d, but only %d more elements are allowed"
-              .formatted(count, remainingElementCount));
-    }
-    remainingElementCount -= count;
+    countElements(count);
     return Math.min(count, remaining() / Long.BYTES);
   }
 
@@ -223,7 +218,18 @@ public final class WireReader {
     return condition;
   }
 
+  private void countElements(int count) {
+    if (count > remainingElementCount) {
+      throw new MalformedInputException(
+          "A list has count=%d, but only %d more elements are allowed"
+              .formatted(count, remainingElementCount));
+    }
+    remainingElementCount -= count;
+  }
+
   private int advanceElements(int count, int elementBytes) {
+    // A handler builds a response element for each partition index in an array.
+    countElements(count);
     return advance(Math.clamp((long) count * elementBytes, 0, Integer.MAX_VALUE));
   }
 

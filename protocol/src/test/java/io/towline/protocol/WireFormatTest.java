@@ -73,6 +73,14 @@ class WireFormatTest {
   }
 
   @Test
+  void countsAnIntArrayTowardTheElementLimit() {
+    var frame = ByteBuffer.allocate(4 * Integer.BYTES).putInt(0, 3);
+    assertThat(new WireReader(frame).limitElementCount(3).readInts(false)).hasSize(3);
+    assertThatThrownBy(() -> new WireReader(frame).limitElementCount(2).readInts(false))
+        .isInstanceOf(MalformedInputException.class);
+  }
+
+  @Test
   void refusesUnsupportedVersion() {
     assertThatThrownBy(
             () -> MetadataRequestCodec.INSTANCE.decode(ByteBuffer.allocate(64), (short) 99))

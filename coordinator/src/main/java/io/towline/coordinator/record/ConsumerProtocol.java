@@ -12,25 +12,28 @@ public final class ConsumerProtocol {
   /** The protocol type of a group of consumers, as opposed to one of Connect workers, say. */
   public static final String TYPE = "consumer";
 
+  /** A decoded element takes many times its encoded size, so one request could exhaust the heap. */
+  static final int MAX_LIST_ELEMENTS = 500_000;
+
   private ConsumerProtocol() {}
 
   /**
    * Returns the subscribed topics, which every version begins with, unless the bytes are invalid.
    */
   public static Optional<List<String>> readTopics(byte[] subscription) {
-    return read(ConsumerSubscriptionCodec.INSTANCE, subscription, 0)
+    return readVersioned(ConsumerSubscriptionCodec.INSTANCE, subscription, 0)
         .map(ConsumerSubscription::topics);
   }
 
   public static Optional<ConsumerSubscription> readSubscription(byte[] bytes) {
-    return read(
+    return readVersioned(
         ConsumerSubscriptionCodec.INSTANCE, bytes, ConsumerSubscriptionCodec.INSTANCE.maxVersion());
   }
 
   public static Optional<ConsumerAssignment> readAssignment(byte[] bytes) {
     return bytes.length == 0
         ? Optional.of(new ConsumerAssignment(List.of(), null))
-        : read(ConsumerAssignmentCodec.INSTANCE, bytes, 0);
+        : readVersioned(ConsumerAssignmentCodec.INSTANCE, bytes, 0);
   }
 
   /** Writes version 0, which every client reads and which later versions do not extend. */
@@ -42,9 +45,9 @@ public final class ConsumerProtocol {
     return array;
   }
 
-  private static <T> Optional<T> read(Codec<T> codec, byte[] bytes, int maxVersion) {
+  private static <T> Optional<T> readVersioned(Codec<T> codec, byte[] bytes, int maxVersion) {
     try {
-      var reader = new WireReader(ByteBuffer.wrap(bytes));
+      var reader = new WireReader(ByteBuffer.wrap(bytes)).limitElementCount(MAX_LIST_ELEMENTS);
       // Later versions only add fields at the end.
       return Optional.of(codec.read(reader, (short) Math.min(reader.readShort(), maxVersion)));
     } catch (MalformedInputException _) {
