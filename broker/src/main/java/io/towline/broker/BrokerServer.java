@@ -27,7 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 
-/** The broker role of a process: its partitions, its listeners and its place in the cluster. */
+/** The broker role of a process: its partitions, its listeners and its cluster membership. */
 public final class BrokerServer implements Closeable {
   /** After a controlled shutdown, clients get this long to learn their new leaders from here. */
   private static final int REDIRECTION_PERIOD_MS = 200;

@@ -149,7 +149,7 @@ public final class ControllerServer implements AutoCloseable {
         thread.getBusyNanos(),
         queueTimeMs.copy(),
         processingTimeMicros.copy(),
-        core.getSessions().getSilencesMs(nowMs));
+        core.getSessions().getHeartbeatAgesMs(nowMs));
   }
 
   /** Closes the listeners. Close the Raft node first, which needs them to hand leadership over. */

@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 public final class GroupCoordinator {
   public static final String TOPIC = "__consumer_offsets";
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(GroupCoordinator.class);
+  private static final Logger LOG = LoggerFactory.getLogger(GroupCoordinator.class);
   private static final long RELOAD_DELAY_MS = 500;
 
   /** A partition that this broker leads. It has no runtime while it loads. */
@@ -56,15 +56,15 @@ public final class GroupCoordinator {
   /** Starts loading a partition for a new leader epoch. */
   public void handleElection(int partitionIndex, CoordinatorLog log) {
     environment.execute(() -> {
-      unload(partitionIndex);
+      unloadPartition(partitionIndex);
       var partition = new LedPartition(log);
       partitions.put(partitionIndex, partition);
-      load(partitionIndex, partition);
+      loadPartition(partitionIndex, partition);
     });
   }
 
   public void handleResignation(int partitionIndex) {
-    environment.execute(() -> unload(partitionIndex));
+    environment.execute(() -> unloadPartition(partitionIndex));
   }
 
   /**
@@ -121,7 +121,7 @@ public final class GroupCoordinator {
     }
   }
 
-  private void load(int partitionIndex, LedPartition partition) {
+  private void loadPartition(int partitionIndex, LedPartition partition) {
     if (partitions.get(partitionIndex) != partition) {
       return;
     }
@@ -136,10 +136,10 @@ public final class GroupCoordinator {
                 environment,
                 partition.log,
                 records,
-                error -> reload(partitionIndex, partition, error));
+                error -> reloadPartition(partitionIndex, partition, error));
       } catch (MalformedInputException e) {
         // Serving without a record could hand a consumer an older offset than it committed.
-        LOGGER.error(
+        LOG.error(
             "The groups of {}-{} are unavailable: a record is malformed: {}",
             TOPIC,
             partitionIndex,
@@ -148,14 +148,14 @@ public final class GroupCoordinator {
     });
   }
 
-  private void reload(int partitionIndex, LedPartition partition, ErrorCode error) {
-    LOGGER.info(
+  private void reloadPartition(int partitionIndex, LedPartition partition, ErrorCode error) {
+    LOG.info(
         "Reloading the groups of {}-{}: an append failed with {}", TOPIC, partitionIndex, error);
     partition.runtime = null;
-    environment.schedule(RELOAD_DELAY_MS, () -> load(partitionIndex, partition));
+    environment.schedule(RELOAD_DELAY_MS, () -> loadPartition(partitionIndex, partition));
   }
 
-  private void unload(int partitionIndex) {
+  private void unloadPartition(int partitionIndex) {
     LedPartition partition = partitions.remove(partitionIndex);
     if (partition != null && partition.runtime != null) {
       partition.runtime.close(ErrorCode.NOT_COORDINATOR);

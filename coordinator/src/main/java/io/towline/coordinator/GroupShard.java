@@ -140,7 +140,7 @@ public final class GroupShard {
     }
     ConsumerGroup consumer =
         group instanceof ClassicGroup classic
-            ? convert(request.groupId(), classic)
+            ? convertToConsumerGroup(request.groupId(), classic)
             : new ConsumerGroup(context, request.groupId());
     groups.put(request.groupId(), consumer);
     return ConsumerHeartbeats.handle(consumer, request, client);
@@ -211,7 +211,7 @@ public final class GroupShard {
 
   public List<ListGroupsResponse.Group> listGroups() {
     context.requireCommit();
-    return groups.values().stream().map(Group::describeBriefly).toList();
+    return groups.values().stream().map(Group::createListEntry).toList();
   }
 
   public DescribeGroupsResponse.Group describeClassicGroup(String groupId) {
@@ -230,7 +230,7 @@ public final class GroupShard {
         ErrorCode.GROUP_ID_NOT_FOUND, "Group %s is not a consumer group.".formatted(groupId));
   }
 
-  private ConsumerGroup convert(String groupId, ClassicGroup classic) {
+  private ConsumerGroup convertToConsumerGroup(String groupId, ClassicGroup classic) {
     if (classic.isEmpty()) {
       classic.delete();
       return new ConsumerGroup(context, groupId);

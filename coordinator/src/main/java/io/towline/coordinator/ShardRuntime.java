@@ -75,15 +75,15 @@ final class ShardRuntime {
       var _ =
           operation
               .apply(shard)
-              .thenAccept(value -> hold(requestId, () -> response.complete(value)));
+              .thenAccept(value -> deferResponse(requestId, () -> response.complete(value)));
     } catch (ApiException e) {
-      hold(requestId, () -> response.completeExceptionally(e));
+      deferResponse(requestId, () -> response.completeExceptionally(e));
     }
     if (context.getBatchBytes() >= TARGET_BATCH_BYTES) {
-      flush();
+      flushBatch();
     } else if (!isFlushScheduled) {
       isFlushScheduled = true;
-      environment.execute(this::flush);
+      environment.execute(this::flushBatch);
     }
   }
 
@@ -96,14 +96,14 @@ final class ShardRuntime {
     unanswered.clear();
   }
 
-  private void hold(long requestId, Runnable completion) {
+  private void deferResponse(long requestId, Runnable completion) {
     awaitingBatch.add(() -> {
       unanswered.remove(requestId);
       completion.run();
     });
   }
 
-  private void flush() {
+  private void flushBatch() {
     isFlushScheduled = false;
     if (isClosed) {
       return;
@@ -113,7 +113,7 @@ final class ShardRuntime {
     RecordBatch batch = context.takeBatch();
     armTimer();
     if (batch != null) {
-      append(batch, responses);
+      appendBatch(batch, responses);
     } else if (!awaitingCommit.isEmpty()) {
       awaitingCommit.getLast().addAll(responses);
     } else {
@@ -121,7 +121,7 @@ final class ShardRuntime {
     }
   }
 
-  private void append(RecordBatch batch, List<Runnable> responses) {
+  private void appendBatch(RecordBatch batch, List<Runnable> responses) {
     int sizeBytes = batch.sizeBytes();
     uncommittedBytes += sizeBytes;
     awaitingCommit.add(responses);
@@ -169,7 +169,7 @@ final class ShardRuntime {
     if (!isClosed && deadlineMs == armedDeadlineMs) {
       armedDeadlineMs = Long.MAX_VALUE;
       context.getTimers().runExpired();
-      flush();
+      flushBatch();
     }
   }
 }

@@ -2,13 +2,21 @@ package io.towline.metadata;
 
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /** The rules for topic names. */
 public final class TopicNames {
   private static final Pattern LEGAL_NAME = Pattern.compile("[A-Za-z0-9._-]{1,249}");
+  private static final Set<String> INTERNAL_TOPICS =
+      Set.of("__consumer_offsets", "__transaction_state", "__share_group_state");
 
   private TopicNames() {}
+
+  /** Whether only coordinators may write to the topic {@code name}. */
+  public static boolean isInternal(String name) {
+    return INTERNAL_TOPICS.contains(name);
+  }
 
   public static boolean isValid(String name) {
     return LEGAL_NAME.matcher(name).matches() && !name.equals(".") && !name.equals("..");

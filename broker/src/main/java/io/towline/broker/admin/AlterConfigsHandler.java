@@ -41,7 +41,8 @@ record AlterConfigsHandler(
     IncrementalAlterConfigsRequest request = exchange.request();
     var local = new ArrayList<AlterConfigsResult>();
     List<IncrementalAlterConfigsRequest.Resource> remaining =
-        triage(request.resources(), resource -> resource, exchange, request.validateOnly(), local);
+        handleLocalResources(
+            request.resources(), resource -> resource, exchange, request.validateOnly(), local);
     if (remaining.isEmpty()) {
       exchange.sendResponse(new IncrementalAlterConfigsResponse(0, local));
     } else {
@@ -50,7 +51,7 @@ record AlterConfigsHandler(
           new IncrementalAlterConfigsRequest(remaining, request.validateOnly()),
           response ->
               new IncrementalAlterConfigsResponse(
-                  response.throttleTimeMs(), merge(response.responses(), local)));
+                  response.throttleTimeMs(), mergeResults(response.responses(), local)));
     }
   }
 
@@ -58,7 +59,7 @@ record AlterConfigsHandler(
     AlterConfigsRequest request = exchange.request();
     var local = new ArrayList<AlterConfigsResult>();
     List<AlterConfigsRequest.Resource> remaining =
-        triage(
+        handleLocalResources(
             request.resources(),
             AlterConfigsHandler::toOperations,
             exchange,
@@ -72,12 +73,12 @@ record AlterConfigsHandler(
           new AlterConfigsRequest(remaining, request.validateOnly()),
           response ->
               new AlterConfigsResponse(
-                  response.throttleTimeMs(), merge(response.responses(), local)));
+                  response.throttleTimeMs(), mergeResults(response.responses(), local)));
     }
   }
 
   /** Adds the results that are decided here to {@code local}, and returns the other resources. */
-  private <T> List<T> triage(
+  private <T> List<T> handleLocalResources(
       List<T> resources,
       Function<T, IncrementalAlterConfigsRequest.Resource> converter,
       Exchange<?, ?> exchange,
@@ -86,14 +87,16 @@ record AlterConfigsHandler(
     Map<ConfigResource, Long> counts =
         resources.stream()
             .map(converter)
-            .collect(Collectors.groupingBy(AlterConfigsHandler::identify, Collectors.counting()));
+            .collect(
+                Collectors.groupingBy(
+                    AlterConfigsHandler::toConfigResource, Collectors.counting()));
     boolean isIncremental = exchange.api() == ApiKey.INCREMENTAL_ALTER_CONFIGS;
     var remaining = new ArrayList<T>();
     for (T original : resources) {
       IncrementalAlterConfigsRequest.Resource resource = converter.apply(original);
       try {
         requireValidRequest(
-            counts.getOrDefault(identify(resource), 0L) == 1,
+            counts.getOrDefault(toConfigResource(resource), 0L) == 1,
             "A resource may appear only once in a request.");
         checkOperations(resource.configs());
         if (resource.resourceType() == ConfigResource.BROKER_LOGGER && isIncremental) {
@@ -145,7 +148,7 @@ record AlterConfigsHandler(
     }
     var result =
         new HashMap<String, String>(
-            isIncremental ? images.get().configs().get(identify(resource)) : Map.of());
+            isIncremental ? images.get().configs().get(toConfigResource(resource)) : Map.of());
     var changes = new HashMap<String, String>();
     for (IncrementalAlterConfigsRequest.Operation operation : resource.configs()) {
       // The controller computes the outcome of a list operation; its items are checked as a value.
@@ -171,11 +174,11 @@ record AlterConfigsHandler(
             .toList());
   }
 
-  private static ConfigResource identify(IncrementalAlterConfigsRequest.Resource resource) {
+  private static ConfigResource toConfigResource(IncrementalAlterConfigsRequest.Resource resource) {
     return new ConfigResource(resource.resourceType(), resource.resourceName());
   }
 
-  private static List<AlterConfigsResult> merge(
+  private static List<AlterConfigsResult> mergeResults(
       List<AlterConfigsResult> remote, List<AlterConfigsResult> local) {
     return Stream.concat(remote.stream(), local.stream()).toList();
   }

@@ -14,7 +14,6 @@ import io.towline.protocol.metadata.RegisteredEndpoint;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiFunction;
 
@@ -22,13 +21,6 @@ import java.util.function.BiFunction;
 record ClusterView(MetadataImage image, String listenerName) {
   /** The value of an {@code authorizedOperations} field that was not requested. */
   static final int OPERATIONS_OMITTED = Integer.MIN_VALUE;
-
-  private static final Set<String> INTERNAL_TOPICS =
-      Set.of("__consumer_offsets", "__transaction_state", "__share_group_state");
-
-  static boolean isInternal(String topicName) {
-    return INTERNAL_TOPICS.contains(topicName);
-  }
 
   static ErrorCode getMissingTopicError(String topicName) {
     return TopicNames.isValid(topicName)

@@ -81,7 +81,7 @@ final class Forwarder implements AutoCloseable {
 
   /** Forwards the client's own bytes, and answers with the controller's. */
   void forward(Exchange<?, ?> exchange) {
-    send(
+    forwardFrame(
         exchange,
         exchange.frame(),
         body -> exchange.sendEncodedResponse(Unpooled.wrappedBuffer(body)));
@@ -91,9 +91,9 @@ final class Forwarder implements AutoCloseable {
   <Q extends Request<R>, R extends Response> void forwardInstead(
       Exchange<Q, R> exchange, Q request, UnaryOperator<R> amendment) {
     Api<Request<R>, R> api = Api.forRequest(request);
-    send(
+    forwardFrame(
         exchange,
-        encode(request, exchange.version(), exchange),
+        encodeRequest(request, exchange.version(), exchange),
         body ->
             exchange.sendResponse(
                 amendment.apply(api.responseCodec().decode(body, exchange.version()))));
@@ -105,7 +105,7 @@ final class Forwarder implements AutoCloseable {
     Api<Request<R>, R> api = Api.forRequest(request);
     var local = new VersionRange(api.minVersion(), api.maxVersion());
     short version = (short) limitVersions(api.key(), local).orElse(local).max();
-    return sendEnvelope(encode(request, version, origin), origin.caller())
+    return sendEnvelope(encodeRequest(request, version, origin), origin.caller())
         .thenApply(
             envelope -> api.responseCodec().decode(readBody(envelope, api, version), version));
   }
@@ -120,7 +120,8 @@ final class Forwarder implements AutoCloseable {
     channel.close();
   }
 
-  private void send(Exchange<?, ?> exchange, ByteBuffer frame, Consumer<ByteBuffer> responder) {
+  private void forwardFrame(
+      Exchange<?, ?> exchange, ByteBuffer frame, Consumer<ByteBuffer> responder) {
     CompletableFuture<EnvelopeResponse> envelope = sendEnvelope(frame, exchange.caller());
     cancelOnDisconnect(exchange.connection(), envelope);
     envelope
@@ -158,7 +159,7 @@ final class Forwarder implements AutoCloseable {
         response -> response.errorCode() == ErrorCode.NOT_CONTROLLER.code());
   }
 
-  private static <R extends Response> ByteBuffer encode(
+  private static <R extends Response> ByteBuffer encodeRequest(
       Request<R> request, short version, Exchange<?, ?> origin) {
     var writer = new WireWriter();
     Api.forRequest(request)

@@ -7,6 +7,7 @@ import io.towline.config.NodeSettings;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Partition;
 import io.towline.metadata.Topic;
+import io.towline.metadata.TopicNames;
 import io.towline.network.Caller;
 import io.towline.network.Exchange;
 import io.towline.protocol.ErrorCode;
@@ -185,7 +186,7 @@ final class MetadataHandler {
         return createError(ErrorCode.TOPIC_AUTHORIZATION_FAILED, name, Uuid.ZERO);
       }
       // An internal topic needs the settings that its coordinator creates it with.
-      if (error == ErrorCode.UNKNOWN_TOPIC_OR_PARTITION && !ClusterView.isInternal(name)) {
+      if (error == ErrorCode.UNKNOWN_TOPIC_OR_PARTITION && !TopicNames.isInternal(name)) {
         namesToCreate.add(name);
       }
     }
@@ -193,7 +194,7 @@ final class MetadataHandler {
         error.code(),
         name,
         Uuid.ZERO,
-        ClusterView.isInternal(name),
+        TopicNames.isInternal(name),
         List.of(),
         getOperations(exchange, name));
   }
@@ -209,7 +210,7 @@ final class MetadataHandler {
         ErrorCode.NONE.code(),
         topic.name(),
         topic.id(),
-        ClusterView.isInternal(topic.name()),
+        TopicNames.isInternal(topic.name()),
         partitions,
         getOperations(exchange, topic.name()));
   }

@@ -52,7 +52,7 @@ public final class TopicCreator {
 
   /** Creates {@code topic} with the broker's own permissions, unless that is in progress. */
   public void createInternal(CreateTopicsRequest.Topic topic) {
-    create(
+    createTopics(
         List.of(topic),
         request ->
             forwarder.sendAsBroker(
@@ -65,7 +65,7 @@ public final class TopicCreator {
 
   /** Creates topics with default settings, with the permissions and quota of a client. */
   void createForClient(List<String> names, Exchange<?, ?> origin) {
-    create(
+    createTopics(
         names.stream()
             .map(name ->
                 new CreateTopicsRequest.Topic(
@@ -74,7 +74,7 @@ public final class TopicCreator {
         request -> forwarder.sendAsClient(request, origin));
   }
 
-  private void create(
+  private void createTopics(
       List<CreateTopicsRequest.Topic> candidates,
       Function<CreateTopicsRequest, CompletableFuture<CreateTopicsResponse>> sender) {
     var topics = new ArrayList<CreateTopicsRequest.Topic>();

@@ -6,6 +6,7 @@ import io.towline.config.Config;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Partition;
 import io.towline.metadata.Topic;
+import io.towline.metadata.TopicNames;
 import io.towline.network.Caller;
 import io.towline.network.Exchange;
 import io.towline.protocol.ErrorCode;
@@ -100,7 +101,7 @@ final class TopicPartitionsHandler {
                 ClusterView.getMissingTopicError(name).code(),
                 name,
                 Uuid.ZERO,
-                ClusterView.isInternal(name),
+                TopicNames.isInternal(name),
                 List.of(),
                 operations));
         continue;
@@ -119,7 +120,7 @@ final class TopicPartitionsHandler {
               ErrorCode.NONE.code(),
               name,
               topic.id(),
-              ClusterView.isInternal(name),
+              TopicNames.isInternal(name),
               partitions,
               operations));
       if (end < topic.partitionCount()) {

@@ -42,7 +42,7 @@ public final class LogDirectories {
     this.directories = directories;
     for (DataDirectory directory : directories) {
       LogStore store = directory.store();
-      if (store == null || !recover(store, wallClockMs)) {
+      if (store == null || !recoverLogs(store, wallClockMs)) {
         offlineIds.add(directory.id());
       }
     }
@@ -159,7 +159,7 @@ public final class LogDirectories {
     }
   }
 
-  private boolean recover(LogStore store, long wallClockMs) {
+  private boolean recoverLogs(LogStore store, long wallClockMs) {
     var logs = new ArrayList<ReplicaLog>();
     try {
       for (PartitionLog log : store.getLogs()) {

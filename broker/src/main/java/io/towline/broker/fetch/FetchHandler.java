@@ -66,7 +66,7 @@ public final class FetchHandler {
         session.handleIncremental(request, fetcher);
         return;
       }
-      remove(session);
+      removeSession(session);
     }
     if (isFull) {
       createSession(request, fetcher).handleFull(request, fetcher);
@@ -89,7 +89,7 @@ public final class FetchHandler {
     long nowMs = replicas.getBroker().getScheduler().getNowMs();
     sessions.values().stream()
         .filter(session -> nowMs - session.getLastUseMs() > MAX_IDLE_MS)
-        .forEach(this::remove);
+        .forEach(this::removeSession);
   }
 
   public int getSessionCount() {
@@ -135,7 +135,7 @@ public final class FetchHandler {
     FetchSession previous =
         isFollower ? followerSessions.put(request.getSenderId(), session) : null;
     if (previous != null) {
-      remove(previous);
+      removeSession(previous);
     }
     return session;
   }
@@ -145,7 +145,7 @@ public final class FetchHandler {
         && replicas.getBroker().getImage().getBroker(request.getSenderId()) != null;
   }
 
-  private void remove(FetchSession session) {
+  private void removeSession(FetchSession session) {
     sessions.remove(session.getId(), session);
     followerSessions.remove(session.getFollowerId(), session);
     session.close();

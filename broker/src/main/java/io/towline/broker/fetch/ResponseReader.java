@@ -94,19 +94,19 @@ public final class ResponseReader {
       for (; nextIndex < plans.size(); nextIndex++) {
         ReadPlan plan = plans.get(nextIndex);
         try {
-          ByteBuffer records = read(plan, mayBlock);
+          ByteBuffer records = readRecords(plan, mayBlock);
           if (records == null) {
             diskExecutor.execute(() -> run(true));
             return;
           }
           if (plan.mustReport() || records.hasRemaining()) {
-            add(
+            addPartition(
                 plan,
                 plan.bounds(),
                 records.hasRemaining() ? new Records.Memory(records) : Records.EMPTY);
           }
         } catch (ApiException e) {
-          add(plan, ReadBounds.ofError(e.error()), Records.EMPTY);
+          addPartition(plan, ReadBounds.ofError(e.error()), Records.EMPTY);
         } catch (IOException e) {
           LOG.error(
               "Cannot read {} at offset {}: {}",
@@ -116,7 +116,7 @@ public final class ResponseReader {
           if (e instanceof CorruptLogException corruption) {
             requireNonNull(plan.replica()).handleCorruption(corruption);
           }
-          add(plan, ReadBounds.ofError(ErrorCode.KAFKA_STORAGE_ERROR), Records.EMPTY);
+          addPartition(plan, ReadBounds.ofError(ErrorCode.KAFKA_STORAGE_ERROR), Records.EMPTY);
         }
       }
       fetcher
@@ -127,7 +127,7 @@ public final class ResponseReader {
     }
 
     /** Returns null if the read needs the disk and must not block. */
-    private @Nullable ByteBuffer read(ReadPlan plan, boolean mayBlock) throws IOException {
+    private @Nullable ByteBuffer readRecords(ReadPlan plan, boolean mayBlock) throws IOException {
       int maxBytes = Math.clamp(plan.position().partitionMaxBytes(), 0, remainingBytes);
       if (!plan.hasRecords() || (hasRecords && maxBytes < RecordBatch.HEADER_BYTES)) {
         return Records.EMPTY.buffer();
@@ -164,7 +164,7 @@ public final class ResponseReader {
       return records;
     }
 
-    private void add(ReadPlan plan, ReadBounds bounds, Records records) {
+    private void addPartition(ReadPlan plan, ReadBounds bounds, Records records) {
       SessionEntry.Key key = plan.key();
       ErrorCode error =
           bounds.error() == ErrorCode.KAFKA_STORAGE_ERROR

@@ -73,14 +73,14 @@ final class SessionEntry implements ReplicaWatcher {
 
   void remove() {
     isRemoved = true;
-    detach();
+    detachReplica();
   }
 
   /** Reports the position to the leader, and returns whether later requests need not repeat it. */
   boolean recordProgress(Replicas replicas, long brokerEpoch) {
     isProgressStale = false;
     try {
-      return attach(replicas)
+      return attachReplica(replicas)
           .recordFollowerFetch(followerId, brokerEpoch, position, reportedHighWatermark);
     } catch (ApiException e) {
       // The response carries the error, which plan() finds again.
@@ -88,7 +88,7 @@ final class SessionEntry implements ReplicaWatcher {
     }
   }
 
-  /** Returns what a response would say about this partition now, or null if there is no news. */
+  /** Returns what a response would say about this partition now, or null if nothing changed. */
   @Nullable ReadPlan plan(Replicas replicas, Caller caller) {
     try {
       // A denial comes before any error that would show whether the topic exists.
@@ -96,11 +96,11 @@ final class SessionEntry implements ReplicaWatcher {
           && !caller.authorize(AclOperation.READ, ResourceType.TOPIC, getTopicName(replicas))) {
         throw new ApiException(ErrorCode.TOPIC_AUTHORIZATION_FAILED);
       }
-      Replica current = attach(replicas);
+      Replica current = attachReplica(replicas);
       ReadBounds bounds = current.getReadBounds(followerId, position);
       if (bounds.error() != ErrorCode.NONE) {
         // The replica may have been closed, and another one may replace it.
-        detach();
+        detachReplica();
       }
       boolean hasNewStart = bounds.startOffset() != reportedStartOffset;
       boolean hasNewHighWatermark = bounds.highWatermark() != reportedHighWatermark;
@@ -155,7 +155,7 @@ final class SessionEntry implements ReplicaWatcher {
     return topic;
   }
 
-  private Replica attach(Replicas replicas) {
+  private Replica attachReplica(Replicas replicas) {
     if (replica == null) {
       replica = replicas.require(requireTopic(replicas), key.index);
       replica.addWatcher(this);
@@ -163,7 +163,7 @@ final class SessionEntry implements ReplicaWatcher {
     return replica;
   }
 
-  private void detach() {
+  private void detachReplica() {
     if (replica != null) {
       replica.removeWatcher(this);
       replica = null;

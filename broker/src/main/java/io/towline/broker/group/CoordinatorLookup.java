@@ -41,10 +41,12 @@ final class CoordinatorLookup {
   void handle(Exchange<FindCoordinatorRequest, FindCoordinatorResponse> exchange) {
     if (exchange.version() >= BATCHED_VERSION) {
       List<Coordinator> found =
-          exchange.request().coordinatorKeys().stream().map(key -> find(exchange, key)).toList();
+          exchange.request().coordinatorKeys().stream()
+              .map(key -> findCoordinator(exchange, key))
+              .toList();
       exchange.sendResponse(new FindCoordinatorResponseBuilder().setCoordinators(found).build());
     } else {
-      Coordinator found = find(exchange, exchange.request().key());
+      Coordinator found = findCoordinator(exchange, exchange.request().key());
       exchange.sendResponse(
           new FindCoordinatorResponse(
               0,
@@ -57,7 +59,7 @@ final class CoordinatorLookup {
     }
   }
 
-  private Coordinator find(Exchange<FindCoordinatorRequest, ?> exchange, String key) {
+  private Coordinator findCoordinator(Exchange<FindCoordinatorRequest, ?> exchange, String key) {
     byte keyType = exchange.request().keyType();
     if (keyType == TRANSACTION) {
       // The Java client, which batches its lookups, shows the message of any final error.
@@ -66,20 +68,21 @@ final class CoordinatorLookup {
           exchange.version() >= BATCHED_VERSION
               ? ErrorCode.UNSUPPORTED_VERSION
               : ErrorCode.TRANSACTIONAL_ID_AUTHORIZATION_FAILED;
-      return refuse(key, error, "Towline does not support transactions. Remove transactional.id.");
+      return createRefusal(
+          key, error, "Towline does not support transactions. Remove transactional.id.");
     }
     if (keyType != GROUP) {
-      return refuse(
+      return createRefusal(
           key, ErrorCode.INVALID_REQUEST, "Towline has no coordinator for keyType=" + keyType);
     }
     if (!exchange.caller().authorize(AclOperation.DESCRIBE, ResourceType.GROUP, key)) {
-      return refuse(key, ErrorCode.GROUP_AUTHORIZATION_FAILED, null);
+      return createRefusal(key, ErrorCode.GROUP_AUTHORIZATION_FAILED, null);
     }
     MetadataImage image = images.get();
     Topic topic = image.getTopic(GroupCoordinator.TOPIC);
     if (topic == null) {
       createTopic(image);
-      return refuse(key, ErrorCode.COORDINATOR_NOT_AVAILABLE, null);
+      return createRefusal(key, ErrorCode.COORDINATOR_NOT_AVAILABLE, null);
     }
     Broker leader =
         image.getBroker(
@@ -89,7 +92,7 @@ final class CoordinatorLookup {
     RegisteredEndpoint endpoint =
         leader == null || leader.isFenced() ? null : leader.getEndpoint(exchange.listenerName());
     return leader == null || endpoint == null
-        ? refuse(key, ErrorCode.COORDINATOR_NOT_AVAILABLE, null)
+        ? createRefusal(key, ErrorCode.COORDINATOR_NOT_AVAILABLE, null)
         : new Coordinator(
             key, leader.id(), endpoint.host(), endpoint.port(), ErrorCode.NONE.code(), null);
   }
@@ -112,7 +115,7 @@ final class CoordinatorLookup {
                     "segment.bytes", config.get(GroupSettings.TOPIC_SEGMENT_BYTES).toString()))));
   }
 
-  private static Coordinator refuse(String key, ErrorCode error, @Nullable String message) {
+  private static Coordinator createRefusal(String key, ErrorCode error, @Nullable String message) {
     return new Coordinator(key, -1, "", -1, error.code(), message);
   }
 }

@@ -55,7 +55,7 @@ record GroupAdminHandlers(GroupRequests requests) {
                 exchange,
                 mapAll(
                         exchange.request().groupsNames().stream().distinct().toList(),
-                        groupId -> delete(exchange, groupId))
+                        groupId -> deleteGroup(exchange, groupId))
                     .thenApply(results -> new DeleteGroupsResponse(0, results))));
   }
 
@@ -73,8 +73,8 @@ record GroupAdminHandlers(GroupRequests requests) {
                     ErrorCode.NONE.code(),
                     groups.stream()
                         .filter(group ->
-                            matches(request.statesFilter(), group.groupState())
-                                && matches(request.typesFilter(), group.groupType()))
+                            matchesFilter(request.statesFilter(), group.groupState())
+                                && matchesFilter(request.typesFilter(), group.groupType()))
                         .filter(group ->
                             seesAll
                                 || caller.isAllowed(DESCRIBE, ResourceType.GROUP, group.groupId()))
@@ -145,7 +145,7 @@ record GroupAdminHandlers(GroupRequests requests) {
                 .build());
   }
 
-  private CompletableFuture<DeleteGroupsResponse.Result> delete(
+  private CompletableFuture<DeleteGroupsResponse.Result> deleteGroup(
       Exchange<?, ?> exchange, String groupId) {
     return requests
         .run(
@@ -163,7 +163,7 @@ record GroupAdminHandlers(GroupRequests requests) {
         : Integer.MIN_VALUE;
   }
 
-  private static boolean matches(List<String> filter, String value) {
+  private static boolean matchesFilter(List<String> filter, String value) {
     return filter.isEmpty()
         || filter.stream().anyMatch(entry -> entry.strip().equalsIgnoreCase(value));
   }

@@ -116,7 +116,7 @@ record MemberHandlers(GroupRequests requests, Supplier<MetadataImage> images) {
     ConsumerGroupHeartbeatRequest request = exchange.request();
     if (images.get().features().getLevel(Feature.GROUP.featureName()) == 0) {
       exchange.sendResponse(
-          refuse(
+          createRefusal(
               new ApiException(
                   ErrorCode.UNSUPPORTED_VERSION,
                   "The cluster has group.version=0. Use group.protocol=classic.")));
@@ -137,11 +137,11 @@ record MemberHandlers(GroupRequests requests, Supplier<MetadataImage> images) {
             shard ->
                 maySubscribe
                     ? shard.heartbeat(request, client)
-                    : refuse(new ApiException(ErrorCode.TOPIC_AUTHORIZATION_FAILED)),
-            MemberHandlers::refuse));
+                    : createRefusal(new ApiException(ErrorCode.TOPIC_AUTHORIZATION_FAILED)),
+            MemberHandlers::createRefusal));
   }
 
-  private static ConsumerGroupHeartbeatResponse refuse(ApiException refused) {
+  private static ConsumerGroupHeartbeatResponse createRefusal(ApiException refused) {
     return new ConsumerGroupHeartbeatResponseBuilder()
         .setErrorCode(refused.error().code())
         .setErrorMessage(refused.getMessage())

@@ -58,7 +58,7 @@ record OffsetHandlers(GroupRequests requests, Supplier<MetadataImage> images) {
     OffsetCommitRequest request = exchange.request();
     List<Resolution> resolutions =
         request.topics().stream()
-            .map(topic -> resolve(exchange, AclOperation.READ, topic.name(), topic.topicId()))
+            .map(topic -> resolveTopic(exchange, AclOperation.READ, topic.name(), topic.topicId()))
             .toList();
     var valid = new ArrayList<OffsetCommitRequest.Topic>();
     for (int index = 0; index < resolutions.size(); index++) {
@@ -155,13 +155,13 @@ record OffsetHandlers(GroupRequests requests, Supplier<MetadataImage> images) {
     var refusedTopics = new ArrayList<OffsetFetchResponse.Topic>();
     for (OffsetFetchRequest.Topic topic : requested) {
       Resolution resolution =
-          resolve(exchange, AclOperation.DESCRIBE, topic.name(), topic.topicId());
+          resolveTopic(exchange, AclOperation.DESCRIBE, topic.name(), topic.topicId());
       if (resolution.error == ErrorCode.NONE) {
         allowed.add(
             new OffsetFetchRequest.Topic(
                 resolution.name, topic.topicId(), topic.partitionIndexes()));
       } else {
-        refusedTopics.add(refuseFetch(topic, resolution.error));
+        refusedTopics.add(createFetchRefusal(topic, resolution.error));
       }
     }
     var filtered =
@@ -190,11 +190,13 @@ record OffsetHandlers(GroupRequests requests, Supplier<MetadataImage> images) {
                 group.groupId(),
                 exchange.version() >= TOP_LEVEL_FETCH_ERROR_VERSION
                     ? List.of()
-                    : requested.stream().map(topic -> refuseFetch(topic, refused.error())).toList(),
+                    : requested.stream()
+                        .map(topic -> createFetchRefusal(topic, refused.error()))
+                        .toList(),
                 refused.error().code()));
   }
 
-  private static OffsetFetchResponse.Topic refuseFetch(
+  private static OffsetFetchResponse.Topic createFetchRefusal(
       OffsetFetchRequest.Topic topic, ErrorCode error) {
     return new OffsetFetchResponse.Topic(
         topic.name(),
@@ -208,7 +210,7 @@ record OffsetHandlers(GroupRequests requests, Supplier<MetadataImage> images) {
     OffsetDeleteRequest request = exchange.request();
     List<Resolution> resolutions =
         request.topics().stream()
-            .map(topic -> resolve(exchange, AclOperation.READ, topic.name(), Uuid.ZERO))
+            .map(topic -> resolveTopic(exchange, AclOperation.READ, topic.name(), Uuid.ZERO))
             .toList();
     respond(
         exchange,
@@ -241,7 +243,7 @@ record OffsetHandlers(GroupRequests requests, Supplier<MetadataImage> images) {
             refused -> new OffsetDeleteResponse(refused.error().code(), 0, List.of())));
   }
 
-  private Resolution resolve(
+  private Resolution resolveTopic(
       Exchange<?, ?> exchange, AclOperation operation, String name, Uuid topicId) {
     boolean usesIds = exchange.version() >= TOPIC_ID_VERSION;
     Topic topic = usesIds ? images.get().getTopic(topicId) : images.get().getTopic(name);

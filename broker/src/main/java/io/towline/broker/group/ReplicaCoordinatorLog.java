@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 record ReplicaCoordinatorLog(
     Replica replica, int leaderEpoch, int timeoutMs, Scheduler scheduler, ExecutorService loader)
     implements CoordinatorLog {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaCoordinatorLog.class);
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaCoordinatorLog.class);
   private static final long POLL_INTERVAL_MS = 10;
   private static final long RETRY_DELAY_MS = 10_000;
 
@@ -47,7 +47,7 @@ record ReplicaCoordinatorLog(
     try {
       log.forEachBatch(log.getStartOffset(), batch -> records.addBatch(RecordBatch.wrap(batch)));
     } catch (IOException | MalformedInputException e) {
-      LOGGER.error("Cannot load the groups of {}: {}", replica, e.toString());
+      LOG.error("Cannot load the groups of {}: {}", replica, e.toString());
       if (e instanceof CorruptLogException corruption) {
         replica.handleCorruption(corruption);
       }

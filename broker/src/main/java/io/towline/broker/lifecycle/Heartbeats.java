@@ -32,7 +32,7 @@ public final class Heartbeats implements AutoCloseable {
   private static final int MIN_INTERVAL_MS = 2;
 
   /** After this many intervals without an answer, a shutdown stops waiting for the controller. */
-  private static final int MAX_SILENT_INTERVALS = 3;
+  private static final int MAX_UNANSWERED_INTERVALS = 3;
 
   /** What the broker asks the controller for. */
   public enum Goal {
@@ -90,14 +90,17 @@ public final class Heartbeats implements AutoCloseable {
     triggers.release();
   }
 
-  /** Returns whether the controller released the broker before it fell silent or time ran out. */
+  /**
+   * Returns whether the controller released the broker before it stopped responding or {@code
+   * timeoutMs} elapsed.
+   */
   public boolean waitForRelease(int timeoutMs) throws InterruptedException {
     long startNanos = System.nanoTime();
     while (!release.await(TRANSITION_INTERVAL_MS, MILLISECONDS)) {
       long nowNanos = System.nanoTime();
       if (nowNanos - startNanos > MILLISECONDS.toNanos(timeoutMs)
           || Math.min(nowNanos - startNanos, nowNanos - lastAnswerNanos)
-              > MAX_SILENT_INTERVALS * MILLISECONDS.toNanos(intervalMs)) {
+              > MAX_UNANSWERED_INTERVALS * MILLISECONDS.toNanos(intervalMs)) {
         return false;
       }
     }

@@ -95,7 +95,7 @@ public final class MetadataApplier implements MetadataListener, AutoCloseable {
       if (hasStarted) {
         var changes = new MetadataChanges(applied, update.image());
         apply.accept(update.image());
-        publish(update.image());
+        publishImage(update.image());
         afterApply.accept(changes);
       }
       if (isClosed) {
@@ -104,7 +104,7 @@ public final class MetadataApplier implements MetadataListener, AutoCloseable {
     }
   }
 
-  private void publish(MetadataImage image) {
+  private void publishImage(MetadataImage image) {
     List<Waiter> satisfied;
     synchronized (waiters) {
       applied = image;

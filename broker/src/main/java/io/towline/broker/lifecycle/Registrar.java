@@ -55,7 +55,8 @@ public final class Registrar {
     ErrorCode previousError = ErrorCode.NONE;
     while (true) {
       int remainingMs = (int) TimeUnit.NANOSECONDS.toMillis(deadlineNanos - System.nanoTime());
-      BrokerRegistrationResponse response = send(request, Math.max(remainingMs, RETRY_BACKOFF_MS));
+      BrokerRegistrationResponse response =
+          sendRegistration(request, Math.max(remainingMs, RETRY_BACKOFF_MS));
       ErrorCode error = ErrorCode.forCode(response.errorCode());
       if (error == ErrorCode.NONE) {
         LOG.info(
@@ -68,17 +69,19 @@ public final class Registrar {
       if (error == ErrorCode.INCONSISTENT_CLUSTER_ID || remainingMs <= RETRY_BACKOFF_MS) {
         throw new BrokerStartException(
             "The controller refused to register broker %d: %s"
-                .formatted(request.brokerId(), explain(error)));
+                .formatted(request.brokerId(), describeError(error)));
       }
       if (error != previousError) {
-        LOG.info("Retrying the registration of broker {}: {}", request.brokerId(), explain(error));
+        LOG.info(
+            "Retrying the registration of broker {}: {}", request.brokerId(), describeError(error));
         previousError = error;
       }
       Thread.sleep(RETRY_BACKOFF_MS);
     }
   }
 
-  private BrokerRegistrationResponse send(BrokerRegistrationRequest request, int timeoutMs)
+  private BrokerRegistrationResponse sendRegistration(
+      BrokerRegistrationRequest request, int timeoutMs)
       throws BrokerStartException, InterruptedException {
     try {
       return channel
@@ -118,7 +121,7 @@ public final class Registrar {
         previousEpoch);
   }
 
-  private String explain(ErrorCode error) {
+  private String describeError(ErrorCode error) {
     return error
         + ": "
         + switch (error) {

@@ -3,7 +3,6 @@ package io.towline.broker.manager;
 import io.towline.broker.partition.Replica;
 import io.towline.broker.partition.Replicas;
 import io.towline.broker.partition.Scheduler;
-import io.towline.broker.produce.ProduceHandler;
 import io.towline.metadata.TopicNames;
 import io.towline.network.Caller;
 import io.towline.protocol.ApiException;
@@ -94,7 +93,7 @@ public final class ReplicaAdmin {
     int index = partition.partitionIndex();
     try {
       Replica replica = replicas.require(caller, AclOperation.DELETE, topic, index);
-      if (ProduceHandler.isInternalTopic(topic)) {
+      if (TopicNames.isInternal(topic)) {
         throw new ApiException(ErrorCode.INVALID_TOPIC_EXCEPTION);
       }
       return new Deletion(

@@ -180,10 +180,7 @@ public final class ReplicaManager implements Closeable {
             exchange.sendResponse(admin.describeProducers(exchange.request(), exchange.caller())));
   }
 
-  /**
-   * Starts under the epoch of this run's registration. Afterwards, pass the latest image to {@link
-   * #applyMetadata} again, since those before this call are ignored.
-   */
+  /** Starts under the epoch of this run's registration, before any metadata is applied. */
   public void start(long brokerEpoch) throws IOException {
     plane.start(brokerEpoch);
     directories.getOnline().forEach(directory -> requireNonNull(directory.store()).start());

@@ -46,7 +46,7 @@ final class ReplicaRoles {
   private final IsrProposals proposals;
   private final DirectoryReports directoryReports;
   private final ReplicaMoves moves;
-  private final IntConsumer followerWaker;
+  private final IntConsumer followerNotifier;
   private final List<LeadershipListener> listeners = new ArrayList<>();
 
   /** Resolved policies by a topic's overrides, which most topics share. */
@@ -64,12 +64,12 @@ final class ReplicaRoles {
       DynamicConfigs configs,
       ReplicaFetchers fetchers,
       Environment environment,
-      IntConsumer followerWaker) {
+      IntConsumer followerNotifier) {
     this.replicas = replicas;
     this.directories = directories;
     this.configs = configs;
     this.fetchers = fetchers;
-    this.followerWaker = followerWaker;
+    this.followerNotifier = followerNotifier;
     broker = replicas.getBroker();
     proposals = new IsrProposals(broker, environment.controller());
     directoryReports = new DirectoryReports(broker, environment.controller());
@@ -107,7 +107,7 @@ final class ReplicaRoles {
       changes.visitPartitions(this::applyPartition);
     }
     fetchers.commitChanges();
-    expectedFollowers.forEach(followerWaker::accept);
+    expectedFollowers.forEach(followerNotifier::accept);
     expectedFollowers.clear();
     if (electionCount + resignationCount > 0) {
       LOG.info(
@@ -179,7 +179,7 @@ final class ReplicaRoles {
       var id = new PartitionId(topic.id(), index);
       Replica replica = replicas.find(id);
       if (replica == null) {
-        replica = open(id, topic.name(), current);
+        replica = openReplica(id, topic.name(), current);
       }
       if (replica != null && directories.isOnline(directories.getDirectory(replica.getStore()))) {
         applyRole(replica, current);
@@ -195,7 +195,7 @@ final class ReplicaRoles {
     }
   }
 
-  private @Nullable Replica open(PartitionId id, String topic, Partition state) {
+  private @Nullable Replica openReplica(PartitionId id, String topic, Partition state) {
 
     ReplicaLog log =
         directories.openLog(

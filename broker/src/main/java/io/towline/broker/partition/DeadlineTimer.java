@@ -18,11 +18,11 @@ public final class DeadlineTimer {
   public synchronized void arm(Scheduler scheduler, long deadlineMs) {
     if (deadlineMs < armedMs) {
       armedMs = deadlineMs;
-      scheduler.schedule(() -> fire(deadlineMs), Math.max(1, deadlineMs - scheduler.getNowMs()));
+      scheduler.schedule(() -> runTask(deadlineMs), Math.max(1, deadlineMs - scheduler.getNowMs()));
     }
   }
 
-  private void fire(long deadlineMs) {
+  private void runTask(long deadlineMs) {
     synchronized (this) {
       if (armedMs != deadlineMs) {
         return;

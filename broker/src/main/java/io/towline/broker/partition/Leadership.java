@@ -155,14 +155,15 @@ final class Leadership {
         || !isEligible(follower)) {
       return null;
     }
-    return propose(IntStream.concat(Arrays.stream(isr), IntStream.of(follower.brokerId)));
+    return createProposal(IntStream.concat(Arrays.stream(isr), IntStream.of(follower.brokerId)));
   }
 
   /** Returns a proposal to remove the members that lag, or null if there is none to make. */
   @Nullable IsrProposal proposeShrink(long leaderEndOffset, long nowMs) {
     for (int member : isr) {
       if (isLagging(member, leaderEndOffset, nowMs) && canPropose(nowMs)) {
-        return propose(Arrays.stream(isr).filter(id -> !isLagging(id, leaderEndOffset, nowMs)));
+        return createProposal(
+            Arrays.stream(isr).filter(id -> !isLagging(id, leaderEndOffset, nowMs)));
       }
     }
     return null;
@@ -172,7 +173,7 @@ final class Leadership {
     return proposal == null && nowMs >= nextProposalMs;
   }
 
-  private IsrProposal propose(IntStream members) {
+  private IsrProposal createProposal(IntStream members) {
     proposal =
         new IsrProposal(
             epoch,

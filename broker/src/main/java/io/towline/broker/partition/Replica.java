@@ -154,7 +154,7 @@ public final class Replica {
         // Produce requests keep waiting across an epoch change that keeps this leader.
         leadership = new Leadership(broker, leaderEpoch, getLog().getEndOffset());
       } else {
-        resign(ErrorCode.NOT_LEADER_OR_FOLLOWER);
+        resignLeadership(ErrorCode.NOT_LEADER_OR_FOLLOWER);
       }
     }
     if (leadership != null) {
@@ -167,7 +167,7 @@ public final class Replica {
   /** Stops using the log, and answers every waiting and later request with {@code error}. */
   public synchronized void close(ErrorCode error) {
     closeError = error;
-    resign(error);
+    resignLeadership(error);
   }
 
   /**
@@ -440,7 +440,7 @@ public final class Replica {
     return requireNonNull(leadership);
   }
 
-  private void resign(ErrorCode error) {
+  private void resignLeadership(ErrorCode error) {
     if (leadership != null) {
       resignationMs = broker.getScheduler().getNowMs();
     }

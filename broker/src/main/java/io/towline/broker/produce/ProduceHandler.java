@@ -9,6 +9,7 @@ import io.towline.broker.partition.Replicas;
 import io.towline.broker.partition.Scheduler;
 import io.towline.broker.partition.TopicPolicy;
 import io.towline.metadata.Topic;
+import io.towline.metadata.TopicNames;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Records;
@@ -23,7 +24,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
@@ -33,8 +33,6 @@ import org.jspecify.annotations.Nullable;
  * on disk, and otherwise once the leader has. Thread-safe.
  */
 public final class ProduceHandler {
-  private static final Set<String> INTERNAL_TOPICS =
-      Set.of("__consumer_offsets", "__transaction_state", "__share_group_state");
   private static final ProduceResponse.CurrentLeader NO_LEADER =
       new ProduceResponse.CurrentLeader(-1, -1);
   private static final int FIRST_STORAGE_ERROR_VERSION = 4;
@@ -54,11 +52,6 @@ public final class ProduceHandler {
   public ProduceHandler(Replicas replicas) {
     this.replicas = replicas;
     clock = replicas.getBroker().getScheduler();
-  }
-
-  /** Whether only coordinators may change {@code topic}. */
-  public static boolean isInternalTopic(String topic) {
-    return INTERNAL_TOPICS.contains(topic);
   }
 
   /**
@@ -155,7 +148,7 @@ public final class ProduceHandler {
       if (request.acks() < -1 || request.acks() > 1) {
         return ErrorCode.INVALID_REQUIRED_ACKS;
       }
-      return isInternalTopic(name) ? ErrorCode.INVALID_TOPIC_EXCEPTION : ErrorCode.NONE;
+      return TopicNames.isInternal(name) ? ErrorCode.INVALID_TOPIC_EXCEPTION : ErrorCode.NONE;
     }
 
     private void countDown() {

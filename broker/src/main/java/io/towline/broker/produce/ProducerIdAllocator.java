@@ -36,17 +36,17 @@ public final class ProducerIdAllocator {
       InitProducerIdRequest request, Caller caller, Consumer<InitProducerIdResponse> responder) {
     ErrorCode error =
         waiting.size() < MAX_WAITING_COUNT
-            ? check(request, caller)
+            ? checkRequest(request, caller)
             : ErrorCode.COORDINATOR_LOAD_IN_PROGRESS;
     if (error == ErrorCode.NONE) {
       waiting.add(responder);
       serveWaiting();
     } else {
-      complete(responder, createError(error));
+      sendResponse(responder, createError(error));
     }
   }
 
-  private static ErrorCode check(InitProducerIdRequest request, Caller caller) {
+  private static ErrorCode checkRequest(InitProducerIdRequest request, Caller caller) {
     if (request.transactionalId() != null) {
       // Clients treat this error as final, so a transactional producer fails instead of retrying.
       return caller.authorize(
@@ -69,7 +69,7 @@ public final class ProducerIdAllocator {
 
   private void serveWaiting() {
     while (!waiting.isEmpty() && nextId < endId) {
-      complete(
+      sendResponse(
           waiting.removeFirst(),
           new InitProducerIdResponse(0, ErrorCode.NONE.code(), nextId++, (short) 0));
     }
@@ -93,11 +93,11 @@ public final class ProducerIdAllocator {
       return;
     }
     while (!waiting.isEmpty()) {
-      complete(waiting.removeFirst(), createError(ErrorCode.COORDINATOR_LOAD_IN_PROGRESS));
+      sendResponse(waiting.removeFirst(), createError(ErrorCode.COORDINATOR_LOAD_IN_PROGRESS));
     }
   }
 
-  private void complete(
+  private void sendResponse(
       Consumer<InitProducerIdResponse> responder, InitProducerIdResponse response) {
     broker.getScheduler().execute(() -> responder.accept(response));
   }

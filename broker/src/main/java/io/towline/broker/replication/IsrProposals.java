@@ -64,7 +64,7 @@ public final class IsrProposals {
             .anyMatch(partition -> partition.errorCode() == code);
   }
 
-  private static AlterPartitionRequest.Partition encode(Pending pending) {
+  private static AlterPartitionRequest.Partition encodeProposal(Pending pending) {
     IsrProposal proposal = pending.proposal;
     return new AlterPartitionRequest.Partition(
         pending.replica.getId().index(),
@@ -88,7 +88,7 @@ public final class IsrProposals {
                 id.topicId(),
                 topicId -> new AlterPartitionRequest.Topic(topicId, new ArrayList<>()))
             .partitions()
-            .add(encode(pending));
+            .add(encodeProposal(pending));
       }
     }
     isSending = !sent.isEmpty();

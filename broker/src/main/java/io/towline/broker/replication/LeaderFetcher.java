@@ -306,7 +306,7 @@ final class LeaderFetcher {
           problem);
     }
     entry.backoffMs = backoffMs;
-    delay(entry, backoffMs);
+    delayEntry(entry, backoffMs);
   }
 
   private void recordProgress(Entry entry, FetchRequest.Partition position, int byteCount) {
@@ -328,7 +328,7 @@ final class LeaderFetcher {
     long delayMs = isThrottled(entry) ? broker.getFollowerThrottle().getDelayMs() : 0;
     if (delayMs > 0) {
       // The wait is cut into steps, since the operator may raise the rate meanwhile.
-      delay(entry, Math.min(delayMs, MAX_BACKOFF_MS));
+      delayEntry(entry, Math.min(delayMs, MAX_BACKOFF_MS));
     }
     return delayMs > 0;
   }
@@ -339,7 +339,7 @@ final class LeaderFetcher {
         && !broker.isInIsr(id, broker.getId());
   }
 
-  private void delay(Entry entry, long delayMs) {
+  private void delayEntry(Entry entry, long delayMs) {
     leaveSession(entry);
     delays.add(new Delay(scheduler.getNowMs() + delayMs, entry));
   }

@@ -56,7 +56,7 @@ final class CreateAclsHandler implements RequestHandler<CreateAclsRequest, Creat
               creation.operation(),
               creation.permissionType());
       try {
-        validate(acl, changes.getImage());
+        validateAcl(acl, changes.getImage());
       } catch (ApiException e) {
         results.add(new Result(e.error().code(), e.getMessage()));
         continue;
@@ -81,7 +81,7 @@ final class CreateAclsHandler implements RequestHandler<CreateAclsRequest, Creat
     return Priority.forRecordCount(request.creations().size());
   }
 
-  private static void validate(Acl acl, MetadataView image) {
+  private static void validateAcl(Acl acl, MetadataView image) {
     ResourceType resourceType = ResourceType.fromCode(acl.resourceType());
     AclOperation operation = AclOperation.fromCode(acl.operation());
     requireValidRequest(

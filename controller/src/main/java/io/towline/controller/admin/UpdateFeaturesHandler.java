@@ -73,7 +73,7 @@ final class UpdateFeaturesHandler
           update);
     }
     MetadataView image = changes.getImage();
-    updates.forEach((feature, update) -> validate(feature, update, image));
+    updates.forEach((feature, update) -> validateUpdate(feature, update, image));
     validateDependencies(updates, image);
     if (!request.validateOnly()) {
       Update elrUpdate = updates.get(Feature.ELR);
@@ -134,7 +134,7 @@ final class UpdateFeaturesHandler
         cause.getMessage());
   }
 
-  private void validate(Feature feature, Update update, MetadataView image) {
+  private void validateUpdate(Feature feature, Update update, MetadataView image) {
     short level = update.maxVersionLevel();
     short currentLevel =
         feature == Feature.KRAFT

@@ -22,8 +22,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Detects a broker's death long before its lease ends: it has no heartbeat connection, and a
- * registered listener that used to accept connections now refuses them. Silence, a timeout or an
- * address that never accepted proves nothing, and is left to the lease.
+ * registered listener that used to accept connections now refuses them. A missing heartbeat, a
+ * timeout or an address that never accepted proves nothing, and is left to the lease.
  *
  * <p>Standbys learn which listeners accept too, so that a new leader can tell a broker that died
  * during the failover. Thread-safe.

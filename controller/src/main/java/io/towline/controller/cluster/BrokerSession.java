@@ -27,7 +27,7 @@ final class BrokerSession {
     lastContactMs.accumulateAndGet(nowMs, Math::max);
   }
 
-  /** Discounts {@code durationMs} of silence, during which the controller itself did not run. */
+  /** Extends the lease by {@code durationMs}, during which the controller itself did not run. */
   void extendLease(long durationMs, long nowMs) {
     lastContactMs.updateAndGet(contactMs ->
         contactMs == NO_LEASE
@@ -40,7 +40,7 @@ final class BrokerSession {
   }
 
   /** Returns the time since the last renewal, or {@link Long#MAX_VALUE} if there is no lease. */
-  long getSilenceMs(long nowMs) {
+  long getHeartbeatAgeMs(long nowMs) {
     long contactMs = lastContactMs.get();
     return contactMs == NO_LEASE ? Long.MAX_VALUE : nowMs - contactMs;
   }

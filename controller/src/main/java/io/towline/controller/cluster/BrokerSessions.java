@@ -44,12 +44,12 @@ public final class BrokerSessions {
   }
 
   /** Returns the time since each leased broker's last heartbeat, by broker id. Thread-safe. */
-  public Map<Integer, Long> getSilencesMs(long nowMs) {
-    var silences = new TreeMap<Integer, Long>();
+  public Map<Integer, Long> getHeartbeatAgesMs(long nowMs) {
+    var agesMs = new TreeMap<Integer, Long>();
     sessions.forEach(
-        (brokerId, session) -> silences.put(brokerId, Math.max(0, session.getSilenceMs(nowMs))));
-    silences.values().removeIf(silenceMs -> silenceMs == Long.MAX_VALUE);
-    return silences;
+        (brokerId, session) -> agesMs.put(brokerId, Math.max(0, session.getHeartbeatAgeMs(nowMs))));
+    agesMs.values().removeIf(ageMs -> ageMs == Long.MAX_VALUE);
+    return agesMs;
   }
 
   long getSessionTimeoutMs() {
@@ -72,7 +72,7 @@ public final class BrokerSessions {
   }
 
   boolean hasLease(Broker broker, long nowMs) {
-    return getSession(broker).getSilenceMs(nowMs) <= sessionTimeoutMs;
+    return getSession(broker).getHeartbeatAgeMs(nowMs) <= sessionTimeoutMs;
   }
 
   void extendLeases(long durationMs, long nowMs) {

@@ -212,7 +212,7 @@ public final class ControllerEngine {
       if (next == null) {
         return false;
       }
-      execute(active, next, time);
+      executeOperation(active, next, time);
     }
     return true;
   }
@@ -230,7 +230,7 @@ public final class ControllerEngine {
         active.getUncommittedBytes() + observerBacklogBytes)) {
       return false;
     }
-    execute(active, bulkQueue.remove(), time);
+    executeOperation(active, bulkQueue.remove(), time);
     active.flush(time);
     pacer.recordAdmission(
         time.monotonicMs(),
@@ -239,7 +239,7 @@ public final class ControllerEngine {
     return true;
   }
 
-  private void execute(WritePipeline active, QueuedOperation queued, Instants time) {
+  private void executeOperation(WritePipeline active, QueuedOperation queued, Instants time) {
     Operation operation = queued.operation();
     long waitMs = Math.max(0, time.monotonicMs() - queued.arrivalMs());
     statistics.queueTimeMs.recordValue(waitMs);
@@ -254,7 +254,7 @@ public final class ControllerEngine {
     try {
       operation.execute(changes);
     } catch (ApiException e) {
-      refuse(active, operation, e);
+      refuseOperation(active, operation, e);
       return;
     } catch (RuntimeException e) {
       // The changes are discarded whole, so no state is damaged. Halting would let one request
@@ -268,7 +268,7 @@ public final class ControllerEngine {
       try {
         active.write(changes, time);
       } catch (ApiException e) {
-        refuse(active, operation, e);
+        refuseOperation(active, operation, e);
         return;
       }
     } else if (!changes.needsConfirmation()) {
@@ -279,7 +279,8 @@ public final class ControllerEngine {
   }
 
   /** A refusal depends on state like any other answer, so a deposed leader must not give it. */
-  private static void refuse(WritePipeline active, Operation operation, ApiException error) {
+  private static void refuseOperation(
+      WritePipeline active, Operation operation, ApiException error) {
     if (error.error() == ErrorCode.CLUSTER_AUTHORIZATION_FAILED) {
       // An unauthorized client must not be able to make the controller write.
       operation.fail(error.error(), error.getMessage());

@@ -109,7 +109,7 @@ public final class AlterReassignmentsHandler
     int[] adding = ReplicaLists.sort(ReplicaLists.subtract(target, established));
     int[] removing = ReplicaLists.sort(ReplicaLists.subtract(partition.replicas(), target));
     new PartitionChange(rules, changes, entry)
-        .setAssignment(ReplicaLists.unite(target, removing), adding, removing)
+        .setAssignment(ReplicaLists.union(target, removing), adding, removing)
         .append(Election.CLEAN);
   }
 

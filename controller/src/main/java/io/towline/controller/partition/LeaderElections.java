@@ -75,15 +75,16 @@ public final class LeaderElections {
 
   /** Elects for some leaderless partitions, and returns whether more may remain. */
   public boolean electMissingLeaders(ChangeSet changes) {
-    return electSome(changes, PartitionCondition.LEADERLESS, Election.CONFIGURED);
+    return runElectionStep(changes, PartitionCondition.LEADERLESS, Election.CONFIGURED);
   }
 
   /** Returns some partitions to their first replica, and returns whether more may remain. */
   public boolean electPreferredLeaders(ChangeSet changes) {
-    return electSome(changes, PartitionCondition.NOT_ON_PREFERRED_LEADER, Election.PREFERRED);
+    return runElectionStep(changes, PartitionCondition.NOT_ON_PREFERRED_LEADER, Election.PREFERRED);
   }
 
-  private boolean electSome(ChangeSet changes, PartitionCondition condition, Election election) {
+  private boolean runElectionStep(
+      ChangeSet changes, PartitionCondition condition, Election election) {
     for (PartitionEntry entry : changes.getImage().getPartitions(condition)) {
       if (changes.getRecordCount() >= MAX_RECORDS_PER_STEP) {
         return true;

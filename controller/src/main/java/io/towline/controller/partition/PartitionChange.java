@@ -110,7 +110,7 @@ final class PartitionChange {
       setAssignment(ReplicaLists.subtract(replicas, removing), BrokerIds.NONE, BrokerIds.NONE);
     }
     updateElr();
-    int leader = elect(election);
+    int leader = electLeader(election);
     if (isr.length == 0 && !isElrEnabled) {
       // Without an ELR, only the last ISR remembers who has every acknowledged record.
       isr = current.isr();
@@ -172,7 +172,7 @@ final class PartitionChange {
         && isr.length < replicas.length
         && isr.length < rules.getMinIsr(image, topic)) {
       int[] formerMembers =
-          ReplicaLists.subtract(ReplicaLists.unite(current.elr(), current.isr()), isr);
+          ReplicaLists.subtract(ReplicaLists.union(current.elr(), current.isr()), isr);
       elr =
           ReplicaLists.filter(
               formerMembers,
@@ -181,7 +181,7 @@ final class PartitionChange {
   }
 
   /** Returns the leader, and adjusts the ISR, the ELR and the recovery state to it. */
-  private int elect(Election election) {
+  private int electLeader(Election election) {
     int[] candidates = isr.length > 0 ? isr : elr;
     int leader;
     if (election == Election.PREFERRED && isElectable(replicas[0], candidates)) {

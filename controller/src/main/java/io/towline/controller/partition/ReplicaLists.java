@@ -37,7 +37,7 @@ public final class ReplicaLists {
   }
 
   /** Returns {@code first}, followed by the ids of {@code second} that it lacks. */
-  static int[] unite(int[] first, int[] second) {
+  static int[] union(int[] first, int[] second) {
     int[] added = subtract(second, first);
     int[] result = Arrays.copyOf(first, first.length + added.length);
     System.arraycopy(added, 0, result, first.length, added.length);

@@ -131,7 +131,7 @@ class ControllerEngineTest {
   }
 
   @Test
-  void requestThatOutwaitsItsTimeoutIsNotExecuted() {
+  void requestQueuedBeyondItsTimeoutIsNotExecuted() {
     var response =
         controller.submit(new CreateTopicsRequest(buildCreation("a", 1, 1).topics(), 50, false));
     controller.pause(51);

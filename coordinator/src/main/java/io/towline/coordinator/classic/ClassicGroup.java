@@ -40,7 +40,7 @@ import org.slf4j.LoggerFactory;
  * assigns. Only the stable and the empty state are written to the log.
  */
 public final class ClassicGroup implements Group {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ClassicGroup.class);
+  private static final Logger LOG = LoggerFactory.getLogger(ClassicGroup.class);
 
   /** From this JoinGroup version, a new dynamic member first gets its id and then joins with it. */
   private static final int MEMBER_ID_REQUIRED_VERSION = 4;
@@ -118,7 +118,9 @@ public final class ClassicGroup implements Group {
     if (known == null) {
       return joinNewMember(request, client);
     }
-    return isNew ? replaceStaticMember(known, request, client) : rejoin(known, request, client);
+    return isNew
+        ? replaceStaticMember(known, request, client)
+        : rejoinMember(known, request, client);
   }
 
   public CompletableFuture<SyncGroupResponse> sync(SyncGroupRequest request) {
@@ -144,7 +146,7 @@ public final class ClassicGroup implements Group {
       setState(State.STABLE);
       save();
       members.list().forEach(this::completeSync);
-      LOGGER.info(
+      LOG.info(
           "Group {} is stable in generation {} with {} members",
           groupId,
           generation,
@@ -167,7 +169,7 @@ public final class ClassicGroup implements Group {
     }
     ClassicMember member =
         identity.memberId().isEmpty() ? members.findStatic(identity.groupInstanceId()) : null;
-    evict(
+    evictMember(
         member != null ? member : members.require(identity.memberId(), identity.groupInstanceId()),
         "left");
   }
@@ -220,7 +222,7 @@ public final class ClassicGroup implements Group {
   }
 
   @Override
-  public ListGroupsResponse.Group describeBriefly() {
+  public ListGroupsResponse.Group createListEntry() {
     return new ListGroupsResponse.Group(groupId, protocolType, state.wireName, "classic");
   }
 
@@ -298,11 +300,11 @@ public final class ClassicGroup implements Group {
               context.getNumber(GroupSettings.INITIAL_REBALANCE_DELAY_MS),
               initialDeadlineMs.getAsLong() - context.getNowMs()));
     }
-    rebalance(memberId + " joined");
+    startRebalance(memberId + " joined");
     return response;
   }
 
-  private CompletableFuture<JoinGroupResponse> rejoin(
+  private CompletableFuture<JoinGroupResponse> rejoinMember(
       ClassicMember member, JoinGroupRequest request, Client client) {
     // A leader rejoins a stable group to reassign after a topic has changed. Anyone else with an
     // unchanged subscription has merely missed its response.
@@ -313,7 +315,7 @@ public final class ClassicGroup implements Group {
     if (isRetry) {
       member.completeJoin(createJoinResponse(member, leaderId, false));
     } else {
-      rebalance(member.id + " rejoined");
+      startRebalance(member.id + " rejoined");
     }
     return response;
   }
@@ -344,14 +346,14 @@ public final class ClassicGroup implements Group {
       member.completeJoin(
           createJoinResponse(member, canSkip ? leaderId : previousLeaderId, canSkip && isLeader));
     } else {
-      rebalance(member.id + " replaced a static member");
+      startRebalance(member.id + " replaced a static member");
     }
     return response;
   }
 
-  private void rebalance(String reason) {
+  private void startRebalance(String reason) {
     if (state != State.JOINING) {
-      LOGGER.info("Group {} rebalances after generation {}: {}", groupId, generation, reason);
+      LOG.info("Group {} rebalances after generation {}: {}", groupId, generation, reason);
       setState(State.JOINING);
       members
           .list()
@@ -379,7 +381,7 @@ public final class ClassicGroup implements Group {
     List<ClassicMember> late = members.list().stream().filter(member -> !member.hasSynced).toList();
     if (!late.isEmpty()) {
       late.forEach(member -> members.remove(member, ErrorCode.UNKNOWN_MEMBER_ID));
-      rebalance(late.size() + " members did not ask for their assignment");
+      startRebalance(late.size() + " members did not ask for their assignment");
     }
   }
 
@@ -453,14 +455,17 @@ public final class ClassicGroup implements Group {
   private ClassicMember addMember(String memberId, @Nullable String instanceId) {
     var member =
         new ClassicMember(
-            memberId, instanceId, context.getTimers(), expired -> evict(expired, "timed out"));
+            memberId,
+            instanceId,
+            context.getTimers(),
+            expired -> evictMember(expired, "timed out"));
     members.add(member);
     return member;
   }
 
-  private void evict(ClassicMember member, String reason) {
+  private void evictMember(ClassicMember member, String reason) {
     members.remove(member, ErrorCode.UNKNOWN_MEMBER_ID);
-    rebalance(member.id + " " + reason);
+    startRebalance(member.id + " " + reason);
   }
 
   private void addPendingId(String memberId, int timeoutMs) {

@@ -59,7 +59,7 @@ public final class ClassicAdapter {
       ConsumerMember member = group.getOrAddMember(stored.memberId());
       group.setDescription(
           member,
-          describe(
+          describeMember(
               subscription,
               stored.groupInstanceId(),
               stored.clientId(),
@@ -68,7 +68,7 @@ public final class ClassicAdapter {
               new MemberValue.Classic(stored.sessionTimeout(), List.of(protocol))));
       member.assignment.reconcile(
           classic.generation(),
-          resolve(assignment.assignedPartitions(), context.getMetadata()),
+          resolvePartitions(assignment.assignedPartitions(), context.getMetadata()),
           null);
       member.target = new TreeSet<>(member.assignment.getAssigned());
     }
@@ -85,7 +85,7 @@ public final class ClassicAdapter {
             .orElseThrow(() -> new ApiException(ErrorCode.INCONSISTENT_GROUP_PROTOCOL));
     String instanceId = request.groupInstanceId();
     MemberValue description =
-        describe(
+        describeMember(
             subscription,
             instanceId,
             client.clientId(),
@@ -101,7 +101,7 @@ public final class ClassicAdapter {
     group.update(
         member,
         description,
-        resolve(subscription.ownedPartitions(), group.context.getMetadata()),
+        resolvePartitions(subscription.ownedPartitions(), group.context.getMetadata()),
         client);
     if (!member.assignment.isRevoking()) {
       member.rebalanceTimer.cancel();
@@ -121,7 +121,7 @@ public final class ClassicAdapter {
 
   public static SyncGroupResponse sync(ConsumerGroup group, SyncGroupRequest request) {
     ConsumerMember member =
-        renew(group, request.memberId(), request.groupInstanceId(), request.generationId());
+        renewSession(group, request.memberId(), request.groupInstanceId(), request.generationId());
     List<ConsumerAssignment.Topic> topics =
         ConsumerMember.describePartitions(
                 member.assignment.getAssigned(), group.context.getMetadata())
@@ -139,7 +139,7 @@ public final class ClassicAdapter {
 
   public static ErrorCode heartbeat(ConsumerGroup group, HeartbeatRequest request) {
     ConsumerMember member =
-        renew(group, request.memberId(), request.groupInstanceId(), request.generationId());
+        renewSession(group, request.memberId(), request.groupInstanceId(), request.generationId());
     group.refreshTarget();
     if (!member.assignment.canProgress(group.getTargetEpoch(), member.target)) {
       return ErrorCode.NONE;
@@ -151,7 +151,7 @@ public final class ClassicAdapter {
     return ErrorCode.REBALANCE_IN_PROGRESS;
   }
 
-  private static ConsumerMember renew(
+  private static ConsumerMember renewSession(
       ConsumerGroup group, String memberId, @Nullable String instanceId, int generation) {
     ConsumerMember member = requireClassic(group, memberId, instanceId);
     if (generation != member.assignment.getEpoch()) {
@@ -174,7 +174,7 @@ public final class ClassicAdapter {
     return Objects.requireNonNull(member.description.classic()).protocols().getFirst().name();
   }
 
-  private static MemberValue describe(
+  private static MemberValue describeMember(
       ConsumerSubscription subscription,
       @Nullable String instanceId,
       String clientId,
@@ -195,7 +195,7 @@ public final class ClassicAdapter {
         classic);
   }
 
-  private static Set<PartitionKey> resolve(
+  private static Set<PartitionKey> resolvePartitions(
       List<ConsumerAssignment.Topic> topics, MetadataView metadata) {
     var resolved = new ArrayList<TopicPartitions>();
     for (ConsumerAssignment.Topic entry : topics) {

@@ -48,7 +48,7 @@ import org.slf4j.LoggerFactory;
  * the group epoch; the next heartbeat computes the target assignment for that epoch.
  */
 public final class ConsumerGroup implements Group {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ConsumerGroup.class);
+  private static final Logger LOG = LoggerFactory.getLogger(ConsumerGroup.class);
   private static final int INITIAL_EPOCH = 1;
   private static final int MEMBER_EPOCH_COMMIT_VERSION = 9;
 
@@ -140,7 +140,7 @@ public final class ConsumerGroup implements Group {
   }
 
   @Override
-  public ListGroupsResponse.Group describeBriefly() {
+  public ListGroupsResponse.Group createListEntry() {
     return new ListGroupsResponse.Group(groupId, ConsumerProtocol.TYPE, getStateName(), "consumer");
   }
 
@@ -316,7 +316,7 @@ public final class ConsumerGroup implements Group {
   }
 
   void evict(ConsumerMember member, String reason) {
-    LOGGER.info("Group {} removes member {}: {}", groupId, member.id, reason);
+    LOG.info("Group {} removes member {}: {}", groupId, member.id, reason);
     members.remove(member.id);
     staticMembers.remove(member.description.instanceId());
     member.assignment.releaseAll();

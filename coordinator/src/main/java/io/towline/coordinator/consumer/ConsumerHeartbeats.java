@@ -79,13 +79,13 @@ public final class ConsumerHeartbeats {
   public static ConsumerGroupHeartbeatResponse handle(
       ConsumerGroup group, ConsumerGroupHeartbeatRequest request, Client client) {
     if (request.memberEpoch() < JOIN_EPOCH) {
-      return leave(group, request);
+      return handleLeave(group, request);
     }
     Set<PartitionKey> owned =
         request.topicPartitions() == null ? null : PartitionKey.flatten(request.topicPartitions());
     ConsumerMember member =
         request.memberEpoch() == JOIN_EPOCH
-            ? admit(group, request)
+            ? admitMember(group, request)
             : group.requireMember(request.memberId(), request.instanceId());
     if (request.memberEpoch() != JOIN_EPOCH
         && !member.assignment.acceptsEpoch(request.memberEpoch(), owned)) {
@@ -95,7 +95,7 @@ public final class ConsumerHeartbeats {
               .formatted(request.memberEpoch(), member.assignment.getEpoch()));
     }
     boolean hasChanged =
-        group.update(member, merge(member.description, request, client), owned, client);
+        group.update(member, mergeDescription(member.description, request, client), owned, client);
     // A member that has missed a response sends all fields again.
     boolean mayBeOutdated =
         hasChanged
@@ -117,7 +117,8 @@ public final class ConsumerHeartbeats {
             : null);
   }
 
-  private static ConsumerMember admit(ConsumerGroup group, ConsumerGroupHeartbeatRequest request) {
+  private static ConsumerMember admitMember(
+      ConsumerGroup group, ConsumerGroupHeartbeatRequest request) {
     ConsumerMember holder = group.findStaticMember(request.instanceId());
     // A classic static member does not announce that it leaves.
     if (holder != null
@@ -133,7 +134,7 @@ public final class ConsumerHeartbeats {
         request.instanceId());
   }
 
-  private static ConsumerGroupHeartbeatResponse leave(
+  private static ConsumerGroupHeartbeatResponse handleLeave(
       ConsumerGroup group, ConsumerGroupHeartbeatRequest request) {
     ConsumerMember member = group.requireMember(request.memberId(), request.instanceId());
     if (request.memberEpoch() == LEAVE_EPOCH) {
@@ -150,7 +151,7 @@ public final class ConsumerHeartbeats {
   }
 
   /** Applies the fields that the request gives. A join replaces the whole description. */
-  private static MemberValue merge(
+  private static MemberValue mergeDescription(
       MemberValue current, ConsumerGroupHeartbeatRequest request, Client client) {
     MemberValue base =
         request.memberEpoch() == JOIN_EPOCH ? ConsumerMember.NO_DESCRIPTION : current;

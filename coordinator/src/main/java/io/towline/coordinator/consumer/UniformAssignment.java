@@ -40,7 +40,7 @@ final class UniformAssignment {
     while (hasMoved) {
       hasMoved = false;
       for (Pool pool : pools) {
-        hasMoved |= balance(pool);
+        hasMoved |= balancePool(pool);
       }
     }
     pools.forEach(pool ->
@@ -81,7 +81,7 @@ final class UniformAssignment {
   }
 
   /** Returns whether any load changed. */
-  private boolean balance(Pool pool) {
+  private boolean balancePool(Pool pool) {
     var subscribers = new TreeSet<>(byLoad);
     subscribers.addAll(pool.partitionsByMember.keySet());
     boolean hasMoved = !pool.unassigned.isEmpty();

@@ -33,7 +33,7 @@ public final class LatestRecords {
         values.remove(key);
       } else {
         // A slice would keep its whole read buffer in memory.
-        values.put(copy(key), copy(value));
+        values.put(copyBuffer(key), copyBuffer(value));
       }
     }
   }
@@ -45,7 +45,7 @@ public final class LatestRecords {
         .forEach((key, value) -> action.accept(type.decodeKey(key), type.decodeValue(value)));
   }
 
-  private static ByteBuffer copy(ByteBuffer bytes) {
+  private static ByteBuffer copyBuffer(ByteBuffer bytes) {
     return ByteBuffer.allocate(bytes.remaining()).put(bytes).flip();
   }
 }

@@ -23,7 +23,7 @@ public interface Group {
 
   boolean isEmpty();
 
-  ListGroupsResponse.Group describeBriefly();
+  ListGroupsResponse.Group createListEntry();
 
   /** Returns the topics that members subscribe to, or nothing if that is unknown. */
   Optional<Set<String>> findSubscribedTopics();

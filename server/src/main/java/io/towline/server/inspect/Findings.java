@@ -33,17 +33,17 @@ final class Findings {
   }
 
   void reportSuccess(String text) {
-    print("ok", text);
+    printLine("ok", text);
   }
 
   void reportWarning(String text) {
     warningCount++;
-    print("WARN", text);
+    printLine("WARN", text);
   }
 
   void reportFailure(String text) {
     failureCount++;
-    print("FAIL", text);
+    printLine("FAIL", text);
   }
 
   /** Prints the totals and returns the exit status. */
@@ -52,7 +52,7 @@ final class Findings {
     return failureCount == 0 ? 0 : Main.EXIT_FAILURE;
   }
 
-  private void print(String level, String text) {
+  private void printLine(String level, String text) {
     System.out.printf("%-4s  %-12s  %s%n", level, checkName, text);
   }
 }

@@ -44,7 +44,7 @@ public final class StatusCommand implements Callable<Integer> {
       do {
         try {
           log.readToHighWatermark();
-          print(ClusterStatus.create(quorum.describeQuorum().partition(), images.getImage()));
+          printStatus(ClusterStatus.create(quorum.describeQuorum().partition(), images.getImage()));
         } catch (RequestException e) {
           if (!watches) {
             throw e;
@@ -59,7 +59,7 @@ public final class StatusCommand implements Callable<Integer> {
     }
   }
 
-  private void print(ClusterStatus status) {
+  private void printStatus(ClusterStatus status) {
     boolean clearsScreen = watches && !printsJson && CommandLine.Help.Ansi.AUTO.enabled();
     System.out.println(
         (clearsScreen ? CLEAR_SCREEN : "")

@@ -27,11 +27,12 @@ final class RecentLatencies {
   }
 
   synchronized Histogram getHistogram() {
-    intervals.add(merge(List.of(intervals.removeLast(), recorder.getIntervalHistogram())));
-    return merge(intervals);
+    intervals.add(
+        mergeHistograms(List.of(intervals.removeLast(), recorder.getIntervalHistogram())));
+    return mergeHistograms(intervals);
   }
 
-  private static Histogram merge(Collection<Histogram> histograms) {
+  private static Histogram mergeHistograms(Collection<Histogram> histograms) {
     var total = new Histogram(SIGNIFICANT_DIGITS);
     histograms.forEach(total::add);
     return total;

@@ -88,14 +88,15 @@ public final class RecoverCommand implements Callable<Integer> {
                 .get(directory));
     // The lock fails while the node runs, and keeps it from starting meanwhile.
     try (Closeable _ = LocalDisk.INSTANCE.lockDirectory(directory)) {
-      recover(
+      recoverDirectory(
           DirectoryConfig.create(config),
           RaftConfigs.create(config, identity, new Listeners(config)));
     }
     return 0;
   }
 
-  private void recover(DirectoryConfig directoryConfig, RaftConfig config) throws IOException {
+  private void recoverDirectory(DirectoryConfig directoryConfig, RaftConfig config)
+      throws IOException {
     var copies = new ArrayList<RecoveryPlan.Copy>();
     copies.add(readCopy(directoryConfig.metadataDirectory(), directoryConfig, config));
     for (Path directory : otherDirectories) {
