@@ -121,7 +121,16 @@ final class ForwardedExchange<Q extends Request<R>, R extends Response>
   @Override
   public void sendResponse(R response) {
     var writer = new WireWriter();
-    writeResponse(writer, response);
+    try {
+      writeResponse(writer, response);
+    } catch (IllegalArgumentException e) {
+      // A message may quote more of the request than a string can hold. The caller is a state
+      // machine,
+      // whose exception would halt the process.
+      LOG.warn("Cannot encode the response to a forwarded {}: {}", api(), e.getMessage());
+      sendError(envelope, ErrorCode.UNKNOWN_SERVER_ERROR);
+      return;
+    }
     sendContent(writer);
   }
 

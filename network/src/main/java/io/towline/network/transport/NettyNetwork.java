@@ -48,6 +48,8 @@ public final class NettyNetwork implements Network {
   /** Runs name resolution, TLS handshakes and key store reloads. */
   private final ExecutorService blockingExecutor = Executors.newVirtualThreadPerTaskExecutor();
 
+  private volatile Config latestConfig;
+
   /** Creates a network on which no SCRAM user or delegation token exists. */
   public NettyNetwork(Config config) {
     this(config, CredentialStore.EMPTY);
@@ -57,6 +59,7 @@ public final class NettyNetwork implements Network {
   @SuppressWarnings("FutureReturnValueIgnored") // The periodic task ends with its event loop.
   public NettyNetwork(Config config, CredentialStore credentials) {
     this.config = config;
+    latestConfig = config;
     listeners = new Listeners(config);
     options = SocketOptions.read(config);
     security = new NetworkSecurity(config, listeners, credentials);
@@ -133,13 +136,8 @@ public final class NettyNetwork implements Network {
 
   @Override
   public void reconfigure(Config next) {
-    blockingExecutor.execute(() -> {
-      try {
-        servers.forEach(server -> server.reconfigure(next));
-      } catch (ConfigException e) {
-        LOG.error("Kept the previous connection limits: {}", e.getMessage());
-      }
-    });
+    latestConfig = next;
+    blockingExecutor.execute(this::applyConnectionLimits);
     security.setConfig(next);
     blockingExecutor.execute(security::reloadChangedStores);
   }
@@ -180,5 +178,14 @@ public final class NettyNetwork implements Network {
 
   ListenerSecurity getSecurity(String listenerName) {
     return security.getInbound(listenerName);
+  }
+
+  /** Reads the latest configuration under the lock, since the executor's tasks run in any order. */
+  private synchronized void applyConnectionLimits() {
+    try {
+      servers.forEach(server -> server.reconfigure(latestConfig));
+    } catch (ConfigException e) {
+      LOG.error("Kept the previous connection limits: {}", e.getMessage());
+    }
   }
 }

@@ -17,6 +17,7 @@ import io.towline.protocol.message.common.EnvelopeRequestBuilder;
 import io.towline.protocol.message.topic.CreateTopicsRequest;
 import io.towline.protocol.message.topic.CreateTopicsRequestBuilder;
 import io.towline.protocol.message.topic.CreateTopicsResponse;
+import io.towline.protocol.message.topic.CreateTopicsResponseBuilder;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -35,6 +36,21 @@ final class EnvelopeTest {
           Authorizer.DISABLED);
   private static final byte[] CREATE_TOPICS =
       RawClient.encode(new CreateTopicsRequestBuilder().build(), 7, 42);
+
+  @Test
+  void answersWithAnErrorIfTheInnerResponseCannotBeEncoded() throws Exception {
+    try (var node = new TestNode(Map.of())) {
+      var requests = node.collect(CreateTopicsRequest.class);
+      node.server.serveEnvelopes();
+      var response = node.start().createSender().send(wrap(CREATE_TOPICS), TestNode.TIMEOUT_MS);
+      CreateTopicsResponse.Topic oversized =
+          new CreateTopicsResponseBuilder.Topic()
+              .setErrorMessage("x".repeat(Short.MAX_VALUE + 1))
+              .build();
+      requests.take().sendResponse(new CreateTopicsResponse(0, List.of(oversized)));
+      assertThat(response.join().errorCode()).isEqualTo(ErrorCode.UNKNOWN_SERVER_ERROR.code());
+    }
+  }
 
   @Test
   void handlesTheInnerRequestAsTheForwardedCaller() throws Exception {

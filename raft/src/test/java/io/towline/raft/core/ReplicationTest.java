@@ -3,6 +3,7 @@ package io.towline.raft.core;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Records;
 import io.towline.protocol.Response;
 import io.towline.protocol.Uuid;
@@ -21,6 +22,7 @@ import io.towline.raft.core.model.RoleName;
 import io.towline.raft.core.model.SnapshotFile;
 import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.model.VoterSet;
+import io.towline.raft.core.wire.MetadataPartition;
 import io.towline.raft.core.wire.QuorumRequests;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -33,6 +35,21 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ReplicationTest {
   private static final ReplicaKey SECOND = new ReplicaKey(2, Uuid.ZERO);
   private static final ReplicaKey OBSERVER = new ReplicaKey(100, Uuid.ZERO);
+
+  @Test
+  void keepsItsEpochWhenAskedToVoteInTheLastPossibleOne() {
+    ScriptedReplica leader = startLeader(false);
+    var vote =
+        new VoteRequest.Partition(
+            0, Integer.MAX_VALUE, SECOND.nodeId(), Uuid.ZERO, Uuid.ZERO, 2, 3, false);
+    var topic = new VoteRequest.Topic(MetadataPartition.TOPIC_NAME, List.of(vote));
+
+    var response = (VoteResponse) leader.call(new VoteRequest(null, -1, List.of(topic)));
+
+    assertThat(response.topics().getFirst().partitions().getFirst().errorCode())
+        .isEqualTo(ErrorCode.INVALID_REQUEST.code());
+    assertThat(leader.getView().epoch()).isEqualTo(2);
+  }
 
   /** KAFKA-12619. */
   @Test

@@ -225,7 +225,7 @@ public final class LogStore implements Closeable {
 
   /** Removes a recovered log from the store, but keeps its files under a name ending in -stray. */
   public Path setAside(PartitionLog log) throws IOException {
-    Path stray = directory.resolve(Uuid.generate(new SecureRandom()) + StoreRecovery.STRAY_SUFFIX);
+    Path stray = StoreRecovery.createStrayPath(directory);
     log.flushSegments();
     if (files.disk.exists(log.directory)) {
       files.disk.rename(log.directory, stray);

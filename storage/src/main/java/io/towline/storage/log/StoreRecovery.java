@@ -27,7 +27,10 @@ import org.slf4j.LoggerFactory;
 final class StoreRecovery {
   private static final Logger LOGGER = LoggerFactory.getLogger(StoreRecovery.class);
   private static final Pattern LOG_DIRECTORY_NAME = Pattern.compile("(.+)-(\\d{1,9})");
-  static final String STRAY_SUFFIX = "-stray";
+  private static final Pattern LOG_FILE_NAME =
+      Pattern.compile(
+          "\\d{20}\\.(log(\\.cleaned)?|towline-index)|towline-state|partition\\.metadata(\\.tmp)?");
+  private static final String STRAY_SUFFIX = "-stray";
 
   /** The recovered logs by id. All their records are durable. */
   final Map<Long, PartitionLog> logs = new ConcurrentSkipListMap<>();
@@ -49,6 +52,11 @@ final class StoreRecovery {
     disk = files.disk;
   }
 
+  /** Returns an unused path in {@code directory} that no recovery takes for a log. */
+  static Path createStrayPath(Path directory) {
+    return directory.resolve(Uuid.generate(new SecureRandom()) + STRAY_SUFFIX);
+  }
+
   void recover(Volume volume, OptionalLong witnessedCount, int threadCount) throws IOException {
     // After a kill, the checkpoint's rename and new log directories may be visible but not durable.
     volume.sync();
@@ -68,7 +76,7 @@ final class StoreRecovery {
               .formatted(directory, nextSequence, witnessedCount.getAsLong()));
       nextSequence = witnessedCount.getAsLong();
     }
-    removeUnknownDirectories();
+    removeUnknownDirectories(checkpoint != null);
     Parallel.forEach(
         List.copyOf(replays.values()),
         threadCount,
@@ -137,9 +145,10 @@ final class StoreRecovery {
   }
 
   /**
-   * Removes what remains of deleted logs. After damage that is uncertain, so they are set aside.
+   * Removes what remains of deleted logs. A directory that may be anything else is renamed: after
+   * damage, before the first checkpoint, or if it has a file that no log writes.
    */
-  private void removeUnknownDirectories() throws IOException {
+  private void removeUnknownDirectories(boolean hasCheckpoint) throws IOException {
     var topicIds = new HashMap<String, Uuid>();
     replays
         .values()
@@ -151,15 +160,20 @@ final class StoreRecovery {
           && PartitionMetadataFile.read(disk, path).orElse(topicId).equals(topicId)) {
         continue;
       }
-      if (damage.isEmpty()) {
+      if (hasCheckpoint && damage.isEmpty() && hasOnlyLogFiles(path)) {
         disk.deleteDirectory(path);
       } else {
-        Path stray = directory.resolve(Uuid.generate(new SecureRandom()) + STRAY_SUFFIX);
+        Path stray = createStrayPath(directory);
         LOGGER.warn("Renaming {} to {}: no record of this log was recovered", path, stray);
         disk.rename(path, stray);
         disk.syncDirectory(directory);
       }
     }
+  }
+
+  private boolean hasOnlyLogFiles(Path path) throws IOException {
+    return disk.list(path).stream()
+        .allMatch(file -> LOG_FILE_NAME.matcher(file.getFileName().toString()).matches());
   }
 
   /** Returns the directories that are named like a log's, except that of the metadata log. */

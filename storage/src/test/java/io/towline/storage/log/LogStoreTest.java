@@ -7,6 +7,7 @@ import io.towline.storage.disk.DiskFile;
 import io.towline.storage.disk.LocalDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -22,6 +23,24 @@ import org.junit.jupiter.api.io.TempDir;
 
 class LogStoreTest {
   @TempDir Path root;
+
+  @Test
+  void keepsTheFilesOfADirectoryThatItDidNotCreate() throws IOException {
+    Path data = root.resolve("data");
+    Files.writeString(
+        Files.createDirectories(data.resolve("copied-0")).resolve("00000000000000000000.log"), "a");
+    TestLogs.openStore(root, 1).close(1);
+    Files.writeString(Files.createDirectories(data.resolve("backup-2")).resolve("notes.txt"), "b");
+    TestLogs.openStore(root, 1).close(1);
+
+    try (var paths = Files.walk(data)) {
+      assertThat(
+              paths
+                  .filter(path -> String.valueOf(path.getParent()).endsWith("-stray"))
+                  .map(path -> path.getFileName().toString()))
+          .containsExactlyInAnyOrder("00000000000000000000.log", "notes.txt");
+    }
+  }
 
   /** Writers truncate and append while the store's threads commit, checkpoint and compact. */
   @Test

@@ -10,6 +10,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The checks that several quorum APIs share. Each returns {@link ErrorCode#NONE} on success. */
 public final class RequestChecks {
+  /** A request may name any epoch up to this one, however far behind the receiver is. */
+  private static final int MAX_UNCHECKED_EPOCH = 1 << 30;
+
+  private static final int MAX_EPOCH_INCREASE = 10_000;
+
   private RequestChecks() {}
 
   public static boolean isOtherCluster(RaftConfig config, @Nullable String clusterId) {
@@ -41,7 +46,10 @@ public final class RequestChecks {
     if (requestEpoch < localEpoch) {
       return ErrorCode.FENCED_LEADER_EPOCH;
     }
-    return senderId < 0 ? ErrorCode.INVALID_REQUEST : ErrorCode.NONE;
+    // An adopted epoch is durable and spreads, so the largest one would end all elections for good.
+    boolean exhaustsEpochs =
+        requestEpoch > MAX_UNCHECKED_EPOCH && requestEpoch - localEpoch > MAX_EPOCH_INCREASE;
+    return senderId < 0 || exhaustsEpochs ? ErrorCode.INVALID_REQUEST : ErrorCode.NONE;
   }
 
   /** Checks that the request is meant for this node and this disk. */
