@@ -1,7 +1,6 @@
 package io.towline.metadata;
 
 import io.towline.metadata.collection.IntTrie;
-import io.towline.protocol.Uuid;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -65,10 +64,6 @@ public record MetadataChanges(MetadataImage previous, MetadataImage current) {
 
   public Set<ConfigResource> getChangedConfigResources() {
     return current.configs().byResource().findChangedKeys(previous.configs().byResource());
-  }
-
-  public Set<Uuid> getChangedAclIds() {
-    return current.acls().byId().findChangedKeys(previous.acls().byId());
   }
 
   private static List<Topic> findUnsharedTopics(MetadataImage base, MetadataImage image) {

@@ -49,10 +49,10 @@ public record Partition(
         replicas,
         resolveDirectories(record.directories(), replicas, cluster),
         shareIfEqual(record.isr(), replicas),
-        select(record.removingReplicas(), BrokerIds.NONE),
-        select(record.addingReplicas(), BrokerIds.NONE),
-        select(record.eligibleLeaderReplicas(), BrokerIds.NONE),
-        select(record.lastKnownElr(), BrokerIds.NONE),
+        selectBrokerIds(record.removingReplicas(), BrokerIds.NONE),
+        selectBrokerIds(record.addingReplicas(), BrokerIds.NONE),
+        selectBrokerIds(record.eligibleLeaderReplicas(), BrokerIds.NONE),
+        selectBrokerIds(record.lastKnownElr(), BrokerIds.NONE),
         record.leader(),
         record.leaderRecoveryState(),
         record.leaderEpoch(),
@@ -108,7 +108,7 @@ public record Partition(
   }
 
   Partition merge(PartitionChangeRecord change, Cluster cluster) {
-    int[] nextReplicas = select(change.replicas(), replicas);
+    int[] nextReplicas = selectBrokerIds(change.replicas(), replicas);
     boolean changesLeader = change.leader() != PartitionChangeRecord.NO_LEADER_CHANGE;
     return new Partition(
         nextReplicas,
@@ -118,11 +118,11 @@ public record Partition(
                 Objects.requireNonNullElse(change.directories(), directories),
                 nextReplicas,
                 cluster),
-        shareIfEqual(select(change.isr(), isr), nextReplicas),
-        select(change.removingReplicas(), removingReplicas),
-        select(change.addingReplicas(), addingReplicas),
-        select(change.eligibleLeaderReplicas(), elr),
-        select(change.lastKnownElr(), lastKnownElr),
+        shareIfEqual(selectBrokerIds(change.isr(), isr), nextReplicas),
+        selectBrokerIds(change.removingReplicas(), removingReplicas),
+        selectBrokerIds(change.addingReplicas(), addingReplicas),
+        selectBrokerIds(change.eligibleLeaderReplicas(), elr),
+        selectBrokerIds(change.lastKnownElr(), lastKnownElr),
         changesLeader ? change.leader() : leader,
         change.leaderRecoveryState() == PartitionChangeRecord.NO_RECOVERY_STATE_CHANGE
             ? leaderRecoveryState
@@ -146,7 +146,7 @@ public record Partition(
         partitionEpoch + 1);
   }
 
-  private static int[] select(int @Nullable [] value, int[] fallback) {
+  private static int[] selectBrokerIds(int @Nullable [] value, int[] fallback) {
     return value == null ? fallback : value.length == 0 ? BrokerIds.NONE : value;
   }
 

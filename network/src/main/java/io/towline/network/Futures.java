@@ -2,10 +2,12 @@ package io.towline.network;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Consumes futures without hiding the consumer's own failures. */
+/** Runs callbacks and tasks without hiding their own failures. */
 public final class Futures {
   private Futures() {}
 
@@ -33,8 +35,25 @@ public final class Futures {
     try {
       task.run();
     } catch (RuntimeException | Error e) {
-      Thread thread = Thread.currentThread();
-      thread.getUncaughtExceptionHandler().uncaughtException(thread, e);
+      reportUncaught(e);
+    }
+  }
+
+  /**
+   * Passes {@code failure}, which an event loop would only log, to the uncaught-exception handler.
+   */
+  public static void reportUncaught(Throwable failure) {
+    Thread thread = Thread.currentThread();
+    thread.getUncaughtExceptionHandler().uncaughtException(thread, failure);
+  }
+
+  /** Submits {@code task}, and returns false if {@code executor} has stopped. */
+  public static boolean tryExecute(Executor executor, Runnable task) {
+    try {
+      executor.execute(task);
+      return true;
+    } catch (RejectedExecutionException _) {
+      return false;
     }
   }
 }

@@ -41,7 +41,7 @@ public final class Listeners {
   public Listeners(Config config) {
     this.config = config;
     controllerNames =
-        config.get(CONTROLLER_LISTENER_NAMES).stream().map(Listeners::normalize).toList();
+        config.get(CONTROLLER_LISTENER_NAMES).stream().map(Listeners::normalizeName).toList();
     if (controllerNames.isEmpty()) {
       throw config.createError(CONTROLLER_LISTENER_NAMES, "expected at least one listener name");
     }
@@ -50,7 +50,7 @@ public final class Listeners {
     advertised =
         config.isSet(ADVERTISED_LISTENERS) ? parseEndpoints(ADVERTISED_LISTENERS) : List.of();
     interBrokerName =
-        normalize(
+        normalizeName(
             config
                 .find(INTER_BROKER_LISTENER_NAME)
                 .orElseGet(() -> config.get(INTER_BROKER_PROTOCOL)));
@@ -105,7 +105,7 @@ public final class Listeners {
     boolean mentionsSecurity =
         controllerNames.stream().anyMatch(Listeners::isSecureName)
             || config.get(LISTENERS).stream()
-                .anyMatch(text -> isSecureName(normalize(text.split(":", -1)[0])));
+                .anyMatch(text -> isSecureName(normalizeName(text.split(":", -1)[0])));
     for (String name : controllerNames) {
       if (!config.isSet(SECURITY_PROTOCOL_MAP) && !mentionsSecurity) {
         result.putIfAbsent(name, SecurityProtocol.PLAINTEXT);
@@ -124,7 +124,7 @@ public final class Listeners {
       if (!matcher.matches() || Integer.parseInt(matcher.group(3)) > MAX_PORT) {
         throw config.createError(setting, "expected NAME://host:port, found " + text);
       }
-      String name = normalize(matcher.group(1));
+      String name = normalizeName(matcher.group(1));
       SecurityProtocol protocol = protocols.get(name);
       if (protocol == null) {
         throw config.createError(
@@ -205,7 +205,7 @@ public final class Listeners {
     return name.equals("SSL") || name.equals("SASL_SSL") || name.equals("SASL_PLAINTEXT");
   }
 
-  private static String normalize(String name) {
+  private static String normalizeName(String name) {
     return name.toUpperCase(Locale.ROOT);
   }
 }

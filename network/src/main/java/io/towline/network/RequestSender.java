@@ -2,7 +2,6 @@ package io.towline.network;
 
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
-import io.towline.protocol.message.common.ApiVersionsRequest;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -10,10 +9,6 @@ import java.util.concurrent.CompletableFuture;
  * versions as needed. Thread-safe.
  */
 public interface RequestSender extends AutoCloseable {
-  /** Opens every connection. It has stock's values, so that its frame has exactly stock's bytes. */
-  ApiVersionsRequest VERSIONS_REQUEST =
-      new ApiVersionsRequest("apache-kafka-java", "4.4.0", null, -1);
-
   /**
    * Sends {@code request} in the highest common version. The future completes on the sender's event
    * loop, and fails only with a {@link ConnectionException}. A timeout closes the connection.

@@ -8,6 +8,7 @@ import io.towline.config.NodeSettings.Role;
 import io.towline.network.Client;
 import io.towline.network.ConnectionException;
 import io.towline.network.ConnectionException.Reason;
+import io.towline.network.Futures;
 import io.towline.network.Network;
 import io.towline.network.RequestSender;
 import io.towline.protocol.Api;
@@ -19,7 +20,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -55,14 +55,14 @@ public final class ActiveControllerChannel implements ControllerChannel {
     this.attemptTimeoutMs = attemptTimeoutMs;
     client = network.createClient(Role.CONTROLLER, clientId);
     eventLoop = network.eventLoops().next();
-    raft.addLeaderListener(() -> tryExecute(this::handleLeaderChange));
+    raft.addLeaderListener(() -> Futures.tryExecute(eventLoop, this::handleLeaderChange));
   }
 
   @Override
   public <R extends Response> CompletableFuture<R> send(
       Request<R> request, Predicate<R> isNotController, int timeoutMs) {
     var entry = new PendingRequest<>(request, isNotController);
-    if (!tryExecute(() -> add(entry, timeoutMs))) {
+    if (!Futures.tryExecute(eventLoop, () -> add(entry, timeoutMs))) {
       entry.fail(Reason.CLOSED, "the network has stopped");
     }
     return entry.result;
@@ -70,13 +70,15 @@ public final class ActiveControllerChannel implements ControllerChannel {
 
   @Override
   public void close() {
-    tryExecute(() -> {
-      isClosed = true;
-      List.copyOf(pending).forEach(entry -> entry.fail(Reason.CLOSED, "the channel is closed"));
-      if (sender != null) {
-        sender.close();
-      }
-    });
+    Futures.tryExecute(
+        eventLoop,
+        () -> {
+          isClosed = true;
+          List.copyOf(pending).forEach(entry -> entry.fail(Reason.CLOSED, "the channel is closed"));
+          if (sender != null) {
+            sender.close();
+          }
+        });
   }
 
   private void add(PendingRequest<?> entry, int timeoutMs) {
@@ -99,7 +101,7 @@ public final class ActiveControllerChannel implements ControllerChannel {
           timer.cancel(false);
           pending.remove(entry);
         },
-        this::tryExecute);
+        task -> Futures.tryExecute(eventLoop, task));
     if (retryTimer == null) {
       sendWaiting();
     }
@@ -137,15 +139,6 @@ public final class ActiveControllerChannel implements ControllerChannel {
     if (retryTimer == null && !isClosed) {
       retryTimer = eventLoop.schedule(this::sendWaiting, backoffMs, MILLISECONDS);
       backoffMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS);
-    }
-  }
-
-  private boolean tryExecute(Runnable task) {
-    try {
-      eventLoop.execute(task);
-      return true;
-    } catch (RejectedExecutionException _) {
-      return false;
     }
   }
 

@@ -9,7 +9,6 @@ import io.towline.network.Caller;
 import io.towline.network.Connection;
 import io.towline.network.Envelopes;
 import io.towline.network.Exchange;
-import io.towline.network.RequestSender;
 import io.towline.network.VersionRange;
 import io.towline.node.ControllerChannel;
 import io.towline.protocol.Api;
@@ -20,6 +19,7 @@ import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.protocol.WireReader;
 import io.towline.protocol.WireWriter;
+import io.towline.protocol.message.common.ApiVersionsRequest;
 import io.towline.protocol.message.common.EnvelopeResponse;
 import java.nio.ByteBuffer;
 import java.util.EnumSet;
@@ -62,7 +62,7 @@ final class Forwarder implements AutoCloseable {
   void refreshControllerVersions() {
     channel
         .send(
-            RequestSender.VERSIONS_REQUEST,
+            ApiVersionsRequest.DEFAULT,
             response -> response.errorCode() != ErrorCode.NONE.code(),
             TIMEOUT_MS)
         .thenAccept(response -> controllerVersions = VersionRange.readRanges(response));

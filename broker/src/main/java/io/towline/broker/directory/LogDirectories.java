@@ -153,9 +153,9 @@ public final class LogDirectories {
       LOG.warn(
           "The metadata does not know the topic of {}. Its files are now in {}; remove them if the topic was deleted",
           log,
-          log.getStore().setAside(log.get()));
+          log.getStore().renameToStray(log.get()));
     } catch (IOException e) {
-      throw new UncheckedIOException("Cannot set aside " + log, e);
+      throw new UncheckedIOException("Cannot rename the directory of " + log, e);
     }
   }
 

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The effective value of one key.
  *
- * @param candidates every place that sets the key or a synonym, in order of precedence
+ * @param candidates every source that sets the key or a synonym, in order of precedence
  */
 public record ConfigEntry(
     Setting<?> setting, @Nullable String value, ConfigSource source, List<Candidate> candidates) {

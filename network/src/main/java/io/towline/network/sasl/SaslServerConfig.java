@@ -88,6 +88,6 @@ public final class SaslServerConfig {
       throw new SaslFailure("PLAIN user '%s' asked to act as another user".formatted(userName));
     }
     return new SaslServerExchange.Step(
-        new byte[0], new Principal(Principal.ANONYMOUS.type(), userName, false), Long.MAX_VALUE);
+        new byte[0], Principal.ofUser(userName, false), Long.MAX_VALUE);
   }
 }

@@ -98,8 +98,7 @@ final class ScramServer implements SaslServerExchange {
             .findScramKeys(userName, mechanism)
             .orElseThrow(() ->
                 new SaslFailure("unknown %s user '%s'".formatted(mechanism.saslName(), userName)));
-    return new Login(
-        new Principal(Principal.ANONYMOUS.type(), userName, false), keys, Long.MAX_VALUE);
+    return new Login(Principal.ofUser(userName, false), keys, Long.MAX_VALUE);
   }
 
   private Login findTokenLogin(String tokenId) {
@@ -112,15 +111,7 @@ final class ScramServer implements SaslServerExchange {
     // The password has 512 random bits, so a salt that is merely unique to the token is enough.
     byte[] salt = tokenId.getBytes(UTF_8);
     byte[] salted = scram.saltPassword(Scram.encode(token.hmac()), salt, Scram.MIN_ITERATIONS);
-    var keys =
-        new CredentialStore.ScramKeys(
-            salt,
-            scram.hash(scram.getClientKey(salted)),
-            scram.getServerKey(salted),
-            Scram.MIN_ITERATIONS);
-    return new Login(
-        new Principal(Principal.ANONYMOUS.type(), token.ownerName(), true),
-        keys,
-        token.expiryTimeMs());
+    CredentialStore.ScramKeys keys = scram.deriveKeys(salted, salt, Scram.MIN_ITERATIONS);
+    return new Login(Principal.ofUser(token.ownerName(), true), keys, token.expiryTimeMs());
   }
 }

@@ -96,7 +96,7 @@ public final class TlsContext {
                 new SSLException(
                     "no rule of %s matches '%s'"
                         .formatted(TlsSettings.PRINCIPAL_MAPPING_RULES.name(), subject)));
-    return new Principal(Principal.ANONYMOUS.type(), name, false);
+    return Principal.ofUser(name, false);
   }
 
   public Optional<Instant> findCertificateExpiry() {

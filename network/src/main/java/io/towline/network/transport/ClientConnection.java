@@ -14,7 +14,7 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.handler.ssl.SslHandshakeTimeoutException;
 import io.towline.network.ConnectionException;
 import io.towline.network.ConnectionException.Reason;
-import io.towline.network.RequestSender;
+import io.towline.network.Futures;
 import io.towline.network.VersionRange;
 import io.towline.network.sasl.SaslClientConfig;
 import io.towline.network.sasl.SaslClientExchange;
@@ -26,6 +26,7 @@ import io.towline.protocol.MalformedInputException;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.protocol.WireWriter;
+import io.towline.protocol.message.common.ApiVersionsRequest;
 import io.towline.protocol.message.common.SaslAuthenticateRequest;
 import io.towline.protocol.message.common.SaslHandshakeRequest;
 import java.nio.ByteBuffer;
@@ -184,10 +185,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       case SslHandshakeTimeoutException e -> fail(Reason.TIMED_OUT, "TLS " + e.getMessage());
       case SSLHandshakeException e ->
           fail(Reason.AUTHENTICATION_FAILED, "the TLS handshake failed: " + e.getMessage());
-      case Error e ->
-          Thread.currentThread()
-              .getUncaughtExceptionHandler()
-              .uncaughtException(Thread.currentThread(), e);
+      case Error e -> Futures.reportUncaught(e);
       default -> fail(Reason.RESET, cause.toString());
     }
   }
@@ -217,7 +215,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
   private void negotiateVersions(VersionRange versions) {
     sendHandshake(
-        RequestSender.VERSIONS_REQUEST,
+        ApiVersionsRequest.DEFAULT,
         versions,
         response -> {
           Map<ApiKey, VersionRange> ranges = VersionRange.readRanges(response);

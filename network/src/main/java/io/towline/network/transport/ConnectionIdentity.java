@@ -14,6 +14,7 @@ import io.towline.network.sasl.SaslMechanism;
 import io.towline.network.sasl.SaslServerConfig;
 import io.towline.network.sasl.SaslServerExchange;
 import io.towline.protocol.ApiKey;
+import io.towline.protocol.EmptyArrays;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Principal;
 import io.towline.protocol.message.common.SaslAuthenticateRequest;
@@ -32,7 +33,6 @@ import org.slf4j.LoggerFactory;
 /** Establishes who is behind an accepted connection, by TLS and SASL, and keeps that current. */
 final class ConnectionIdentity {
   private static final Logger LOG = LoggerFactory.getLogger(ConnectionIdentity.class);
-  private static final byte[] NO_TOKEN = {};
 
   private final ServerConnection connection;
   private final Listener listener;
@@ -98,7 +98,7 @@ final class ConnectionIdentity {
   }
 
   /** Returns whether a request of {@code api} may be handled; if not, closes the connection. */
-  boolean admit(ApiKey api) {
+  boolean admitRequest(ApiKey api) {
     boolean isExpired = hasSessionDeadline && System.nanoTime() - sessionDeadlineNanos > 0;
     if ((isAuthenticated && sasl == null && !isExpired)
         || api == ApiKey.SASL_HANDSHAKE
@@ -206,7 +206,7 @@ final class ConnectionIdentity {
   }
 
   private static SaslAuthenticateResponse createError(ErrorCode error, String message) {
-    return new SaslAuthenticateResponse(error.code(), message, NO_TOKEN, 0);
+    return new SaslAuthenticateResponse(error.code(), message, EmptyArrays.BYTES, 0);
   }
 
   private void setPrincipal(Principal principal) {

@@ -40,13 +40,13 @@ record Dialer(Executor blockingExecutor) {
     if (literal != null) {
       connect(bootstrap, List.of(literal), port, result);
     } else {
-      blockingExecutor.execute(() -> eventLoop.execute(resolve(bootstrap, host, port, result)));
+      blockingExecutor.execute(() -> eventLoop.execute(resolveHost(bootstrap, host, port, result)));
     }
     return result;
   }
 
   /** Resolves {@code host} and returns the step that follows on the event loop. */
-  private static Runnable resolve(
+  private static Runnable resolveHost(
       Bootstrap bootstrap, String host, int port, CompletableFuture<EpollSocketChannel> result) {
     try {
       List<InetAddress> addresses = List.of(InetAddress.getAllByName(host));
@@ -70,12 +70,12 @@ record Dialer(Executor blockingExecutor) {
       } else if (addresses.size() > 1) {
         connect(bootstrap, addresses.subList(1, addresses.size()), port, result);
       } else {
-        result.completeExceptionally(classify(attempt.cause()));
+        result.completeExceptionally(classifyFailure(attempt.cause()));
       }
     });
   }
 
-  private static ConnectionException classify(Throwable cause) {
+  private static ConnectionException classifyFailure(Throwable cause) {
     String message = String.valueOf(cause.getMessage());
     if (cause instanceof ConnectTimeoutException) {
       return new ConnectionException(Reason.TIMED_OUT, message);

@@ -1,6 +1,7 @@
 package io.towline.network.transport;
 
 import io.netty.buffer.ByteBuf;
+import io.towline.protocol.EmptyArrays;
 import io.towline.protocol.MalformedInputException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -12,12 +13,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class FrameReader {
   private static final int GROWTH_FACTOR = 4;
-  private static final byte[] EMPTY = {};
 
   private final MemoryBudget budget;
   private int prefixByteCount;
   private int frameSize;
-  private byte[] frame = EMPTY;
+  private byte[] frame = EmptyArrays.BYTES;
   private int receivedBytes;
   private int reservedBytes;
 
@@ -41,7 +41,7 @@ final class FrameReader {
     }
     int length = Math.min(input.readableBytes(), frameSize - receivedBytes);
     if (receivedBytes + length > frame.length) {
-      grow(receivedBytes + length);
+      growFrame(receivedBytes + length);
     }
     input.readBytes(frame, receivedBytes, length);
     receivedBytes += length;
@@ -59,7 +59,7 @@ final class FrameReader {
       budget.release(reservedBytes);
       reservedBytes = 0;
     }
-    frame = EMPTY;
+    frame = EmptyArrays.BYTES;
     prefixByteCount = 0;
     frameSize = 0;
     receivedBytes = 0;
@@ -76,7 +76,7 @@ final class FrameReader {
     return prefixByteCount == Integer.BYTES;
   }
 
-  private void grow(int requiredBytes) {
+  private void growFrame(int requiredBytes) {
     int capacity = (int) Math.min(frameSize, (long) GROWTH_FACTOR * requiredBytes);
     if (requiredBytes < frameSize && capacity > MemoryBudget.EXEMPT_BYTES) {
       budget.reserve(capacity - reservedBytes);

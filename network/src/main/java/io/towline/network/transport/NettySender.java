@@ -6,12 +6,12 @@ import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.ScheduledFuture;
 import io.towline.network.ConnectionException;
 import io.towline.network.ConnectionException.Reason;
+import io.towline.network.Futures;
 import io.towline.network.RequestSender;
 import io.towline.network.VersionRange;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +54,7 @@ final class NettySender implements RequestSender {
     var call = new Call<>(request, versions, timeoutMs);
     if (eventLoop.inEventLoop()) {
       submit(call);
-    } else if (!tryExecute(() -> submit(call))) {
+    } else if (!Futures.tryExecute(eventLoop, () -> submit(call))) {
       call.fail(createClosedFailure());
     }
     return call.future();
@@ -63,7 +63,7 @@ final class NettySender implements RequestSender {
   @Override
   public void close() {
     if (!eventLoop.inEventLoop()) {
-      tryExecute(this::close);
+      Futures.tryExecute(eventLoop, this::close);
       return;
     }
     isClosed = true;
@@ -96,7 +96,7 @@ final class NettySender implements RequestSender {
       connection = created;
       created.submit(call);
       // A loopback connection can fail at once, which must not happen inside the caller's send.
-      tryExecute(created::open);
+      Futures.tryExecute(eventLoop, created::open);
     } else {
       connection.submit(call);
     }
@@ -135,15 +135,6 @@ final class NettySender implements RequestSender {
       connection.fail(
           new ConnectionException(
               Reason.TIMED_OUT, "%s to %s:%d timed out".formatted(call.api(), host, port)));
-    }
-  }
-
-  private boolean tryExecute(Runnable task) {
-    try {
-      eventLoop.execute(task);
-      return true;
-    } catch (RejectedExecutionException _) {
-      return false;
     }
   }
 

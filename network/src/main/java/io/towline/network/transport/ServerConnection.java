@@ -18,6 +18,7 @@ import io.netty.util.AttributeMap;
 import io.netty.util.concurrent.ScheduledFuture;
 import io.towline.network.Caller;
 import io.towline.network.Connection;
+import io.towline.network.Futures;
 import io.towline.protocol.Api;
 import io.towline.protocol.ApiKey;
 import io.towline.protocol.MalformedInputException;
@@ -316,7 +317,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
       throw new MalformedInputException(
           "apiKey=%d is not served on this listener".formatted(header.apiKey()));
     }
-    return identity.admit(route.api().key()) && dispatch(route, header, reader, frame);
+    return identity.admitRequest(route.api().key()) && dispatch(route, header, reader, frame);
   }
 
   private <Q extends Request<R>, R extends Response> boolean dispatch(
@@ -419,9 +420,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
         || cause instanceof UncheckedIOException) {
       LOG.debug("Closing the connection from {}", channel.remoteAddress(), cause);
     } else if (cause instanceof Error) {
-      Thread.currentThread()
-          .getUncaughtExceptionHandler()
-          .uncaughtException(Thread.currentThread(), cause);
+      Futures.reportUncaught(cause);
     } else {
       LOG.error("Closing the connection from {}: a handler failed", channel.remoteAddress(), cause);
     }

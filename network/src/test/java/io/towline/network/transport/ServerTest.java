@@ -17,6 +17,7 @@ import io.towline.protocol.message.client.DescribeClusterRequestBuilder;
 import io.towline.protocol.message.client.MetadataRequest;
 import io.towline.protocol.message.client.MetadataRequestBuilder;
 import io.towline.protocol.message.client.MetadataResponseBuilder;
+import io.towline.protocol.message.common.ApiVersionsRequest;
 import io.towline.protocol.message.data.ProduceRequest;
 import io.towline.protocol.message.data.ProduceRequestBuilder;
 import io.towline.protocol.message.data.ProduceResponse;
@@ -154,7 +155,7 @@ final class ServerTest {
       client.write(HexFormat.of().parseHex("0000000c0012006300000007ffff0055"));
       assertThat(HexFormat.of().formatHex(client.readFrame().array()))
           .isEqualTo("00000007" + "0023" + "00000001" + "001200000005");
-      assertThat(client.send(RequestSender.VERSIONS_REQUEST, 5).errorCode()).isZero();
+      assertThat(client.send(ApiVersionsRequest.DEFAULT, 5).errorCode()).isZero();
     }
   }
 

@@ -42,8 +42,7 @@ public record DirectorySummary(
     var view = new LogView(0, LogPosition.ORIGIN, EpochCache.EMPTY, List.of(), LogTail.EMPTY);
     String damage = null;
     if (disk.exists(directory)) {
-      // A log changes no file until it is flushed or closed, so its files stay open until the tool
-      // exits.
+      // The log is never closed, because it changes no file until it is flushed or closed.
       Log log = Log.open(disk, directory, Uuid.METADATA_TOPIC_ID, logConfig, 0);
       SnapshotFile snapshot = readLatestSnapshot(disk, directory, controlBatches);
       LogPosition snapshotId = snapshot == null ? LogPosition.ORIGIN : snapshot.id();

@@ -21,7 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Makes one stopped voter's log the history of its quorum, on an operator's word. */
+/** Makes one stopped voter's log the history of its quorum, at an operator's request. */
 public final class ForcedRecovery {
   /** The margin for epochs that only lost voters, or brokers that were not inspected, have seen. */
   private static final int EPOCH_STRIDE = 1000;

@@ -2,6 +2,7 @@ package io.towline.raft.disk;
 
 import io.towline.raft.LogPosition;
 import io.towline.storage.disk.Disk;
+import io.towline.storage.log.Log;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -12,7 +13,7 @@ import java.util.regex.Pattern;
 /** Stock's file names under a metadata directory. */
 public final class MetadataPaths {
   /** The id of the snapshot that formatting writes. It is never replicated. */
-  public static final LogPosition BOOTSTRAP_ID = new LogPosition(0, 0);
+  public static final LogPosition BOOTSTRAP_ID = LogPosition.ORIGIN;
 
   private static final Pattern SNAPSHOT_NAME =
       Pattern.compile("(0\\d{19})-([01]\\d{9})\\.checkpoint");
@@ -20,7 +21,7 @@ public final class MetadataPaths {
   private MetadataPaths() {}
 
   public static Path getPartitionDirectory(Path metadataDirectory) {
-    return metadataDirectory.resolve("__cluster_metadata-0");
+    return metadataDirectory.resolve(Log.METADATA_DIRECTORY_NAME);
   }
 
   public static Path getSnapshotPath(Path partitionDirectory, LogPosition id) {

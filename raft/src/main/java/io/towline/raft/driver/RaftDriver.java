@@ -31,6 +31,7 @@ import io.towline.raft.core.model.RoleName;
 import io.towline.raft.core.model.SnapshotFile;
 import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.model.VoterHistory;
+import io.towline.raft.core.wire.Listeners;
 import io.towline.raft.core.wire.QuorumRequests;
 import io.towline.raft.disk.BootstrapSnapshot;
 import io.towline.raft.disk.DirectoryConfig;
@@ -208,12 +209,7 @@ public final class RaftDriver implements RaftNode {
         current.role() == RoleName.FOLLOWER && !FetchPolicy.isVoter(current, raftConfig.localKey());
     var voters = new TreeMap<Integer, List<Listener>>();
     for (Voter voter : current.voterSet().voters()) {
-      voters.put(
-          voter.nodeId(),
-          voter.endpoints().stream()
-              .map(endpoint ->
-                  new Listener(endpoint.listenerName(), endpoint.host(), endpoint.port()))
-              .toList());
+      voters.put(voter.nodeId(), Listeners.toListeners(voter.endpoints()));
     }
     return new RaftStatus(
         isObserver ? "observer" : current.role().name().toLowerCase(Locale.ROOT),

@@ -3,6 +3,7 @@ package io.towline.raft.driver;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.ScheduledFuture;
 import io.towline.network.Exchange;
+import io.towline.network.Futures;
 import io.towline.raft.MonotonicClock;
 import io.towline.raft.RaftListener;
 import io.towline.raft.core.io.QuorumReplica;
@@ -121,8 +122,7 @@ final class RaftThread implements FanOut.VoterPath {
     if (current.isShutdownComplete()) {
       detachReplica();
     } else if (deadlineMs < timerDeadlineMs) {
-      // A later deadline keeps the timer: one early poll is cheaper than rescheduling on each
-      // input.
+      // A later deadline keeps the timer: one early poll costs less than rescheduling per input.
       cancelTimer();
       timerDeadlineMs = deadlineMs;
       long delayMs = deadlineMs - Math.min(deadlineMs, MonotonicClock.getMs());
@@ -146,8 +146,7 @@ final class RaftThread implements FanOut.VoterPath {
       call.accept(replica);
     } catch (RuntimeException | Error e) {
       // An event loop would log the exception and continue with partial state.
-      Thread thread = Thread.currentThread();
-      thread.getUncaughtExceptionHandler().uncaughtException(thread, e);
+      Futures.reportUncaught(e);
       detachReplica();
     } finally {
       isInsideReplica = false;

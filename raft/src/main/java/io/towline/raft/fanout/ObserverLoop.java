@@ -74,7 +74,7 @@ final class ObserverLoop {
       return;
     }
     long nowMs = MonotonicClock.getMs();
-    process(fetch, nowMs, throttledFetches.isEmpty() && budget.hasCapacity(nowMs));
+    processFetch(fetch, nowMs, throttledFetches.isEmpty() && budget.hasCapacity(nowMs));
     sendThrottledFetches(nowMs);
   }
 
@@ -91,7 +91,7 @@ final class ObserverLoop {
   private void processParkedFetches() {
     long nowMs = MonotonicClock.getMs();
     for (int count = parkedFetches.size(); count > 0; count--) {
-      process(
+      processFetch(
           parkedFetches.removeFirst(),
           nowMs,
           throttledFetches.isEmpty() && budget.hasCapacity(nowMs));
@@ -99,7 +99,7 @@ final class ObserverLoop {
     sendThrottledFetches(nowMs);
   }
 
-  private void process(PendingFetch fetch, long nowMs, boolean canSendRecords) {
+  private void processFetch(PendingFetch fetch, long nowMs, boolean canSendRecords) {
     if (!fetch.session().connection.isOpen()) {
       fetch.exchange().closeConnection();
       return;
@@ -117,7 +117,7 @@ final class ObserverLoop {
 
   private void sendThrottledFetches(long nowMs) {
     while (!throttledFetches.isEmpty() && budget.hasCapacity(nowMs)) {
-      process(throttledFetches.remove(), nowMs, true);
+      processFetch(throttledFetches.remove(), nowMs, true);
     }
     if (!throttledFetches.isEmpty() && !isRetryScheduled) {
       isRetryScheduled = true;

@@ -89,7 +89,7 @@ final class SharedWindow {
 
   private void append(RecordBatch batch) {
     if (batch.sizeBytes() > buffer.writableBytes()) {
-      slide(batch.sizeBytes());
+      slideWindow(batch.sizeBytes());
     }
     if (batchCount + 1 == offsets.length) {
       offsets = Arrays.copyOf(offsets, 2 * offsets.length);
@@ -102,7 +102,7 @@ final class SharedWindow {
   }
 
   /** Moves the latest batches to a new buffer that has at least {@code freeBytes} after them. */
-  private void slide(int freeBytes) {
+  private void slideWindow(int freeBytes) {
     int first = batchCount;
     while (first > 0 && positions[batchCount] - positions[first - 1] <= OVERLAP_BYTES) {
       first--;

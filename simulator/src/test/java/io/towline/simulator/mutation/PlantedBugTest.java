@@ -86,7 +86,7 @@ class PlantedBugTest {
           new PlantedBug(
               "vote on an empty disk",
               "Durable|One leader|Cannot truncate",
-              new Mutation(Recovery.class, "WitnessCheck.findDoubt(stored)", "null")),
+              new Mutation(Recovery.class, "WitnessCheck.findRecoveryReason(stored)", "null")),
           new PlantedBug(
               "drop one append and accept the next",
               "Durable: append",

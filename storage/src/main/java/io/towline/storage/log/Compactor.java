@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
  * each in with one rename. Offsets never change.
  */
 final class Compactor {
-  private static final Logger LOGGER = LoggerFactory.getLogger(Compactor.class);
+  private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
   private static final String OUTPUT_SUFFIX = ".log.cleaned";
 
   private final PartitionLog log;
@@ -61,7 +61,7 @@ final class Compactor {
       }
       return saveProgress(cleanOffset, removesTombstones, filter.hasKeptTombstone());
     } catch (MalformedInputException e) {
-      LOGGER.warn("Cannot compact {}: {}", log.directory, e.getMessage());
+      LOG.warn("Cannot compact {}: {}", log.directory, e.getMessage());
       return false;
     }
   }
@@ -157,7 +157,7 @@ final class Compactor {
           file.truncate(output.sizeBytes);
           file.sync();
         }
-        return output.endOffset == endOffset && swap(run, output, outputPath);
+        return output.endOffset == endOffset && swapSegments(run, output, outputPath);
       } finally {
         disk.delete(outputPath);
       }
@@ -190,7 +190,8 @@ final class Compactor {
     output.fileBytes = output.sizeBytes;
   }
 
-  private boolean swap(List<Segment> run, Segment output, Path outputPath) throws IOException {
+  private boolean swapSegments(List<Segment> run, Segment output, Path outputPath)
+      throws IOException {
     log.writeLock.lock();
     try {
       // The output lacks the records below the start offset, so their deletion must be durable.
@@ -210,8 +211,7 @@ final class Compactor {
       } finally {
         log.fileLock.writeLock().unlock();
       }
-      // If a crash leaves the merged segments, the loader drops them, since they overlap the
-      // output.
+      // Merged segments that a crash leaves behind overlap the output, so the loader drops them.
       disk.syncDirectory(log.directory);
       for (Segment merged : run.subList(1, run.size())) {
         log.writer.delete(merged);
@@ -234,7 +234,7 @@ final class Compactor {
                   cleanOffset, progress.tombstoneOffset(), progress.tombstoneTimeMs())
               : new CompactionProgress(cleanOffset, keptTombstone ? cleanOffset : 0, nowMs);
     }
-    LOGGER.info("Compacted {} up to offset {}", log.directory, cleanOffset);
+    LOG.info("Compacted {} up to offset {}", log.directory, cleanOffset);
     return true;
   }
 }

@@ -19,7 +19,7 @@ final class LogReplay {
   /** Null if there is no checkpoint, and the segments are taken as they are. */
   private @Nullable Revision flushed;
 
-  // The result of fold(): the segments up to keptEndOffset, then the batches.
+  // The result of foldChanges(): the segments up to keptEndOffset, then the batches.
   private long startOffset;
   private long keptEndOffset;
   private int keptEpoch;
@@ -67,8 +67,8 @@ final class LogReplay {
     log.truncate(loader.suspectOffset);
     if (flushed != null) {
       log.writer.isRewriting = changes.stream().allMatch(WalEntry.Append.class::isInstance);
-      fold(flushed);
-      apply(log);
+      foldChanges(flushed);
+      applyChanges(log);
       log.writer.isRewriting &= damage == null;
     } else {
       log.markUnsynced();
@@ -87,7 +87,7 @@ final class LogReplay {
     log.finishRecovery(highWatermark, compaction);
   }
 
-  private void fold(Revision base) {
+  private void foldChanges(Revision base) {
     startOffset = base.startOffset();
     keptEndOffset = base.endOffset();
     keptEpoch = base.lastEpoch();
@@ -127,7 +127,7 @@ final class LogReplay {
     }
   }
 
-  private void apply(PartitionLog log) throws IOException {
+  private void applyChanges(PartitionLog log) throws IOException {
     if (keptEndOffset == startOffset && log.getStartOffset() == startOffset) {
       // Emptying the first segment takes no sync, unlike replacing it.
       log.truncate(keptEndOffset);
@@ -166,8 +166,7 @@ final class LogReplay {
       // A replica only fetches at its end, so it must start over to get the missing beginning.
       log.restartAt(startOffset);
     } else if (log.getEndOffset() > log.getStartOffset()) {
-      // No checksum covers the offset and the epoch of the last batch, and no later batch confirms
-      // them.
+      // Neither a checksum nor a later batch confirms the last batch's offset and epoch.
       log.truncate(log.getEndOffset() - 1);
     }
   }

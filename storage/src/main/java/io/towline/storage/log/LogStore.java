@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
  * #compact}.
  */
 public final class LogStore implements Closeable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(LogStore.class);
+  private static final Logger LOG = LoggerFactory.getLogger(LogStore.class);
   private static final long MAINTENANCE_INTERVAL_MS = 1000;
   private static final long SAVE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long CHECKPOINT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(60);
@@ -73,7 +73,7 @@ public final class LogStore implements Closeable {
       createWorker("commit", Worker.NO_INTERVAL, this::commitWriteAheadLog);
   private final Worker cacheWriter = createWorker("write", Worker.NO_INTERVAL, this::writeBehind);
   private final Worker maintainer =
-      createWorker("checkpoint", MAINTENANCE_INTERVAL_MS, this::maintain);
+      createWorker("checkpoint", MAINTENANCE_INTERVAL_MS, this::runMaintenance);
   private final List<Worker> flushers = new ArrayList<>();
   private final List<Worker> workers = new ArrayList<>(List.of(committer, cacheWriter, maintainer));
   private final AtomicInteger flushCount = new AtomicInteger();
@@ -224,7 +224,7 @@ public final class LogStore implements Closeable {
   }
 
   /** Removes a recovered log from the store, but keeps its files under a name ending in -stray. */
-  public Path setAside(PartitionLog log) throws IOException {
+  public Path renameToStray(PartitionLog log) throws IOException {
     Path stray = StoreRecovery.createStrayPath(directory);
     log.flushSegments();
     if (files.disk.exists(log.directory)) {
@@ -322,7 +322,7 @@ public final class LogStore implements Closeable {
         }
       } catch (CorruptLogException e) {
         // Failing here would fail every restart too, since recovery trusts the segment's index.
-        LOGGER.error("Cannot compact {}: {}", log.directory, e.getMessage());
+        LOG.error("Cannot compact {}: {}", log.directory, e.getMessage());
       }
     }
   }
@@ -392,7 +392,7 @@ public final class LogStore implements Closeable {
     }
   }
 
-  private void maintain() throws IOException {
+  private void runMaintenance() throws IOException {
     synchronized (checkpointLock) {
       long nowNanos = System.nanoTime();
       purgeDeletedLogs();
@@ -438,7 +438,7 @@ public final class LogStore implements Closeable {
 
   private void fail(IOException error) {
     if (!failure.isDone()) {
-      LOGGER.error("Data directory {} failed", directory, error);
+      LOG.error("Data directory {} failed", directory, error);
       failure.complete(error);
     }
   }

@@ -5,7 +5,7 @@ import org.slf4j.LoggerFactory;
 
 /** Applies a log's time and size limits, which remove whole segments below the high watermark. */
 final class Retention {
-  private static final Logger LOGGER = LoggerFactory.getLogger(Retention.class);
+  private static final Logger LOG = LoggerFactory.getLogger(Retention.class);
 
   private Retention() {}
 
@@ -37,7 +37,7 @@ final class Retention {
       if (startOffset <= log.getStartOffset()) {
         return false;
       }
-      LOGGER.info(
+      LOG.info(
           "Retention deletes offsets {} to {} of {}",
           log.getStartOffset(),
           startOffset,

@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * where each ends; segment bytes beyond that were never acknowledged and are dropped.
  */
 final class StoreRecovery {
-  private static final Logger LOGGER = LoggerFactory.getLogger(StoreRecovery.class);
+  private static final Logger LOG = LoggerFactory.getLogger(StoreRecovery.class);
   private static final Pattern LOG_DIRECTORY_NAME = Pattern.compile("(.+)-(\\d{1,9})");
   private static final Pattern LOG_FILE_NAME =
       Pattern.compile(
@@ -88,7 +88,7 @@ final class StoreRecovery {
         .filter(Objects::nonNull)
         .forEach(damage::add);
     for (String reason : damage) {
-      LOGGER.warn("Records may be missing and must be fetched from other replicas: {}", reason);
+      LOG.warn("Records may be missing and must be fetched from other replicas: {}", reason);
       brokerEpoch = Checkpoint.NO_BROKER_EPOCH;
     }
   }
@@ -164,7 +164,7 @@ final class StoreRecovery {
         disk.deleteDirectory(path);
       } else {
         Path stray = createStrayPath(directory);
-        LOGGER.warn("Renaming {} to {}: no record of this log was recovered", path, stray);
+        LOG.warn("Renaming {} to {}: no record of this log was recovered", path, stray);
         disk.rename(path, stray);
         disk.syncDirectory(directory);
       }

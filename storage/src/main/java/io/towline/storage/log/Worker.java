@@ -32,7 +32,7 @@ final class Worker {
             .daemon()
             .unstarted(() -> {
               try {
-                while (awaitTurn(intervalNanos)) {
+                while (awaitNextRun(intervalNanos)) {
                   task.run();
                 }
               } catch (IOException e) {
@@ -65,7 +65,7 @@ final class Worker {
     }
   }
 
-  private boolean awaitTurn(long intervalNanos) {
+  private boolean awaitNextRun(long intervalNanos) {
     long startNanos = System.nanoTime();
     long remainingNanos = intervalNanos;
     while (!isSignaled && !isStopping && remainingNanos > 0) {

@@ -2,12 +2,12 @@ package io.towline.systemtests.broker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.towline.network.RequestSender;
 import io.towline.network.VersionRange;
 import io.towline.protocol.ApiKey;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.client.MetadataRequest;
+import io.towline.protocol.message.common.ApiVersionsRequest;
 import io.towline.protocol.message.topic.CreateTopicsRequest;
 import io.towline.protocol.message.topic.DeleteTopicsRequestBuilder;
 import io.towline.testkit.Cluster;
@@ -66,7 +66,7 @@ final class ControlPlaneTest {
             .isEqualTo(ErrorCode.UNKNOWN_TOPIC_OR_PARTITION.code());
       }
       Set<ApiKey> advertised =
-          VersionRange.readRanges(connection.send(RequestSender.VERSIONS_REQUEST, 4)).keySet();
+          VersionRange.readRanges(connection.send(ApiVersionsRequest.DEFAULT, 4)).keySet();
       assertThat(advertised.contains(ApiKey.UNREGISTER_CONTROLLER))
           .as("an API that only 4.4 controllers have")
           .isEqualTo(controllers != Distribution.STOCK_3_9);

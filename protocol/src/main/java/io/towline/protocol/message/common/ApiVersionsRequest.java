@@ -13,4 +13,8 @@ public record ApiVersionsRequest(
     @Field(since = 3) String clientSoftwareVersion,
     @Field(since = 5, defaultValue = "null") @Nullable String clusterId,
     @Field(since = 5, defaultValue = "-1") int nodeId)
-    implements Request<ApiVersionsResponse> {}
+    implements Request<ApiVersionsResponse> {
+  /** What a node sends. It has stock's values, so that its frame has exactly stock's bytes. */
+  public static final ApiVersionsRequest DEFAULT =
+      new ApiVersionsRequest("apache-kafka-java", "4.4.0", null, -1);
+}

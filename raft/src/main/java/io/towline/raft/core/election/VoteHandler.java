@@ -59,7 +59,7 @@ public final class VoteHandler {
       error =
           RequestChecks.checkVoterKey(context.config(), request.voterId(), vote.voterDirectoryId());
     }
-    boolean isGranted = error == ErrorCode.NONE && !isIgnored && decide(vote);
+    boolean isGranted = error == ErrorCode.NONE && !isIgnored && decideRequest(vote);
     QuorumView view = replica.getView();
     var partition =
         new VoteResponse.Partition(
@@ -109,7 +109,7 @@ public final class VoteHandler {
     return RequestChecks.checkSender(replica.getEpoch(), vote.replicaEpoch(), vote.replicaId());
   }
 
-  private boolean decide(VoteRequest.Partition vote) {
+  private boolean decideRequest(VoteRequest.Partition vote) {
     if (vote.replicaId() == context.config().localId()
         || (!vote.preVote() && vote.lastOffsetEpoch() == vote.replicaEpoch())) {
       return false;
@@ -161,7 +161,8 @@ public final class VoteHandler {
     ElectionTimer timer = replica.getTimer();
     switch (replica.getRole()) {
       case Role.Prospective(Ballot ballot, Follower _) -> {
-        // A voter that denied this round has lost the leader since, and has not seen it as a rival.
+        // A voter that denied this round has lost the leader since, and has not seen it as a
+        // competing round.
         boolean hadDenied = ballot.hasDenial(candidateId);
         if (logComparison < 0) {
           ballot.removeDenial(candidateId);

@@ -106,7 +106,7 @@ public final class FetchPolicy {
       int sizeBytes = Math.max(call.maxBytes(), RecordBatch.wrap(batches).sizeBytes());
       sent = new Records.Memory(batches.slice(batches.position(), sizeBytes));
     }
-    return assemble(view, call, ErrorCode.NONE, sent, null, null);
+    return assembleResponse(view, call, ErrorCode.NONE, sent, null, null);
   }
 
   private FetchDecision decideOnNonLeader(
@@ -133,15 +133,15 @@ public final class FetchPolicy {
       // A snapshot that is not ahead of the sender is fatal to stock. Such a sender holds records
       // of an epoch that the committed log skips, so it truncates them first.
       return latest.id().compareTo(position) > 0
-          ? assemble(view, call, ErrorCode.NONE, Records.EMPTY, null, latest.id())
-          : assemble(view, call, ErrorCode.NONE, Records.EMPTY, latest.id(), null);
+          ? assembleResponse(view, call, ErrorCode.NONE, Records.EMPTY, null, latest.id())
+          : assembleResponse(view, call, ErrorCode.NONE, Records.EMPTY, latest.id(), null);
     }
     if (position.endOffset() == 0) {
       return null;
     }
     LogPosition epochEnd = log.findEpochEnd(position.epoch());
     return epochEnd.epoch() != position.epoch() || epochEnd.endOffset() < position.endOffset()
-        ? assemble(view, call, ErrorCode.NONE, Records.EMPTY, epochEnd, null)
+        ? assembleResponse(view, call, ErrorCode.NONE, Records.EMPTY, epochEnd, null)
         : null;
   }
 
@@ -178,10 +178,11 @@ public final class FetchPolicy {
   }
 
   private static FetchDecision rejectPartition(QuorumView view, FetchCall call, ErrorCode error) {
-    return new FetchDecision.Reply(assemble(view, call, error, Records.EMPTY, null, null), false);
+    return new FetchDecision.Reply(
+        assembleResponse(view, call, error, Records.EMPTY, null, null), false);
   }
 
-  private static FetchResponse assemble(
+  private static FetchResponse assembleResponse(
       QuorumView view,
       FetchCall call,
       ErrorCode error,

@@ -73,7 +73,7 @@ public final class SnapshotPolicy {
       return rejectPartition(view, request, listenerName, ErrorCode.SNAPSHOT_NOT_FOUND);
     }
     FetchSnapshotRequest.Partition partition = getPartition(request);
-    return assemble(
+    return assembleResponse(
         request,
         LeaderHint.listLeaderEndpoint(view, listenerName),
         new FetchSnapshotResponse.Partition(
@@ -96,7 +96,7 @@ public final class SnapshotPolicy {
     // 3.9 and 4.0 halt on POSITION_OUT_OF_RANGE unless it carries the requested id.
     SnapshotId id =
         error == ErrorCode.POSITION_OUT_OF_RANGE ? getPartition(request).snapshotId() : NO_SNAPSHOT;
-    return assemble(
+    return assembleResponse(
         request,
         hasLeader ? LeaderHint.listLeaderEndpoint(view, listenerName) : List.of(),
         new FetchSnapshotResponse.Partition(
@@ -115,7 +115,7 @@ public final class SnapshotPolicy {
     return new FetchSnapshotResponse(0, error.code(), List.of(), List.of());
   }
 
-  private static FetchSnapshotResponse assemble(
+  private static FetchSnapshotResponse assembleResponse(
       FetchSnapshotRequest request,
       List<NodeEndpoint> endpoints,
       FetchSnapshotResponse.Partition partition) {

@@ -31,9 +31,9 @@ public final class Recovery {
     if (!context.config().canVote()) {
       return;
     }
-    String doubt = WitnessCheck.findDoubt(stored);
-    if (doubt != null) {
-      replica.beginRecovery(doubt, WitnessCheck.findLoss(stored) != null);
+    String reason = WitnessCheck.findRecoveryReason(stored);
+    if (reason != null) {
+      replica.beginRecovery(reason, WitnessCheck.findLoss(stored) != null);
     } else {
       context.disk().submit(new DiskTask.SetWitnessStatus(Witness.Status.CURRENT));
       replica.setRecoveryPhase(RecoveryPhase.VERIFYING, null);

@@ -67,19 +67,19 @@ final class RecoveryAttempt {
           Math.min(firstLeaderHighWatermark, follower.getLeaderHighWatermark());
     }
     if (!hasEpochFloor) {
-      String obstacle = surveyEpochs();
-      if (obstacle != null) {
-        return obstacle;
+      String blockingReason = surveyEpochs();
+      if (blockingReason != null) {
+        return blockingReason;
       }
       hasEpochFloor = true;
       replica.closeEpoch();
     }
-    String obstacle =
+    String blockingReason =
         follower != null && !follower.isLeaderSuspected() ? catchUp(follower) : surveyLogs();
-    if (obstacle == null) {
+    if (blockingReason == null) {
       requests.cancel();
     }
-    return obstacle;
+    return blockingReason;
   }
 
   boolean hasEpochFloor() {

@@ -10,7 +10,7 @@ public final class WitnessCheck {
   private WitnessCheck() {}
 
   /** Returns why the directory may lack a vote or an acknowledged record, or null if it cannot. */
-  public static @Nullable String findDoubt(StoredState stored) {
+  public static @Nullable String findRecoveryReason(StoredState stored) {
     Witness witness = stored.witness();
     if (witness == null) {
       return "the directory has no valid witness";

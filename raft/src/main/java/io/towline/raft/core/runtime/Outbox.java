@@ -52,7 +52,7 @@ public final class Outbox {
   }
 
   public void respond(InboundRequest request, Response response) {
-    dispatch(() -> request.sendResponse(response));
+    dispatchMessage(() -> request.sendResponse(response));
   }
 
   void send(
@@ -64,7 +64,7 @@ public final class Outbox {
     var outbound =
         new OutboundRequest(nextRequestId++, nodeId, endpoint, lane, request, requestTimeoutMs);
     inFlight.put(outbound.id(), callbacks);
-    dispatch(() -> effects.sendRequest(outbound));
+    dispatchMessage(() -> effects.sendRequest(outbound));
   }
 
   public void handleResponse(OutboundRequest request, Response response) {
@@ -83,7 +83,7 @@ public final class Outbox {
     return callbacks;
   }
 
-  private void dispatch(Runnable message) {
+  private void dispatchMessage(Runnable message) {
     if (withheld.isEmpty()) {
       message.run();
     } else {

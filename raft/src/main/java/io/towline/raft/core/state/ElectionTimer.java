@@ -64,7 +64,9 @@ public final class ElectionTimer {
     deadlineMs = clock.getNowMs() + random.nextInt(limitMs / 2, limitMs);
   }
 
-  /** Ends the current round soon: a denial suggests that silent voters will not rescue it. */
+  /**
+   * Ends the current round soon: a denial suggests that silent voters will not complete a majority.
+   */
   public void shortenRound() {
     deadlineMs = Math.min(deadlineMs, clock.getNowMs() + DEFERRAL_MS);
   }
@@ -75,14 +77,14 @@ public final class ElectionTimer {
   }
 
   /**
-   * Returns whether the node may still give way to another voter. It does so once between its own
+   * Returns whether the node may still defer to another voter. It does so once between its own
    * rounds, so that a voter that campaigns without ever winning cannot prevent an election.
    */
   public boolean canDefer() {
     return !hasDeferred;
   }
 
-  /** Gives way to another voter's election, without shortening the current wait. */
+  /** Defers to another voter's election, without shortening the current wait. */
   public void defer(int rank) {
     long previousDeadlineMs = deadlineMs;
     long previousEarliestMs = earliestStartMs;

@@ -47,7 +47,7 @@ public final class Leader implements Role {
     return otherVoters;
   }
 
-  /** Returns the UpdateRaftVoter reports of a static quorum, which have no place in its log. */
+  /** Returns the UpdateRaftVoter reports of a static quorum, which its log cannot store. */
   public Map<Integer, Voter> getReportedVoters() {
     return reportedVoters;
   }

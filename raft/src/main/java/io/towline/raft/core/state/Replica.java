@@ -112,7 +112,7 @@ public final class Replica {
     return recoveryPhase;
   }
 
-  /** Returns whether the last recovery began with proof of a loss, and not merely with doubt. */
+  /** Returns whether the last recovery began with proof of a loss, and not only a possibility. */
   public boolean isLossProven() {
     return isLossProven;
   }
@@ -364,9 +364,8 @@ public final class Replica {
     boolean isVoteKept = epoch == election.epoch() && election.getVotedId() != config.localId();
     var next = new ElectionState(epoch, leaderId, isVoteKept ? election.votedKey() : null);
     if (next.getVotedId() == leaderId) {
-      // The stored vote already holds every promise, so this write waits until the first commits
-      // are
-      // done. A random delay keeps a majority from writing at once.
+      // The stored vote already holds every promise, so this write waits for the first commits.
+      // A random delay keeps a majority from writing at once.
       election = next;
       delayedWriteMs =
           context.clock().getNowMs()

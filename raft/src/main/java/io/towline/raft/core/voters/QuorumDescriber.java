@@ -44,10 +44,11 @@ public final class QuorumDescriber {
     if (requested == null
         || !MetadataPartition.matches(
             request.topics().getFirst().topicName(), requested.partitionIndex())) {
-      return reject(request, ErrorCode.UNKNOWN_TOPIC_OR_PARTITION, UNKNOWN_PARTITION_MESSAGE);
+      return rejectRequest(
+          request, ErrorCode.UNKNOWN_TOPIC_OR_PARTITION, UNKNOWN_PARTITION_MESSAGE);
     }
     if (!(replica.getRole() instanceof Leader leader)) {
-      return reject(request, ErrorCode.NOT_LEADER_OR_FOLLOWER, NOT_LEADER_MESSAGE);
+      return rejectRequest(request, ErrorCode.NOT_LEADER_OR_FOLLOWER, NOT_LEADER_MESSAGE);
     }
     // Stock lists voters in the iteration order of a hash map by id.
     var voters = new HashMap<Integer, Voter>();
@@ -110,7 +111,7 @@ public final class QuorumDescriber {
         progress.lastCaughtUpMs());
   }
 
-  private static DescribeQuorumResponse reject(
+  private static DescribeQuorumResponse rejectRequest(
       DescribeQuorumRequest request, ErrorCode error, String message) {
     var topics = new ArrayList<DescribeQuorumResponse.Topic>();
     for (DescribeQuorumRequest.Topic topic : request.topics()) {

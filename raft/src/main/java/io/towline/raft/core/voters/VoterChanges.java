@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Response;
+import io.towline.protocol.message.common.ApiVersionsRequest;
 import io.towline.protocol.message.common.ApiVersionsResponse;
 import io.towline.protocol.message.quorum.AddRaftVoterRequest;
 import io.towline.protocol.message.quorum.AddRaftVoterResponse;
@@ -23,7 +24,6 @@ import io.towline.raft.core.state.Leader;
 import io.towline.raft.core.state.Replica;
 import io.towline.raft.core.state.ReplicaContext;
 import io.towline.raft.core.wire.Listeners;
-import io.towline.raft.core.wire.QuorumRequests;
 import io.towline.raft.core.wire.RequestChecks;
 import java.util.List;
 import java.util.Optional;
@@ -70,7 +70,7 @@ public final class VoterChanges {
   }
 
   /** Returns why the leader cannot append a voter set now, or null if it can. */
-  @Nullable String findObstacle(Leader leader) {
+  @Nullable String findBlockingReason(Leader leader) {
     if (pending != null || leader.getHandover() != null) {
       return "Another voter change or a handover is in progress";
     }
@@ -100,7 +100,7 @@ public final class VoterChanges {
         .send(
             key.nodeId(),
             requireNonNull(Endpoint.find(endpoints, config.listenerName())),
-            QuorumRequests.API_VERSIONS,
+            ApiVersionsRequest.DEFAULT,
             ApiVersionsResponse.class,
             response -> continueAddition(change, request, response),
             failure -> abortAddition(change, key, "its ApiVersions request failed: " + failure));
@@ -156,9 +156,9 @@ public final class VoterChanges {
           VoterChangeMessages.describeMissingListener(endpoints, config.listenerName());
       return new Refusal(ErrorCode.INVALID_REQUEST, message);
     }
-    String obstacle = findObstacle(leader);
-    if (obstacle != null) {
-      return new Refusal(ErrorCode.REQUEST_TIMED_OUT, obstacle);
+    String blockingReason = findBlockingReason(leader);
+    if (blockingReason != null) {
+      return new Refusal(ErrorCode.REQUEST_TIMED_OUT, blockingReason);
     }
     if (context.log().getVoterHistory().kraftVersion() == 0) {
       String message = VoterChangeMessages.describeStaticQuorum(endpoints != null);

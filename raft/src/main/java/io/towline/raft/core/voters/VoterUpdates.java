@@ -92,12 +92,12 @@ public final class VoterUpdates {
       }
       voters.add(reported);
     }
-    String obstacle = changes.findObstacle(leader);
-    if (obstacle == null && !isValidateOnly) {
+    String blockingReason = changes.findBlockingReason(leader);
+    if (blockingReason == null && !isValidateOnly) {
       LOG.info("Upgrading kraft.version to 1 with voters {}", voters);
       replica.appendControlRecords(leader, VoterRecords.createDynamicRecords(new VoterSet(voters)));
     }
-    return obstacle;
+    return blockingReason;
   }
 
   private ErrorCode updateVoter(Leader leader, Voter voter) {
@@ -107,7 +107,7 @@ public final class VoterUpdates {
         || voter.minKraftVersion() > voter.maxKraftVersion()) {
       return ErrorCode.INVALID_REQUEST;
     }
-    if (changes.findObstacle(leader) != null) {
+    if (changes.findBlockingReason(leader) != null) {
       return ErrorCode.REQUEST_TIMED_OUT;
     }
     VoterHistory history = context.log().getVoterHistory();

@@ -1,7 +1,6 @@
 package io.towline.raft.core.wire;
 
 import io.towline.protocol.Uuid;
-import io.towline.protocol.message.common.ApiVersionsRequest;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.quorum.BeginQuorumEpochRequest;
 import io.towline.protocol.message.quorum.DescribeQuorumRequest;
@@ -31,10 +30,6 @@ public final class QuorumRequests {
               new DescribeQuorumRequest.Topic(
                   MetadataPartition.TOPIC_NAME,
                   List.of(new DescribeQuorumRequest.Partition(MetadataPartition.INDEX)))));
-
-  /** Asks a new voter for its features, which are omitted below version 4. */
-  public static final ApiVersionsRequest API_VERSIONS =
-      new ApiVersionsRequest("apache-kafka-java", "4.4.0", null, -1);
 
   private final RaftConfig config;
 
