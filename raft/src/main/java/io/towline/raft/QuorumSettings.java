@@ -162,7 +162,7 @@ public final class QuorumSettings {
   public static final Setting<Integer> FAN_OUT_SLICE_MS =
       Setting.defineInt(
           "towline.quorum.fan.out.slice.ms",
-          0,
+          20,
           0,
           "The scheduler time slice of the threads that answer observers, which lets the commit path preempt them. 0 keeps the default policy.");
 

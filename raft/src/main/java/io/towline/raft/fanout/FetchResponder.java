@@ -1,7 +1,10 @@
 package io.towline.raft.fanout;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.towline.protocol.Records;
 import io.towline.protocol.message.fetch.FetchResponse;
+import io.towline.protocol.record.RecordBatch;
 import io.towline.raft.MonotonicClock;
 import io.towline.raft.core.fetch.FetchDecision;
 import io.towline.raft.core.fetch.FetchPolicy;
@@ -97,7 +100,7 @@ final class FetchResponder implements ObserverLoop.Responder {
     boolean isShared =
         toOffset <= view.highWatermark()
             && tail.getSizeBytes(fromOffset, toOffset) >= MIN_SHARED_BYTES;
-    SharedWindow.Slice slice = isShared ? window.read(tail, fromOffset, toOffset, maxBytes) : null;
+    SharedWindow.Slice slice = isShared ? readOffHeap(tail, fromOffset, toOffset, maxBytes) : null;
     ByteBuffer batches =
         slice == null ? tail.read(fromOffset, toOffset, maxBytes) : slice.batches();
     if (slice != null) {
@@ -112,6 +115,29 @@ final class FetchResponder implements ObserverLoop.Responder {
     fetch.session().servedNanos = System.nanoTime();
     budget.addTransfer(fetch.session(), batches.remaining(), MonotonicClock.getMs());
     sendBatches(fetch, view, batches);
+  }
+
+  /**
+   * An observer behind the window gets a pooled copy, since garbage of this size pauses commits.
+   */
+  private SharedWindow.Slice readOffHeap(
+      LogTail tail, long fromOffset, long toOffset, int maxBytes) {
+    SharedWindow.Slice shared = window.read(tail, fromOffset, toOffset, maxBytes);
+    if (shared != null) {
+      return shared;
+    }
+    ByteBuf copy =
+        ByteBufAllocator.DEFAULT.directBuffer(
+            (int) Math.min(maxBytes, tail.getSizeBytes(fromOffset, toOffset)));
+    for (long offset = fromOffset; offset < toOffset; ) {
+      RecordBatch batch = RecordBatch.wrap(tail.read(offset, toOffset, 0));
+      if (copy.isReadable() && batch.sizeBytes() > maxBytes - copy.readableBytes()) {
+        break;
+      }
+      copy.writeBytes(batch.toBuffer());
+      offset = batch.endOffset();
+    }
+    return new SharedWindow.Slice(copy.nioBuffer(), copy);
   }
 
   private void sendBatches(PendingFetch fetch, QuorumView view, ByteBuffer batches) {

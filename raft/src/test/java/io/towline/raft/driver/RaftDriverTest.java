@@ -80,6 +80,17 @@ class RaftDriverTest {
     assertThat(observer.getSnapshotChunkCount()).isZero();
   }
 
+  @Test
+  void observerBehindSharedWindowReceivesWholeLog() throws IOException {
+    quorum.startControllers();
+    quorum.start(10);
+    quorum.commit(createValues("value", 120, 100_000));
+    quorum.waitUntilAllHaveCommittedValues();
+    TestNode late = quorum.start(11);
+    quorum.waitUntilAllHaveCommittedValues();
+    assertThat(late.getSnapshotChunkCount()).isZero();
+  }
+
   @Test // KAFKA-14618
   void laggingVoterAndObserverResumeFromSnapshotInChunks() throws IOException {
     quorum.overrides.put("controller.quorum.fetch.snapshot.max.bytes", "1000");
