@@ -49,3 +49,15 @@ The follower's next request in the session is the confirmation, so nothing chang
 Its machine never closes the connection, so a follower's poll waited for its 30 s timeout even after
 the broker had come back and been elected. A follower now reconnects when the leader's broker epoch
 differs from the one that it connected to.
+
+## A wrong guess: five batches in flight
+
+Producer state kept five batches, as stock's does. The fault harness then found 212 records stored
+twice. The Java producer's limit is per connection: five batches sat unanswered on the old leader,
+which had replicated them, and five newer ones reached the new leader and pushed them out. Their
+retries were refused as out of order until the client gave up, took a new epoch and sent them again.
+
+Keeping ten batches would only move the limit. An entry now counts the contiguous sequences that it
+has seen, and answers an older retry within them with `DUPLICATE_SEQUENCE_NUMBER`. That is safe only
+if truncation leaves the count exact, and the same wrong guess was in the truncation code. So an
+entry now keeps every batch back to a committed one.

@@ -48,6 +48,13 @@ final class WireProducer implements LoadProducer {
     int inFlightCount;
     boolean isPaused;
     boolean isQueued;
+
+    /**
+     * False until a batch is acknowledged, and again while retries remain. Stock accepts an unknown
+     * producer's second batch after refusing its first, which would fail the order check.
+     */
+    boolean mayPipeline;
+
     Routes.Leader leader = new Routes.Leader(-1, -1);
 
     Outbox(int stream, int partition) {
@@ -138,6 +145,9 @@ final class WireProducer implements LoadProducer {
         || outbox.isQueued
         || outbox.isPaused
         || (outbox.unsentDueNanos.isEmpty() && outbox.retries.isEmpty())) {
+      return;
+    }
+    if (outbox.inFlightCount > 0 && !outbox.mayPipeline) {
       return;
     }
     Routes.Leader leader = context.routes().getLeader(outbox.partition);
@@ -242,6 +252,7 @@ final class WireProducer implements LoadProducer {
       outbox.inFlightCount--;
       if (result != null && result.errorCode() == ErrorCode.NONE.code()) {
         acknowledge(batch, result.baseOffset());
+        outbox.mayPipeline = outbox.retries.isEmpty();
       } else {
         prepareRetry(batch, result);
       }
@@ -285,6 +296,7 @@ final class WireProducer implements LoadProducer {
                   result.currentLeader().leaderId(), result.currentLeader().leaderEpoch()));
     }
     context.meters().retryCount.increment();
+    outbox.mayPipeline = false;
     outbox.isPaused = true;
     // A batch that fails again goes back ahead of the retries that were not yet sent.
     List<Batch> retries =

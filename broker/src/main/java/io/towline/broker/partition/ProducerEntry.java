@@ -1,24 +1,37 @@
 package io.towline.broker.partition;
 
 import io.towline.protocol.EmptyArrays;
+import io.towline.protocol.WireReader;
+import io.towline.protocol.WireWriter;
 import io.towline.protocol.record.RecordBatch;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** One producer's epoch and most recent batches in one partition. */
+/**
+ * One producer's epoch and recent batches in one partition: the last five, and back to one that is
+ * committed, so that a truncation leaves an exact state without reading the log.
+ */
 final class ProducerEntry {
-  /** Idempotent producers have at most this many batches in flight. */
-  private static final int MAX_BATCH_COUNT = 5;
+  /** Producers have this many batches in flight on each connection. */
+  private static final int MIN_BATCH_COUNT = 5;
+
+  /** Bounds the entry of a producer that does not wait for the high watermark. */
+  private static final int MAX_BATCH_COUNT = 1_000;
+
+  /** Half of the sequence space, beyond which an old sequence and a future one look alike. */
+  private static final int MAX_WRITTEN_COUNT = 1 << 30;
 
   // A batch takes three longs: its first and last sequence, its base offset and its timestamp.
   private static final int STRIDE = 3;
   private static final int OFFSET = 1;
   private static final int TIMESTAMP = 2;
-  static final int MAX_ENCODED_BYTES = 15 + MAX_BATCH_COUNT * STRIDE * Long.BYTES;
 
   private final short epoch;
   private int nextSequence;
+
+  /** How many sequences directly before {@code nextSequence} are known to have been written. */
+  private int writtenCount;
+
   private long updateTimeMs;
   private long[] batches = EmptyArrays.LONGS;
 
@@ -26,20 +39,21 @@ final class ProducerEntry {
     this.epoch = epoch;
   }
 
-  static ProducerEntry read(ByteBuffer buffer) {
-    var entry = new ProducerEntry(buffer.getShort());
-    entry.nextSequence = buffer.getInt();
-    entry.updateTimeMs = buffer.getLong();
-    entry.batches = new long[buffer.get()];
-    Arrays.setAll(entry.batches, _ -> buffer.getLong());
+  static ProducerEntry read(WireReader reader) {
+    var entry = new ProducerEntry(reader.readShort());
+    entry.nextSequence = reader.readInt();
+    entry.writtenCount = reader.readInt();
+    entry.updateTimeMs = reader.readLong();
+    entry.batches = reader.readLongs(true);
     return entry;
   }
 
-  void write(ByteBuffer buffer) {
-    buffer.putShort(epoch).putInt(nextSequence).putLong(updateTimeMs).put((byte) batches.length);
-    for (long value : batches) {
-      buffer.putLong(value);
-    }
+  void write(WireWriter writer) {
+    writer.writeShort(epoch);
+    writer.writeInt(nextSequence);
+    writer.writeInt(writtenCount);
+    writer.writeLong(updateTimeMs);
+    writer.writeLongs(batches, true);
   }
 
   short getEpoch() {
@@ -66,39 +80,67 @@ final class ProducerEntry {
         return new AppendResult(batches[index + OFFSET], batches[index + TIMESTAMP]);
       }
     }
-    return null;
+    // A producer can send five more batches to a new leader while five are unanswered by the old
+    // one. Refusing the late retries as out of order would make it write them again in a new epoch.
+    int oldestCached = batches.length == 0 ? nextSequence : getBaseSequence(0);
+    int distance = countSequencesSince(batch.baseSequence());
+    return distance <= writtenCount
+            && distance - batch.lastOffsetDelta() > countSequencesSince(oldestCached)
+        ? AppendResult.FORGOTTEN
+        : null;
   }
 
-  void add(RecordBatch batch, long wallClockMs) {
-    if (batches.length < MAX_BATCH_COUNT * STRIDE) {
-      batches = Arrays.copyOf(batches, batches.length + STRIDE);
-    } else {
+  void add(RecordBatch batch, long highWatermark, long wallClockMs) {
+    int start = 0;
+    while (batches.length - start >= MIN_BATCH_COUNT * STRIDE
+        && (batches[start + STRIDE + OFFSET] < highWatermark
+            || batches.length - start >= MAX_BATCH_COUNT * STRIDE)) {
+      start += STRIDE;
+    }
+    if (start == STRIDE) {
       System.arraycopy(batches, STRIDE, batches, 0, batches.length - STRIDE);
+    } else {
+      batches = Arrays.copyOfRange(batches, start, batches.length + STRIDE);
     }
     int index = batches.length - STRIDE;
     batches[index] = packSequences(batch);
     batches[index + OFFSET] = batch.baseOffset();
     batches[index + TIMESTAMP] = batch.maxTimestamp();
+    long earlierCount = batch.baseSequence() == nextSequence ? writtenCount : 0;
+    writtenCount = (int) Math.min(MAX_WRITTEN_COUNT, earlierCount + batch.lastOffsetDelta() + 1);
     nextSequence = (batch.lastSequence() + 1) & Integer.MAX_VALUE;
     updateTimeMs = wallClockMs;
   }
 
   /**
-   * Forgets the batches at or after {@code endOffset}. Older batches need not be read back from the
-   * log: the producer sent the newest forgotten batch, so it had the acknowledgements of all but
-   * the four before that one and cannot retry any that this entry had already dropped.
+   * Forgets the batches at or after {@code endOffset}.
+   *
+   * @return false if the truncation may also have removed batches that this entry had dropped, as
+   *     after an unclean election, so that it no longer describes the log
    */
-  void truncate(long endOffset) {
+  boolean truncate(long endOffset) {
     int length = batches.length;
     while (length > 0 && batches[length - STRIDE + OFFSET] >= endOffset) {
       length -= STRIDE;
-      nextSequence = (int) (batches[length] >>> Integer.SIZE);
     }
-    batches = Arrays.copyOf(batches, length);
+    if (length < batches.length) {
+      writtenCount = Math.max(0, writtenCount - countSequencesSince(getBaseSequence(length)));
+      nextSequence = getBaseSequence(length);
+      batches = Arrays.copyOf(batches, length);
+    }
+    return length > 0 || writtenCount == 0;
   }
 
   private static long packSequences(RecordBatch batch) {
     return (long) batch.baseSequence() << Integer.SIZE
         | Integer.toUnsignedLong(batch.lastSequence());
+  }
+
+  private int getBaseSequence(int index) {
+    return (int) (batches[index] >>> Integer.SIZE);
+  }
+
+  private int countSequencesSince(int sequence) {
+    return (nextSequence - sequence) & Integer.MAX_VALUE;
   }
 }

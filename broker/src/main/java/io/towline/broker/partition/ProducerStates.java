@@ -2,6 +2,8 @@ package io.towline.broker.partition;
 
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
+import io.towline.protocol.WireReader;
+import io.towline.protocol.WireWriter;
 import io.towline.protocol.message.data.DescribeProducersResponse;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.log.PartitionLog;
@@ -9,7 +11,6 @@ import io.towline.storage.log.StateSnapshot;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -23,25 +24,31 @@ final class ProducerStates {
     StateSnapshot snapshot = log.getRecoveredState().orElse(new StateSnapshot(0, new byte[0]));
     ProducerStates states = decode(snapshot.bytes());
     long replayOffset = Math.max(log.getStartOffset(), snapshot.endOffset());
-    log.forEachBatch(replayOffset, batch -> states.add(RecordBatch.wrap(batch), wallClockMs));
+    log.forEachBatch(
+        replayOffset,
+        batch -> states.add(RecordBatch.wrap(batch), log.getHighWatermark(), wallClockMs));
     return states;
   }
 
   static ProducerStates decode(byte[] bytes) {
     var states = new ProducerStates();
-    for (var buffer = ByteBuffer.wrap(bytes); buffer.hasRemaining(); ) {
-      states.entries.put(buffer.getLong(), ProducerEntry.read(buffer));
+    for (var reader = new WireReader(ByteBuffer.wrap(bytes)); reader.remaining() > 0; ) {
+      states.entries.put(reader.readLong(), ProducerEntry.read(reader));
     }
     return states;
   }
 
   byte[] encode() {
-    var buffer =
-        ByteBuffer.allocate(entries.size() * (Long.BYTES + ProducerEntry.MAX_ENCODED_BYTES));
+    var writer = new WireWriter();
     entries
         .long2ObjectEntrySet()
-        .fastForEach(entry -> entry.getValue().write(buffer.putLong(entry.getLongKey())));
-    return Arrays.copyOf(buffer.array(), buffer.position());
+        .fastForEach(entry -> {
+          writer.writeLong(entry.getLongKey());
+          entry.getValue().write(writer);
+        });
+    var bytes = new byte[writer.sizeBytes()];
+    writer.toBuffer().get(bytes);
+    return bytes;
   }
 
   /**
@@ -86,7 +93,7 @@ final class ProducerStates {
   }
 
   /** Records a batch that has its offset. */
-  void add(RecordBatch batch, long wallClockMs) {
+  void add(RecordBatch batch, long highWatermark, long wallClockMs) {
     if (batch.producerId() < 0 || batch.isControl()) {
       return;
     }
@@ -95,11 +102,11 @@ final class ProducerStates {
       entry = new ProducerEntry(batch.producerEpoch());
       entries.put(batch.producerId(), entry);
     }
-    entry.add(batch, wallClockMs);
+    entry.add(batch, highWatermark, wallClockMs);
   }
 
   void truncate(long endOffset) {
-    entries.values().forEach(entry -> entry.truncate(endOffset));
+    entries.values().removeIf(entry -> !entry.truncate(endOffset));
   }
 
   /** Forgets the producers whose last write was before {@code wallClockMs}. */

@@ -232,7 +232,7 @@ public final class Replica {
       result = new AppendResult(getLog().getEndOffset(), batch.maxTimestamp());
       batch.setBaseOffset(result.baseOffset());
       batch.setLeaderEpoch(leaderEpoch);
-      log.append(batch, scheduler.getWallClockMs());
+      log.append(batch, getLog().getHighWatermark(), scheduler.getWallClockMs());
       leader.recordAppend(result.baseOffset(), nowMs);
       notifyWatchers(ReplicaWatcher.Change.APPENDED);
     }

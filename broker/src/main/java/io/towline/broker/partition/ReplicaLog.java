@@ -118,9 +118,9 @@ public final class ReplicaLog {
     });
   }
 
-  void append(RecordBatch batch, long wallClockMs) {
+  void append(RecordBatch batch, long highWatermark, long wallClockMs) {
     log.append(batch.toBuffer());
-    producers.add(batch, wallClockMs);
+    producers.add(batch, highWatermark, wallClockMs);
   }
 
   void advanceStartOffset(long offset) {
@@ -217,7 +217,7 @@ public final class ReplicaLog {
         // The leader's log starts inside this batch.
         restartAt(batch.baseOffset());
       }
-      append(batch, wallClockMs);
+      append(batch, response.highWatermark(), wallClockMs);
     }
     long highWatermark = Math.min(response.highWatermark(), log.getEndOffset());
     if (highWatermark > log.getHighWatermark()) {

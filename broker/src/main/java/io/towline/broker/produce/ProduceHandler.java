@@ -211,7 +211,11 @@ public final class ProduceHandler {
         results[slot] =
             new ProduceResponse.Partition(
                 index,
-                ErrorCode.NONE.code(),
+                // Clients take this error for a success without an offset.
+                (result.equals(AppendResult.FORGOTTEN)
+                        ? ErrorCode.DUPLICATE_SEQUENCE_NUMBER
+                        : ErrorCode.NONE)
+                    .code(),
                 result.baseOffset(),
                 policy.usesLogAppendTime() ? result.maxTimestamp() : -1,
                 logStartOffset,

@@ -70,6 +70,44 @@ class ProduceTest {
   }
 
   @Test
+  void recognizesARetryThatFiveLaterBatchesHaveOvertaken() throws IOException {
+    for (int sequence = 2; sequence < 12; sequence++) {
+      cluster.write(createIdempotentBatch(0, sequence, "v" + sequence));
+    }
+    for (int sequence = 2; sequence < 7; sequence++) {
+      assertThat(produce(createIdempotentBatch(0, sequence, "v" + sequence)))
+          .isEqualTo(ErrorCode.DUPLICATE_SEQUENCE_NUMBER);
+    }
+    assertThat(produce(createIdempotentBatch(0, 1, "never written")))
+        .isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    assertThat(first.readLog()).hasSize(10);
+  }
+
+  @Test
+  void takesNoneOfTenTruncatedBatchesForADuplicate() throws IOException {
+    for (int sequence = 0; sequence < 8; sequence++) {
+      cluster.write(createIdempotentBatch(0, sequence, "v" + sequence));
+    }
+    first.isIsolated = true;
+    for (int sequence = 8; sequence < 18; sequence++) {
+      assertThat(first.produce(-1, createIdempotentBatch(0, sequence, "v" + sequence))).isNotDone();
+    }
+    cluster.elect(2, 2, 3);
+    first.isIsolated = false;
+    cluster.run(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
+    cluster.elect(1, 1, 2, 3);
+
+    assertThat(produce(createIdempotentBatch(0, 13, "v13")))
+        .isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    assertThat(produce(createIdempotentBatch(0, 0, "v0")))
+        .isEqualTo(ErrorCode.DUPLICATE_SEQUENCE_NUMBER);
+    for (int sequence = 8; sequence < 18; sequence++) {
+      assertThat(cluster.write(createIdempotentBatch(0, sequence, "v" + sequence)))
+          .isEqualTo(sequence);
+    }
+  }
+
+  @Test
   void retryWaitsUntilTheFirstAttemptIsReplicated() {
     cluster.getBroker(3).isDiskStalled = true;
     var attempt = first.produce(-1, createIdempotentBatch(0, 0, "a"));
