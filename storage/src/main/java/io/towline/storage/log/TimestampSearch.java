@@ -55,12 +55,25 @@ final class TimestampSearch {
         batches = new BatchCursor(log, firstOffset, Math.min(segment.endOffset, maxOffset));
       }
       for (ByteBuffer bytes = batches.next(); bytes != null; bytes = batches.next()) {
-        if (RecordBatch.wrap(bytes).recordCount() > 0) {
-          maxTimestamp = Math.max(maxTimestamp, Batches.getMaxTimestamp(bytes, 0));
-        }
+        maxTimestamp =
+            Math.max(maxTimestamp, getMaxTimestamp(RecordBatch.wrap(bytes), log.getStartOffset()));
       }
     }
     return maxTimestamp < 0 ? Optional.empty() : findFirst(log, maxTimestamp, maxOffset);
+  }
+
+  /** Returns the greatest timestamp of the records from {@code startOffset} on. */
+  private static long getMaxTimestamp(RecordBatch batch, long startOffset) {
+    if (batch.baseOffset() >= startOffset && batch.recordCount() > 0) {
+      return batch.maxTimestamp();
+    }
+    long maxTimestamp = SegmentIndex.NO_TIMESTAMP;
+    for (RecordCursor record = batch.openCursor(); record.next(); ) {
+      if (record.offset() >= startOffset) {
+        maxTimestamp = Math.max(maxTimestamp, record.timestamp());
+      }
+    }
+    return maxTimestamp;
   }
 
   private static List<Segment> copySegments(Log log) {

@@ -3,6 +3,7 @@ package io.towline.storage.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.towline.protocol.record.RecordBatchBuilder;
 import io.towline.storage.disk.DiskFile;
 import io.towline.storage.disk.LocalDisk;
 import java.io.IOException;
@@ -23,6 +24,21 @@ import org.junit.jupiter.api.io.TempDir;
 
 class LogStoreTest {
   @TempDir Path root;
+
+  @Test
+  void findsTheMaxTimestampAmongTheRecordsThatRemainOfABatch() throws IOException {
+    try (LogStore store = TestLogs.openStore(root, 1)) {
+      PartitionLog log = store.create(TestLogs.TOPIC_ID, "events", 0);
+      log.append(
+          new RecordBatchBuilder()
+              .append(900, null, null)
+              .append(100, null, null)
+              .append(200, null, null)
+              .build(0, 3));
+      log.deletePrefix(1);
+      assertThat(log.findMaxTimestamp(3)).hasValue(new TimestampedOffset(200, 2, 3));
+    }
+  }
 
   @Test
   void keepsTheFilesOfADirectoryThatItDidNotCreate() throws IOException {
