@@ -44,8 +44,8 @@ voters on 7 cores and the log in memory:
 | No pacing (100,000) | 499, 430 | 302, 543 | 129, 57 | 1.5, 1.4 |
 
 By itself, pacing lowers the headline about tenfold and lengthens the burst by about 45%. Below 15 the probe gains nothing,
-because one request and its completions are then the whole queue. The default is 25, between the two best rows; it was
-not itself in the sweep. With controller links capped at 1 Gbit/s on six machines (one run, delay 8), probe propagation
+because one request and its completions are then the whole queue. The default is 15: in a later run 25 gave a probe commit
+p99 of 47 ms, which missed its target. With controller links capped at 1 Gbit/s on six machines (one run, delay 8), probe propagation
 p99 was 586 ms and the burst took 18.1 s, where the link alone needs 15.7 s.
 
 Not paced: fencing, because moving leaders off a dead broker is the most urgent change there is; and AlterPartition below

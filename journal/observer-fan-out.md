@@ -91,7 +91,39 @@ sustained reply rate. A sweep on 7 cores with the log in memory, where the defau
 
 A wrong guess: that the limit would only act in overload. 200 changes/s to 300 observers are 60,000 replies/s, so with two
 threads it acted all the time. Six threads also cut the burst from about 820 to 480 ms. The default is now half of the
-processors, up to 6.
+processors, up to 6. A reply above 2 KiB counts three times, so that a burst uses fewer, larger rounds; that was not measured alone.
+
+## Scheduling policy
+
+The guess: a thread on the commit path wakes on a processor where a fan-out thread is in the middle of a round, and waits for
+its time slice. `BulkScheduling` gives fan-out threads `SCHED_BATCH` and a 20 ms slice, so that others preempt them. One run
+each, bulk delay 25 ms:
+
+| Variant | Steady commit p50; p99 | Burst: visible; probe commit p99; leader CPU |
+|---|---|---|
+| Default policy | 2.8; 6.4 ms | 318 ms; 47 ms; 1.9 s |
+| Batch policy for the fan-out | 2.5; 8.8 | 272; 43; 1.7 |
+| And 100 µs slices for all other threads | 2.4; 5.0 | 279; 55; 1.6 |
+| Batch policy, 10 observers in place of 300 | 2.2; 6.0 | |
+
+The guess was wrong for steady commits: they are almost as slow with 10 observers. The policy is on by default for the shorter
+burst, on thin evidence; `towline.quorum.fan.out.slice.ms=0` turns it off. The short slices were not adopted: one run cannot
+separate them from noise.
+
+## What limits a steady commit
+
+The floor was estimated at 0.4 ms, and the p50 is 2.2 to 2.8 ms with an `fdatasync` of 0.25 ms. The estimate left out the cost
+of waking a thread. A commit has ten hand-offs: network, controller, Raft thread, the follower's Raft thread, its disk thread,
+its Raft thread again, the leader's, replay, controller, network. On a busy machine each waited 0.1 to 0.25 ms in the run queue
+(`/proc/PID/task/*/schedstat`); on an idle virtual machine the suspected cost is waking a halted processor, which was not
+measured. Syncing on the follower's Raft thread would save two hand-offs, but a stalled disk would then block its votes and
+timers. Busy polling would save most of them for a core per thread. Neither was built, and the target of a 3.7 ms p99 is missed.
+
+## All observers fetch the snapshot at once
+
+The first run had a probe commit p99 of 57 ms, nine times steady. After their snapshots, the observers read 2 GB of log that had
+left the shared window, and each reply was assembled on the heap. With a pooled off-heap copy it was 14.6 ms against 12.5 ms steady
+(three voters on a busy machine, one run, with the batch policy on too, so the two are not separated).
 
 ## Defects that only scale showed
 
