@@ -1,0 +1,85 @@
+package io.towline.systemtests.fault;
+
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Records;
+import io.towline.protocol.Uuid;
+import io.towline.protocol.message.data.ProduceRequest;
+import io.towline.protocol.message.data.ProduceResponse;
+import io.towline.protocol.record.RecordBatchBuilder;
+import io.towline.testkit.Cluster;
+import io.towline.testkit.ClusterBuilder;
+import io.towline.testkit.Distribution;
+import io.towline.testkit.Node;
+import io.towline.testkit.Waits;
+import io.towline.testkit.WireConnection;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/**
+ * A producer's limit of five requests applies to each connection. While five batches wait on a
+ * former leader, it can send any number to the next one, and retry the first five afterwards.
+ */
+class LateRetryTest {
+  private static final TopicPartition PARTITION = new TopicPartition("events", 0);
+  private static final int BATCH_COUNT = 20;
+
+  @Test
+  void confirmsRetryOfOldBatchWithoutStoringItAgain(@TempDir Path directory) throws Exception {
+    try (Cluster cluster =
+        new ClusterBuilder(directory)
+            .addControllers(1, Distribution.TOWLINE)
+            .addBrokers(1, Distribution.TOWLINE)
+            .start()) {
+      Admin admin = cluster.getAdmin();
+      admin.createTopics(List.of(new NewTopic(PARTITION.topic(), 1, (short) 1))).all().get();
+      Node broker = cluster.getBrokers().getFirst();
+      for (int sequence = 0; sequence < BATCH_COUNT; sequence++) {
+        assertThat(produce(broker, sequence)).isEqualTo(ErrorCode.NONE);
+      }
+      // Clients take both as success. Any other error makes them resend under a new epoch.
+      assertThat(produce(broker, 0)).isIn(ErrorCode.NONE, ErrorCode.DUPLICATE_SEQUENCE_NUMBER);
+      broker.kill();
+      broker.start();
+      cluster.waitUntilServing();
+      assertThat(produce(broker, 1)).isIn(ErrorCode.NONE, ErrorCode.DUPLICATE_SEQUENCE_NUMBER);
+
+      assertThat(produce(broker, BATCH_COUNT + 1)).isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
+      var endOffset = admin.listOffsets(Map.of(PARTITION, OffsetSpec.latest())).partitionResult(PARTITION);
+      assertThat(endOffset.get().offset()).isEqualTo(BATCH_COUNT);
+    }
+  }
+
+  /** Sends one record until the broker leads the partition, and returns the answer. */
+  private static ErrorCode produce(Node broker, int sequence) {
+    ByteBuffer batch =
+        new RecordBatchBuilder()
+            .setProducer(7, (short) 0, sequence)
+            .append(System.currentTimeMillis(), null, ByteBuffer.allocate(1))
+            .build(0, -1);
+    var partition = new ProduceRequest.Partition(0, new Records.Memory(batch));
+    var topic = new ProduceRequest.Topic(PARTITION.topic(), Uuid.ZERO, List.of(partition));
+    var request = new ProduceRequest(null, (short) -1, 30_000, List.of(topic));
+    return Waits.retryUntilSuccess(
+        "an answer to sequence " + sequence,
+        () -> {
+          try (var connection = new WireConnection(broker)) {
+            ProduceResponse.Topic response = connection.send(request, 12).responses().getFirst();
+            ErrorCode error = ErrorCode.forCode(response.partitionResponses().getFirst().errorCode());
+            if (error.isRetriable()) {
+              throw new IOException(error.name());
+            }
+            return error;
+          }
+        });
+  }
+}
