@@ -47,7 +47,8 @@ does, because a producer has at most five requests in flight. That limit is for 
 replicated by a leader that did not answer; the client sent five more to the next leader, which evicted the first five.
 Their retries got OUT_OF_ORDER_SEQUENCE_NUMBER for 80 s, until the delivery timeout. The client then raised its epoch and
 sent four of them again. It took a real client, a backlog and two leader changes in a row; 360 faults on one machine did
-not show it.
+not show it. Since 752a34a the broker answers such a retry with DUPLICATE_SEQUENCE_NUMBER, which clients take as success.
+`LateRetryTest` fails before that commit and passes after it.
 
 **A dead broker stayed a leader for 26 s.** It died while no controller led, so none saw its connection close, and each
 of the following elections gave it a new 9 s lease. Its restarted process could not register meanwhile. A new leader now

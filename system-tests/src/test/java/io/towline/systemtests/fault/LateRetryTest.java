@@ -1,5 +1,7 @@
 package io.towline.systemtests.fault;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Records;
 import io.towline.protocol.Uuid;
@@ -23,7 +25,6 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /**
  * A producer's limit of five requests applies to each connection. While five batches wait on a
@@ -53,8 +54,10 @@ class LateRetryTest {
       cluster.waitUntilServing();
       assertThat(produce(broker, 1)).isIn(ErrorCode.NONE, ErrorCode.DUPLICATE_SEQUENCE_NUMBER);
 
-      assertThat(produce(broker, BATCH_COUNT + 1)).isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
-      var endOffset = admin.listOffsets(Map.of(PARTITION, OffsetSpec.latest())).partitionResult(PARTITION);
+      assertThat(produce(broker, BATCH_COUNT + 1))
+          .isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
+      var endOffset =
+          admin.listOffsets(Map.of(PARTITION, OffsetSpec.latest())).partitionResult(PARTITION);
       assertThat(endOffset.get().offset()).isEqualTo(BATCH_COUNT);
     }
   }
@@ -74,7 +77,8 @@ class LateRetryTest {
         () -> {
           try (var connection = new WireConnection(broker)) {
             ProduceResponse.Topic response = connection.send(request, 12).responses().getFirst();
-            ErrorCode error = ErrorCode.forCode(response.partitionResponses().getFirst().errorCode());
+            ErrorCode error =
+                ErrorCode.forCode(response.partitionResponses().getFirst().errorCode());
             if (error.isRetriable()) {
               throw new IOException(error.name());
             }
