@@ -4,6 +4,7 @@ import io.towline.coordinator.record.OffsetKey;
 import io.towline.coordinator.record.OffsetValue;
 import io.towline.coordinator.record.RecordType;
 import io.towline.coordinator.shard.Group;
+import io.towline.coordinator.shard.GroupMemory;
 import io.towline.coordinator.shard.ShardContext;
 import io.towline.metadata.Topic;
 import io.towline.protocol.ErrorCode;
@@ -34,13 +35,43 @@ final class CommittedOffsets {
 
   private final ShardContext context;
   private final Map<String, Map<OffsetKey, OffsetValue>> offsetsByGroup = new HashMap<>();
+  private long sizeBytes;
 
   CommittedOffsets(ShardContext context) {
     this.context = context;
   }
 
   void put(OffsetKey key, OffsetValue value) {
-    offsetsByGroup.computeIfAbsent(key.groupId(), _ -> new TreeMap<>(KEY_ORDER)).put(key, value);
+    OffsetValue previous =
+        offsetsByGroup
+            .computeIfAbsent(key.groupId(), _ -> new TreeMap<>(KEY_ORDER))
+            .put(key, value);
+    sizeBytes +=
+        estimateBytes(key, value.metadata())
+            - (previous == null ? 0 : estimateBytes(key, previous.metadata()));
+  }
+
+  /** Returns the estimated heap use of all offsets. */
+  long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  /** Returns at least the amount by which {@code request} would raise {@link #getSizeBytes}. */
+  long estimateAddedBytes(OffsetCommitRequest request) {
+    Map<OffsetKey, OffsetValue> offsets = getOffsets(request.groupId());
+    long addedBytes = 0;
+    for (OffsetCommitRequest.Topic topic : request.topics()) {
+      for (OffsetCommitRequest.Partition partition : topic.partitions()) {
+        var key = new OffsetKey(request.groupId(), topic.name(), partition.partitionIndex());
+        OffsetValue previous = offsets.get(key);
+        addedBytes +=
+            Math.max(
+                0,
+                estimateBytes(key, Objects.requireNonNullElse(partition.committedMetadata(), ""))
+                    - (previous == null ? 0 : estimateBytes(key, previous.metadata())));
+      }
+    }
+    return addedBytes;
   }
 
   boolean hasOffsets(String groupId) {
@@ -105,7 +136,8 @@ final class CommittedOffsets {
 
   void delete(OffsetKey key) {
     Map<OffsetKey, OffsetValue> offsets = offsetsByGroup.get(key.groupId());
-    if (offsets != null && offsets.remove(key) != null) {
+    if (offsets != null && offsets.containsKey(key)) {
+      sizeBytes -= estimateBytes(key, offsets.remove(key).metadata());
       context.write(RecordType.OFFSET, key, null);
       if (offsets.isEmpty()) {
         offsetsByGroup.remove(key.groupId());
@@ -174,6 +206,11 @@ final class CommittedOffsets {
     Topic topic = context.getMetadata().getTopic(key.topic());
     return topic == null
         || (!value.topicId().equals(Uuid.ZERO) && !value.topicId().equals(topic.id()));
+  }
+
+  private static long estimateBytes(OffsetKey key, String metadata) {
+    return GroupMemory.PARTITION_BYTES
+        + GroupMemory.estimateBytes(key.groupId(), key.topic(), metadata);
   }
 
   private Map<OffsetKey, OffsetValue> getOffsets(String groupId) {

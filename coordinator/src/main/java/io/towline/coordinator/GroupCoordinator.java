@@ -2,6 +2,7 @@ package io.towline.coordinator;
 
 import io.towline.config.Config;
 import io.towline.coordinator.shard.CoordinatorEnvironment;
+import io.towline.coordinator.shard.GroupMemory;
 import io.towline.metadata.Topic;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
@@ -41,10 +42,12 @@ public final class GroupCoordinator {
   private final Config config;
   private final CoordinatorEnvironment environment;
   private final Map<Integer, LedPartition> partitions = new TreeMap<>();
+  private final GroupMemory memory;
 
   public GroupCoordinator(Config config, CoordinatorEnvironment environment) {
     this.config = config;
     this.environment = environment;
+    memory = new GroupMemory(config, environment::getNowMs, this::estimateBytes);
   }
 
   /** Returns the partition of a group, as stock brokers and clients compute it. */
@@ -121,6 +124,12 @@ public final class GroupCoordinator {
     }
   }
 
+  private long estimateBytes() {
+    return partitions.values().stream()
+        .mapToLong(partition -> partition.runtime == null ? 0 : partition.runtime.estimateBytes())
+        .sum();
+  }
+
   private void loadPartition(int partitionIndex, LedPartition partition) {
     if (partitions.get(partitionIndex) != partition) {
       return;
@@ -134,6 +143,7 @@ public final class GroupCoordinator {
             new ShardRuntime(
                 config,
                 environment,
+                memory,
                 partition.log,
                 records,
                 error -> reloadPartition(partitionIndex, partition, error));

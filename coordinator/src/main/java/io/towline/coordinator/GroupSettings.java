@@ -29,6 +29,12 @@ public final class GroupSettings {
   public static final Setting<Integer> CONSUMER_MAX_SIZE =
       Setting.defineInt(
           "group.consumer.max.size", 10_000, 1, "The most members of a KIP-848 group.");
+  public static final Setting<Long> MEMORY_BYTES =
+      Setting.defineLong(
+          "towline.group.memory.bytes",
+          null,
+          1,
+          "The estimated memory of a broker's groups and offsets at which new groups, members and offsets of non-members are refused. Existing members' subscriptions and assignments may grow up to twice this. Default: an eighth of the heap.");
   public static final Setting<List<Assignor>> ASSIGNORS =
       Setting.defineList(
               "group.consumer.assignors",

@@ -9,6 +9,7 @@ import io.towline.coordinator.record.OffsetKey;
 import io.towline.coordinator.record.RecordType;
 import io.towline.coordinator.shard.Client;
 import io.towline.coordinator.shard.Group;
+import io.towline.coordinator.shard.GroupMemory;
 import io.towline.coordinator.shard.ShardContext;
 import io.towline.coordinator.shard.Timers;
 import io.towline.protocol.ApiException;
@@ -35,6 +36,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The groups and offsets of one partition of {@code __consumer_offsets}: a deterministic state
@@ -70,6 +72,13 @@ public final class GroupShard {
   public CompletableFuture<JoinGroupResponse> join(JoinGroupRequest request, Client client) {
     validateJoin(request, client);
     Group group = groups.get(request.groupId());
+    reserveMember(
+        request.groupId(),
+        request.memberId(),
+        request.groupInstanceId(),
+        GroupMemory.estimateMemberBytes(client.clientId(), request.groupInstanceId())
+            + GroupMemory.estimateBytes(request.protocols())
+            + (group == null ? GroupMemory.estimateBytes(request.protocolType()) : 0));
     if (group instanceof ClassicGroup classic) {
       return classic.join(request, client);
     }
@@ -128,6 +137,13 @@ public final class GroupShard {
   public ConsumerGroupHeartbeatResponse heartbeat(
       ConsumerGroupHeartbeatRequest request, Client client) {
     ConsumerHeartbeats.validate(context, request, client);
+    if (request.memberEpoch() == ConsumerGroupHeartbeatRequest.JOIN_EPOCH) {
+      reserveMember(
+          request.groupId(),
+          request.memberId(),
+          request.instanceId(),
+          ConsumerHeartbeats.estimateJoinBytes(request, client));
+    }
     Group group = groups.get(request.groupId());
     if (group instanceof ConsumerGroup consumer) {
       return ConsumerHeartbeats.handle(consumer, request, client);
@@ -154,6 +170,17 @@ public final class GroupShard {
           version >= GROUP_NOT_FOUND_COMMIT_VERSION
               ? ErrorCode.GROUP_ID_NOT_FOUND
               : ErrorCode.ILLEGAL_GENERATION);
+    }
+    // A member's commit is never refused; the next measurement counts it.
+    if (request.generationIdOrMemberEpoch() < 0) {
+      context
+          .getMemory()
+          .reserve(
+              0,
+              offsets.estimateAddedBytes(request)
+                  + (groups.containsKey(request.groupId())
+                      ? 0
+                      : estimateGroupBytes(request.groupId())));
     }
     Group.PartitionCheck check =
         groups
@@ -228,6 +255,29 @@ public final class GroupShard {
     }
     throw new ApiException(
         ErrorCode.GROUP_ID_NOT_FOUND, "Group %s is not a consumer group.".formatted(groupId));
+  }
+
+  /** Returns the estimated heap use of all groups and offsets. */
+  long estimateBytes() {
+    return offsets.getSizeBytes()
+        + groups.entrySet().stream()
+            .mapToLong(
+                entry -> estimateGroupBytes(entry.getKey()) + entry.getValue().estimateBytes())
+            .sum();
+  }
+
+  private static long estimateGroupBytes(String groupId) {
+    return GroupMemory.ENTITY_BYTES + GroupMemory.estimateBytes(groupId);
+  }
+
+  private void reserveMember(
+      String groupId, String memberId, @Nullable String instanceId, long memberBytes) {
+    Group group = groups.get(groupId);
+    if (group == null) {
+      context.getMemory().reserve(0, estimateGroupBytes(groupId) + memberBytes);
+    } else {
+      context.getMemory().reserve(group.estimateMemberBytes(memberId, instanceId), memberBytes);
+    }
   }
 
   private ConsumerGroup convertToConsumerGroup(String groupId, ClassicGroup classic) {

@@ -3,6 +3,7 @@ package io.towline.coordinator;
 import io.towline.config.Config;
 import io.towline.coordinator.record.LatestRecords;
 import io.towline.coordinator.shard.CoordinatorEnvironment;
+import io.towline.coordinator.shard.GroupMemory;
 import io.towline.coordinator.shard.ShardContext;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
@@ -49,13 +50,14 @@ final class ShardRuntime {
   ShardRuntime(
       Config config,
       CoordinatorEnvironment environment,
+      GroupMemory memory,
       CoordinatorLog log,
       LatestRecords records,
       Consumer<ErrorCode> failureHandler) {
     this.environment = environment;
     this.log = log;
     this.failureHandler = failureHandler;
-    context = new ShardContext(config, environment);
+    context = new ShardContext(config, environment, memory);
     shard = new GroupShard(context, records);
     armTimer();
   }
@@ -85,6 +87,10 @@ final class ShardRuntime {
       isFlushScheduled = true;
       environment.execute(this::flushBatch);
     }
+  }
+
+  long estimateBytes() {
+    return shard.estimateBytes();
   }
 
   /** Fails every unanswered request with {@code error}, which makes its client retry. */

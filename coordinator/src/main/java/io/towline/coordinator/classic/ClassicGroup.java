@@ -7,6 +7,7 @@ import io.towline.coordinator.record.GroupKey;
 import io.towline.coordinator.record.RecordType;
 import io.towline.coordinator.shard.Client;
 import io.towline.coordinator.shard.Group;
+import io.towline.coordinator.shard.GroupMemory;
 import io.towline.coordinator.shard.ShardContext;
 import io.towline.coordinator.shard.Timers;
 import io.towline.protocol.ApiException;
@@ -133,6 +134,13 @@ public final class ClassicGroup implements Group {
     if (state == State.JOINING) {
       throw new ApiException(ErrorCode.REBALANCE_IN_PROGRESS);
     }
+    if (state == State.SYNCING && member.id.equals(leaderId)) {
+      long currentBytes = estimateBytes();
+      long addedBytes =
+          request.assignments().stream().mapToLong(entry -> entry.assignment().length).sum()
+              - members.list().stream().mapToLong(each -> each.assignment.length).sum();
+      context.getMemory().reserve(currentBytes, currentBytes + addedBytes);
+    }
     CompletableFuture<SyncGroupResponse> response = member.beginSync();
     if (state == State.STABLE) {
       completeSync(member);
@@ -214,6 +222,24 @@ public final class ClassicGroup implements Group {
   /** Writes the group to the log. */
   public void save() {
     context.write(RecordType.CLASSIC_GROUP, new GroupKey(groupId), toValue());
+  }
+
+  @Override
+  public long estimateBytes() {
+    long sizeBytes = protocolType.isEmpty() ? 0 : GroupMemory.estimateBytes(protocolType);
+    for (ClassicMember member : members.list()) {
+      sizeBytes += member.estimateBytes() + member.assignment.length;
+    }
+    for (String memberId : pendingIds.keySet()) {
+      sizeBytes += GroupMemory.ENTITY_BYTES + GroupMemory.estimateBytes(memberId);
+    }
+    return sizeBytes;
+  }
+
+  @Override
+  public long estimateMemberBytes(String memberId, @Nullable String instanceId) {
+    ClassicMember member = members.find(memberId, instanceId);
+    return member == null ? 0 : member.estimateBytes();
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.towline.coordinator.classic;
 
 import io.towline.coordinator.record.ClassicGroupValue;
 import io.towline.coordinator.shard.Client;
+import io.towline.coordinator.shard.GroupMemory;
 import io.towline.coordinator.shard.Timers;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.group.JoinGroupRequest;
@@ -102,6 +103,12 @@ final class ClassicMember {
     if (join == null && sync == null) {
       sessionTimer.restart(sessionTimeoutMs);
     }
+  }
+
+  /** Returns the estimated heap use without the assignment. */
+  long estimateBytes() {
+    return GroupMemory.estimateMemberBytes(clientId, instanceId)
+        + GroupMemory.estimateBytes(protocols);
   }
 
   boolean isJoining() {

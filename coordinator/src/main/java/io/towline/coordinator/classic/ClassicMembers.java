@@ -27,13 +27,17 @@ final class ClassicMembers {
     return byId.values().stream().allMatch(ClassicMember::isJoining);
   }
 
+  @Nullable ClassicMember find(String memberId, @Nullable String instanceId) {
+    return instanceId == null ? byId.get(memberId) : byInstanceId.get(instanceId);
+  }
+
   @Nullable ClassicMember findStatic(@Nullable String instanceId) {
     return instanceId == null ? null : byInstanceId.get(instanceId);
   }
 
   /** Returns the member, and throws if it is unknown or a newer one has its instance id. */
   ClassicMember require(String memberId, @Nullable String instanceId) {
-    ClassicMember member = instanceId == null ? byId.get(memberId) : byInstanceId.get(instanceId);
+    ClassicMember member = find(memberId, instanceId);
     if (member == null) {
       throw new ApiException(ErrorCode.UNKNOWN_MEMBER_ID);
     }

@@ -12,6 +12,7 @@ import io.towline.coordinator.record.TargetAssignmentValue;
 import io.towline.coordinator.record.TargetEpochValue;
 import io.towline.coordinator.shard.Client;
 import io.towline.coordinator.shard.Group;
+import io.towline.coordinator.shard.GroupMemory;
 import io.towline.coordinator.shard.ShardContext;
 import io.towline.metadata.Topic;
 import io.towline.protocol.ApiException;
@@ -132,6 +133,27 @@ public final class ConsumerGroup implements Group {
                 .map(member -> member.describe(context.getMetadata()))
                 .toList())
         .build();
+  }
+
+  @Override
+  public long estimateBytes() {
+    long sizeBytes = (long) heldPartitions.size() * GroupMemory.PARTITION_BYTES;
+    for (ConsumerMember member : members.values()) {
+      sizeBytes +=
+          ConsumerHeartbeats.estimateBytes(member.description)
+              + GroupMemory.estimateBytes(member.id);
+    }
+    return sizeBytes;
+  }
+
+  @Override
+  public long estimateMemberBytes(String memberId, @Nullable String instanceId) {
+    ConsumerMember member =
+        instanceId == null ? members.get(memberId) : findStaticMember(instanceId);
+    return member == null
+        ? 0
+        : ConsumerHeartbeats.estimateBytes(member.description)
+            + GroupMemory.estimateBytes(member.id);
   }
 
   @Override

@@ -8,6 +8,7 @@ import static io.towline.protocol.message.group.ConsumerGroupHeartbeatRequest.ST
 import io.towline.coordinator.GroupSettings;
 import io.towline.coordinator.record.MemberValue;
 import io.towline.coordinator.shard.Client;
+import io.towline.coordinator.shard.GroupMemory;
 import io.towline.coordinator.shard.ShardContext;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
@@ -94,8 +95,15 @@ public final class ConsumerHeartbeats {
           "MemberEpoch=%d, expected %d. Give up all partitions and rejoin."
               .formatted(request.memberEpoch(), member.assignment.getEpoch()));
     }
-    boolean hasChanged =
-        group.update(member, mergeDescription(member.description, request, client), owned, client);
+    MemberValue description = mergeDescription(member.description, request, client);
+    // A join has reserved its memory before the group or the member was created.
+    if (request.memberEpoch() != JOIN_EPOCH && !description.equals(member.description)) {
+      group
+          .context
+          .getMemory()
+          .reserve(estimateBytes(member.description), estimateBytes(description));
+    }
+    boolean hasChanged = group.update(member, description, owned, client);
     // A member that has missed a response sends all fields again.
     boolean mayBeOutdated =
         hasChanged
@@ -115,6 +123,19 @@ public final class ConsumerHeartbeats {
             ? new ConsumerGroupHeartbeatResponse.Assignment(
                 PartitionKey.groupByTopic(member.assignment.getAssigned()))
             : null);
+  }
+
+  /** Returns the estimated size of the member that {@code request} adds or replaces. */
+  public static long estimateJoinBytes(ConsumerGroupHeartbeatRequest request, Client client) {
+    return estimateBytes(mergeDescription(ConsumerMember.NO_DESCRIPTION, request, client))
+        + GroupMemory.estimateBytes(request.memberId());
+  }
+
+  static long estimateBytes(MemberValue member) {
+    return GroupMemory.estimateMemberBytes(member.clientId(), member.instanceId())
+        + GroupMemory.estimateBytes(member.rackId(), member.subscribedTopicRegex())
+        + member.subscribedTopicNames().stream().mapToLong(GroupMemory::estimateBytes).sum()
+        + (member.classic() == null ? 0 : GroupMemory.estimateBytes(member.classic().protocols()));
   }
 
   private static ConsumerMember admitMember(

@@ -8,6 +8,7 @@ import io.towline.protocol.message.group.OffsetCommitRequest;
 import io.towline.protocol.message.group.OffsetFetchRequest;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A group of either protocol, as offsets and administration see it. Refusals are {@link
@@ -22,6 +23,12 @@ public interface Group {
   }
 
   boolean isEmpty();
+
+  /** Returns the estimated heap use of all members. */
+  long estimateBytes();
+
+  /** Returns the estimated size of what a member sent to join, or 0 if there is no such member. */
+  long estimateMemberBytes(String memberId, @Nullable String instanceId);
 
   ListGroupsResponse.Group createListEntry();
 

@@ -29,11 +29,13 @@ public final class ShardContext {
   private final Config config;
   private final EffectiveConfigs groupConfigs;
   private final CoordinatorEnvironment environment;
+  private final GroupMemory memory;
   private final Timers timers;
   private final RecordBatchBuilder batch = new RecordBatchBuilder();
   private final IdentityHashMap<Setting<?>, Long> numbers = new IdentityHashMap<>();
 
-  public ShardContext(Config config, CoordinatorEnvironment environment) {
+  public ShardContext(Config config, CoordinatorEnvironment environment, GroupMemory memory) {
+    this.memory = memory;
     this.config = config;
     this.environment = environment;
     groupConfigs = new EffectiveConfigs(config);
@@ -81,6 +83,10 @@ public final class ShardContext {
 
   public long getWallClockMs() {
     return environment.getWallClockMs();
+  }
+
+  public GroupMemory getMemory() {
+    return memory;
   }
 
   public Timers getTimers() {

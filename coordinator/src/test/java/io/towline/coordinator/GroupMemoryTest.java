@@ -1,0 +1,147 @@
+package io.towline.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.message.group.ConsumerGroupHeartbeatRequest;
+import io.towline.protocol.message.group.ConsumerGroupHeartbeatResponse;
+import io.towline.protocol.message.group.HeartbeatRequest;
+import io.towline.protocol.message.group.JoinGroupRequest;
+import io.towline.protocol.message.group.JoinGroupResponse;
+import io.towline.protocol.message.group.OffsetCommitRequest;
+import io.towline.protocol.message.group.SyncGroupRequest;
+import io.towline.protocol.message.group.SyncGroupResponse;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class GroupMemoryTest {
+  private static final int LIMIT_BYTES = 100_000;
+  private static final String GROUP = CoordinatorHarness.GROUP;
+
+  private final CoordinatorHarness harness =
+      new CoordinatorHarness("towline.group.memory.bytes=" + LIMIT_BYTES);
+
+  @Test
+  void refusesALargeJoinWithoutCreatingItsGroup() {
+    assertRefused(join(GROUP, "", LIMIT_BYTES));
+    assertRefused(heartbeat(0, 1000));
+    assertThat(harness.run(GroupShard::listGroups)).isCompletedWithValue(List.of());
+  }
+
+  @Test
+  void refusesALargeAssignmentAndAcceptsASmallerOne() {
+    String memberId = join(GROUP, "", 0).resultNow().memberId();
+    assertRefused(sync(memberId, 1, 2 * LIMIT_BYTES));
+    assertThat(sync(memberId, 1, 10).resultNow().assignment()).hasSize(10);
+  }
+
+  @Test
+  void refusesALargeSubscriptionChangeOfAnExistingMember() {
+    String memberId = join(GROUP, "", 0).resultNow().memberId();
+    assertRefused(join(GROUP, memberId, 2 * LIMIT_BYTES));
+  }
+
+  @Test
+  void servesAClassicMemberAtTheLimit() {
+    String memberId = join(GROUP, "", 0).resultNow().memberId();
+    assertThat(sync(memberId, 1, 0)).isCompleted();
+    fillWithGroups();
+    assertRefused(join(GROUP, "", 5000));
+    assertThat(
+            harness.run(shard -> shard.heartbeat(new HeartbeatRequest(GROUP, 1, memberId, null))))
+        .isCompletedWithValue(ErrorCode.NONE);
+    for (int partition = 0; partition < CoordinatorHarness.PARTITION_COUNT; partition++) {
+      assertThat(harness.commit(memberId, 1, partition, 7))
+          .isCompletedWithValue(List.of(ErrorCode.NONE));
+    }
+    assertThat(join(GROUP, memberId, 5000).resultNow().generationId()).isEqualTo(2);
+    assertThat(sync(memberId, 2, 5000).resultNow().assignment()).hasSize(5000);
+  }
+
+  @Test
+  void servesAConsumerMemberAtTheLimitUntilItsSubscriptionGrowsTooLarge() {
+    int epoch = heartbeat(0, 1).resultNow().memberEpoch();
+    fillWithGroups();
+    assertThat(heartbeat(epoch, 1).resultNow().memberEpoch()).isEqualTo(epoch);
+    assertRefused(heartbeat(epoch, 1000));
+    assertThat(heartbeat(epoch, 50).resultNow().errorCode()).isZero();
+  }
+
+  @Test
+  void loadsStoredStateAboveTheLimitAndCountsIt() {
+    String memberId = join(GROUP, "", 0).resultNow().memberId();
+    assertThat(sync(memberId, 1, 3 * LIMIT_BYTES / 2)).isCompleted();
+    harness.failOver();
+    harness.advance(1000);
+    assertThat(sync(memberId, 1, 0).resultNow().assignment()).hasSize(3 * LIMIT_BYTES / 2);
+    assertRefused(join("other", "", 0));
+  }
+
+  @Test
+  void overwritesOffsetsAtTheLimitAndAcceptsNewGroupsAfterADeletion() {
+    String refusedId = fillWithGroups();
+    assertThat(commit("filler-0")).isCompletedWithValue(List.of(ErrorCode.NONE));
+    assertThat(harness.run(shard -> shard.deleteGroup("filler-10")))
+        .isCompletedWithValue(ErrorCode.NONE);
+    harness.advance(1000);
+    assertThat(commit(refusedId)).isCompletedWithValue(List.of(ErrorCode.NONE));
+  }
+
+  /** Creates groups, with a measurement before the last ones, and returns the first refused id. */
+  private String fillWithGroups() {
+    for (int index = 0; index < LIMIT_BYTES / 1000; index++) {
+      harness.advance(20);
+      if (commit("filler-" + index).isCompletedExceptionally()) {
+        harness.advance(1000);
+        if (commit("filler-" + index).isCompletedExceptionally()) {
+          return "filler-" + index;
+        }
+      }
+    }
+    throw new AssertionError("No commit was refused");
+  }
+
+  private static void assertRefused(CompletableFuture<?> response) {
+    assertThat(CoordinatorHarness.getError(response))
+        .isEqualTo(ErrorCode.COORDINATOR_NOT_AVAILABLE);
+    assertThat(response.exceptionNow()).hasMessageContaining("towline.group.memory.bytes=100000");
+  }
+
+  private CompletableFuture<List<ErrorCode>> commit(String groupId) {
+    var topic =
+        new OffsetCommitRequest.Topic(
+            CoordinatorHarness.TOPIC,
+            CoordinatorHarness.TOPIC_ID,
+            List.of(new OffsetCommitRequest.Partition(0, 7, -1, null)));
+    return harness.run(shard ->
+        shard.commitOffsets(
+            new OffsetCommitRequest(groupId, -1, "", null, -1, List.of(topic)), (short) 9));
+  }
+
+  private CompletableFuture<JoinGroupResponse> join(
+      String groupId, String memberId, int sizeBytes) {
+    var protocols = List.of(new JoinGroupRequest.Protocol("range", new byte[sizeBytes]));
+    var request =
+        new JoinGroupRequest(groupId, 30_000, 30_000, memberId, null, "custom", protocols, null);
+    return harness.runDeferred(shard -> shard.join(request, CoordinatorHarness.createClient(3)));
+  }
+
+  private CompletableFuture<SyncGroupResponse> sync(
+      String memberId, int generation, int sizeBytes) {
+    var assignments = List.of(new SyncGroupRequest.Assignment(memberId, new byte[sizeBytes]));
+    return harness.runDeferred(shard ->
+        shard.sync(
+            new SyncGroupRequest(GROUP, generation, memberId, null, null, null, assignments)));
+  }
+
+  private CompletableFuture<ConsumerGroupHeartbeatResponse> heartbeat(int epoch, int topicCount) {
+    List<String> topics =
+        IntStream.range(0, topicCount).mapToObj(index -> "t".repeat(100) + index).toList();
+    var request =
+        new ConsumerGroupHeartbeatRequest(
+            GROUP, "member", epoch, null, null, 30_000, topics, null, null, List.of());
+    return harness.run(shard -> shard.heartbeat(request, CoordinatorHarness.createClient(1)));
+  }
+}
