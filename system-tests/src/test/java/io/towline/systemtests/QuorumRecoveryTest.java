@@ -150,7 +150,7 @@ class QuorumRecoveryTest {
   /** Stops every node once {@code survivor} has all that the broker has applied. */
   private static void stopQuorumAfterCatchUp(Cluster cluster, Node survivor) {
     cluster.getNode(101).terminate();
-    try (Admin admin = Admin.create(Map.of("bootstrap.controllers", survivor.getAddress()))) {
+    try (Admin admin = cluster.createControllerAdmin(survivor.getAddress())) {
       Callable<QuorumInfo> describe = () -> admin.describeMetadataQuorum().quorumInfo().get();
       long commitOffset = Waits.retryUntilSuccess("a quorum leader", describe).highWatermark();
       cluster.waitUntil(

@@ -42,11 +42,14 @@ public final class Cluster implements AutoCloseable {
     this.controllers = controllers;
     this.brokers = brokers;
     this.security = security;
-    Map<String, String> properties = buildClientProperties(Security.NODE_USER);
-    // A client of the controllers that has seen no leader asks again only when its metadata
-    // expires.
-    properties.put("metadata.max.age.ms", "1000");
-    admin = Admin.create(Map.copyOf(properties));
+    admin = createAdmin(buildClientProperties(Security.NODE_USER));
+  }
+
+  /** Returns a new super user's client that connects to the controllers at {@code addresses}. */
+  public Admin createControllerAdmin(String addresses) {
+    Map<String, String> properties = buildSecurityProperties(Security.NODE_USER);
+    properties.put("bootstrap.controllers", addresses);
+    return createAdmin(properties);
   }
 
   public Path getDirectory() {
@@ -175,14 +178,20 @@ public final class Cluster implements AutoCloseable {
 
   /** Waits until the quorum has committed a record. It needs no broker. */
   void waitForFirstCommit() {
-    var properties = new HashMap<String, Object>(buildSecurityProperties(Security.NODE_USER));
-    properties.put("bootstrap.controllers", getBootstrapControllers());
     var options = new DescribeMetadataQuorumOptions().timeoutMs(QUERY_TIMEOUT_MS);
-    try (Admin client = Admin.create(properties)) {
+    try (Admin client = createControllerAdmin(getBootstrapControllers())) {
       waitUntil(
           "the first commit",
           () -> client.describeMetadataQuorum(options).quorumInfo().get().highWatermark() > 0);
     }
+  }
+
+  private static Admin createAdmin(Map<String, String> properties) {
+    var settings = new HashMap<String, Object>(properties);
+    // A client of the controllers that has seen no leader asks again only when its metadata
+    // expires.
+    settings.put("metadata.max.age.ms", "1000");
+    return Admin.create(settings);
   }
 
   private Set<Integer> listLiveBrokerIds() throws ExecutionException, InterruptedException {

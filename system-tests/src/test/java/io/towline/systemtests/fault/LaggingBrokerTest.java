@@ -22,7 +22,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.QuorumInfo;
 import org.apache.kafka.common.quota.ClientQuotaEntity;
 import org.apache.kafka.common.quota.ClientQuotaFilter;
@@ -157,8 +156,7 @@ class LaggingBrokerTest {
 
   /** Asks the controllers, since the cluster's own client needs the broker. */
   private static QuorumInfo describeLeader(Cluster cluster) throws Exception {
-    try (var admin =
-        Admin.create(Map.of("bootstrap.controllers", cluster.getBootstrapControllers()))) {
+    try (var admin = cluster.createControllerAdmin(cluster.getBootstrapControllers())) {
       return admin.describeMetadataQuorum().quorumInfo().get();
     }
   }
