@@ -21,8 +21,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Supplier;
@@ -41,16 +39,13 @@ final class ReplicaExpander implements AutoCloseable {
   private static final int CHECK_INTERVAL_SECONDS = 1;
   private static final int RETRY_DELAY_SECONDS = 60;
   private static final int TIMEOUT_MS = 30_000;
-  private static final int MAX_TOPIC_COUNT = 10_000;
   private static final int MAX_PARTITIONS_PER_REQUEST = 1_000;
 
   private final int brokerId;
   private final boolean expandsOffsetsTopic;
   private final Supplier<MetadataImage> images;
   private final Forwarder forwarder;
-
-  /** The topics that this process has created for clients with too few replicas. */
-  private final Set<Uuid> topicIds = ConcurrentHashMap.newKeySet();
+  private final UnderReplicatedTopics createdTopics = new UnderReplicatedTopics();
 
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
@@ -66,8 +61,8 @@ final class ReplicaExpander implements AutoCloseable {
 
   /** Watches a new topic whose {@code replicationFactor} was limited by the broker count. */
   void addTopic(Uuid topicId, int replicationFactor) {
-    if (replicationFactor < Cluster.SAFE_REPLICATION_FACTOR && topicIds.size() < MAX_TOPIC_COUNT) {
-      topicIds.add(topicId);
+    if (replicationFactor < Cluster.SAFE_REPLICATION_FACTOR) {
+      createdTopics.addTopic(topicId);
     }
   }
 
@@ -130,27 +125,12 @@ final class ReplicaExpander implements AutoCloseable {
         && offsets.requirePartition(0).leader() == brokerId) {
       topics.add(offsets);
     }
-    for (Uuid topicId : List.copyOf(topicIds)) {
-      Topic topic = image.getTopic(topicId);
-      if (topic == null) {
-        // The creation may not have reached this broker's image yet.
-        continue;
-      }
-      if (topic.partitions().streamValues().anyMatch(ReplicaExpander::lacksReplicas)) {
-        topics.add(topic);
-      } else {
-        topicIds.remove(topicId);
-      }
-    }
+    topics.addAll(createdTopics.pollTopics(image));
     return topics;
   }
 
-  private static boolean lacksReplicas(Partition partition) {
-    return partition.replicas().length < Cluster.SAFE_REPLICATION_FACTOR;
-  }
-
   private static boolean canExpand(Partition partition, List<Broker> brokers) {
-    return lacksReplicas(partition)
+    return UnderReplicatedTopics.lacksReplicas(partition)
         && partition.hasLeader()
         && !partition.isReassigning()
         && brokers.stream().anyMatch(broker -> !partition.hasReplica(broker.id()));

@@ -1,0 +1,50 @@
+package io.towline.broker.admin;
+
+import io.towline.metadata.Cluster;
+import io.towline.metadata.MetadataImage;
+import io.towline.metadata.Partition;
+import io.towline.metadata.Topic;
+import io.towline.protocol.Uuid;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** The topics that this process has created for clients with too few replicas. Thread-safe. */
+final class UnderReplicatedTopics {
+  /** A topic that is absent from this many images in a row was deleted, not merely delayed. */
+  static final int MAX_ABSENCE_COUNT = 600;
+
+  static final int MAX_TOPIC_COUNT = 10_000;
+
+  private final Map<Uuid, Integer> absenceCounts = new ConcurrentHashMap<>();
+
+  static boolean lacksReplicas(Partition partition) {
+    return partition.replicas().length < Cluster.SAFE_REPLICATION_FACTOR;
+  }
+
+  /** Tracks {@code topicId}, unless {@link #MAX_TOPIC_COUNT} topics are tracked already. */
+  void addTopic(Uuid topicId) {
+    if (absenceCounts.size() < MAX_TOPIC_COUNT) {
+      absenceCounts.put(topicId, 0);
+    }
+  }
+
+  /** Returns the topics that lack replicas in {@code image}, and drops expanded and deleted ones. */
+  List<Topic> pollTopics(MetadataImage image) {
+    var topics = new ArrayList<Topic>();
+    for (Uuid topicId : List.copyOf(absenceCounts.keySet())) {
+      Topic topic = image.getTopic(topicId);
+      if (topic == null) {
+        // The creation may not have reached this broker's image yet.
+        absenceCounts.computeIfPresent(topicId, (_, count) -> count + 1 < MAX_ABSENCE_COUNT ? count + 1 : null);
+      } else if (topic.partitions().streamValues().anyMatch(UnderReplicatedTopics::lacksReplicas)) {
+        absenceCounts.put(topicId, 0);
+        topics.add(topic);
+      } else {
+        absenceCounts.remove(topicId);
+      }
+    }
+    return topics;
+  }
+}
