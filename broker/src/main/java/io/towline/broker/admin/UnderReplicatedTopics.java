@@ -30,14 +30,17 @@ final class UnderReplicatedTopics {
     }
   }
 
-  /** Returns the topics that lack replicas in {@code image}, and drops expanded and deleted ones. */
+  /**
+   * Returns the topics that lack replicas in {@code image}, and drops expanded and deleted ones.
+   */
   List<Topic> pollTopics(MetadataImage image) {
     var topics = new ArrayList<Topic>();
     for (Uuid topicId : List.copyOf(absenceCounts.keySet())) {
       Topic topic = image.getTopic(topicId);
       if (topic == null) {
         // The creation may not have reached this broker's image yet.
-        absenceCounts.computeIfPresent(topicId, (_, count) -> count + 1 < MAX_ABSENCE_COUNT ? count + 1 : null);
+        absenceCounts.computeIfPresent(
+            topicId, (_, count) -> count + 1 < MAX_ABSENCE_COUNT ? count + 1 : null);
       } else if (topic.partitions().streamValues().anyMatch(UnderReplicatedTopics::lacksReplicas)) {
         absenceCounts.put(topicId, 0);
         topics.add(topic);

@@ -5,11 +5,13 @@ import io.towline.config.Config;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.QuotaEntity;
 import io.towline.network.ApiRegistry;
+import io.towline.network.Caller;
 import io.towline.network.Exchange;
 import io.towline.network.Server;
 import io.towline.protocol.ApiKey;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
+import io.towline.protocol.acl.AclOperation;
 import io.towline.protocol.message.data.OffsetForLeaderEpochRequest;
 import io.towline.protocol.message.fetch.FetchRequest;
 import java.net.InetAddress;
@@ -70,7 +72,7 @@ public final class ClientQuotas implements ApiRegistry {
         requestType,
         exchange -> {
           var quotas = images.get().quotas();
-          if (quotas.isEmpty() || isReplication(exchange.request())) {
+          if (quotas.isEmpty() || isReplication(exchange.request(), exchange.caller())) {
             handler.accept(exchange);
           } else {
             handleWithLimits(exchange, handler, getLimits(exchange, quotas));
@@ -104,12 +106,16 @@ public final class ClientQuotas implements ApiRegistry {
     ledger.charge(limits.time(), (double) (endNanos - startNanos) / NANOS_PER_TIME_UNIT, endNanos);
   }
 
-  private static boolean isReplication(Request<?> request) {
-    return switch (request) {
-      case FetchRequest fetch -> fetch.replicaId() >= 0 || fetch.replicaState().replicaId() >= 0;
-      case OffsetForLeaderEpochRequest query -> query.replicaId() >= 0;
-      default -> false;
-    };
+  /** Whether {@code request} is a follower's. Any client can send a replica id. */
+  static boolean isReplication(Request<?> request, Caller caller) {
+    boolean hasReplicaId =
+        switch (request) {
+          case FetchRequest fetch ->
+              fetch.replicaId() >= 0 || fetch.replicaState().replicaId() >= 0;
+          case OffsetForLeaderEpochRequest query -> query.replicaId() >= 0;
+          default -> false;
+        };
+    return hasReplicaId && caller.isAllowedOnCluster(AclOperation.CLUSTER_ACTION);
   }
 
   @SuppressWarnings("ReferenceEquality") // Images share the quotas that did not change.

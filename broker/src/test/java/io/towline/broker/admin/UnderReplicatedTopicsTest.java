@@ -1,12 +1,13 @@
 package io.towline.broker.admin;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.MetadataImageBuilder;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.metadata.PartitionRecordBuilder;
 import io.towline.protocol.metadata.TopicRecord;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class UnderReplicatedTopicsTest {
   private static final Uuid TOPIC_ID = new Uuid(9, 9);
@@ -48,7 +49,14 @@ class UnderReplicatedTopicsTest {
   private static MetadataImage createImage(int... replicas) {
     MetadataImageBuilder builder = MetadataImage.EMPTY.toBuilder();
     builder.replay(new TopicRecord("events", TOPIC_ID));
-    builder.replay(new PartitionRecordBuilder().setTopicId(TOPIC_ID).setPartitionId(0).setReplicas(replicas).setIsr(replicas).setLeader(1).build());
+    builder.replay(
+        new PartitionRecordBuilder()
+            .setTopicId(TOPIC_ID)
+            .setPartitionId(0)
+            .setReplicas(replicas)
+            .setIsr(replicas)
+            .setLeader(1)
+            .build());
     return builder.build();
   }
 }
