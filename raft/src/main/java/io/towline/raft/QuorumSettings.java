@@ -170,7 +170,7 @@ public final class QuorumSettings {
       Setting.defineString(
               "towline.witness.dir",
               null,
-              "The directory in which a controller records its promises, to detect a rolled-back metadata directory. Put it on another volume. Default: towline in XDG_STATE_HOME or ~/.local/state.")
+              "The directory in which a node records how far its directories have advanced, to detect that one was rolled back. Put it on another volume. Default: towline in XDG_STATE_HOME or ~/.local/state.")
           .map(Path::of);
 
   private static final Pattern ADDRESS = Pattern.compile("(?:\\w+://)?\\[?([\\w.:%-]+)]?:(\\d+)");

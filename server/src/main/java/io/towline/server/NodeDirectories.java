@@ -3,6 +3,7 @@ package io.towline.server;
 import io.towline.config.Config;
 import io.towline.config.ConfigException;
 import io.towline.config.NodeSettings;
+import io.towline.raft.QuorumSettings;
 import io.towline.storage.MetaProperties;
 import io.towline.storage.disk.LocalDisk;
 import java.io.Closeable;
@@ -36,6 +37,7 @@ public final class NodeDirectories implements Closeable {
     requireNoStockPartitions(config);
     // Reading first gives an unformatted directory its own message, and leaves no lock file in it.
     MetaProperties.readAll(LocalDisk.INSTANCE, directories, nodeId);
+    requireWritableWitnessDirectory(config);
     for (Path directory : directories) {
       locks.add(LocalDisk.INSTANCE.lockDirectory(directory));
     }
@@ -60,6 +62,22 @@ public final class NodeDirectories implements Closeable {
                 + " then set process.roles=controller and remove the broker listeners. See docs/swap.md.");
       }
     }
+  }
+
+  /** Returns the witness directory if this user can write or create it. Changes nothing. */
+  public static Path requireWritableWitnessDirectory(Config config) {
+    Path directory = QuorumSettings.getWitnessDirectory(config).toAbsolutePath();
+    Path existingPath = directory;
+    while (!Files.exists(existingPath)) {
+      existingPath = Objects.requireNonNull(existingPath.getParent());
+    }
+    if (!Files.isDirectory(existingPath) || !Files.isWritable(existingPath)) {
+      throw config.createError(
+          QuorumSettings.WITNESS_DIR,
+          "user %s cannot write %s. Create it for that user, or choose another directory."
+              .formatted(System.getProperty("user.name"), directory));
+    }
+    return directory;
   }
 
   MetaProperties getMetadataIdentity() {

@@ -114,6 +114,16 @@ class OperatorCommandsTest {
     ChildProcess.Result result = run("preflight", otherNodeFile.toString());
     assertThat(result.exitStatus()).isEqualTo(1);
     assertThat(result.output()).contains("FAIL", "is formatted for node.id=1");
+
+    // No user, not even root, can create a directory under a regular file.
+    Path badWitnessFile =
+        Files.writeString(
+            directory.resolve("bad-witness.properties"),
+            Files.readString(configFile) + "\ntowline.witness.dir=" + configFile + "/witness\n");
+    ChildProcess.Result preflightResult = run("preflight", badWitnessFile.toString());
+    assertThat(preflightResult.exitStatus()).isEqualTo(1);
+    assertThat(preflightResult.output()).containsPattern("FAIL +witness .* cannot write");
+    assertThat(run("server", badWitnessFile.toString()).exitStatus()).isEqualTo(2);
   }
 
   private void checkTransfer() {

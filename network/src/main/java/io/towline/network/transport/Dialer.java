@@ -76,7 +76,9 @@ record Dialer(Executor blockingExecutor) {
   }
 
   private static ConnectionException classifyFailure(Throwable cause) {
-    String message = String.valueOf(cause.getMessage());
+    // Netty's prefix, such as "finishConnect(..) failed with error(-111): ", repeats the reason.
+    String message =
+        String.valueOf(cause.getMessage()).replaceFirst("^\\w+\\(\\.\\.\\) failed[^:]*: ", "");
     if (cause instanceof ConnectTimeoutException) {
       return new ConnectionException(Reason.TIMED_OUT, message);
     }

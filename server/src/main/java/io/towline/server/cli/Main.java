@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.charset.Charset;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -74,6 +75,10 @@ public final class Main implements CommandLine.IVersionProvider {
    * class is kept.
    */
   public static String describeFailure(IOException failure) {
+    if (failure instanceof AccessDeniedException denial) {
+      return "%s: permission denied for user %s"
+          .formatted(denial.getFile(), System.getProperty("user.name"));
+    }
     return failure instanceof FileSystemException || failure.getMessage() == null
         ? failure.toString()
         : failure.getMessage();

@@ -104,7 +104,14 @@ public final class QuorumClient implements AutoCloseable {
         LEADER_TIMEOUT,
         () -> {
           Leader leader = findLeader();
-          DescribeQuorumResponse response = client.send(leader.address(), request);
+          DescribeQuorumResponse response;
+          try {
+            response = client.send(leader.address(), request);
+          } catch (RequestException e) {
+            throw new RequestException(
+                "Found no working quorum leader. Node %d, which led epoch %d, does not answer at %s"
+                    .formatted(leader.id(), leader.epoch(), e.getMessage()));
+          }
           RequestException.requireSuccess("DescribeQuorum", response.errorCode());
           var partition = response.topics().getFirst().partitions().getFirst();
           RequestException.requireSuccess("DescribeQuorum", partition.errorCode());

@@ -26,7 +26,8 @@ import picocli.CommandLine.Option;
     footer = {
       "",
       "Example:",
-      "  towline format --config controller.properties --cluster-id $(towline random-uuid)"
+      "  CLUSTER_ID=$(towline random-uuid)    # once for the whole cluster",
+      "  towline format --config controller.properties --cluster-id $CLUSTER_ID"
     })
 public final class FormatCommand implements Callable<Integer> {
   /** The flags that select a dynamic quorum. */

@@ -57,6 +57,7 @@ public final class PreflightCommand implements Callable<Integer> {
           findings.runCheck("disk latency", () -> DirectoryChecks.measureSync(directory, findings));
         }
       }
+      findings.runCheck("witness", () -> checkWitness(config));
       if (findings.runCheck("security", () -> checkSecurity(config))) {
         findings.runCheck("peers", () -> checkPeers(config));
       }
@@ -89,6 +90,11 @@ public final class PreflightCommand implements Callable<Integer> {
           clusterId = identity.clusterId();
           findings.reportSuccess("%s belongs to cluster %s".formatted(directory, clusterId));
         });
+  }
+
+  private void checkWitness(Config config) {
+    findings.reportSuccess(
+        NodeDirectories.requireWritableWitnessDirectory(config) + " is writable");
   }
 
   private void checkReplay(Config config) throws IOException {

@@ -56,7 +56,7 @@ public final class RecoverCommand implements Callable<Integer> {
       names = "--compare",
       paramLabel = "DIR",
       description =
-          "The metadata directory of another controller or broker, or a copy of it. Repeatable.")
+          "The metadata directory of another stopped controller or broker, or a copy of it. Repeatable.")
   private List<Path> otherDirectories = new ArrayList<>();
 
   @Option(

@@ -56,6 +56,8 @@ final class RecoveryPlan {
     }
     out.println(
         "Records that only other nodes hold are lost. Add each surviving controller and broker with --compare.");
+    out.println(
+        "Stop a broker with SIGTERM before you compare it; until then its newest records are only in memory.");
   }
 
   private void printLosses(Copy kept, PrintStream out) {
