@@ -223,6 +223,18 @@ class BrokerLifecycleTest {
   }
 
   @Test
+  void controlledShutdownSurvivesARepeatedRegistration() {
+    controller.createTopic("a", 1, 2, 3);
+    requestShutdown(1);
+    var incarnationId = controller.getBroker(1).incarnationId();
+    assertThat(register(controller.beginRegistration(1).setIncarnationId(incarnationId)))
+        .isEqualTo(ErrorCode.NONE);
+    assertThat(requestShutdown(1).shouldShutDown()).isFalse();
+    controller.runFor(100, 2, 3);
+    assertThat(requestShutdown(1).shouldShutDown()).isTrue();
+  }
+
+  @Test
   void brokerThatLeadsNothingShutsDownAtOnce() {
     controller.createTopic("a", 2, 1);
     assertThat(requestShutdown(1).shouldShutDown()).isTrue();

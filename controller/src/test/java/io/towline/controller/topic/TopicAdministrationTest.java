@@ -218,6 +218,13 @@ class TopicAdministrationTest {
   }
 
   @Test
+  void refusesTheSecondOfTwoCollidingNamesInOneRequest() {
+    assertThat(create(buildTopic("a.b"), buildTopic("a_b")))
+        .containsExactly(ErrorCode.NONE, ErrorCode.INVALID_TOPIC_EXCEPTION);
+    assertThat(controller.getImage().getTopic("a_b")).isNull();
+  }
+
+  @Test
   void deletesByNameOrIdButNotByBoth() {
     create(buildTopic("a"), buildTopic("b"));
     var byName = new DeleteTopicsRequest.Topic("a", Uuid.ZERO);
