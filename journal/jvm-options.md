@@ -56,5 +56,6 @@ installation. A stale cache would silently run old classes, so its name is a che
 With the machine at 1.2 to 2.5 times its cores in load, collections took 17 ms at the median and 143 ms at worst at
 `hollowmere` size, and 198 ms at worst with 1.2 million partitions. Such a pause, on top of the 100 ms between
 idle responses, exceeds a 200 ms suspicion timeout. At 500 ms ([fast-failover.md](fast-failover.md)) followers suspected a live
-leader in one run only, the one with no limit on observer bytes in flight. A shorter timeout would also gain little, because an
+leader in two runs: the one with no limit on observer bytes in flight, and one with 1.2 million partitions whose observers had
+fallen out of the in-memory tail. The second cost an election; it had no collector log, so its cause is unknown. A shorter timeout would also gain little, because an
 observer cannot suspect a leader before its own 500 ms long poll ends.

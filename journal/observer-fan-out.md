@@ -129,5 +129,8 @@ left the shared window, and each reply was assembled on the heap. With a pooled 
 
 - With 1.2 million partitions a snapshot (148 MB) exceeds the retention size, so each new one deleted all earlier log at once.
   Observers that were seconds behind then needed a snapshot. Retention now keeps what observers are reading.
+- At that size, 3 million unpaced ISR changes left 1,000 observers more than the 32 MiB tail behind, and the one catch-up thread
+  had not served them from the disk after 200 s. With a 256 MiB tail the phase took 32 s, so the tail now grows with the snapshot.
+  Observers that fall behind even that all at once still share one thread.
 - The check for observers that never read closed a voter's connection, which had carried one anonymous survey Fetch before.
   It now closes only connections with an unwritten reply.

@@ -24,6 +24,8 @@ import org.slf4j.LoggerFactory;
  * the disk in order.
  */
 public final class ReplicaLog {
+  private static final long SNAPSHOT_BYTES_PER_TAIL = 16 << 20;
+
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaLog.class);
 
   private final RaftConfig config;
@@ -202,13 +204,20 @@ public final class ReplicaLog {
     }
   }
 
+  /** A larger cluster falls further behind in a burst, and the disk serves its observers slowly. */
+  private long getTailMaxBytes() {
+    SnapshotFile latest = view.findLatestSnapshot();
+    long factor = latest == null ? 1 : Math.max(1, latest.sizeBytes() / SNAPSHOT_BYTES_PER_TAIL);
+    return config.tailMaxBytes() * factor;
+  }
+
   private void addBatch(RecordBatch batch) {
     if (batch.isControl()) {
       voterHistory = VoterRecords.apply(voterHistory, batch, batch.lastOffset());
     }
     LogTail tail =
         view.tail()
-            .evict(config.tailMaxBytes(), durableOffset)
+            .evict(getTailMaxBytes(), durableOffset)
             .append(batch.baseOffset(), batch.endOffset(), batch.toBuffer());
     view =
         new LogView(
