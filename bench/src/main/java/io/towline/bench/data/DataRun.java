@@ -139,7 +139,7 @@ final class DataRun {
   }
 
   private void measureIdle(BrokerProcesses processes) throws IOException, InterruptedException {
-    Thread.sleep(Duration.ofSeconds(workload.getInt("step.warmup.seconds")));
+    Thread.sleep(Duration.ofSeconds(workload.getInt("idle.settle.seconds")));
     double cpuSeconds = processes.getCpuSeconds();
     int seconds = workload.getInt("idle.seconds");
     Thread.sleep(Duration.ofSeconds(seconds));
