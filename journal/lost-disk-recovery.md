@@ -54,3 +54,11 @@ uses nor feeds that survey unless every majority includes a healthy voter.
 Rewriting the voter set on every node offline would give several logs the same position with different content.
 `towline quorum recover` changes one node instead, by appending a record in a far higher epoch. That log then wins every
 election, and the ordinary divergence check repairs the others. The same step serves a lost majority and changed host names.
+
+## An epoch that only a wiped voter knew
+
+One of 100,000 cluster seeds made no progress. A candidate told two brokers of epoch 2, no other voter heard of it, and its
+disk was wiped. It recovered in epoch 1, which the survey showed to be safe, and the leader of epoch 1 stayed for good. The
+two brokers ignore a leader of an older epoch, as stock's do. A recovering voter now starts in its witness's epoch, which
+costs one election in that rare case. Letting an observer return to an older epoch would also cover a lost witness, but
+not stock brokers, and would end the rule that a node's epoch never decreases; we did not build it.

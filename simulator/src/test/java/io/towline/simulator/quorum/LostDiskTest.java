@@ -4,6 +4,7 @@ import static io.towline.simulator.quorum.Implementation.STOCK_4_4;
 import static io.towline.simulator.quorum.Implementation.TOWLINE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.protocol.Uuid;
 import io.towline.protocol.message.quorum.EndQuorumEpochResponse;
 import io.towline.protocol.message.quorum.FetchSnapshotResponse;
 import io.towline.protocol.message.quorum.VoteRequest;
@@ -135,6 +136,42 @@ class LostDiskTest {
     quorum.converge();
 
     assertThat(trace).noneMatch(line -> line.endsWith("Vote epoch=2 preVote=false"));
+  }
+
+  /**
+   * An observer that heard of the forgotten epoch would otherwise never follow the leader again.
+   */
+  @Test
+  void quorumPassesAnEpochThatOnlyAWipedVoterKnew() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(3));
+    QuorumNode voter = quorum.cluster.getNode(2);
+    quorum.commit();
+    int epoch = quorum.getEpoch();
+    quorum.network.setLossProbability(message ->
+        message.sourceId() == 2 && (message.destinationId() == 1 || message.destinationId() == 3)
+            ? 1
+            : 0);
+    quorum.call(
+        voter,
+        new VoteRequest(
+            null,
+            -1,
+            List.of(
+                new VoteRequest.Topic(
+                    "__cluster_metadata",
+                    List.of(
+                        new VoteRequest.Partition(
+                            0, epoch + 1, 3, Uuid.ZERO, Uuid.ZERO, 0, 0, false))))),
+        VoteResponse.class);
+    assertThat(voter.getView().election().epoch()).isEqualTo(epoch + 1);
+
+    voter.reformat(false);
+    assertThat(quorum.getEpoch()).isEqualTo(epoch);
+    quorum.network.setLossProbability(_ -> 0);
+    voter.start();
+    quorum.converge();
+
+    assertThat(quorum.getEpoch()).isGreaterThan(epoch);
   }
 
   /** Two recovering voters must not count each other's old state. */

@@ -7,6 +7,7 @@ import io.towline.raft.core.model.RecoveryPhase;
 import io.towline.raft.core.model.Witness;
 import io.towline.raft.core.state.Replica;
 import io.towline.raft.core.state.ReplicaContext;
+import io.towline.raft.core.wire.LeaderHint;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +35,11 @@ public final class Recovery {
     String reason = WitnessCheck.findRecoveryReason(stored);
     if (reason != null) {
       replica.beginRecovery(reason, WitnessCheck.findLoss(stored) != null);
+      Witness witness = stored.witness();
+      if (witness != null) {
+        // Observers may have learned this epoch from this node alone, and follow no older leader.
+        replica.observeLeader(LeaderHint.createLeaderless(witness.epoch()));
+      }
     } else {
       context.disk().submit(new DiskTask.SetWitnessStatus(Witness.Status.CURRENT));
       replica.setRecoveryPhase(RecoveryPhase.VERIFYING, null);
