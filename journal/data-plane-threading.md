@@ -56,3 +56,25 @@ The first run against stock failed its order check. A new stock leader refused a
 batch, accepted the second as the first of an unknown producer, and then refused the retry. The
 benchmark now waits until every leader answers. Towline remembers refused first batches
 (`RefusedFirstBatches`), so the second is refused too.
+
+## Beside stock on a loaded machine
+
+One run each, unpinned, one controller, three brokers on one disk, load average 20 to 45.
+
+| Figure | Stock 4.4.0 | Towline |
+|---|---|---|
+| 7,000 replicas: idle CPU per broker, 75 s after the load | 22.6% | 2.0% |
+| The same: RSS per broker, MiB | 1,429 | 318 |
+| The same at 5,000 records/s: restart after `kill -9` until in sync, s | 89 | 6.4 |
+| The same: longest produce latency around the kill, s | at least 12 | 0.8 |
+| Large batches: produce, MiB/s | 799 | 355 |
+| Large batches: read back, MiB/s | 996 | 778 |
+
+- Stock did not hold 5,000 records/s on 7,000 replicas even before the kill, so its two figures under
+  that load include a backlog.
+- An idle window 2 s after the load showed 24% for Towline. It probably held the first checkpoint, so
+  the benchmark now waits.
+- Towline's 355 MiB/s is 1,065 MiB/s of synced writes to the one disk; stock writes to the page cache.
+  The disk's own rate was not measured in that run.
+- Reading back misses stock's rate. A cold read is checked against its CRC and copied through the
+  heap, where stock uses `sendfile`. That path was not profiled, and `sendfile` was not tried.
