@@ -8,6 +8,7 @@ import io.towline.config.Config;
 import io.towline.network.transport.ClientNetwork;
 import io.towline.protocol.message.data.InitProducerIdRequest;
 import io.towline.protocol.message.data.InitProducerIdResponse;
+import io.towline.testkit.Waits;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -79,18 +80,18 @@ final class Load implements AutoCloseable {
       // A stock leader that refuses a producer's first batch as it starts accepts the second ahead
       // of it.
       Routes routes = context.routes();
-      admin
-          .listOffsets(
-              IntStream.range(0, workload.getPartitionCount())
-                  .boxed()
-                  .collect(
-                      Collectors.toMap(
-                          partition ->
-                              new TopicPartition(
-                                  routes.getTopicName(partition), routes.getIndex(partition)),
-                          _ -> OffsetSpec.latest())))
-          .all()
-          .get();
+      Map<TopicPartition, OffsetSpec> partitions =
+          IntStream.range(0, workload.getPartitionCount())
+              .boxed()
+              .collect(
+                  Collectors.toMap(
+                      partition ->
+                          new TopicPartition(
+                              routes.getTopicName(partition), routes.getIndex(partition)),
+                      _ -> OffsetSpec.latest()));
+      // A broker that has not applied the last creation yet calls the topic unknown.
+      Waits.retryUntilSuccess(
+          "every leader serves", () -> admin.listOffsets(partitions).all().get());
     }
   }
 
