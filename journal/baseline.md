@@ -32,5 +32,5 @@ Three alternating runs on a 32-core AMD EPYC virtual machine, voters on 14 cores
   gave 1.9 ms, which points at the cost of waking an idle virtual CPU at each thread hand-off. Four of those
   hand-offs are the generator's. This was not profiled.
 - Each run gets a new generator JVM, so that the second system does not inherit compiled code.
-- Under stock on 1 Gbit/s tunnels, observers twice found zeros where a batch header should be. A review of the
-  generator's buffer handling found no cause, and it did not recur on loopback. The check now prints the extent of the zeros.
+- Under stock on 1 Gbit/s tunnels, observers found zeros where a batch header should be. The generator was not at fault:
+  stock truncated its log during a `sendfile` (many-machines.md).

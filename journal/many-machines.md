@@ -19,6 +19,9 @@ second group of six machines: the link is the limit, and a stock run takes five 
   fill for up to 30 ms while brokers lag gave 3.4x (5.4 s).
 - The first run found a bug that loopback had hidden. A voter's recovery probe left an observer session on its
   connection, and 30 s later the leader closed that connection as a stalled observer.
+- A later run looked like a regression: 56 s to load instead of 37 s. We suspected the new fan-out threads and their round
+  robin, but one thread was no better. The slow runs all had the same leader, whose machine could send only about
+  600 Mbit/s; with leadership moved, the new build filled the link. Pin the leader before comparing builds.
 
 ## Rehearsal at 30 brokers
 
