@@ -32,6 +32,10 @@ check on real processes, written from the requirements and the docs instead of t
 | Ten machines | 4ef6b5d | Towline, static | 213 | 587,805 | **212 records stored twice** |
 | The same run | 4ef6b5d | Mixed | 213 | 568,788 | Pass |
 | The same run | 4ef6b5d | Towline, dynamic | 213 | 589,856 | Pass |
+| One machine | 577750a | Towline; mixed | 96; 72 | 157,233; 180,962 | Pass |
+| Ten machines | 398fc5d | Towline, static | 213 | 695,710 | Pass |
+| The same run | 398fc5d | Mixed | 213 | 650,340 | Pass |
+| The same run | 398fc5d | Towline, dynamic | 213 | 691,529 | **3 records stored twice** |
 
 The ten virtual machines were five voters, four brokers and the recorder. The three clusters ran side by side, so each
 fault hit all of them: 207 random ones, including power loss on one or two voters, on all voters and on all brokers, and
@@ -49,6 +53,12 @@ Their retries got OUT_OF_ORDER_SEQUENCE_NUMBER for 80 s, until the delivery time
 sent four of them again. It took a real client, a backlog and two leader changes in a row; 360 faults on one machine did
 not show it. Since 752a34a the broker answers such a retry with DUPLICATE_SEQUENCE_NUMBER, which clients take as success.
 `LateRetryTest` fails before that commit and passes after it.
+
+**The same on a compacted topic, still open.** In the second run on ten machines, 26 records were confirmed without an
+offset, but three on a compacted partition were stored twice. Compaction removes whole batches, so a new replica sees gaps
+in a producer's sequences, and `ProducerEntry` counts only the sequences after the last gap as written. The retry of a
+removed batch is refused, and the client resends under a new epoch. This cause is inferred from the history and
+reproduced separately; the run's own batches were compacted away before they could be read.
 
 **A dead broker stayed a leader for 26 s.** It died while no controller led, so none saw its connection close, and each
 of the following elections gave it a new 9 s lease. Its restarted process could not register meanwhile. A new leader now
