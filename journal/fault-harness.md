@@ -54,11 +54,14 @@ sent four of them again. It took a real client, a backlog and two leader changes
 not show it. Since 752a34a the broker answers such a retry with DUPLICATE_SEQUENCE_NUMBER, which clients take as success.
 `LateRetryTest` fails before that commit and passes after it.
 
-**The same on a compacted topic, still open.** In the second run on ten machines, 26 records were confirmed without an
+**The same on a compacted topic.** In the second run on ten machines, 26 records were confirmed without an
 offset, but three on a compacted partition were stored twice. Compaction removes whole batches, so a new replica sees gaps
 in a producer's sequences, and `ProducerEntry` counts only the sequences after the last gap as written. The retry of a
 removed batch is refused, and the client resends under a new epoch. This cause is inferred from the history and
-reproduced separately; the run's own batches were compacted away before they could be read.
+reproduced separately; the run's own batches were compacted away before they could be read. Counting gaps as written was
+rejected: a producer's first batches can also be missing because they never arrived, and confirming those would lose
+records. Compaction now keeps the headers of the last 15 minutes, so no gap arises. The reproducer in `LateRetryTest` fails
+before that change and passes after it. The run on ten machines has not been repeated since.
 
 **A dead broker stayed a leader for 26 s.** It died while no controller led, so none saw its connection close, and each
 of the following elections gave it a new 9 s lease. Its restarted process could not register meanwhile. A new leader now

@@ -18,6 +18,9 @@ final class RecordFilter {
   /** How long replicas remember an idempotent producer: stock's producer.id.expiration.ms. */
   private static final long PRODUCER_EXPIRATION_MS = TimeUnit.DAYS.toMillis(1);
 
+  /** Well above the default delivery timeouts: 2 minutes in Java, 5 in librdkafka. */
+  private static final long RETRY_WINDOW_MS = TimeUnit.MINUTES.toMillis(15);
+
   private final Object2LongOpenHashMap<ByteBuffer> latestOffsets = new Object2LongOpenHashMap<>();
   private final Long2LongOpenHashMap lastBatchOffsets = new Long2LongOpenHashMap();
   private final long expiredTombstoneOffset;
@@ -90,7 +93,7 @@ final class RecordFilter {
         maxTimestamp = Math.max(maxTimestamp, record.timestamp());
       }
     }
-    if (keptCount == 0 && !keepsHeader && !isLastOfProducer(batch)) {
+    if (keptCount == 0 && !keepsHeader && !isNeededForIdempotence(batch)) {
       return null;
     }
     if (keptCount == batch.recordCount()) {
@@ -120,10 +123,13 @@ final class RecordFilter {
     return isKept;
   }
 
-  /** Returns whether a new replica may need this header to learn the producer's sequence. */
-  private boolean isLastOfProducer(RecordBatch batch) {
+  /**
+   * Returns whether a new replica may need this header to learn the producer's sequence, or to
+   * recognize a retry.
+   */
+  private boolean isNeededForIdempotence(RecordBatch batch) {
+    boolean isLast = lastBatchOffsets.getOrDefault(batch.producerId(), -1L) <= batch.baseOffset();
     return batch.producerId() != RecordBatch.NO_PRODUCER_ID
-        && lastBatchOffsets.getOrDefault(batch.producerId(), -1L) <= batch.baseOffset()
-        && nowMs - batch.maxTimestamp() < PRODUCER_EXPIRATION_MS;
+        && nowMs - batch.maxTimestamp() < (isLast ? PRODUCER_EXPIRATION_MS : RETRY_WINDOW_MS);
   }
 }

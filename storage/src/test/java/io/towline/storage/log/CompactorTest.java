@@ -7,6 +7,7 @@ import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordBatchBuilder;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -85,12 +86,26 @@ class CompactorTest {
     TestLogs.append(log, new RecordBatchBuilder().setProducer(8, (short) 0, 1), 0, "a=2", "a=3");
     TestLogs.append(log, 0, "a=4");
     seal();
-    store.compact(0);
+    store.compact(Duration.ofHours(1).toMillis());
     assertThat(TestLogs.readBatches(log))
         .hasSize(2)
         .first()
         .extracting(RecordBatch::recordCount, RecordBatch::lastSequence)
         .containsExactly(0, 2);
+  }
+
+  @Test
+  void keepsEveryHeaderThatAProducerMayStillRetry() throws IOException {
+    createLog(1 << 20, 0, Long.MAX_VALUE);
+    for (int sequence = 0; sequence < 3; sequence++) {
+      TestLogs.append(log, new RecordBatchBuilder().setProducer(8, (short) 0, sequence), 0, "a=1");
+    }
+    seal();
+    store.compact(0);
+    assertThat(TestLogs.readBatches(log))
+        .extracting(RecordBatch::lastSequence)
+        .containsExactly(0, 1, 2);
+    assertThat(TestLogs.readRecords(log)).containsExactly("2:a=1");
   }
 
   @Test

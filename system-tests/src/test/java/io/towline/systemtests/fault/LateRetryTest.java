@@ -19,7 +19,10 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.TopicPartition;
@@ -62,12 +65,49 @@ class LateRetryTest {
     }
   }
 
+  @Test
+  void confirmsRetryOfCompactedBatchOnNewReplica(@TempDir Path directory) throws Exception {
+    try (Cluster cluster =
+        new ClusterBuilder(directory)
+            .addControllers(1, Distribution.TOWLINE)
+            .addBrokers(2, Distribution.TOWLINE)
+            .setProperty("log.cleaner.backoff.ms", "100")
+            .start()) {
+      Admin admin = cluster.getAdmin();
+      var configs =
+          Map.of(
+              "cleanup.policy",
+              "compact",
+              "segment.ms",
+              "200",
+              "min.cleanable.dirty.ratio",
+              "0.01");
+      var topic = new NewTopic(PARTITION.topic(), Map.of(0, List.of(101))).configs(configs);
+      admin.createTopics(List.of(topic)).all().get();
+      Node first = cluster.getNode(101);
+      for (int sequence = 0; sequence < BATCH_COUNT; sequence++) {
+        assertThat(produce(first, sequence)).isEqualTo(ErrorCode.NONE);
+      }
+      var nextSequence = new AtomicInteger(BATCH_COUNT);
+      cluster.waitUntil(
+          "a compaction",
+          () ->
+              produce(first, nextSequence.getAndIncrement()) == ErrorCode.NONE
+                  && first.readLog().contains("Compacted "));
+      var move = Optional.of(new NewPartitionReassignment(List.of(102)));
+      admin.alterPartitionReassignments(Map.of(PARTITION, move)).all().get();
+
+      assertThat(produce(cluster.getNode(102), 1))
+          .isIn(ErrorCode.NONE, ErrorCode.DUPLICATE_SEQUENCE_NUMBER);
+    }
+  }
+
   /** Sends one record until the broker leads the partition, and returns the answer. */
   private static ErrorCode produce(Node broker, int sequence) {
     ByteBuffer batch =
         new RecordBatchBuilder()
             .setProducer(7, (short) 0, sequence)
-            .append(System.currentTimeMillis(), null, ByteBuffer.allocate(1))
+            .append(System.currentTimeMillis(), ByteBuffer.allocate(1), ByteBuffer.allocate(1))
             .build(0, -1);
     var partition = new ProduceRequest.Partition(0, new Records.Memory(batch));
     var topic = new ProduceRequest.Topic(PARTITION.topic(), Uuid.ZERO, List.of(partition));
