@@ -90,7 +90,7 @@ final class SchemaParser {
             nullable,
             new Versions(
                 getInt(values, "nullableSince", 0),
-                getInt(values, "nullableUntil", Versions.NEVER)),
+                Versions.NEVER),
             getInt(values, "tag", -1),
             (String) values.getOrDefault("defaultValue", ""),
             Boolean.TRUE.equals(values.get("neverCompact")));

@@ -33,8 +33,7 @@ public @interface Field {
    */
   int nullableSince() default 0;
 
-  /** The last version in which a nullable field may be null. */
-  int nullableUntil() default Schema.NEVER;
+  
 
   /** Whether an {@code int} is an unsigned 16-bit integer on the wire. */
   boolean uint16() default false;

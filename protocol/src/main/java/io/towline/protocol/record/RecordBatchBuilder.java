@@ -7,11 +7,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Builds record batches. Records get consecutive offsets unless they are appended with an offset
- * delta. After {@link #build} the builder is empty and can be reused; its settings stay.
+ * Builds record batches whose records have consecutive offsets and no headers. After {@link #build} the builder is empty and can be reused; its settings stay.
  */
 public final class RecordBatchBuilder {
-  /** The most bytes that a record without headers adds to the sizes of its key and value. */
+  /** The most bytes that a record adds to the sizes of its key and value. */
   public static final int MAX_RECORD_OVERHEAD_BYTES = 32;
 
   private final WireWriter records = new WireWriter();
@@ -21,7 +20,6 @@ public final class RecordBatchBuilder {
   private short producerEpoch = RecordBatch.NO_PRODUCER_EPOCH;
   private int baseSequence = RecordBatch.NO_SEQUENCE;
   private int recordCount;
-  private int lastOffsetDelta = -1;
   private long baseTimestamp;
   private long maxTimestamp;
 
@@ -31,11 +29,8 @@ public final class RecordBatchBuilder {
   }
 
   public RecordBatchBuilder setControl(boolean control) {
-    return setFlag(RecordBatch.CONTROL_FLAG, control);
-  }
-
-  public RecordBatchBuilder setTransactional(boolean transactional) {
-    return setFlag(RecordBatch.TRANSACTIONAL_FLAG, transactional);
+    flags = control ? RecordBatch.CONTROL_FLAG : 0;
+return this;
   }
 
   public RecordBatchBuilder setProducer(long producerId, short producerEpoch, int baseSequence) {
@@ -57,37 +52,19 @@ public final class RecordBatchBuilder {
   /** Appends a record. The positions of {@code key} and {@code value} do not change. */
   public RecordBatchBuilder append(
       long timestamp, @Nullable ByteBuffer key, @Nullable ByteBuffer value) {
-    return append(lastOffsetDelta + 1, timestamp, key, value, List.of());
-  }
-
-  /** Appends a record whose {@code offsetDelta} exceeds that of the previous record. */
-  public RecordBatchBuilder append(
-      int offsetDelta,
-      long timestamp,
-      @Nullable ByteBuffer key,
-      @Nullable ByteBuffer value,
-      List<RecordHeader> headers) {
-    int size = measureBytes(key) + measureBytes(value) + WireWriter.measureVarlong(headers.size());
-    for (RecordHeader header : headers) {
-      size += measureBytes(encodeKey(header)) + measureBytes(header.value());
-    }
-    beginRecord(offsetDelta, timestamp, size);
-    writeBytes(key);
-    writeBytes(value);
-    records.writeVarint(headers.size());
-    for (RecordHeader header : headers) {
-      writeBytes(encodeKey(header));
-      writeBytes(header.value());
-    }
-    return this;
+    // The header count, which is always zero, takes one byte.
+beginRecord(timestamp, measureBytes(key) + measureBytes(value) + 1);
+writeBytes(key);
+writeBytes(value);
+records.writeVarint(0);
+return this;
   }
 
   /** Appends a keyless record whose value is the content of {@code value}, without allocating. */
   public RecordBatchBuilder appendValue(long timestamp, WireWriter value) {
     int valueSize = value.sizeBytes();
     // The null key and the header count take one byte each.
-    beginRecord(
-        lastOffsetDelta + 1, timestamp, 2 + WireWriter.measureVarlong(valueSize) + valueSize);
+    beginRecord( timestamp, 2 + WireWriter.measureVarlong(valueSize) + valueSize);
     records.writeVarint(-1);
     records.writeVarint(valueSize);
     records.writeRaw(value);
@@ -110,7 +87,7 @@ public final class RecordBatchBuilder {
             .put(RecordBatch.MAGIC)
             .putInt(0)
             .putShort((short) (flags | compression.id()))
-            .putInt(lastOffsetDelta)
+            .putInt(recordCount - 1)
             .putLong(baseTimestamp)
             .putLong(maxTimestamp)
             .putLong(producerId)
@@ -128,21 +105,16 @@ public final class RecordBatchBuilder {
   public void clear() {
     records.reset();
     recordCount = 0;
-    lastOffsetDelta = -1;
   }
 
   /** Writes the fields before the key; {@code contentSize} is the size of all that follows them. */
-  private void beginRecord(int offsetDelta, long timestamp, int contentSize) {
-    if (offsetDelta <= lastOffsetDelta) {
-      throw new IllegalArgumentException(
-          "offsetDelta=%d <= lastOffsetDelta=%d".formatted(offsetDelta, lastOffsetDelta));
-    }
-    if (recordCount++ == 0) {
+  private void beginRecord(long timestamp, int contentSize) {
+int offsetDelta = recordCount++;
+if (offsetDelta == 0) {
       baseTimestamp = timestamp;
       maxTimestamp = timestamp;
     }
     maxTimestamp = Math.max(maxTimestamp, timestamp);
-    lastOffsetDelta = offsetDelta;
     long timestampDelta = timestamp - baseTimestamp;
     records.writeVarint(
         1
@@ -165,14 +137,5 @@ public final class RecordBatchBuilder {
 
   private static int measureBytes(@Nullable ByteBuffer bytes) {
     return bytes == null ? 1 : WireWriter.measureVarlong(bytes.remaining()) + bytes.remaining();
-  }
-
-  private static ByteBuffer encodeKey(RecordHeader header) {
-    return StandardCharsets.UTF_8.encode(header.key());
-  }
-
-  private RecordBatchBuilder setFlag(int flag, boolean enabled) {
-    flags = enabled ? flags | flag : flags & ~flag;
-    return this;
   }
 }

@@ -25,8 +25,6 @@ public final class RecordCursor {
   private int keySize;
   private int valueIndex;
   private int valueSize;
-  private int headersIndex;
-  private int headerCount;
 
   RecordCursor(RecordBatch batch, ByteBuffer records) {
     this.records = records.slice();
@@ -60,8 +58,7 @@ public final class RecordCursor {
     keyIndex = getIndex() - keySize;
     valueSize = skipNullableBytes();
     valueIndex = getIndex() - valueSize;
-    headerCount = reader.readVarint();
-    headersIndex = getIndex();
+    int headerCount = reader.readVarint();
     if (headerCount < 0) {
       throw new MalformedInputException("Record has invalid headerCount=" + headerCount);
     }
@@ -111,17 +108,6 @@ public final class RecordCursor {
       throw new MalformedInputException("Record at offset=" + offset() + " has a null value");
     }
     return value;
-  }
-
-  public List<RecordHeader> readHeaders() {
-    var headers = new ArrayList<RecordHeader>();
-    var source = new WireReader(records.slice(headersIndex, getIndex() - headersIndex));
-    for (int index = 0; index < headerCount; index++) {
-      String key = StandardCharsets.UTF_8.decode(source.readSlice(source.readVarint())).toString();
-      int size = source.readVarint();
-      headers.add(new RecordHeader(key, size < 0 ? null : source.readSlice(size)));
-    }
-    return headers;
   }
 
   private int getIndex() {

@@ -1,8 +1,7 @@
 package io.towline.protocol.record;
-
+import org.apache.kafka.common.header.internals.RecordHeader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
 import io.towline.protocol.WireWriter;
 import io.towline.protocol.control.ControlRecord;
 import io.towline.protocol.control.ControlRecords;
@@ -27,7 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.xerial.snappy.Snappy;
 
-class RecordBatchTest {
+public class RecordBatchTest {
   private static final int SEED_COUNT = 20;
   private static final long BASE_OFFSET = 1000;
   private static final int LEADER_EPOCH = 7;
@@ -40,7 +39,8 @@ class RecordBatchTest {
   void readsStockBatches(Compression compression) {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       List<SimpleRecord> expected = generateRecords(seed);
-      MemoryRecords stock = buildStockBatch(compression, expected);
+List<SimpleRecord> withHeaders = addHeaders(expected, seed);
+MemoryRecords stock = buildStockBatch(compression, withHeaders);
       RecordBatch batch = RecordBatch.wrap(stock.buffer());
       assertThat(batch.isValid()).isTrue();
       assertThat(batch.compression()).isEqualTo(compression);
@@ -48,7 +48,7 @@ class RecordBatchTest {
       assertThat(batch.endOffset()).isEqualTo(BASE_OFFSET + expected.size());
       assertThat(readRecords(batch)).isEqualTo(expected);
       assertThat(batch.recompress(Compression.NONE, Integer.MAX_VALUE).toBuffer())
-          .isEqualTo(buildStockBatch(Compression.NONE, expected).buffer());
+          .isEqualTo(buildStockBatch(Compression.NONE, withHeaders).buffer());
     }
   }
 
@@ -153,14 +153,21 @@ class RecordBatchTest {
     var random = new SplittableRandom(seed);
     var records = new ArrayList<SimpleRecord>();
     for (int count = random.nextInt(1, 100); count > 0; count--) {
-      var headers = new Header[random.nextInt(3)];
-      Arrays.setAll(headers, index -> createStockHeader("clé" + index, generateBytes(random)));
-      records.add(
-          new SimpleRecord(
-              random.nextLong(1L << 42), generateBytes(random), generateBytes(random), headers));
-    }
-    return records;
-  }
+      records.add(new SimpleRecord(random.nextLong(1L << 42), generateBytes(random), generateBytes(random)));
+}
+return records;
+}
+
+private static List<SimpleRecord> addHeaders(List<SimpleRecord> records, int seed) {
+var random = new SplittableRandom(seed);
+var result = new ArrayList<SimpleRecord>();
+for (SimpleRecord record : records) {
+var headers = new Header[random.nextInt(3)];
+Arrays.setAll(headers, index -> new RecordHeader(StandardCharsets.UTF_8.encode("clé" + index), generateBytes(random)));
+result.add(new SimpleRecord(record.timestamp(), record.key(), record.value(), headers));
+}
+return result;
+}
 
   /** Returns null or bytes; some values are larger than a compression block. */
   private static ByteBuffer generateBytes(SplittableRandom random) {
@@ -169,41 +176,24 @@ class RecordBatchTest {
     return random.nextInt(5) == 0 ? null : ByteBuffer.wrap(bytes);
   }
 
-  private static Header createStockHeader(String key, ByteBuffer value) {
-    return new org.apache.kafka.common.header.internals.RecordHeader(
-        StandardCharsets.UTF_8.encode(key), value);
-  }
-
   private static List<SimpleRecord> readRecords(RecordBatch batch) {
     var records = new ArrayList<SimpleRecord>();
     for (RecordCursor cursor = batch.openCursor(); cursor.next(); ) {
       assertThat(cursor.offset()).isEqualTo(BASE_OFFSET + records.size());
-      Header[] headers =
-          cursor.readHeaders().stream()
-              .map(header -> createStockHeader(header.key(), header.value()))
-              .toArray(Header[]::new);
-      records.add(new SimpleRecord(cursor.timestamp(), cursor.key(), cursor.value(), headers));
+      records.add(new SimpleRecord(cursor.timestamp(), cursor.key(), cursor.value()));
     }
     return records;
   }
 
   private static ByteBuffer buildBatch(RecordBatchBuilder builder, List<SimpleRecord> records) {
-    builder.setProducer(PRODUCER_ID, PRODUCER_EPOCH, BASE_SEQUENCE).setTransactional(true);
+    builder.setProducer(PRODUCER_ID, PRODUCER_EPOCH, BASE_SEQUENCE);
     for (SimpleRecord record : records) {
-      List<RecordHeader> headers =
-          Stream.of(record.headers())
-              .map(header ->
-                  new RecordHeader(
-                      header.key(),
-                      header.value() == null ? null : ByteBuffer.wrap(header.value())))
-              .toList();
-      builder.append(
-          builder.recordCount(), record.timestamp(), record.key(), record.value(), headers);
+      builder.append(record.timestamp(), record.key(), record.value());
     }
     return builder.build(BASE_OFFSET, LEADER_EPOCH);
   }
 
-  private static MemoryRecords buildStockBatch(
+  public static MemoryRecords buildStockBatch(
       Compression compression, List<SimpleRecord> records) {
     return MemoryRecords.withRecords(
         RecordBatch.MAGIC,
@@ -214,8 +204,7 @@ class RecordBatchTest {
         PRODUCER_ID,
         PRODUCER_EPOCH,
         BASE_SEQUENCE,
-        LEADER_EPOCH,
-        true,
+        LEADER_EPOCH, false,
         records.toArray(SimpleRecord[]::new));
   }
 }

@@ -1,8 +1,8 @@
 package io.towline.raft.core;
 
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Records;
 import io.towline.protocol.Response;
@@ -107,10 +107,8 @@ class ReplicationTest {
   void offersSnapshotEarlyOnlyToFarBehindObserver(
       boolean isStrict, int senderId, boolean isOffered) {
     ScriptedReplica leader = startLeader(isStrict);
-    ByteBuffer sparse =
-        new RecordBatchBuilder()
-            .append(3_000_000, 0, null, ByteBuffer.allocate(1), List.of())
-            .build(0, 0);
+    // One record spans three million offsets, as after compaction.
+ByteBuffer sparse = createBatch(0, 0).putInt(RecordBatch.LAST_OFFSET_DELTA_INDEX, 3_000_000);
     leader.getCore().append(2, sparse);
     leader.poll();
     LogPosition end = leader.getView().log().end();

@@ -4,7 +4,7 @@ import io.towline.protocol.ApiKey;
 import io.towline.protocol.Request;
 import io.towline.protocol.Schema;
 
-/** Removes a retired controller's registration. */
+/** Removes the registration of a controller that left the cluster. */
 @Schema(api = ApiKey.UNREGISTER_CONTROLLER, flexibleSince = 0)
 public record UnregisterControllerRequest(int controllerId)
     implements Request<UnregisterControllerResponse> {}
