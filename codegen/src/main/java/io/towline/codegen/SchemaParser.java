@@ -88,9 +88,7 @@ final class SchemaParser {
             nullable ? Names.markNullable(javaType) : javaType,
             new Versions(getInt(values, "since", 0), getInt(values, "until", Versions.NEVER)),
             nullable,
-            new Versions(
-                getInt(values, "nullableSince", 0),
-                Versions.NEVER),
+            new Versions(getInt(values, "nullableSince", 0), Versions.NEVER),
             getInt(values, "tag", -1),
             (String) values.getOrDefault("defaultValue", ""),
             Boolean.TRUE.equals(values.get("neverCompact")));

@@ -93,7 +93,7 @@ public final class GroupShard {
     }
     var classic = new ClassicGroup(context, request.groupId());
     groups.put(request.groupId(), classic);
-    classic.save();
+    classic.persistGroup();
     return classic.join(request, client);
   }
 
@@ -106,15 +106,15 @@ public final class GroupShard {
     };
   }
 
-  public ErrorCode heartbeat(HeartbeatRequest request) {
+  public ErrorCode handleHeartbeat(HeartbeatRequest request) {
     return switch (groups.get(request.groupId())) {
-      case ClassicGroup classic -> classic.heartbeat(request);
-      case ConsumerGroup consumer -> ClassicAdapter.heartbeat(consumer, request);
+      case ClassicGroup classic -> classic.handleHeartbeat(request);
+      case ConsumerGroup consumer -> ClassicAdapter.handleHeartbeat(consumer, request);
       case null, default -> ErrorCode.UNKNOWN_MEMBER_ID;
     };
   }
 
-  public List<LeaveGroupResponse.Member> leave(
+  public List<LeaveGroupResponse.Member> leaveGroup(
       String groupId, List<LeaveGroupRequest.Member> members) {
     Group group = groups.get(groupId);
     var results = new ArrayList<LeaveGroupResponse.Member>();
@@ -134,7 +134,7 @@ public final class GroupShard {
     return results;
   }
 
-  public ConsumerGroupHeartbeatResponse heartbeat(
+  public ConsumerGroupHeartbeatResponse handleHeartbeat(
       ConsumerGroupHeartbeatRequest request, Client client) {
     ConsumerHeartbeats.validate(context, request, client);
     if (request.memberEpoch() == ConsumerGroupHeartbeatRequest.JOIN_EPOCH) {
@@ -189,7 +189,8 @@ public final class GroupShard {
     for (OffsetCommitRequest.Topic topic : request.topics()) {
       topic
           .partitions()
-          .forEach(partition -> check.check(topic.topicId(), partition.partitionIndex()));
+          .forEach(
+              partition -> check.validatePartition(topic.topicId(), partition.partitionIndex()));
     }
     return offsets.commit(request);
   }

@@ -30,7 +30,7 @@ class ClassicGroupTest {
     String first = stabilizeFirstMember(null);
     var second = join("", null, "range");
     assertThat(second).isNotDone();
-    assertThat(heartbeat(first, 1)).isEqualTo(ErrorCode.REBALANCE_IN_PROGRESS);
+    assertThat(sendHeartbeat(first, 1)).isEqualTo(ErrorCode.REBALANCE_IN_PROGRESS);
     assertThat(getError(harness.commit(first, 1, 0, 5))).isEqualTo(ErrorCode.NONE);
 
     JoinGroupResponse leader = join(first, null, "sticky", "range").resultNow();
@@ -69,14 +69,14 @@ class ClassicGroupTest {
     var second = join("", null, "range");
     keepAlive(first, 1, REBALANCE_MS);
     assertThat(second.resultNow().members()).hasSize(1);
-    assertThat(heartbeat(first, 1)).isEqualTo(ErrorCode.UNKNOWN_MEMBER_ID);
+    assertThat(sendHeartbeat(first, 1)).isEqualTo(ErrorCode.UNKNOWN_MEMBER_ID);
   }
 
   @Test
   void removesALeaderThatNeverAssigns() {
     String first = join("", null, "range").resultNow().memberId();
     keepAlive(first, 1, REBALANCE_MS);
-    assertThat(heartbeat(first, 1)).isEqualTo(ErrorCode.UNKNOWN_MEMBER_ID);
+    assertThat(sendHeartbeat(first, 1)).isEqualTo(ErrorCode.UNKNOWN_MEMBER_ID);
   }
 
   @Test
@@ -122,7 +122,7 @@ class ClassicGroupTest {
 
   private void keepAlive(String memberId, int generation, int durationMs) {
     for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 1000) {
-      assertThat(heartbeat(memberId, generation)).isNotEqualTo(ErrorCode.UNKNOWN_MEMBER_ID);
+      assertThat(sendHeartbeat(memberId, generation)).isNotEqualTo(ErrorCode.UNKNOWN_MEMBER_ID);
       harness.advance(1000);
     }
   }
@@ -152,10 +152,10 @@ class ClassicGroupTest {
                 GROUP, generation, memberId, null, null, null, List.of(assignments))));
   }
 
-  private ErrorCode heartbeat(String memberId, int generation) {
+  private ErrorCode sendHeartbeat(String memberId, int generation) {
     var response =
-        harness.run(
-            shard -> shard.heartbeat(new HeartbeatRequest(GROUP, generation, memberId, null)));
+        harness.run(shard ->
+            shard.handleHeartbeat(new HeartbeatRequest(GROUP, generation, memberId, null)));
     return response.isCompletedExceptionally() ? getError(response) : response.resultNow();
   }
 }

@@ -54,10 +54,11 @@ class ConsumerGroupTest {
               regex,
               assignor,
               owned);
-      return harness.run(shard -> shard.heartbeat(request, CoordinatorHarness.createClient(1)));
+      return harness.run(
+          shard -> shard.handleHeartbeat(request, CoordinatorHarness.createClient(1)));
     }
 
-    Member heartbeat() {
+    Member sendHeartbeat() {
       return apply(send().resultNow());
     }
 
@@ -109,24 +110,24 @@ class ConsumerGroupTest {
 
   @Test
   void removesAMemberThatDoesNotRevokeInTime() {
-    Member slow = new Member("slow").heartbeat();
-    Member waiting = new Member("waiting").heartbeat();
+    Member slow = new Member("slow").sendHeartbeat();
+    Member waiting = new Member("waiting").sendHeartbeat();
     assertThat(slow.send()).isCompleted();
     harness.failOver();
     harness.advance(REBALANCE_MS - 1);
     assertThat(slow.send()).isCompleted();
-    assertThat(waiting.heartbeat().getPartitions()).isEmpty();
+    assertThat(waiting.sendHeartbeat().getPartitions()).isEmpty();
     harness.advance(1);
-    assertThat(waiting.heartbeat().getPartitions()).hasSize(PARTITION_COUNT);
+    assertThat(waiting.sendHeartbeat().getPartitions()).hasSize(PARTITION_COUNT);
     assertThat(getError(slow.send())).isEqualTo(ErrorCode.UNKNOWN_MEMBER_ID);
   }
 
   @Test
   void acceptsAnOldEpochsCommitOnlyForAPartitionThatNeverMoved() {
-    Member first = new Member("first").heartbeat();
+    Member first = new Member("first").sendHeartbeat();
     int oldEpoch = first.epoch;
-    new Member("second").heartbeat();
-    first.heartbeat().heartbeat();
+    new Member("second").sendHeartbeat();
+    first.sendHeartbeat().sendHeartbeat();
     assertThat(first.getPartitions()).containsExactly(0, 1, 2);
     assertThat(getError(harness.commit(first.id, oldEpoch, 0, 5))).isEqualTo(ErrorCode.NONE);
     assertThat(getError(harness.commit(first.id, oldEpoch, 5, 5)))
@@ -139,12 +140,12 @@ class ConsumerGroupTest {
     Member replacement = new Member("replacement");
     old.instanceId = "instance";
     replacement.instanceId = "instance";
-    int epoch = old.heartbeat().epoch;
+    int epoch = old.sendHeartbeat().epoch;
     assertThat(getError(replacement.send())).isEqualTo(ErrorCode.UNRELEASED_INSTANCE_ID);
     old.epoch = -2;
-    old.heartbeat();
+    old.sendHeartbeat();
     harness.failOver();
-    assertThat(replacement.heartbeat().epoch).isEqualTo(epoch);
+    assertThat(replacement.sendHeartbeat().epoch).isEqualTo(epoch);
     assertThat(replacement.getPartitions()).hasSize(PARTITION_COUNT);
     assertThat(getError(old.send())).isEqualTo(ErrorCode.FENCED_INSTANCE_ID);
     harness.advance(45_000);
@@ -156,10 +157,12 @@ class ConsumerGroupTest {
     harness.createTopic("events-secret", new Uuid(2, 2), 1);
     Member member = new Member("member");
     member.regex = "ev.*";
-    assertThat(member.heartbeat().owned).map(TopicPartitions::topicId).containsExactly(TOPIC_ID);
+    assertThat(member.sendHeartbeat().owned)
+        .map(TopicPartitions::topicId)
+        .containsExactly(TOPIC_ID);
     harness.createTopic("events-new", new Uuid(3, 3), 1);
     harness.advance(5000);
-    assertThat(member.heartbeat().owned)
+    assertThat(member.sendHeartbeat().owned)
         .map(TopicPartitions::topicId)
         .containsExactlyInAnyOrder(TOPIC_ID, new Uuid(3, 3));
   }

@@ -26,7 +26,7 @@ class GroupMemoryTest {
   @Test
   void refusesALargeJoinWithoutCreatingItsGroup() {
     assertRefused(join(GROUP, "", LIMIT_BYTES));
-    assertRefused(heartbeat(0, 1000));
+    assertRefused(sendHeartbeat(0, 1000));
     assertThat(harness.run(GroupShard::listGroups)).isCompletedWithValue(List.of());
   }
 
@@ -50,7 +50,8 @@ class GroupMemoryTest {
     fillWithGroups();
     assertRefused(join(GROUP, "", 5000));
     assertThat(
-            harness.run(shard -> shard.heartbeat(new HeartbeatRequest(GROUP, 1, memberId, null))))
+            harness.run(
+                shard -> shard.handleHeartbeat(new HeartbeatRequest(GROUP, 1, memberId, null))))
         .isCompletedWithValue(ErrorCode.NONE);
     for (int partition = 0; partition < CoordinatorHarness.PARTITION_COUNT; partition++) {
       assertThat(harness.commit(memberId, 1, partition, 7))
@@ -62,11 +63,11 @@ class GroupMemoryTest {
 
   @Test
   void servesAConsumerMemberAtTheLimitUntilItsSubscriptionGrowsTooLarge() {
-    int epoch = heartbeat(0, 1).resultNow().memberEpoch();
+    int epoch = sendHeartbeat(0, 1).resultNow().memberEpoch();
     fillWithGroups();
-    assertThat(heartbeat(epoch, 1).resultNow().memberEpoch()).isEqualTo(epoch);
-    assertRefused(heartbeat(epoch, 1000));
-    assertThat(heartbeat(epoch, 50).resultNow().errorCode()).isZero();
+    assertThat(sendHeartbeat(epoch, 1).resultNow().memberEpoch()).isEqualTo(epoch);
+    assertRefused(sendHeartbeat(epoch, 1000));
+    assertThat(sendHeartbeat(epoch, 50).resultNow().errorCode()).isZero();
   }
 
   @Test
@@ -136,12 +137,13 @@ class GroupMemoryTest {
             new SyncGroupRequest(GROUP, generation, memberId, null, null, null, assignments)));
   }
 
-  private CompletableFuture<ConsumerGroupHeartbeatResponse> heartbeat(int epoch, int topicCount) {
+  private CompletableFuture<ConsumerGroupHeartbeatResponse> sendHeartbeat(
+      int epoch, int topicCount) {
     List<String> topics =
         IntStream.range(0, topicCount).mapToObj(index -> "t".repeat(100) + index).toList();
     var request =
         new ConsumerGroupHeartbeatRequest(
             GROUP, "member", epoch, null, null, 30_000, topics, null, null, List.of());
-    return harness.run(shard -> shard.heartbeat(request, CoordinatorHarness.createClient(1)));
+    return harness.run(shard -> shard.handleHeartbeat(request, CoordinatorHarness.createClient(1)));
   }
 }

@@ -31,7 +31,7 @@ public final class ConnectionException extends IOException {
     this.reason = reason;
   }
 
-  public Reason reason() {
+  public Reason getReason() {
     return reason;
   }
 

@@ -171,7 +171,7 @@ public final class ActiveControllerChannel implements ControllerChannel {
 
     private void handleOutcome(R response, @Nullable Throwable failure) {
       isInFlight = false;
-      if (failure instanceof ConnectionException e && e.reason() == Reason.UNSUPPORTED_VERSION) {
+      if (failure instanceof ConnectionException e && e.getReason() == Reason.UNSUPPORTED_VERSION) {
         result.completeExceptionally(e);
       } else if (failure != null || isNotController.test(response)) {
         lastProblem =

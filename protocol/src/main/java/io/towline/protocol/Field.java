@@ -33,8 +33,6 @@ public @interface Field {
    */
   int nullableSince() default 0;
 
-  
-
   /** Whether an {@code int} is an unsigned 16-bit integer on the wire. */
   boolean uint16() default false;
 

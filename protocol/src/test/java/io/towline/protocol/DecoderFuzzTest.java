@@ -1,15 +1,12 @@
 package io.towline.protocol;
-import org.apache.kafka.common.record.internal.SimpleRecord;
-import org.apache.kafka.common.header.Header;
-import org.apache.kafka.common.header.internals.RecordHeader;
-import org.apache.kafka.common.utils.Utils;
-import io.towline.protocol.record.RecordBatchTest;
+
 import static org.assertj.core.api.Assertions.assertThat;
+
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import io.towline.protocol.control.ControlRecords;
 import io.towline.protocol.record.Compression;
 import io.towline.protocol.record.RecordBatch;
-import io.towline.protocol.record.RecordBatchBuilder;
+import io.towline.protocol.record.RecordBatchTest;
 import io.towline.protocol.record.RecordCursor;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -21,6 +18,10 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -46,12 +47,14 @@ class DecoderFuzzTest {
   }
 
   static Stream<byte[]> listBatchSeeds() {
-byte[] text = "shipment ".repeat(20).getBytes(StandardCharsets.UTF_8);
-Header[] headers = {new RecordHeader("origin", text)};
-List<SimpleRecord> records = List.of(new SimpleRecord(1, null, text), new SimpleRecord(2, text, null, headers));
-return Stream.of(Compression.values())
-.map(compression -> Utils.toArray(RecordBatchTest.buildStockBatch(compression, records).buffer()));
-}
+    byte[] text = "shipment ".repeat(20).getBytes(StandardCharsets.UTF_8);
+    Header[] headers = {new RecordHeader("origin", text)};
+    List<SimpleRecord> records =
+        List.of(new SimpleRecord(1, null, text), new SimpleRecord(2, text, null, headers));
+    return Stream.of(Compression.values())
+        .map(compression ->
+            Utils.toArray(RecordBatchTest.buildStockBatch(compression, records).buffer()));
+  }
 
   @MethodSource("listRequestSeeds")
   @FuzzTest(maxDuration = "1m")
@@ -117,7 +120,7 @@ return Stream.of(Compression.values())
           recordCount++) {
         assertThat(cursor.value() == null ? -1 : cursor.value().remaining())
             .isEqualTo(cursor.valueSize());
-        
+
         if (batch.isControl()) {
           assertThat(ControlRecords.readRecord(cursor)).isNotNull();
         }

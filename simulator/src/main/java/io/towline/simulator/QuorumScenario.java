@@ -51,7 +51,8 @@ public final class QuorumScenario implements Scenario {
     faults.stop();
     long targetOffset = cluster.getChecker().getCommitOffset() + 1;
     BooleanSupplier hasConverged = () -> cluster.hasConverged(targetOffset);
-    if (!scheduler.runUntil(hasConverged, PROGRESS_TIMEOUT_MS) && faults.mayNeedOperator()) {
+    if (!scheduler.runUntil(hasConverged, PROGRESS_TIMEOUT_MS)
+        && faults.canRequireOperatorRecovery()) {
       faults.recoverAsOperator();
       scheduler.runUntil(hasConverged, PROGRESS_TIMEOUT_MS);
     }
@@ -75,7 +76,7 @@ public final class QuorumScenario implements Scenario {
             .limit(scheduler.pickRandom(VOTER_COUNTS))
             .toList();
     if (voters.stream().anyMatch(voter -> voter != Implementation.TOWLINE)) {
-      scheduler.count("mixed quorum");
+      scheduler.countEvent("mixed quorum");
     }
     return new ClusterSpec(
         voters,

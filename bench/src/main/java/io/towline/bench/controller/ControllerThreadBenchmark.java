@@ -76,15 +76,15 @@ public final class ControllerThreadBenchmark {
         controller.getImage().getPartitions(PartitionCondition.REASSIGNING).stream()
             .map(this::buildCompletion)
             .toList());
-    measure(
+    measureOperation(
         "fence one broker",
         () -> controller.fenceBrokers(controller.getImage().getBrokers().subList(0, 1)));
     List<Broker> zone =
         controller.getImage().getBrokers().stream()
             .filter(broker -> broker.id() % RACK_COUNT == 0)
             .toList();
-    measure("fence one zone", () -> controller.fenceBrokers(zone));
-    measure("restart the zone", () -> zone.forEach(broker -> startBroker(broker.id())));
+    measureOperation("fence one zone", () -> controller.fenceBrokers(zone));
+    measureOperation("restart the zone", () -> zone.forEach(broker -> startBroker(broker.id())));
     measureRequests("create 100,000 tiny topics", buildCreations("tiny-", 100_000, 1));
     measureRequests("create one huge topic", buildCreations("huge-", 1, 9_999));
     measureRequests(
@@ -190,10 +190,10 @@ public final class ControllerThreadBenchmark {
   }
 
   private void measureRequests(String name, List<? extends Request<?>> requests) {
-    measure(name, () -> requests.forEach(controller::execute));
+    measureOperation(name, () -> requests.forEach(controller::execute));
   }
 
-  private void measure(String name, Runnable work) {
+  private void measureOperation(String name, Runnable work) {
     long startRecordCount = controller.getRecordCount();
     long startBytes = controller.getSizeBytes();
     controller.takeLongestPollNanos();

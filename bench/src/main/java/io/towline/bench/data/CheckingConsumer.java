@@ -52,14 +52,17 @@ final class CheckingConsumer {
 
   private final LoadContext context;
   private final EventLoop eventLoop;
-  private final Ledger.Tally tally;
+  private final RecordTracker.Tally tally;
   private final Int2LongOpenHashMap nextOffsets = new Int2LongOpenHashMap();
   private final Map<Integer, Session> sessions = new HashMap<>();
   private boolean isClosed;
 
   /** Starts to read {@code partitions}, and adds their records to {@code tally}. */
   CheckingConsumer(
-      LoadContext context, EventLoop eventLoop, List<Integer> partitions, Ledger.Tally tally) {
+      LoadContext context,
+      EventLoop eventLoop,
+      List<Integer> partitions,
+      RecordTracker.Tally tally) {
     this.context = context;
     this.eventLoop = eventLoop;
     this.tally = tally;
@@ -223,7 +226,7 @@ final class CheckingConsumer {
   }
 
   private void checkRecord(int partition, long offset, ByteBuffer value, long nowNanos) {
-    if (!context.ledger().isIntact(value)) {
+    if (!context.tracker().isIntact(value)) {
       context
           .meters()
           .reportViolation(
@@ -232,7 +235,7 @@ final class CheckingConsumer {
     }
     int stream = value.getInt();
     int sequence = value.getInt();
-    if (context.ledger().getPartition(stream) != partition || sequence != tally.counts[stream]) {
+    if (context.tracker().getPartition(stream) != partition || sequence != tally.counts[stream]) {
       context
           .meters()
           .reportViolation(

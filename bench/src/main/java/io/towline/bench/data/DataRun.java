@@ -46,7 +46,7 @@ final class DataRun {
         Math.max(
             0, Long.parseLong(workload.getString("start.epoch.ms")) - System.currentTimeMillis()));
     load.activateProducers(firstProducerCount);
-    observe(workload.getInt("warmup.seconds"));
+    measureWindow(workload.getInt("warmup.seconds"));
     runSteps();
     if (brokers != null) {
       load.activateProducers(firstProducerCount);
@@ -62,9 +62,9 @@ final class DataRun {
       measureIdle(brokers);
     }
     readBack();
-    report("acknowledged.records", meters.acknowledgedCount.doubleValue());
-    report("producer.connections", meters.connectionCount.doubleValue());
-    report("violations", meters.violationCount.doubleValue());
+    reportFigure("acknowledged.records", meters.acknowledgedCount.doubleValue());
+    reportFigure("producer.connections", meters.connectionCount.doubleValue());
+    reportFigure("violations", meters.violationCount.doubleValue());
     return figures;
   }
 
@@ -79,29 +79,29 @@ final class DataRun {
     for (int producerCount : workload.getSteps()) {
       load.addProducers(producerCount);
       load.activateProducers(producerCount);
-      observe(workload.getInt("step.warmup.seconds"));
+      measureWindow(workload.getInt("step.warmup.seconds"));
       long offered = meters.offeredCount.sum();
       long requests = meters.requestCount.sum();
       double cpuSeconds = brokers == null ? 0 : brokers.getCpuSeconds();
-      Window window = observe(workload.getInt("step.seconds"));
+      Window window = measureWindow(workload.getInt("step.seconds"));
       double recordCount = (double) window.produce.getTotalCount();
       String prefix = "producers.%d.".formatted(producerCount);
       if (brokers != null) {
-        report(
+        reportFigure(
             prefix + "broker.cpu.us.per.record",
             (brokers.getCpuSeconds() - cpuSeconds) * 1e6 / recordCount);
       }
-      report(prefix + "records.per.second", recordCount / window.seconds);
-      report(
+      reportFigure(prefix + "records.per.second", recordCount / window.seconds);
+      reportFigure(
           prefix + "mib.per.second",
           recordCount * workload.getInt("record.bytes") / MEBIBYTE / window.seconds);
-      report(
+      reportFigure(
           prefix + "requests.per.second", (meters.requestCount.sum() - requests) / window.seconds);
-      report(prefix + "produce.p50.ms", getMillis(window.produce, 50));
-      report(prefix + "produce.p99.ms", getMillis(window.produce, 99));
-      report(prefix + "produce.max.ms", getMillis(window.produce, 100));
-      report(prefix + "delivery.p99.ms", getMillis(window.delivery, 99));
-      report(prefix + "generator.delay.p99.ms", getMillis(window.generatorDelay, 99));
+      reportFigure(prefix + "produce.p50.ms", getMillis(window.produce, 50));
+      reportFigure(prefix + "produce.p99.ms", getMillis(window.produce, 99));
+      reportFigure(prefix + "produce.max.ms", getMillis(window.produce, 100));
+      reportFigure(prefix + "delivery.p99.ms", getMillis(window.delivery, 99));
+      reportFigure(prefix + "generator.delay.p99.ms", getMillis(window.generatorDelay, 99));
       boolean isHeld =
           getMillis(window.produce, 99) < limitMs
               && recordCount >= 0.98 * (meters.offeredCount.sum() - offered);
@@ -115,27 +115,27 @@ final class DataRun {
         break;
       }
     }
-    report("highest.records.per.second", highestRate);
+    reportFigure("highest.records.per.second", highestRate);
   }
 
   /** Ends one broker under load, and starts it again once the others have taken over. */
   private void injectFault(BrokerProcesses processes, String fault) throws InterruptedException {
     Routes routes = load.context.routes();
-    int brokerId = routes.getLeader(load.context.ledger().getPartition(0)).id();
-    observe(workload.getInt("step.warmup.seconds"));
+    int brokerId = routes.getLeader(load.context.tracker().getPartition(0)).id();
+    measureWindow(workload.getInt("step.warmup.seconds"));
     processes.stop(brokerId, fault.equals("kill"));
     routes.await(partition ->
         partition.leaderId() >= 0
             && Arrays.stream(partition.isrNodes()).noneMatch(id -> id == brokerId));
 
     // This window's histogram has been filling since before the signal.
-    report(
+    reportFigure(
         fault + ".produce.gap.ms",
-        getMillis(observe(workload.getInt("step.seconds")).produce, 100));
+        getMillis(measureWindow(workload.getInt("step.seconds")).produce, 100));
     long startNanos = System.nanoTime();
     processes.start(brokerId);
     routes.awaitInSync();
-    report(fault + ".restart.until.in.sync.ms", (System.nanoTime() - startNanos) / 1e6);
+    reportFigure(fault + ".restart.until.in.sync.ms", (System.nanoTime() - startNanos) / 1e6);
   }
 
   private void measureIdle(BrokerProcesses processes) throws IOException, InterruptedException {
@@ -143,10 +143,10 @@ final class DataRun {
     double cpuSeconds = processes.getCpuSeconds();
     int seconds = workload.getInt("idle.seconds");
     Thread.sleep(Duration.ofSeconds(seconds));
-    report(
+    reportFigure(
         "idle.cpu.percent.per.broker",
         (processes.getCpuSeconds() - cpuSeconds) * 100 / seconds / workload.getInt("broker.count"));
-    report(
+    reportFigure(
         "idle.rss.mib.per.broker",
         processes.getResidentBytes() / MEBIBYTE / workload.getInt("broker.count"));
   }
@@ -155,7 +155,7 @@ final class DataRun {
     long startNanos = System.nanoTime();
     load.startConsumers(workload.getInt("generator.threads"));
     load.verifyConsumers();
-    report(
+    reportFigure(
         "read.back.mib.per.second",
         meters.consumedCount.doubleValue()
             * workload.getInt("record.bytes")
@@ -164,7 +164,7 @@ final class DataRun {
   }
 
   /** Lets the load run, and writes a line for each second. */
-  private Window observe(int seconds) throws InterruptedException {
+  private Window measureWindow(int seconds) throws InterruptedException {
     long startNanos = System.nanoTime();
     var produce = new Histogram(3);
     var delivery = new Histogram(3);
@@ -193,7 +193,7 @@ final class DataRun {
         meters.generatorDelayMicros.getIntervalHistogram());
   }
 
-  private void report(String name, double value) {
+  private void reportFigure(String name, double value) {
     figures.put(name, value);
     System.out.printf(Locale.ROOT, "  %s=%.2f%n", name, value);
   }

@@ -20,14 +20,14 @@ final class JavaProducer implements LoadProducer {
     settings.put("linger.ms", 0);
     settings.put("batch.size", context.workload().getInt("batch.bytes"));
     producer = new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
-    nextSequences = new int[context.ledger().getStreamsPerProducer()];
+    nextSequences = new int[context.tracker().getStreamsPerProducer()];
     // Loading the metadata now keeps send() from blocking the event loop.
     for (int slot = 0; slot < nextSequences.length; slot++) {
       producer.partitionsFor(
           context
               .routes()
               .getTopicName(
-                  context.ledger().getPartition(producerIndex * nextSequences.length + slot)));
+                  context.tracker().getPartition(producerIndex * nextSequences.length + slot)));
     }
   }
 
@@ -39,13 +39,13 @@ final class JavaProducer implements LoadProducer {
   }
 
   private void sendRecord(int stream, long dueNanos) {
-    Ledger ledger = context.ledger();
+    RecordTracker tracker = context.tracker();
     Meters meters = context.meters();
     int sequence = nextSequences[stream % nextSequences.length]++;
-    int partition = ledger.getPartition(stream);
+    int partition = tracker.getPartition(stream);
     byte[] value =
-        ledger
-            .writeValue(ByteBuffer.allocate(ledger.getRecordBytes()), stream, sequence, dueNanos)
+        tracker
+            .writeValue(ByteBuffer.allocate(tracker.getRecordBytes()), stream, sequence, dueNanos)
             .array();
     var _ =
         producer.send(
@@ -59,7 +59,7 @@ final class JavaProducer implements LoadProducer {
                 meters.reportViolation("The Java producer failed: " + failure);
                 return;
               }
-              ledger.acknowledged.add(stream, sequence, metadata.offset());
+              tracker.acknowledged.add(stream, sequence, metadata.offset());
               Meters.recordSince(meters.produceMicros, dueNanos, System.nanoTime());
               meters.acknowledgedCount.increment();
             });

@@ -36,7 +36,7 @@ final class Load implements AutoCloseable {
   private final EventLoopGroup eventLoops;
   private final List<ProducerGroup> groups = new ArrayList<>();
   private final List<CheckingConsumer> consumers = new ArrayList<>();
-  private Ledger.Tally consumed;
+  private RecordTracker.Tally consumed;
   private int producerCount;
 
   Load(Workload workload, String bootstrapServers) {
@@ -50,8 +50,9 @@ final class Load implements AutoCloseable {
         new Routes(
             workload, bootstrapServers, network.createClient("data-load"), eventLoops.next());
     context =
-        new LoadContext(workload, bootstrapServers, routes, new Ledger(workload), new Meters());
-    consumed = new Ledger.Tally(context.ledger().getStreamCount());
+        new LoadContext(
+            workload, bootstrapServers, routes, new RecordTracker(workload), new Meters());
+    consumed = new RecordTracker.Tally(context.tracker().getStreamCount());
     for (int index = 0; index < threadCount; index++) {
       groups.add(new ProducerGroup(context, eventLoops.next()));
     }
@@ -133,7 +134,7 @@ final class Load implements AutoCloseable {
 
   /** Starts {@code count} consumers that together read every partition from its start. */
   void startConsumers(int count) {
-    consumed = new Ledger.Tally(context.ledger().getStreamCount());
+    consumed = new RecordTracker.Tally(context.tracker().getStreamCount());
     context.meters().consumedCount.reset();
     for (int index = 0; index < count; index++) {
       List<Integer> partitions =
@@ -149,7 +150,7 @@ final class Load implements AutoCloseable {
 
   /** Lets the consumers finish, and compares what they read with what was acknowledged. */
   void verifyConsumers() throws InterruptedException {
-    Ledger.Tally acknowledged = context.ledger().acknowledged;
+    RecordTracker.Tally acknowledged = context.tracker().acknowledged;
     awaitCount("read", context.meters().consumedCount, context.meters().acknowledgedCount.sum());
     consumers.forEach(CheckingConsumer::close);
     consumers.clear();

@@ -40,7 +40,7 @@ final class ProducerGroup {
     recordsPerArrival = context.workload().getInt("records.per.arrival");
     buffers =
         new WireProducer.Buffers(
-            new RecordBatchBuilder(), ByteBuffer.allocate(context.ledger().getRecordBytes()));
+            new RecordBatchBuilder(), ByteBuffer.allocate(context.tracker().getRecordBytes()));
   }
 
   /** Adds a producer whose {@code index} is above all earlier ones. */
@@ -77,7 +77,7 @@ final class ProducerGroup {
 
   private long issueDueRecords() {
     long nowNanos = System.nanoTime();
-    int streamsPerProducer = context.ledger().getStreamsPerProducer();
+    int streamsPerProducer = context.tracker().getStreamsPerProducer();
     double meanIntervalNanos = 1e9 * recordsPerArrival / (recordsPerSecond * activeCount);
     while (nextDueNanos - nowNanos <= 0) {
       Member member = members.get(random.nextInt(activeCount));

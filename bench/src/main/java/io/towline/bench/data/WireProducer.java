@@ -93,12 +93,12 @@ final class WireProducer implements LoadProducer {
     this.eventLoop = eventLoop;
     this.buffers = buffers;
     this.producerId = producerId;
-    Ledger ledger = context.ledger();
+    RecordTracker tracker = context.tracker();
     maxBatchRecordCount = getMaxBatchRecordCount(context.workload());
-    int firstStream = producerIndex * ledger.getStreamsPerProducer();
+    int firstStream = producerIndex * tracker.getStreamsPerProducer();
     outboxes =
-        IntStream.range(firstStream, firstStream + ledger.getStreamsPerProducer())
-            .mapToObj(stream -> new Outbox(stream, ledger.getPartition(stream)))
+        IntStream.range(firstStream, firstStream + tracker.getStreamsPerProducer())
+            .mapToObj(stream -> new Outbox(stream, tracker.getPartition(stream)))
             .toArray(Outbox[]::new);
   }
 
@@ -114,7 +114,7 @@ final class WireProducer implements LoadProducer {
     for (int index = 0; index < recordCount; index++) {
       outbox.unsentDueNanos.enqueue(dueNanos);
     }
-    route(outbox);
+    routeOutbox(outbox);
   }
 
   /** Offers whole batches to each stream that has few outstanding, and returns the record count. */
@@ -126,7 +126,7 @@ final class WireProducer implements LoadProducer {
         for (int index = 0; index < maxBatchRecordCount; index++, count++) {
           outbox.unsentDueNanos.enqueue(nowNanos);
         }
-        route(outbox);
+        routeOutbox(outbox);
       }
     }
     return count;
@@ -140,7 +140,7 @@ final class WireProducer implements LoadProducer {
     });
   }
 
-  private void route(Outbox outbox) {
+  private void routeOutbox(Outbox outbox) {
     if (isClosed
         || outbox.isQueued
         || outbox.isPaused
@@ -213,7 +213,7 @@ final class WireProducer implements LoadProducer {
     Futures.handleResult(
         link.sender.send(request, VersionRange.atLeast(13), Routes.TIMEOUT_MS),
         (response, _) -> handleResponse(link, batches, response));
-    batches.forEach(batch -> route(batch.outbox));
+    batches.forEach(batch -> routeOutbox(batch.outbox));
   }
 
   private Batch buildBatch(Outbox outbox) {
@@ -227,7 +227,7 @@ final class WireProducer implements LoadProducer {
           timestamp,
           null,
           context
-              .ledger()
+              .tracker()
               .writeValue(buffers.value, outbox.stream, outbox.nextSequence++, dueNanos[index]));
     }
     return new Batch(outbox, firstSequence, dueNanos, buffers.builder.build(0, -1));
@@ -259,7 +259,7 @@ final class WireProducer implements LoadProducer {
       if (outbox.isPaused && outbox.inFlightCount == 0) {
         resumeLater(outbox);
       }
-      route(outbox);
+      routeOutbox(outbox);
     }
     sendRequest(link);
   }
@@ -268,7 +268,7 @@ final class WireProducer implements LoadProducer {
     long nowNanos = System.nanoTime();
     for (int index = 0; index < batch.dueNanos.length; index++) {
       context
-          .ledger()
+          .tracker()
           .acknowledged
           .add(batch.outbox.stream, batch.firstSequence + index, baseOffset + index);
       Meters.recordSince(context.meters().produceMicros, batch.dueNanos[index], nowNanos);
@@ -317,7 +317,7 @@ final class WireProducer implements LoadProducer {
         eventLoop.schedule(
             () -> {
               outbox.isPaused = false;
-              route(outbox);
+              routeOutbox(outbox);
             },
             hasNewLeader ? 0 : context.workload().getInt("retry.backoff.ms"),
             TimeUnit.MILLISECONDS);

@@ -36,12 +36,12 @@ public final class ImageBenchmark {
     System.out.printf(
         "snapshot: %d MB%n",
         workload.snapshot().stream().mapToLong(ByteBuffer::remaining).sum() / 1_000_000);
-    measure("Towline", workload, MetadataImage.EMPTY, ImageBenchmark::replayTowline);
-    measure(
+    measureOperation("Towline", workload, MetadataImage.EMPTY, ImageBenchmark::replayTowline);
+    measureOperation(
         "stock", workload, org.apache.kafka.image.MetadataImage.EMPTY, ImageBenchmark::replayStock);
   }
 
-  private static <I> void measure(
+  private static <I> void measureOperation(
       String name,
       ImageWorkload workload,
       I emptyImage,

@@ -43,14 +43,14 @@ final class AdminClient {
   private static final String CONFIG_NAME = "retention.ms";
 
   private final EventLoop loop;
-  private final Ledger ledger;
+  private final ChangeTracker tracker;
   private final short replicationFactor;
   private final ArrayDeque<ControllerChannel> idleChannels = new ArrayDeque<>();
   private final ArrayDeque<Consumer<ControllerChannel>> queuedRequests = new ArrayDeque<>();
 
   AdminClient(Simulation simulation, IntSupplier nodeIdSupplier) {
     loop = simulation.controlLoop;
-    ledger = simulation.ledger;
+    tracker = simulation.tracker;
     replicationFactor = (short) simulation.workload.getInt("replication.factor");
     for (int index = 0; index < simulation.workload.getInt("admin.connection.count"); index++) {
       idleChannels.push(new ControllerChannel(simulation, nodeIdSupplier, REQUEST_TIMEOUT_MS));
@@ -114,7 +114,7 @@ final class AdminClient {
 
   /** Sets a configuration of the topic to a value that no other change uses. */
   Change alterConfig(String topicName, long intendedNanos) {
-    String value = Long.toString(FIRST_CONFIG_VALUE + ledger.changesByKey.size());
+    String value = Long.toString(FIRST_CONFIG_VALUE + tracker.changesByKey.size());
     Change change =
         registerChange(
             Change.Kind.CONFIG,
@@ -221,7 +221,7 @@ final class AdminClient {
   private Change registerChange(Change.Kind kind, String key, long intendedNanos) {
     var change = new Change(kind, intendedNanos);
     change.key = key;
-    ledger.changesByKey.put(key, change);
+    tracker.changesByKey.put(key, change);
     return change;
   }
 
@@ -244,7 +244,7 @@ final class AdminClient {
               response,
               (key, errorCode) -> {
                 if (!ControllerChannel.isRetriable(errorCode)) {
-                  ledger.recordResponse(requireNonNull(unanswered.remove(key)), errorCode);
+                  tracker.recordResponse(requireNonNull(unanswered.remove(key)), errorCode);
                 }
               });
           if (unanswered.isEmpty()) {

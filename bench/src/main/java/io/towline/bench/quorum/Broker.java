@@ -244,7 +244,7 @@ final class Broker {
           if (response.errorCode() != 0 && !ControllerChannel.isRetriable(response.errorCode())) {
             changes
                 .values()
-                .forEach(change -> simulation.ledger.recordResponse(change, response.errorCode()));
+                .forEach(change -> simulation.tracker.recordResponse(change, response.errorCode()));
             changes.clear();
           }
           for (var topic : response.topics()) {
@@ -255,7 +255,7 @@ final class Broker {
                 Change change =
                     requireNonNull(
                         changes.remove(new PartitionKey(topic.topicId(), result.partitionIndex())));
-                simulation.ledger.recordResponse(change, movedLeader ? 0 : result.errorCode());
+                simulation.tracker.recordResponse(change, movedLeader ? 0 : result.errorCode());
               }
             }
           }

@@ -66,7 +66,7 @@ final class Change {
     return acknowledged || rejected;
   }
 
-  boolean isSettled() {
+  boolean isComplete() {
     return rejected || (acknowledged && batch != null);
   }
 

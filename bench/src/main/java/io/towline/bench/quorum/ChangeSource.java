@@ -87,7 +87,7 @@ final class ChangeSource {
   Change submitChange(long intendedNanos) {
     Change.Kind kind = weightedKinds.get(random.nextInt(weightedKinds.size()));
     if (kind == Change.Kind.CREATE_TOPIC) {
-      String name = "probe-" + simulation.ledger.changesByKey.size();
+      String name = "probe-" + simulation.tracker.changesByKey.size();
       return simulation
           .admin
           .createTopics(Map.of(name, partitionsPerTopic), intendedNanos, () -> {})

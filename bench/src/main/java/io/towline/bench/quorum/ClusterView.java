@@ -41,11 +41,11 @@ final class ClusterView {
   long fenceCount;
 
   private final Checks checks;
-  private final Ledger ledger;
+  private final ChangeTracker tracker;
 
-  ClusterView(Checks checks, Ledger ledger) {
+  ClusterView(Checks checks, ChangeTracker tracker) {
     this.checks = checks;
-    this.ledger = ledger;
+    this.tracker = tracker;
   }
 
   void applyUpdates(Batch batch, List<Update> updates, boolean endsBatch) {
@@ -71,9 +71,9 @@ final class ClusterView {
   }
 
   private void recordCommitByKey(String key, Batch batch) {
-    Change change = ledger.changesByKey.get(key);
+    Change change = tracker.changesByKey.get(key);
     if (change != null) {
-      ledger.recordCommit(change, batch);
+      tracker.recordCommit(change, batch);
     }
   }
 
@@ -81,7 +81,7 @@ final class ClusterView {
     partitionsByTopicName
         .computeIfAbsent(partition.topicName, _ -> new ArrayList<>())
         .add(partition);
-    Change creation = ledger.changesByKey.get(partition.topicName);
+    Change creation = tracker.changesByKey.get(partition.topicName);
     if (creation != null) {
       creation.batch = batch;
     }
@@ -113,7 +113,7 @@ final class ClusterView {
     }
     Change change = partition.pendingChange;
     if (change != null && change.batch == null && partition.reflectsChange(change)) {
-      ledger.recordCommit(change, batch);
+      tracker.recordCommit(change, batch);
     }
   }
 }

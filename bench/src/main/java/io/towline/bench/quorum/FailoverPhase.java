@@ -77,14 +77,15 @@ final class FailoverPhase {
           "a new leader is elected",
           () -> simulation.checks.getLatestLeader().epoch() > leader.epoch());
     }
-    long acknowledgedCount = simulation.controlLoop.call(() -> simulation.ledger.acknowledgedCount);
+    long acknowledgedCount =
+        simulation.controlLoop.call(() -> simulation.tracker.acknowledgedCount);
     simulation.waitUntil(
-        "commits resume", () -> simulation.ledger.acknowledgedCount > acknowledgedCount);
+        "commits resume", () -> simulation.tracker.acknowledgedCount > acknowledgedCount);
     Simulation.sleepMillis(simulation.workload.getInt("failover.settle.ms"));
     long endNanos = System.nanoTime();
     background.cancel();
     probes.stop();
-    simulation.waitUntilSettled(background.changes);
+    simulation.waitUntilComplete(background.changes);
     var sample =
         new Sample(
             Figures.toMillis(

@@ -74,7 +74,7 @@ final class LoadPhase {
       simulation.controlLoop.execute(this::sendNextRequest);
     }
     simulation.waitUntil("all CreateTopics requests are sent", requests::isEmpty);
-    simulation.waitUntilSettled(changes);
+    simulation.waitUntilComplete(changes);
     long committedNanos =
         changes.stream().mapToLong(change -> change.responseNanos).max().orElseThrow();
     for (int index = 0; index < sizes.length && sizes[index] > requestLimit; index++) {
@@ -92,7 +92,7 @@ final class LoadPhase {
         || changes.stream().anyMatch(change -> change.rejected)) {
       throw new IllegalStateException(
           "Topic creation failed: partitionCount=%d, rejections=%s"
-              .formatted(simulation.partitions.size(), simulation.ledger.rejectionCounts));
+              .formatted(simulation.partitions.size(), simulation.tracker.rejectionCounts));
     }
     Collections.shuffle(simulation.partitions, simulation.createRandom());
     Collections.shuffle(simulation.topicNames, simulation.createRandom());

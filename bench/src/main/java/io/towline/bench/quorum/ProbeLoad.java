@@ -38,7 +38,7 @@ final class ProbeLoad {
   void stop() {
     stopped = true;
     scheduler.join();
-    simulation.waitUntilSettled(changes);
+    simulation.waitUntilComplete(changes);
   }
 
   List<Change> getChangesBetween(long startNanos, long endNanos) {

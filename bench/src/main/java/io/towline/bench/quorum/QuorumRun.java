@@ -98,10 +98,10 @@ public final class QuorumRun {
     var figures = new Figures();
     figures.put(
         "acknowledged_changes",
-        simulation.controlLoop.call(() -> simulation.ledger.acknowledgedCount));
+        simulation.controlLoop.call(() -> simulation.tracker.acknowledgedCount));
     figures.put(
         "rejections",
-        simulation.controlLoop.call(() -> new TreeMap<>(simulation.ledger.rejectionCounts)));
+        simulation.controlLoop.call(() -> new TreeMap<>(simulation.tracker.rejectionCounts)));
     figures.put("committed_records", simulation.log.getCommittedEndOffset());
     figures.put(
         "records_delivered_past_high_watermark",

@@ -63,7 +63,7 @@ final class RealBrokerPhase {
   /** Returns the time from process start until the broker is listed and shows the newest change. */
   private double measureStart() {
     Change marker = simulation.controlLoop.call(this::submitChange);
-    simulation.waitUntilSettled(List.of(marker));
+    simulation.waitUntilComplete(List.of(marker));
     long startNanos = System.nanoTime();
     simulation.quorum.startNode(Quorum.REAL_BROKER_ID);
     return Figures.toMillis(waitUntilShown(() -> marker) - startNanos);
@@ -86,7 +86,7 @@ final class RealBrokerPhase {
           });
       micros.recordValue((shownNanos - changes.getLast().intendedNanos) / 1000);
     }
-    simulation.waitUntilSettled(changes);
+    simulation.waitUntilComplete(changes);
     return micros;
   }
 
@@ -147,7 +147,7 @@ final class RealBrokerPhase {
     simulation.waitUntil("commits resume", () -> changes.size() > changeCount + 10);
     simulation.controlLoop.run(() -> isForwarding = false);
     long endNanos = System.nanoTime();
-    simulation.waitUntilSettled(changes);
+    simulation.waitUntilComplete(changes);
     return Figures.toMillis(FailoverPhase.findLongestGap(changes, startNanos, endNanos));
   }
 

@@ -87,7 +87,7 @@ final class Rebalance {
         _ -> {
           if (change.rejected) {
             simulation.checks.reportViolation(
-                "%s was rejected: %s".formatted(change, simulation.ledger.rejectionCounts));
+                "%s was rejected: %s".formatted(change, simulation.tracker.rejectionCounts));
           }
         };
     reassignments.add(change);

@@ -49,6 +49,6 @@ final class RollingRestartPhase {
         }
       });
     }
-    simulation.waitUntilSettled(expansions);
+    simulation.waitUntilComplete(expansions);
   }
 }

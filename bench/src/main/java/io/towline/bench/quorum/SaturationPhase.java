@@ -12,7 +12,7 @@ final class SaturationPhase {
     Simulation.sleepUntil(endNanos);
     double cpuSeconds = simulation.quorum.getCpuSeconds(leaderId) - startCpuSeconds;
     load.cancel();
-    simulation.waitUntilSettled(load.changes);
+    simulation.waitUntilComplete(load.changes);
     long committedCount =
         load.changes.stream()
             .filter(change -> change.acknowledged && change.responseNanos <= endNanos)

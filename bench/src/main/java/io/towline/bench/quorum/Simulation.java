@@ -18,8 +18,8 @@ final class Simulation {
   final Workload workload;
   final Quorum quorum;
   final Checks checks = new Checks();
-  final Ledger ledger = new Ledger(checks);
-  final ClusterView view = new ClusterView(checks, ledger);
+  final ChangeTracker tracker = new ChangeTracker(checks);
+  final ClusterView view = new ClusterView(checks, tracker);
   final EventLoop controlLoop = new EventLoop("control", checks);
   final EventLoop decoderLoop = new EventLoop("decoder", checks);
   final List<EventLoop> observerLoops = new ArrayList<>();
@@ -174,7 +174,7 @@ final class Simulation {
   }
 
   /** Waits until each change is rejected, or acknowledged and visible on every broker. */
-  void waitUntilSettled(List<Change> changes) {
+  void waitUntilComplete(List<Change> changes) {
     var answeredCount = new int[1];
     waitUntil(
         "all changes are answered",
@@ -191,7 +191,7 @@ final class Simulation {
   void verifyLog() {
     waitUntilVisible(describeQuorum().highWatermark());
     controlLoop.run(() -> {
-      ledger.checkAcknowledgedChanges();
+      tracker.checkAcknowledgedChanges();
       log.checkContiguous();
     });
     if (!checks.getViolations().isEmpty()) {

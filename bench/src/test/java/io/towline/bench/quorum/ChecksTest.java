@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 class ChecksTest {
   private final Checks checks = new Checks();
   private final SharedLog log = new SharedLog(checks, 1, _ -> {});
-  private final Ledger ledger = new Ledger(checks);
+  private final ChangeTracker tracker = new ChangeTracker(checks);
 
   @Test
   void reportsTwoLeadersOfOneEpoch() {
@@ -34,8 +34,8 @@ class ChecksTest {
 
   @Test
   void reportsAnAcknowledgedChangeThatIsNotInTheLog() {
-    ledger.recordResponse(new Change(Change.Kind.CREATE_TOPIC, 0), (short) 0);
-    ledger.checkAcknowledgedChanges();
+    tracker.recordResponse(new Change(Change.Kind.CREATE_TOPIC, 0), (short) 0);
+    tracker.checkAcknowledgedChanges();
     assertThat(checks.getViolations())
         .singleElement()
         .asString()
@@ -45,8 +45,8 @@ class ChecksTest {
   @Test
   void reportsAChangeThatIsCommittedTwice() {
     var change = new Change(Change.Kind.CREATE_TOPIC, 0);
-    ledger.recordCommit(change, createBatch(0, 1));
-    ledger.recordCommit(change, createBatch(1, 2));
+    tracker.recordCommit(change, createBatch(0, 1));
+    tracker.recordCommit(change, createBatch(1, 2));
     assertThat(checks.getViolations()).singleElement().asString().contains("2 times");
   }
 

@@ -159,7 +159,7 @@ record AlterConfigsHandler(
       }
     }
     result.putAll(changes);
-    brokerChecks.check(resource.resourceName(), changes, result);
+    brokerChecks.validateChanges(resource.resourceName(), changes, result);
   }
 
   private static IncrementalAlterConfigsRequest.Resource toOperations(

@@ -37,7 +37,7 @@ final class BrokerConfigChecks {
    * @param changes the keys that the request sets, with their values
    * @param result all overrides that the resource would then have
    */
-  void check(String name, Map<String, String> changes, Map<String, String> result) {
+  void validateChanges(String name, Map<String, String> changes, Map<String, String> result) {
     if (!name.isEmpty()) {
       ConfigAccess.requireLocalNode(name, config.get(NodeSettings.NODE_ID));
     }

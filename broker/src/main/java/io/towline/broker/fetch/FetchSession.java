@@ -261,7 +261,7 @@ final class FetchSession {
       if (entry.isProgressStale()) {
         joining.add(entry);
       }
-      ReadPlan plan = entry.plan(replicas, caller);
+      ReadPlan plan = entry.planRead(replicas, caller);
       if (plan == null) {
         iterator.remove();
       } else {

@@ -89,7 +89,7 @@ final class SessionEntry implements ReplicaWatcher {
   }
 
   /** Returns what a response would say about this partition now, or null if nothing changed. */
-  @Nullable ReadPlan plan(Replicas replicas, Caller caller) {
+  @Nullable ReadPlan planRead(Replicas replicas, Caller caller) {
     try {
       // A denial comes before any error that would show whether the topic exists.
       if (followerId < 0

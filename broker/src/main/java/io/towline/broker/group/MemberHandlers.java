@@ -85,7 +85,7 @@ record MemberHandlers(GroupRequests requests, Supplier<MetadataImage> images) {
                 exchange,
                 READ,
                 request.groupId(),
-                shard -> shard.heartbeat(request),
+                shard -> shard.handleHeartbeat(request),
                 refused -> isLoading(refused) ? ErrorCode.NONE : refused.error())
             .thenApply(error -> new HeartbeatResponse(0, error.code())));
   }
@@ -104,7 +104,8 @@ record MemberHandlers(GroupRequests requests, Supplier<MetadataImage> images) {
             READ,
             request.groupId(),
             shard -> {
-              List<LeaveGroupResponse.Member> results = shard.leave(request.groupId(), members);
+              List<LeaveGroupResponse.Member> results =
+                  shard.leaveGroup(request.groupId(), members);
               return new LeaveGroupResponse(
                   0, isBatched ? ErrorCode.NONE.code() : results.getFirst().errorCode(), results);
             },
@@ -136,7 +137,7 @@ record MemberHandlers(GroupRequests requests, Supplier<MetadataImage> images) {
             request.groupId(),
             shard ->
                 maySubscribe
-                    ? shard.heartbeat(request, client)
+                    ? shard.handleHeartbeat(request, client)
                     : createRefusal(new ApiException(ErrorCode.TOPIC_AUTHORIZATION_FAILED)),
             MemberHandlers::createRefusal));
   }

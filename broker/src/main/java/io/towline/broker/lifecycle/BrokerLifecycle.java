@@ -222,7 +222,7 @@ public final class BrokerLifecycle implements AutoCloseable {
   public void triggerHeartbeat() {
     Heartbeats started = heartbeats;
     if (started != null) {
-      started.trigger();
+      started.triggerHeartbeat();
     }
   }
 

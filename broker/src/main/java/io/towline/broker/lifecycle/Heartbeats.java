@@ -82,11 +82,11 @@ public final class Heartbeats implements AutoCloseable {
 
   public void setGoal(Goal next) {
     goal = next;
-    trigger();
+    triggerHeartbeat();
   }
 
   /** Sends the next heartbeat without waiting for the interval. */
-  public void trigger() {
+  public void triggerHeartbeat() {
     triggers.release();
   }
 

@@ -216,7 +216,7 @@ final class ReplicaRoles {
     if (isLeader || !state.hasLeader()) {
       fetchers.stopFollowing(replica.getId());
     } else {
-      fetchers.follow(replica, state.leader(), state.leaderEpoch());
+      fetchers.addReplica(replica, state.leader(), state.leaderEpoch());
     }
     if (isLeader) {
       Arrays.stream(isNewEpoch ? state.replicas() : state.addingReplicas())

@@ -59,7 +59,7 @@ final class ProducerStates {
    * @return the earlier outcome if the batch is a retry, or null if it is to be appended
    * @throws ApiException if the batch is fenced or out of order
    */
-  @Nullable AppendResult check(RecordBatch batch, Predicate<RecordBatch> mustStartAtZero) {
+  @Nullable AppendResult validateBatch(RecordBatch batch, Predicate<RecordBatch> mustStartAtZero) {
     if (batch.producerId() < 0) {
       return null;
     }

@@ -175,7 +175,7 @@ public final class Replica {
    * memory. Returns whether it did.
    */
   public synchronized boolean switchLog(ReplicaLog copy) {
-    if (closeError != ErrorCode.NONE || !copy.takeOver(log)) {
+    if (closeError != ErrorCode.NONE || !copy.completeFrom(log)) {
       return false;
     }
     log = copy;
@@ -227,7 +227,7 @@ public final class Replica {
     }
     Scheduler scheduler = broker.getScheduler();
     long nowMs = scheduler.getNowMs();
-    AppendResult result = log.getProducers().check(batch, request.mustStartAtZero());
+    AppendResult result = log.getProducers().validateBatch(batch, request.mustStartAtZero());
     if (result == null) {
       result = new AppendResult(getLog().getEndOffset(), batch.maxTimestamp());
       batch.setBaseOffset(result.baseOffset());

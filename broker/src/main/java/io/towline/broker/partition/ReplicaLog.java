@@ -81,7 +81,7 @@ public final class ReplicaLog {
   }
 
   /** Completes this copy of {@code source} from memory, and returns whether that was possible. */
-  boolean takeOver(ReplicaLog source) {
+  boolean completeFrom(ReplicaLog source) {
     long endOffset = source.log.getEndOffset();
     if (!source.hasPrefix(this)) {
       return false;

@@ -37,30 +37,30 @@ public final class ClientQuotas implements ApiRegistry {
 
   private final Server server;
   private final Supplier<MetadataImage> images;
-  private final QuotaLedger ledger;
-  private final QuotaLedger.@Nullable Limit brokerConnectionLimit;
+  private final QuotaTracker tracker;
+  private final QuotaTracker.@Nullable Limit brokerConnectionLimit;
 
   /** One client's limits, cached on its connection until the quotas or its client id change. */
   private record Limits(
       Object quotas,
       String clientId,
-      QuotaLedger.@Nullable Limit produce,
-      QuotaLedger.@Nullable Limit fetch,
-      QuotaLedger.@Nullable Limit time) {}
+      QuotaTracker.@Nullable Limit produce,
+      QuotaTracker.@Nullable Limit fetch,
+      QuotaTracker.@Nullable Limit time) {}
 
   public ClientQuotas(Config config, Server server, Supplier<MetadataImage> images) {
     this.server = server;
     this.images = images;
-    ledger =
-        new QuotaLedger(
+    tracker =
+        new QuotaTracker(
             (double) Math.max(1, config.get(QuotaSettings.WINDOW_COUNT) - 1)
                 * config.get(QuotaSettings.WINDOW_SECONDS));
     brokerConnectionLimit =
         config
             .find(QuotaSettings.MAX_CONNECTION_RATE)
             .map(rate ->
-                new QuotaLedger.Limit(
-                    new QuotaLedger.Account(QuotaLedger.Kind.CONNECTIONS, null, null), rate))
+                new QuotaTracker.Limit(
+                    new QuotaTracker.Account(QuotaTracker.Kind.CONNECTIONS, null, null), rate))
             .orElse(null);
     server.setConnectionThrottle(this::chargeConnection);
   }
@@ -82,8 +82,8 @@ public final class ClientQuotas implements ApiRegistry {
 
   private <Q extends Request<R>, R extends Response> void handleWithLimits(
       Exchange<Q, R> exchange, Consumer<Exchange<Q, R>> handler, Limits limits) {
-    QuotaLedger.Limit produceLimit = exchange.api() == ApiKey.PRODUCE ? limits.produce() : null;
-    QuotaLedger.Limit fetchLimit = exchange.api() == ApiKey.FETCH ? limits.fetch() : null;
+    QuotaTracker.Limit produceLimit = exchange.api() == ApiKey.PRODUCE ? limits.produce() : null;
+    QuotaTracker.Limit fetchLimit = exchange.api() == ApiKey.FETCH ? limits.fetch() : null;
     if (produceLimit == null && fetchLimit == null && limits.time() == null) {
       handler.accept(exchange);
       return;
@@ -92,8 +92,8 @@ public final class ClientQuotas implements ApiRegistry {
     // A request's own time is known only afterwards, so it delays the client's next one.
     int throttleMs =
         Math.max(
-            ledger.charge(produceLimit, exchange.frame().limit(), startNanos),
-            ledger.charge(limits.time(), 0, startNanos));
+            tracker.charge(produceLimit, exchange.frame().limit(), startNanos),
+            tracker.charge(limits.time(), 0, startNanos));
     if (throttleMs > 0) {
       exchange.connection().throttle(throttleMs);
     }
@@ -101,9 +101,9 @@ public final class ClientQuotas implements ApiRegistry {
         new ThrottledExchange<>(
             exchange,
             throttleMs,
-            sizeBytes -> ledger.charge(fetchLimit, sizeBytes, System.nanoTime())));
+            sizeBytes -> tracker.charge(fetchLimit, sizeBytes, System.nanoTime())));
     long endNanos = System.nanoTime();
-    ledger.charge(limits.time(), (double) (endNanos - startNanos) / NANOS_PER_TIME_UNIT, endNanos);
+    tracker.charge(limits.time(), (double) (endNanos - startNanos) / NANOS_PER_TIME_UNIT, endNanos);
   }
 
   /** Whether {@code request} is a follower's. Any client can send a replica id. */
@@ -131,9 +131,9 @@ public final class ClientQuotas implements ApiRegistry {
           new Limits(
               quotas,
               clientId,
-              QuotaLedger.findLimit(quotas, QuotaLedger.Kind.PRODUCED_BYTES, user, clientId),
-              QuotaLedger.findLimit(quotas, QuotaLedger.Kind.FETCHED_BYTES, user, clientId),
-              QuotaLedger.findLimit(quotas, QuotaLedger.Kind.REQUEST_TIME, user, clientId));
+              QuotaTracker.findLimit(quotas, QuotaTracker.Kind.PRODUCED_BYTES, user, clientId),
+              QuotaTracker.findLimit(quotas, QuotaTracker.Kind.FETCHED_BYTES, user, clientId),
+              QuotaTracker.findLimit(quotas, QuotaTracker.Kind.REQUEST_TIME, user, clientId));
       attribute.set(exchange.api() == ApiKey.API_VERSIONS ? null : limits);
     }
     return limits;
@@ -141,18 +141,18 @@ public final class ClientQuotas implements ApiRegistry {
 
   private int chargeConnection(InetAddress address) {
     var quotas = images.get().quotas();
-    QuotaLedger.Limit addressLimit =
-        quotas.isEmpty() ? null : QuotaLedger.findConnectionLimit(quotas, address);
+    QuotaTracker.Limit addressLimit =
+        quotas.isEmpty() ? null : QuotaTracker.findConnectionLimit(quotas, address);
     long nowNanos = System.nanoTime();
     int delayMs =
         Math.max(
-            ledger.charge(addressLimit, 1, nowNanos),
-            ledger.charge(brokerConnectionLimit, 1, nowNanos));
+            tracker.charge(addressLimit, 1, nowNanos),
+            tracker.charge(brokerConnectionLimit, 1, nowNanos));
     if (delayMs <= MAX_CONNECTION_DELAY_MS) {
       return delayMs;
     }
-    ledger.charge(addressLimit, -1, nowNanos);
-    ledger.charge(brokerConnectionLimit, -1, nowNanos);
+    tracker.charge(addressLimit, -1, nowNanos);
+    tracker.charge(brokerConnectionLimit, -1, nowNanos);
     return -1;
   }
 }

@@ -1,6 +1,6 @@
 package io.towline.broker.quota;
 
-/** A rate limit that may go into debt. Time is an input. Thread-safe. */
+/** A rate limit whose token count may become negative. Time is an input. Thread-safe. */
 final class TokenBucket {
   private static final double NANOS_PER_SECOND = 1e9;
   private static final double MILLIS_PER_SECOND = 1e3;
@@ -18,7 +18,9 @@ final class TokenBucket {
     updateTimeNanos = nowNanos;
   }
 
-  /** Uses {@code units}, or returns them if negative, and gives the time until the debt is paid. */
+  /**
+   * Uses {@code units}, or returns them if negative, and gives the time until the count is zero.
+   */
   synchronized int charge(double units, double ratePerSecond, long nowNanos) {
     unitsPerSecond = ratePerSecond;
     refill(nowNanos);

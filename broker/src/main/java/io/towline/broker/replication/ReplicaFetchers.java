@@ -31,7 +31,7 @@ public final class ReplicaFetchers {
   }
 
   /** Makes {@code replica} follow {@code leaderId} from the next {@link #commitChanges}. */
-  public void follow(Replica replica, int leaderId, int leaderEpoch) {
+  public void addReplica(Replica replica, int leaderId, int leaderEpoch) {
     LeaderFetcher fetcher =
         fetchers.computeIfAbsent(
             leaderId,

@@ -31,13 +31,13 @@ final class HeartbeatsTest {
   @Test
   void makesEveryTransitionWithoutWaitingForTheInterval() throws Exception {
     try (Heartbeats heartbeats = startHeartbeats(ONE_HOUR_MS)) {
-      assertThat(answer(FENCED).wantFence()).isTrue();
+      assertThat(answerHeartbeat(FENCED).wantFence()).isTrue();
       heartbeats.setGoal(Heartbeats.Goal.UNFENCED);
-      assertThat(answer(FENCED).wantFence()).isFalse();
-      answer(UNFENCED);
+      assertThat(answerHeartbeat(FENCED).wantFence()).isFalse();
+      answerHeartbeat(UNFENCED);
       heartbeats.setGoal(Heartbeats.Goal.SHUT_DOWN);
-      assertThat(answer(UNFENCED).wantShutDown()).isTrue();
-      answer(RELEASED);
+      assertThat(answerHeartbeat(UNFENCED).wantShutDown()).isTrue();
+      answerHeartbeat(RELEASED);
       assertThat(heartbeats.waitForRelease(ONE_HOUR_MS)).isTrue();
     }
   }
@@ -66,18 +66,18 @@ final class HeartbeatsTest {
     try (applier;
         Heartbeats _ = startHeartbeats(5)) {
       for (int count = 0; count < 5; count++) {
-        assertThat(answer(FENCED).currentMetadataOffset()).isEqualTo(-1);
+        assertThat(answerHeartbeat(FENCED).currentMetadataOffset()).isEqualTo(-1);
       }
       mayFinish.complete(null);
       applier.waitUntil(image -> image.endOffset() == 50).join();
-      answer(FENCED); // This one may have been sent before.
-      assertThat(answer(FENCED).currentMetadataOffset()).isEqualTo(49);
+      answerHeartbeat(FENCED); // This one may have been sent before.
+      assertThat(answerHeartbeat(FENCED).currentMetadataOffset()).isEqualTo(49);
     }
   }
 
-  private BrokerHeartbeatRequest answer(BrokerHeartbeatResponse response)
+  private BrokerHeartbeatRequest answerHeartbeat(BrokerHeartbeatResponse response)
       throws InterruptedException {
-    return channel.answer(BrokerHeartbeatRequest.class, response);
+    return channel.answerNextRequest(BrokerHeartbeatRequest.class, response);
   }
 
   private Heartbeats startHeartbeats(int intervalMs) {

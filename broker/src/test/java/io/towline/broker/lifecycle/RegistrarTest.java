@@ -25,23 +25,24 @@ final class RegistrarTest {
   @Test
   void retriesWithOneIncarnationWhileThePreviousLeaseLasts() throws Exception {
     Thread.startVirtualThread(registration);
-    BrokerRegistrationRequest refused = answer(ErrorCode.DUPLICATE_BROKER_REGISTRATION);
-    assertThat(answer(ErrorCode.NONE)).isEqualTo(refused);
+    BrokerRegistrationRequest refused = answerRegistration(ErrorCode.DUPLICATE_BROKER_REGISTRATION);
+    assertThat(answerRegistration(ErrorCode.NONE)).isEqualTo(refused);
     assertThat(refused.previousBrokerEpoch()).isEqualTo(5);
     assertThat(registration.get()).isEqualTo(9);
   }
 
   @Test
-  void givesUpAtOnceOnAnotherCluster() throws Exception {
+  void failsImmediatelyOnAnotherCluster() throws Exception {
     Thread.startVirtualThread(registration);
-    answer(ErrorCode.INCONSISTENT_CLUSTER_ID);
+    answerRegistration(ErrorCode.INCONSISTENT_CLUSTER_ID);
     assertThatThrownBy(registration::get)
         .hasCauseInstanceOf(BrokerStartException.class)
         .hasMessageContaining("cluster.id=local-cluster");
   }
 
-  private BrokerRegistrationRequest answer(ErrorCode error) throws InterruptedException {
-    return channel.answer(
+  private BrokerRegistrationRequest answerRegistration(ErrorCode error)
+      throws InterruptedException {
+    return channel.answerNextRequest(
         BrokerRegistrationRequest.class, new BrokerRegistrationResponse(0, error.code(), 9));
   }
 }

@@ -24,7 +24,7 @@ final class ScriptedChannel implements ControllerChannel {
   }
 
   /** Waits for the next request, answers it and returns it. */
-  <Q extends Request<R>, R extends Response> Q answer(Class<Q> type, R response)
+  <Q extends Request<R>, R extends Response> Q answerNextRequest(Class<Q> type, R response)
       throws InterruptedException {
     Sent sent = requests.take();
     sent.response().complete(response);

@@ -181,6 +181,6 @@ public final class BrokerExitDetector implements MetadataListener {
   private static boolean isRefusal(@Nullable Throwable error) {
     return error != null
         && Futures.unwrapFailure(error) instanceof ConnectionException failure
-        && failure.reason() == ConnectionException.Reason.REFUSED;
+        && failure.getReason() == ConnectionException.Reason.REFUSED;
   }
 }

@@ -80,7 +80,7 @@ public final class BrokerRegistrationHandler
       checkIdentity(request, previous, changes.getMonotonicMs());
       checkDirectories(request, image);
       checkFeatures(features, image);
-      RegisteredEndpoints.check(endpoints);
+      RegisteredEndpoints.validateEndpoints(endpoints);
     } catch (ApiException e) {
       // The response has no field for the reason. A broker retries many times a second.
       if (!request.incarnationId().equals(lastRefusedIncarnationId)) {

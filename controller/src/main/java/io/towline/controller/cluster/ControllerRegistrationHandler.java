@@ -37,7 +37,7 @@ public final class ControllerRegistrationHandler
                 new RegisteredEndpoint(
                     listener.name(), listener.host(), listener.port(), listener.securityProtocol()))
             .toList();
-    RegisteredEndpoints.check(endpoints);
+    RegisteredEndpoints.validateEndpoints(endpoints);
     changes.append(
         new RegisterControllerRecord(
             request.controllerId(),

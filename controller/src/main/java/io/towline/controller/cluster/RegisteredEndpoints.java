@@ -11,7 +11,7 @@ final class RegisteredEndpoints {
   private RegisteredEndpoints() {}
 
   /** Refuses what a stock node cannot replay: an unnamed listener or an undefined protocol. */
-  static void check(List<RegisteredEndpoint> endpoints) {
+  static void validateEndpoints(List<RegisteredEndpoint> endpoints) {
     for (RegisteredEndpoint endpoint : endpoints) {
       if (endpoint.name().isEmpty()
           || endpoint.securityProtocol() < 0

@@ -13,7 +13,7 @@ import io.towline.protocol.message.cluster.UnregisterControllerResponse;
 import io.towline.protocol.metadata.UnregisterControllerRecord;
 import org.jspecify.annotations.Nullable;
 
-/** Removes a retired controller's registration, which would otherwise block feature upgrades. */
+/** Removes a removed controller's registration, which would otherwise block feature upgrades. */
 public final class UnregisterControllerHandler
     implements RequestHandler<UnregisterControllerRequest, UnregisterControllerResponse> {
   private final int nodeId;

@@ -20,7 +20,7 @@ class AlterPartitionTest {
     controller.createTopic("a", 1, 2, 3);
   }
 
-  private static AlterPartitionRequest edit(
+  private static AlterPartitionRequest editRequest(
       AlterPartitionRequest request, UnaryOperator<AlterPartitionRequestBuilder.Partition> editor) {
     AlterPartitionRequest.Topic topic = request.topics().getFirst();
     var proposal =
@@ -54,9 +54,9 @@ class AlterPartitionTest {
   @Test
   void epochAheadOfTheControllersMeansNotController() {
     AlterPartitionRequest request = controller.buildIsrChange("a", 1, 2);
-    assertThat(controller.alterIsr(edit(request, proposal -> proposal.setLeaderEpoch(1))))
+    assertThat(controller.alterIsr(editRequest(request, proposal -> proposal.setLeaderEpoch(1))))
         .isEqualTo(ErrorCode.NOT_CONTROLLER);
-    assertThat(controller.alterIsr(edit(request, proposal -> proposal.setPartitionEpoch(1))))
+    assertThat(controller.alterIsr(editRequest(request, proposal -> proposal.setPartitionEpoch(1))))
         .isEqualTo(ErrorCode.NOT_CONTROLLER);
   }
 
@@ -75,7 +75,7 @@ class AlterPartitionTest {
     int partitionEpoch = controller.getPartition("a").partitionEpoch();
     assertThat(
             controller.alterIsr(
-                edit(withOldEpoch, proposal -> proposal.setPartitionEpoch(partitionEpoch))))
+                editRequest(withOldEpoch, proposal -> proposal.setPartitionEpoch(partitionEpoch))))
         .isEqualTo(ErrorCode.INELIGIBLE_REPLICA);
   }
 
@@ -99,12 +99,12 @@ class AlterPartitionTest {
             controller.buildIsrChange("a", 1, 4),
             controller.buildIsrChange("a", 1, 1),
             controller.buildIsrChange("a"),
-            edit(valid, proposal -> proposal.setLeaderRecoveryState((byte) 1)),
-            edit(valid, proposal -> proposal.setLeaderRecoveryState((byte) 7)),
+            editRequest(valid, proposal -> proposal.setLeaderRecoveryState((byte) 1)),
+            editRequest(valid, proposal -> proposal.setLeaderRecoveryState((byte) 7)),
             new AlterPartitionRequest(2, controller.getBroker(2).epoch(), valid.topics()))) {
       assertThat(controller.alterIsr(request)).isEqualTo(ErrorCode.INVALID_REQUEST);
     }
-    assertThat(controller.alterIsr(edit(valid, proposal -> proposal.setPartitionIndex(-1))))
+    assertThat(controller.alterIsr(editRequest(valid, proposal -> proposal.setPartitionIndex(-1))))
         .isEqualTo(ErrorCode.UNKNOWN_TOPIC_OR_PARTITION);
     assertThat(controller.call(new AlterPartitionRequest(1, 0, valid.topics())).errorCode())
         .isEqualTo(ErrorCode.STALE_BROKER_EPOCH.code());
@@ -113,7 +113,8 @@ class AlterPartitionTest {
   @Test
   void acceptsVersion2WithoutBrokerEpochs() {
     controller.alterIsr(
-        edit(controller.buildIsrChange("a"), proposal -> proposal.setNewIsr(new int[] {1, 3})));
+        editRequest(
+            controller.buildIsrChange("a"), proposal -> proposal.setNewIsr(new int[] {1, 3})));
     assertThat(controller.getPartition("a").isr()).containsExactly(1, 3);
   }
 }

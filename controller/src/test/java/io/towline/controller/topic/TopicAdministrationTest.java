@@ -58,7 +58,7 @@ class TopicAdministrationTest {
     return new CreateTopicsRequest.Assignment(index, replicas);
   }
 
-  private ErrorCode grow(
+  private ErrorCode addPartitions(
       String name,
       int count,
       @Nullable List<CreatePartitionsRequest.Assignment> assignments,
@@ -198,7 +198,7 @@ class TopicAdministrationTest {
     controller.takeRecords();
     assertThat(create(new CreateTopicsRequest(List.of(buildTopic("a"), buildTopic("b")), 0, true)))
         .containsExactly(ErrorCode.TOPIC_ALREADY_EXISTS, ErrorCode.NONE);
-    assertThat(grow("a", 2, null, true)).isEqualTo(ErrorCode.NONE);
+    assertThat(addPartitions("a", 2, null, true)).isEqualTo(ErrorCode.NONE);
     assertThat(controller.takeRecords()).isEmpty();
     assertThat(create(buildTopic("b"))).containsExactly(ErrorCode.NONE);
   }
@@ -206,12 +206,15 @@ class TopicAdministrationTest {
   @Test
   void growsATopic() {
     controller.createTopic("a", 1, 2);
-    assertThat(grow("unknown", 2, null, false)).isEqualTo(ErrorCode.UNKNOWN_TOPIC_OR_PARTITION);
-    assertThat(grow("a", 1, null, false)).isEqualTo(ErrorCode.INVALID_PARTITIONS);
-    assertThat(grow("a", 10_002, null, false)).isEqualTo(ErrorCode.POLICY_VIOLATION);
-    assertThat(grow("a", 2, List.of(new CreatePartitionsRequest.Assignment(new int[] {1})), false))
+    assertThat(addPartitions("unknown", 2, null, false))
+        .isEqualTo(ErrorCode.UNKNOWN_TOPIC_OR_PARTITION);
+    assertThat(addPartitions("a", 1, null, false)).isEqualTo(ErrorCode.INVALID_PARTITIONS);
+    assertThat(addPartitions("a", 10_002, null, false)).isEqualTo(ErrorCode.POLICY_VIOLATION);
+    assertThat(
+            addPartitions(
+                "a", 2, List.of(new CreatePartitionsRequest.Assignment(new int[] {1})), false))
         .isEqualTo(ErrorCode.INVALID_REPLICA_ASSIGNMENT);
-    assertThat(grow("a", 5, null, false)).isEqualTo(ErrorCode.NONE);
+    assertThat(addPartitions("a", 5, null, false)).isEqualTo(ErrorCode.NONE);
     assertThat(controller.getTopic("a").partitions())
         .hasSize(5)
         .allMatch(partition -> partition.isr().length == 2);
@@ -263,7 +266,8 @@ class TopicAdministrationTest {
     allowOnly(Set.of("CREATE mine"));
     assertThat(create(buildTopic("secret"), buildTopic("mine")))
         .containsExactly(ErrorCode.TOPIC_AUTHORIZATION_FAILED, ErrorCode.NONE);
-    assertThat(grow("secret", 2, null, false)).isEqualTo(ErrorCode.TOPIC_AUTHORIZATION_FAILED);
+    assertThat(addPartitions("secret", 2, null, false))
+        .isEqualTo(ErrorCode.TOPIC_AUTHORIZATION_FAILED);
     assertThat(
             getErrors(
                 delete(

@@ -152,7 +152,7 @@ public final class ClassicGroup implements Group {
           .forEach(
               each -> each.assignment = assignments.getOrDefault(each.id, ClassicMember.NO_BYTES));
       setState(State.STABLE);
-      save();
+      persistGroup();
       members.list().forEach(this::completeSync);
       LOG.info(
           "Group {} is stable in generation {} with {} members",
@@ -163,7 +163,7 @@ public final class ClassicGroup implements Group {
     return response;
   }
 
-  public ErrorCode heartbeat(HeartbeatRequest request) {
+  public ErrorCode handleHeartbeat(HeartbeatRequest request) {
     requireMember(request.memberId(), request.groupInstanceId(), request.generationId())
         .renewSession();
     return state == State.JOINING ? ErrorCode.REBALANCE_IN_PROGRESS : ErrorCode.NONE;
@@ -220,7 +220,7 @@ public final class ClassicGroup implements Group {
   }
 
   /** Writes the group to the log. */
-  public void save() {
+  public void persistGroup() {
     context.write(RecordType.CLASSIC_GROUP, new GroupKey(groupId), toValue());
   }
 
@@ -366,7 +366,7 @@ public final class ClassicGroup implements Group {
             || previousTopics.equals(
                 ConsumerProtocol.readTopics(member.getSubscription(protocolName))
                     .map(Set::copyOf)))) {
-      save();
+      persistGroup();
       // An older client that learned that it leads would compute an assignment that nobody takes.
       boolean canSkip = client.version() >= SKIP_ASSIGNMENT_VERSION;
       member.completeJoin(
@@ -425,7 +425,7 @@ public final class ClassicGroup implements Group {
       leaderId = "";
       phaseTimer.cancel();
       setState(State.EMPTY);
-      save();
+      persistGroup();
       return;
     }
     phaseTimer.restart(Math.max(1, members.getRebalanceTimeoutMs()));

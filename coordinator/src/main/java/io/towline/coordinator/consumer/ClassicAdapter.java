@@ -137,7 +137,7 @@ public final class ClassicAdapter {
         ConsumerProtocol.writeAssignment(new ConsumerAssignment(topics, new byte[0])));
   }
 
-  public static ErrorCode heartbeat(ConsumerGroup group, HeartbeatRequest request) {
+  public static ErrorCode handleHeartbeat(ConsumerGroup group, HeartbeatRequest request) {
     ConsumerMember member =
         renewSession(group, request.memberId(), request.groupInstanceId(), request.generationId());
     group.refreshTarget();

@@ -88,12 +88,12 @@ final class UniformAssignment {
     pool.unassigned.forEach(partition -> giveToLeastLoaded(pool, subscribers, partition));
     pool.unassigned.clear();
     while (loads[subscribers.last()] > loads[subscribers.first()] + 1) {
-      int donor = subscribers.removeLast();
+      int mostLoaded = subscribers.removeLast();
       // A member whose load is all in other pools can give nothing here.
-      if (!getPartitions(pool, donor).isEmpty()) {
-        loads[donor]--;
-        giveToLeastLoaded(pool, subscribers, getPartitions(pool, donor).removeLast());
-        subscribers.add(donor);
+      if (!getPartitions(pool, mostLoaded).isEmpty()) {
+        loads[mostLoaded]--;
+        giveToLeastLoaded(pool, subscribers, getPartitions(pool, mostLoaded).removeLast());
+        subscribers.add(mostLoaded);
         hasMoved = true;
       }
     }

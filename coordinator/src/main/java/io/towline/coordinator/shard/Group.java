@@ -19,7 +19,7 @@ public interface Group {
   interface PartitionCheck {
     PartitionCheck ANY = (_, _) -> {};
 
-    void check(Uuid topicId, int partition);
+    void validatePartition(Uuid topicId, int partition);
   }
 
   boolean isEmpty();

@@ -38,7 +38,7 @@ public final class SaslClientConfig {
     return new SaslClientConfig(config, mechanism, JaasOptions.loadForClient(config, mechanism));
   }
 
-  public SaslMechanism mechanism() {
+  public SaslMechanism getMechanism() {
     return mechanism;
   }
 

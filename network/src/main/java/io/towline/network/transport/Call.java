@@ -43,7 +43,7 @@ final class Call<R extends Response> {
     return deadlineNanos;
   }
 
-  CompletableFuture<R> future() {
+  CompletableFuture<R> getFuture() {
     return future;
   }
 

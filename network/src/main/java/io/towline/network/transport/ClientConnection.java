@@ -127,8 +127,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       return;
     }
     hasFailed = true;
-    if (failure.reason() == Reason.AUTHENTICATION_FAILED
-        || failure.reason() == Reason.MALFORMED_RESPONSE) {
+    if (failure.getReason() == Reason.AUTHENTICATION_FAILED
+        || failure.getReason() == Reason.MALFORMED_RESPONSE) {
       LOG.warn("{}", failure.getMessage());
     }
     if (channel != null) {
@@ -193,7 +193,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private <R extends Response> void complete(Call<R> call, ByteBuffer frame) {
     R response = call.decode(frame);
     sentCalls.removeFirst();
-    call.future().complete(response);
+    call.getFuture().complete(response);
   }
 
   private void start(EpollSocketChannel socket) {
@@ -239,7 +239,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       releaseHeldCalls();
       return;
     }
-    String mechanism = sasl.mechanism().saslName();
+    String mechanism = sasl.getMechanism().saslName();
     sendHandshake(
         new SaslHandshakeRequest(mechanism),
         VersionRange.atLeast(1),
@@ -284,7 +284,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private <R extends Response> void sendHandshake(
       Request<R> request, VersionRange versions, Consumer<R> handler) {
     var call = new Call<>(request, versions, client.options().setupTimeoutMs());
-    call.future()
+    call.getFuture()
         .thenAccept(handler)
         .exceptionally(failure -> {
           fail(

@@ -65,7 +65,7 @@ final class ConnectionIdentity {
         exchange -> getIdentity(exchange).handleAuthenticate(exchange));
   }
 
-  Caller caller() {
+  Caller getCaller() {
     return caller;
   }
 
@@ -135,7 +135,7 @@ final class ConnectionIdentity {
   }
 
   private static ConnectionIdentity getIdentity(Exchange<?, ?> exchange) {
-    return ((ServerConnection) exchange.connection()).identity();
+    return ((ServerConnection) exchange.connection()).getIdentity();
   }
 
   private void handleHandshake(Exchange<SaslHandshakeRequest, SaslHandshakeResponse> exchange) {

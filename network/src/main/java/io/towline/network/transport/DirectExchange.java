@@ -27,13 +27,13 @@ final class DirectExchange<Q extends Request<R>, R extends Response> extends Rec
       RequestHeader header,
       Q request,
       ByteBuffer frame) {
-    super(api, header, request, frame, connection.caller());
+    super(api, header, request, frame, connection.getCaller());
     this.connection = connection;
   }
 
   @Override
   public Endpoint listener() {
-    return connection.listener().endpoint();
+    return connection.getListener().endpoint();
   }
 
   @Override

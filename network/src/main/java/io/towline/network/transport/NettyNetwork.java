@@ -164,11 +164,11 @@ public final class NettyNetwork implements Network {
     blockingExecutor.shutdownNow();
   }
 
-  SocketOptions options() {
+  SocketOptions getOptions() {
     return options;
   }
 
-  NetworkCounters counters() {
+  NetworkCounters getCounters() {
     return counters;
   }
 

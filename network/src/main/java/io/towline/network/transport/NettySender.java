@@ -57,7 +57,7 @@ final class NettySender implements RequestSender {
     } else if (!Futures.tryExecute(eventLoop, () -> submit(call))) {
       call.fail(createClosedFailure());
     }
-    return call.future();
+    return call.getFuture();
   }
 
   @Override

@@ -60,7 +60,7 @@ final class NettyServer implements Server {
     this.config = config;
     eventLoops = network.eventLoops();
     blockingExecutor = network.blockingExecutor();
-    counters = network.counters();
+    counters = network.getCounters();
     List<Endpoint> endpoints = network.listeners().getBound(role);
     limits = new ConnectionLimits(config, endpoints, network.listeners().getOutboundName(role));
     listeners =
@@ -69,7 +69,7 @@ final class NettyServer implements Server {
                 new Listener(
                     endpoint,
                     network.getSecurity(endpoint.listenerName()),
-                    network.options(),
+                    network.getOptions(),
                     authorizer,
                     this::findRoute,
                     counters))

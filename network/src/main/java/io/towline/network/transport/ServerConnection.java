@@ -83,16 +83,16 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
     identity = new ConnectionIdentity(this, channel.remoteAddress().getAddress(), listener);
   }
 
-  Listener listener() {
+  Listener getListener() {
     return listener;
   }
 
-  ConnectionIdentity identity() {
+  ConnectionIdentity getIdentity() {
     return identity;
   }
 
-  Caller caller() {
-    return identity.caller();
+  Caller getCaller() {
+    return identity.getCaller();
   }
 
   EventLoop eventLoop() {

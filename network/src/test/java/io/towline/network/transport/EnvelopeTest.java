@@ -40,7 +40,7 @@ final class EnvelopeTest {
   @Test
   void answersWithAnErrorIfTheInnerResponseCannotBeEncoded() throws Exception {
     try (var node = new TestNode(Map.of())) {
-      var requests = node.collect(CreateTopicsRequest.class);
+      var requests = node.collectExchanges(CreateTopicsRequest.class);
       node.server.serveEnvelopes();
       var response = node.start().createSender().send(wrap(CREATE_TOPICS), TestNode.TIMEOUT_MS);
       CreateTopicsResponse.Topic oversized =
@@ -55,7 +55,7 @@ final class EnvelopeTest {
   @Test
   void handlesTheInnerRequestAsTheForwardedCaller() throws Exception {
     try (var node = new TestNode(Map.of())) {
-      var requests = node.collect(CreateTopicsRequest.class);
+      var requests = node.collectExchanges(CreateTopicsRequest.class);
       node.server.serveEnvelopes();
       RequestSender sender = node.start().createSender();
       var response = sender.send(wrap(CREATE_TOPICS), TestNode.TIMEOUT_MS);
@@ -76,7 +76,7 @@ final class EnvelopeTest {
   @Test
   void refusesInvalidEnvelopes() {
     try (var node = new TestNode(Map.of())) {
-      var requests = node.collect(CreateTopicsRequest.class);
+      var requests = node.collectExchanges(CreateTopicsRequest.class);
       node.server.serveEnvelopes();
       RequestSender sender = node.start().createSender();
       EnvelopeRequest valid = wrap(CREATE_TOPICS);
@@ -120,7 +120,7 @@ final class EnvelopeTest {
           }
         };
     try (var node = new TestNode(Map.of(), CredentialStore.EMPTY, onlyAlice)) {
-      node.collect(CreateTopicsRequest.class);
+      node.collectExchanges(CreateTopicsRequest.class);
       node.server.serveEnvelopes();
       assertThat(getError(node.start().createSender(), wrap(CREATE_TOPICS)))
           .isEqualTo(ErrorCode.CLUSTER_AUTHORIZATION_FAILED);

@@ -93,7 +93,7 @@ final class SaslTest {
         var client = new ClientNetwork(config)) {
       RequestSender sender = client.createClient("test").createSender(TestNode.HOST, node.port);
       if (expectedPrincipal == null) {
-        assertThat(TestNode.getFailure(sender).reason()).isEqualTo(Reason.AUTHENTICATION_FAILED);
+        assertThat(TestNode.getFailure(sender).getReason()).isEqualTo(Reason.AUTHENTICATION_FAILED);
         assertThat(node.network.getStatus().failedAuthenticationCount()).isEqualTo(1);
       } else {
         assertThat(TestNode.getPrincipal(sender)).isEqualTo(expectedPrincipal);

@@ -29,10 +29,10 @@ final class SenderTest {
   void reportsRefusalAndConnectsOnceTheServerIsUp() {
     try (var node = new TestNode(Map.of())) {
       RequestSender sender = node.createSender();
-      assertThat(TestNode.getFailure(sender).reason()).isEqualTo(Reason.REFUSED);
+      assertThat(TestNode.getFailure(sender).getReason()).isEqualTo(Reason.REFUSED);
       assertThat(
               TestNode.getFailure(node.network.probe(TestNode.HOST, node.port, TestNode.TIMEOUT_MS))
-                  .reason())
+                  .getReason())
           .isEqualTo(Reason.REFUSED);
       node.start().network.probe(TestNode.HOST, node.port, TestNode.TIMEOUT_MS).join();
       assertThat(TestNode.getPrincipal(sender)).isEqualTo("User:ANONYMOUS");
@@ -49,19 +49,19 @@ final class SenderTest {
               .createSender(
                   "localhost", node.port, node.network.eventLoops().next(), failures::add));
       node.server.close();
-      assertThat(failures.take().reason()).isEqualTo(Reason.RESET);
+      assertThat(failures.take().getReason()).isEqualTo(Reason.RESET);
     }
   }
 
   @Test
   void failsEveryRequestOfAConnectionOnATimeoutAndReconnects() {
     try (var node = new TestNode(Map.of())) {
-      node.collect(ProduceRequest.class);
+      node.collectExchanges(ProduceRequest.class);
       RequestSender sender = node.start().createSender();
       var longWait = sender.send(PRODUCE, Integer.MAX_VALUE);
-      assertThat(TestNode.getFailure(sender.send(PRODUCE, 50)).reason())
+      assertThat(TestNode.getFailure(sender.send(PRODUCE, 50)).getReason())
           .isEqualTo(Reason.TIMED_OUT);
-      assertThat(TestNode.getFailure(longWait).reason()).isEqualTo(Reason.TIMED_OUT);
+      assertThat(TestNode.getFailure(longWait).getReason()).isEqualTo(Reason.TIMED_OUT);
       assertThat(TestNode.getPrincipal(sender)).isEqualTo("User:ANONYMOUS");
     }
   }
@@ -69,22 +69,22 @@ final class SenderTest {
   @Test
   void selectsTheHighestAcceptableVersionOrFailsLocally() throws Exception {
     try (var node = new TestNode(Map.of())) {
-      var produces = node.collect(ProduceRequest.class);
+      var produces = node.collectExchanges(ProduceRequest.class);
       RequestSender sender = node.start().createSender();
       assertThat(
               TestNode.getFailure(
                       sender.send(PRODUCE, VersionRange.atLeast(99), TestNode.TIMEOUT_MS))
-                  .reason())
+                  .getReason())
           .isEqualTo(Reason.UNSUPPORTED_VERSION);
       assertThat(
               TestNode.getFailure(
                       sender.send(new MetadataRequestBuilder().build(), TestNode.TIMEOUT_MS))
-                  .reason())
+                  .getReason())
           .isEqualTo(Reason.UNSUPPORTED_VERSION);
       var response = sender.send(PRODUCE, new VersionRange(0, 8), TestNode.TIMEOUT_MS);
       assertThat(produces.take().version()).isEqualTo((short) 8);
       sender.close();
-      assertThat(TestNode.getFailure(response).reason()).isEqualTo(Reason.CLOSED);
+      assertThat(TestNode.getFailure(response).getReason()).isEqualTo(Reason.CLOSED);
     }
   }
 

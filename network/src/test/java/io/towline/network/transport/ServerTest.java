@@ -47,7 +47,7 @@ final class ServerTest {
   @Test
   void handlesPipelinedProducesTogetherAndAnswersInOrder() throws Exception {
     try (var node = new TestNode(Map.of())) {
-      var produces = node.collect(ProduceRequest.class);
+      var produces = node.collectExchanges(ProduceRequest.class);
       try (var client = new RawClient(node.start().port)) {
         client.write(
             RawClient.encode(PRODUCE, 9, 1),
@@ -74,7 +74,7 @@ final class ServerTest {
   @Test
   void holdsProducesBeyondThePipelineLimit() throws Exception {
     try (var node = new TestNode(Map.of("towline.network.max.pipelined.requests", "2"))) {
-      var produces = node.collect(ProduceRequest.class);
+      var produces = node.collectExchanges(ProduceRequest.class);
       try (var client = new RawClient(node.start().port)) {
         client.write(
             RawClient.encode(PRODUCE, 9, 1),
@@ -94,7 +94,7 @@ final class ServerTest {
     ProduceRequest large =
         new ProduceRequestBuilder().setTransactionalId("x".repeat(30_000)).build();
     try (var node = new TestNode(Map.of("towline.network.request.memory.bytes", "40000"))) {
-      var produces = node.collect(ProduceRequest.class);
+      var produces = node.collectExchanges(ProduceRequest.class);
       try (var first = new RawClient(node.start().port);
           var second = new RawClient(node.port);
           var small = new RawClient(node.port)) {
@@ -137,7 +137,7 @@ final class ServerTest {
   @Test
   void refusesASmallRequestThatWouldDecodeToMillionsOfObjects() throws Exception {
     try (var node = new TestNode(Map.of())) {
-      var requests = node.collect(MetadataRequest.class);
+      var requests = node.collectExchanges(MetadataRequest.class);
       try (var client = new RawClient(node.start().port)) {
         var topics = Collections.nCopies(500_001, new MetadataRequest.Topic(Uuid.ZERO, ""));
         client.write(
@@ -168,7 +168,7 @@ final class ServerTest {
             throw new IllegalStateException("expected by the test");
           });
       RequestSender sender = node.start().createSender();
-      assertThat(TestNode.getFailure(sender.send(PRODUCE, TestNode.TIMEOUT_MS)).reason())
+      assertThat(TestNode.getFailure(sender.send(PRODUCE, TestNode.TIMEOUT_MS)).getReason())
           .isEqualTo(Reason.RESET);
       assertThat(TestNode.getPrincipal(sender)).isEqualTo("User:ANONYMOUS");
     }
@@ -184,7 +184,7 @@ final class ServerTest {
   @Test
   void stopsHandlingRequestsOfAClientThatDoesNotRead() throws Exception {
     try (var node = new TestNode(Map.of())) {
-      var requests = node.collect(MetadataRequest.class);
+      var requests = node.collectExchanges(MetadataRequest.class);
       byte[] request = RawClient.encode(new MetadataRequestBuilder().build(), 1, 0);
       ByteBuf body = Unpooled.directBuffer().writeZero(64 << 20);
       var written = new CountDownLatch(1);
@@ -208,7 +208,7 @@ final class ServerTest {
   @Test
   void releasesAResponseWhoseConnectionHasClosed() throws Exception {
     try (var node = new TestNode(Map.of())) {
-      var produces = node.collect(ProduceRequest.class);
+      var produces = node.collectExchanges(ProduceRequest.class);
       var closed = new CountDownLatch(1);
       Exchange<ProduceRequest, ProduceResponse> exchange;
       try (var client = new RawClient(node.start().port)) {
@@ -279,7 +279,7 @@ final class ServerTest {
   @Test
   void closesAnIdleConnectionButNotOneThatAwaitsAResponse() throws Exception {
     try (var node = new TestNode(Map.of("connections.max.idle.ms", "1000"))) {
-      var produces = node.collect(ProduceRequest.class);
+      var produces = node.collectExchanges(ProduceRequest.class);
       try (var waiting = new RawClient(node.start().port)) {
         waiting.write(RawClient.encode(PRODUCE, 9, 1));
         var exchange = produces.take();

@@ -111,7 +111,8 @@ final class TestNode implements AutoCloseable {
   }
 
   /** Collects the requests of one API without answering them. */
-  <Q extends Request<R>, R extends Response> BlockingQueue<Exchange<Q, R>> collect(Class<Q> type) {
+  <Q extends Request<R>, R extends Response> BlockingQueue<Exchange<Q, R>> collectExchanges(
+      Class<Q> type) {
     var exchanges = new LinkedBlockingQueue<Exchange<Q, R>>();
     server.register(type, exchanges::add);
     return exchanges;

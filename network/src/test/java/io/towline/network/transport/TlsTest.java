@@ -46,7 +46,8 @@ final class TlsTest {
   @ParameterizedTest
   @ValueSource(strings = {"JKS", "PKCS12", "PEM", "inline"})
   void authenticatesBothSidesWithEveryStoreFormat(String format) throws Exception {
-    try (var node = new TestNode(createConfig(format, issue("node", TestNode.HOST))).start()) {
+    try (var node =
+        new TestNode(createConfig(format, issueCertificate("node", TestNode.HOST))).start()) {
       assertThat(TestNode.getPrincipal(node.createSender())).isEqualTo("User:CN=node,O=Towline");
       assertThat(node.network.getStatus().certificateExpiries())
           .isEqualTo(Map.of("CONTROLLER", expiry));
@@ -55,21 +56,21 @@ final class TlsTest {
 
   @Test
   void sendsFileRegionsThroughTls() throws Exception {
-    try (var node = new TestNode(createConfig("PEM", issue("node", TestNode.HOST)))) {
+    try (var node = new TestNode(createConfig("PEM", issueCertificate("node", TestNode.HOST)))) {
       FileTransfer.verify(node, directory);
     }
   }
 
   @Test
   void closesOnlyTheConnectionWhoseFileRegionCannotBeRead() throws Exception {
-    try (var node = new TestNode(createConfig("PEM", issue("node", TestNode.HOST)));
+    try (var node = new TestNode(createConfig("PEM", issueCertificate("node", TestNode.HOST)));
         var file = FileChannel.open(Files.write(directory.resolve("short"), new byte[300_000]))) {
       FileTransfer.serve(node, new Records.File(file, 0, 400_000));
       RequestSender sender = node.start().createSender();
       assertThat(
               TestNode.getFailure(
                       sender.send(new FetchRequestBuilder().build(), TestNode.TIMEOUT_MS))
-                  .reason())
+                  .getReason())
           .isEqualTo(Reason.RESET);
       assertThat(TestNode.getPrincipal(node.createSender())).startsWith("User:CN=node");
     }
@@ -77,7 +78,7 @@ final class TlsTest {
 
   @Test
   void keepsItsSessionWhenAConnectionMoves() throws Exception {
-    try (var node = new TestNode(createConfig("PEM", issue("node", TestNode.HOST)))) {
+    try (var node = new TestNode(createConfig("PEM", issueCertificate("node", TestNode.HOST)))) {
       EventLoop target = node.network.createEventLoops("target", 1).next();
       node.server.register(
           MetadataRequest.class,
@@ -101,7 +102,7 @@ final class TlsTest {
 
   @Test
   void appliesListenerPrefixedMappingRules() throws Exception {
-    Map<String, String> config = createConfig("PEM", issue("node", TestNode.HOST));
+    Map<String, String> config = createConfig("PEM", issueCertificate("node", TestNode.HOST));
     config.put("ssl.principal.mapping.rules", "RULE:.*/unprefixed/");
     config.put("listener.name.controller.ssl.principal.mapping.rules", "RULE:^CN=(.*?),.*$/$1/U");
     try (var node = new TestNode(config).start()) {
@@ -111,7 +112,7 @@ final class TlsTest {
 
   @Test
   void closesAConnectionWhoseSubjectMatchesNoRule() throws Exception {
-    Map<String, String> config = createConfig("PEM", issue("node", TestNode.HOST));
+    Map<String, String> config = createConfig("PEM", issueCertificate("node", TestNode.HOST));
     config.put("ssl.principal.mapping.rules", "RULE:^CN=other$/other/");
     try (var node = new TestNode(config).start()) {
       TestNode.getFailure(node.createSender());
@@ -121,9 +122,9 @@ final class TlsTest {
 
   @Test
   void checksTheHostNameUnlessThatIsTurnedOff() throws Exception {
-    Map<String, String> config = createConfig("PEM", issue("node", "127.0.0.2"));
+    Map<String, String> config = createConfig("PEM", issueCertificate("node", "127.0.0.2"));
     try (var node = new TestNode(config).start()) {
-      assertThat(TestNode.getFailure(node.createSender()).reason())
+      assertThat(TestNode.getFailure(node.createSender()).getReason())
           .isEqualTo(Reason.AUTHENTICATION_FAILED);
     }
     config.put("ssl.endpoint.identification.algorithm", "");
@@ -134,8 +135,8 @@ final class TlsTest {
 
   @Test
   void servesNeitherPlaintextNorAClientWithoutATrustedCertificate() throws Exception {
-    X509Bundle stranger =
-        new CertificateBuilder().subject("CN=stranger").buildIssuedBy(createAuthority());
+    X509Bundle untrusted =
+        new CertificateBuilder().subject("CN=untrusted").buildIssuedBy(createAuthority());
     var trusting =
         Map.of(
             "security.protocol",
@@ -146,14 +147,15 @@ final class TlsTest {
         List.of(
             new Config("plaintext", Map.of()),
             new Config("anonymous", trusting),
-            new Config("stranger", trusting)
+            new Config("untrusted", trusting)
                 .withOverrides(
                     Map.of(
                         "ssl.keystore.key",
-                        stranger.getPrivateKeyPEM(),
+                        untrusted.getPrivateKeyPEM(),
                         "ssl.keystore.certificate.chain",
-                        stranger.getCertificatePEM())));
-    try (var node = new TestNode(createConfig("PEM", issue("node", TestNode.HOST))).start()) {
+                        untrusted.getCertificatePEM())));
+    try (var node =
+        new TestNode(createConfig("PEM", issueCertificate("node", TestNode.HOST))).start()) {
       for (Config config : clients) {
         try (var client = new ClientNetwork(config)) {
           TestNode.getFailure(client.createClient("test").createSender(TestNode.HOST, node.port));
@@ -165,7 +167,7 @@ final class TlsTest {
 
   @Test
   void reloadsAChangedKeyStoreAndSurvivesABrokenOne() throws Exception {
-    Map<String, String> config = createConfig("PKCS12", issue("old", TestNode.HOST));
+    Map<String, String> config = createConfig("PKCS12", issueCertificate("old", TestNode.HOST));
     config.put("towline.ssl.reload.check.interval.ms", "10");
     try (var node = new TestNode(config).start()) {
       RequestSender established = node.createSender();
@@ -174,7 +176,7 @@ final class TlsTest {
       assertThatThrownBy(() -> node.network.validate(node.createConfig(config)))
           .hasMessageContaining("ssl.keystore.location");
       assertThat(TestNode.getPrincipal(node.createSender())).startsWith("User:CN=old");
-      createConfig("PKCS12", issue("new", TestNode.HOST));
+      createConfig("PKCS12", issueCertificate("new", TestNode.HOST));
       while (!TestNode.getPrincipal(node.createSender()).startsWith("User:CN=new")) {
         Thread.sleep(10);
       }
@@ -194,7 +196,7 @@ final class TlsTest {
   })
   void refusesToStartWithAnUnusableSetting(String key, String value, String expectedMessage)
       throws Exception {
-    Map<String, String> config = createConfig("JKS", issue("node", TestNode.HOST));
+    Map<String, String> config = createConfig("JKS", issueCertificate("node", TestNode.HOST));
     config.put(key, value);
     assertThatThrownBy(() -> new TestNode(config))
         .isInstanceOf(ConfigException.class)
@@ -214,7 +216,7 @@ final class TlsTest {
     }
   }
 
-  private X509Bundle issue(String name, String address) throws Exception {
+  private X509Bundle issueCertificate(String name, String address) throws Exception {
     return new CertificateBuilder()
         .subject("CN=" + name + ",O=Towline")
         .addSanIpAddress(address)

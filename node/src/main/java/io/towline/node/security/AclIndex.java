@@ -54,7 +54,7 @@ final class AclIndex {
       if (removed != null) {
         List<AclRule> rules = getRules.apply(removed);
         rules.stream()
-            .filter(rule -> rule.acl().equals(removed))
+            .filter(rule -> rule.getAcl().equals(removed))
             .findFirst()
             .ifPresent(rules::remove);
       }
@@ -92,7 +92,7 @@ final class AclIndex {
   Stream<AclRule> streamRules(ResourceType type) {
     return rulesByPattern.values().stream()
         .flatMap(List::stream)
-        .filter(rule -> rule.acl().resourceType() == type.code());
+        .filter(rule -> rule.getAcl().resourceType() == type.code());
   }
 
   private void addRules(List<AclRule> rules, ResourceType type, boolean isPrefix, String name) {

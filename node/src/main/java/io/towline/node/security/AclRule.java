@@ -25,7 +25,7 @@ final class AclRule {
     hostMatcher = createHostMatcher(acl.host());
   }
 
-  Acl acl() {
+  Acl getAcl() {
     return acl;
   }
 

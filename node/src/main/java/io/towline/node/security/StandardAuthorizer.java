@@ -14,7 +14,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides by the ACLs in the metadata log. Super users always pass, a matching denial beats any
+ * Decides by the ACLs in the metadata log. Super users always pass, a matching denial overrides any
  * permission, and nobody else passes until the ACLs are loaded.
  */
 final class StandardAuthorizer implements Authorizer {
@@ -73,7 +73,7 @@ final class StandardAuthorizer implements Authorizer {
     return Objects.requireNonNullElse(index, AclIndex.EMPTY)
         .streamRules(type)
         .filter(rule -> rule.allows() && rule.appliesTo(principalText, address, operation))
-        .map(AclRule::acl)
+        .map(AclRule::getAcl)
         .map(acl ->
             acl.resourceName()
                 + (acl.patternType() == PatternType.PREFIXED.code() ? UNLISTED_SUFFIX : ""))

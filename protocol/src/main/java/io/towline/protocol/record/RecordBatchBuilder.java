@@ -2,12 +2,11 @@ package io.towline.protocol.record;
 
 import io.towline.protocol.WireWriter;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Builds record batches whose records have consecutive offsets and no headers. After {@link #build} the builder is empty and can be reused; its settings stay.
+ * Builds record batches whose records have consecutive offsets and no headers. After {@link #build}
+ * the builder is empty and can be reused; its settings stay.
  */
 public final class RecordBatchBuilder {
   /** The most bytes that a record adds to the sizes of its key and value. */
@@ -30,7 +29,7 @@ public final class RecordBatchBuilder {
 
   public RecordBatchBuilder setControl(boolean control) {
     flags = control ? RecordBatch.CONTROL_FLAG : 0;
-return this;
+    return this;
   }
 
   public RecordBatchBuilder setProducer(long producerId, short producerEpoch, int baseSequence) {
@@ -53,18 +52,18 @@ return this;
   public RecordBatchBuilder append(
       long timestamp, @Nullable ByteBuffer key, @Nullable ByteBuffer value) {
     // The header count, which is always zero, takes one byte.
-beginRecord(timestamp, measureBytes(key) + measureBytes(value) + 1);
-writeBytes(key);
-writeBytes(value);
-records.writeVarint(0);
-return this;
+    beginRecord(timestamp, measureBytes(key) + measureBytes(value) + 1);
+    writeBytes(key);
+    writeBytes(value);
+    records.writeVarint(0);
+    return this;
   }
 
   /** Appends a keyless record whose value is the content of {@code value}, without allocating. */
   public RecordBatchBuilder appendValue(long timestamp, WireWriter value) {
     int valueSize = value.sizeBytes();
     // The null key and the header count take one byte each.
-    beginRecord( timestamp, 2 + WireWriter.measureVarlong(valueSize) + valueSize);
+    beginRecord(timestamp, 2 + WireWriter.measureVarlong(valueSize) + valueSize);
     records.writeVarint(-1);
     records.writeVarint(valueSize);
     records.writeRaw(value);
@@ -109,8 +108,8 @@ return this;
 
   /** Writes the fields before the key; {@code contentSize} is the size of all that follows them. */
   private void beginRecord(long timestamp, int contentSize) {
-int offsetDelta = recordCount++;
-if (offsetDelta == 0) {
+    int offsetDelta = recordCount++;
+    if (offsetDelta == 0) {
       baseTimestamp = timestamp;
       maxTimestamp = timestamp;
     }

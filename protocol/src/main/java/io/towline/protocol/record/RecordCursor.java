@@ -3,9 +3,6 @@ package io.towline.protocol.record;
 import io.towline.protocol.MalformedInputException;
 import io.towline.protocol.WireReader;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

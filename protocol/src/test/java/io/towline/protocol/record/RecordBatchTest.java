@@ -1,7 +1,8 @@
 package io.towline.protocol.record;
-import org.apache.kafka.common.header.internals.RecordHeader;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.towline.protocol.WireWriter;
 import io.towline.protocol.control.ControlRecord;
 import io.towline.protocol.control.ControlRecords;
@@ -18,6 +19,7 @@ import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -39,8 +41,8 @@ public class RecordBatchTest {
   void readsStockBatches(Compression compression) {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       List<SimpleRecord> expected = generateRecords(seed);
-List<SimpleRecord> withHeaders = addHeaders(expected, seed);
-MemoryRecords stock = buildStockBatch(compression, withHeaders);
+      List<SimpleRecord> withHeaders = addHeaders(expected, seed);
+      MemoryRecords stock = buildStockBatch(compression, withHeaders);
       RecordBatch batch = RecordBatch.wrap(stock.buffer());
       assertThat(batch.isValid()).isTrue();
       assertThat(batch.compression()).isEqualTo(compression);
@@ -153,21 +155,27 @@ MemoryRecords stock = buildStockBatch(compression, withHeaders);
     var random = new SplittableRandom(seed);
     var records = new ArrayList<SimpleRecord>();
     for (int count = random.nextInt(1, 100); count > 0; count--) {
-      records.add(new SimpleRecord(random.nextLong(1L << 42), generateBytes(random), generateBytes(random)));
-}
-return records;
-}
+      records.add(
+          new SimpleRecord(
+              random.nextLong(1L << 42), generateBytes(random), generateBytes(random)));
+    }
+    return records;
+  }
 
-private static List<SimpleRecord> addHeaders(List<SimpleRecord> records, int seed) {
-var random = new SplittableRandom(seed);
-var result = new ArrayList<SimpleRecord>();
-for (SimpleRecord record : records) {
-var headers = new Header[random.nextInt(3)];
-Arrays.setAll(headers, index -> new RecordHeader(StandardCharsets.UTF_8.encode("clé" + index), generateBytes(random)));
-result.add(new SimpleRecord(record.timestamp(), record.key(), record.value(), headers));
-}
-return result;
-}
+  private static List<SimpleRecord> addHeaders(List<SimpleRecord> records, int seed) {
+    var random = new SplittableRandom(seed);
+    var result = new ArrayList<SimpleRecord>();
+    for (SimpleRecord record : records) {
+      var headers = new Header[random.nextInt(3)];
+      Arrays.setAll(
+          headers,
+          index ->
+              new RecordHeader(
+                  StandardCharsets.UTF_8.encode("clé" + index), generateBytes(random)));
+      result.add(new SimpleRecord(record.timestamp(), record.key(), record.value(), headers));
+    }
+    return result;
+  }
 
   /** Returns null or bytes; some values are larger than a compression block. */
   private static ByteBuffer generateBytes(SplittableRandom random) {
@@ -193,8 +201,7 @@ return result;
     return builder.build(BASE_OFFSET, LEADER_EPOCH);
   }
 
-  public static MemoryRecords buildStockBatch(
-      Compression compression, List<SimpleRecord> records) {
+  public static MemoryRecords buildStockBatch(Compression compression, List<SimpleRecord> records) {
     return MemoryRecords.withRecords(
         RecordBatch.MAGIC,
         BASE_OFFSET,
@@ -204,7 +211,8 @@ return result;
         PRODUCER_ID,
         PRODUCER_EPOCH,
         BASE_SEQUENCE,
-        LEADER_EPOCH, false,
+        LEADER_EPOCH,
+        false,
         records.toArray(SimpleRecord[]::new));
   }
 }

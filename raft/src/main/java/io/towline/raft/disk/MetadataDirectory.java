@@ -21,7 +21,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The open files of one replica. It starts no thread, so the simulator runs it too. {@link
- * #readLog} and {@link #snapshots} are thread-safe; the other methods belong to the disk thread.
+ * #readLog} and {@link #getSnapshotStore} are thread-safe; the other methods belong to the disk
+ * thread.
  */
 public final class MetadataDirectory implements RaftStore, Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(MetadataDirectory.class);
@@ -75,7 +76,7 @@ public final class MetadataDirectory implements RaftStore, Closeable {
     return storedState;
   }
 
-  public SnapshotStore snapshots() {
+  public SnapshotStore getSnapshotStore() {
     return snapshots;
   }
 

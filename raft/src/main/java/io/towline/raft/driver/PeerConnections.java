@@ -82,7 +82,7 @@ final class PeerConnections {
     if (!(error instanceof ConnectionException failure)) {
       throw new IllegalStateException("A quorum request failed outside its connection", error);
     }
-    return switch (failure.reason()) {
+    return switch (failure.getReason()) {
       case REFUSED -> OutboundRequest.Failure.REFUSED;
       case RESET -> OutboundRequest.Failure.DISCONNECTED;
       case UNSUPPORTED_VERSION -> OutboundRequest.Failure.UNSUPPORTED_VERSION;

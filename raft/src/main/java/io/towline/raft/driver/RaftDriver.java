@@ -180,7 +180,7 @@ public final class RaftDriver implements RaftNode {
     QuorumView current = CompletableFuture.supplyAsync(() -> view, raftThread.eventLoop()).join();
     if (snapshotId.endOffset() > current.log().startOffset()) {
       directory
-          .snapshots()
+          .getSnapshotStore()
           .write(
               snapshotId,
               lastTimestampMs,

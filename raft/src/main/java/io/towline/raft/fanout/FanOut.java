@@ -146,7 +146,8 @@ public final class FanOut {
       return;
     }
     ObserverSession session = sessions.recordRequest(exchange.connection());
-    FetchDecision decision = fetchPolicy.decide(current, call, session.lastSentHighWatermark, true);
+    FetchDecision decision =
+        fetchPolicy.decideResponse(current, call, session.lastSentHighWatermark, true);
     boolean isOnDisk =
         decision instanceof FetchDecision.Serve
             && !current.log().tail().contains(call.fetchOffset());
@@ -202,7 +203,7 @@ public final class FanOut {
     }
     Records chunk =
         directory
-            .snapshots()
+            .getSnapshotStore()
             .readChunk(
                 SnapshotPolicy.getSnapshotId(request),
                 SnapshotPolicy.getPartition(request).position(),

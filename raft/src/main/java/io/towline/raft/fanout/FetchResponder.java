@@ -53,7 +53,8 @@ final class FetchResponder implements ObserverLoop.Responder {
       voterPath.submitRequest(fetch.exchange());
       return ObserverLoop.Outcome.ANSWERED;
     }
-    switch (policy.decide(view, fetch.call(), fetch.session().lastSentHighWatermark, canWait)) {
+    switch (policy.decideResponse(
+        view, fetch.call(), fetch.session().lastSentHighWatermark, canWait)) {
       case FetchDecision.Park _ -> {
         return ObserverLoop.Outcome.PARKED;
       }
@@ -75,7 +76,7 @@ final class FetchResponder implements ObserverLoop.Responder {
   @Override
   public void answerWithoutRecords(PendingFetch fetch) {
     QuorumView view = views.get();
-    if (policy.decide(view, fetch.call(), -1, false) instanceof FetchDecision.Reply reply) {
+    if (policy.decideResponse(view, fetch.call(), -1, false) instanceof FetchDecision.Reply reply) {
       sendReply(fetch, view, reply);
     } else {
       sendBatches(fetch, view, Records.EMPTY.buffer());

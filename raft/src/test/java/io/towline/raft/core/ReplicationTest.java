@@ -1,8 +1,8 @@
 package io.towline.raft.core;
 
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Records;
 import io.towline.protocol.Response;
@@ -108,7 +108,7 @@ class ReplicationTest {
       boolean isStrict, int senderId, boolean isOffered) {
     ScriptedReplica leader = startLeader(isStrict);
     // One record spans three million offsets, as after compaction.
-ByteBuffer sparse = createBatch(0, 0).putInt(RecordBatch.LAST_OFFSET_DELTA_INDEX, 3_000_000);
+    ByteBuffer sparse = createBatch(0, 0).putInt(RecordBatch.LAST_OFFSET_DELTA_INDEX, 3_000_000);
     leader.getCore().append(2, sparse);
     leader.poll();
     LogPosition end = leader.getView().log().end();
@@ -169,10 +169,10 @@ ByteBuffer sparse = createBatch(0, 0).putInt(RecordBatch.LAST_OFFSET_DELTA_INDEX
   @Test
   void leaderIgnoresElectionOfNodeOutsideStaticVoterSet() {
     ScriptedReplica leader = startLeader(false);
-    RaftConfig stranger = createConfig(9, false);
+    RaftConfig unknownVoter = createConfig(9, false);
 
     leader.call(
-        new QuorumRequests(stranger)
+        new QuorumRequests(unknownVoter)
             .buildVote(new ReplicaKey(1, Uuid.ZERO), 50, LogPosition.ORIGIN, false));
 
     assertThat(leader.getView().role()).isEqualTo(RoleName.LEADER);

@@ -126,7 +126,7 @@ class MetadataDirectoryTest {
   void retentionKeepsSnapshotWhileItIsDownloaded() throws IOException {
     writeLogWithSnapshots();
     try (MetadataDirectory directory = open()) {
-      directory.snapshots().readChunk(new LogPosition(10, 1), 0, 1, 0);
+      directory.getSnapshotStore().readChunk(new LogPosition(10, 1), 0, 1, 0);
       assertThat(directory.applyRetention(9_000)).isZero();
       assertThat(directory.applyRetention(11_000)).isEqualTo(20);
     }
@@ -223,7 +223,7 @@ class MetadataDirectoryTest {
     try (MetadataDirectory directory = open()) {
       directory.writeSnapshotChunk(id, 0, bytes);
       directory
-          .snapshots()
+          .getSnapshotStore()
           .write(
               id,
               0,
@@ -252,7 +252,7 @@ class MetadataDirectoryTest {
       for (int offset = 0; offset < 30; offset++) {
         if (offset == 10 || offset == 20) {
           directory
-              .snapshots()
+              .getSnapshotStore()
               .write(
                   new LogPosition(offset, 1),
                   0,

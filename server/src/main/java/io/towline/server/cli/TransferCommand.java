@@ -128,7 +128,7 @@ final class TransferCommand implements Callable<Integer> {
             List.of(new EndQuorumEpochRequest.Candidate(successorId, Uuid.ZERO)));
     EndQuorumEpochResponse response =
         quorum
-            .client()
+            .getClient()
             .send(
                 address,
                 new EndQuorumEpochRequest(

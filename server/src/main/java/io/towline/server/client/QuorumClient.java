@@ -88,7 +88,7 @@ public final class QuorumClient implements AutoCloseable {
     addresses = new LinkedHashSet<>(bootstrapAddresses);
   }
 
-  public ToolClient client() {
+  public ToolClient getClient() {
     return client;
   }
 

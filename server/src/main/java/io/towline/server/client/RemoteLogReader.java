@@ -49,7 +49,7 @@ public final class RemoteLogReader {
   private void fetchOnce(Leader leader) throws IOException {
     FetchResponse response =
         quorum
-            .client()
+            .getClient()
             .send(
                 leader.address(), quorum.buildFetchRequest(leader.epoch(), position, MAX_WAIT_MS));
     RequestException.requireSuccess("Fetch", response.errorCode());
@@ -89,7 +89,7 @@ public final class RemoteLogReader {
               Uuid.ZERO);
       FetchSnapshotResponse response =
           quorum
-              .client()
+              .getClient()
               .send(
                   leader.address(),
                   new FetchSnapshotRequest(

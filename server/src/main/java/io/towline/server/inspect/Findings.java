@@ -47,7 +47,7 @@ final class Findings {
   }
 
   /** Prints the totals and returns the exit status. */
-  int finish() {
+  int printSummary() {
     System.out.printf("%n%d failures, %d warnings%n", failureCount, warningCount);
     return failureCount == 0 ? 0 : Main.EXIT_FAILURE;
   }

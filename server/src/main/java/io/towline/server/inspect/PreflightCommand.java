@@ -63,7 +63,7 @@ public final class PreflightCommand implements Callable<Integer> {
       }
       findings.runCheck("durability", () -> checkDurability(config));
     }
-    return findings.finish();
+    return findings.printSummary();
   }
 
   private void checkConfig(Config config) {
@@ -139,7 +139,7 @@ public final class PreflightCommand implements Callable<Integer> {
           checkFeatures(
               address,
               quorum
-                  .client()
+                  .getClient()
                   .send(
                       address,
                       new ApiVersionsRequestBuilder()

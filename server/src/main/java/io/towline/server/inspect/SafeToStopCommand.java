@@ -56,7 +56,7 @@ public final class SafeToStopCommand implements Callable<Integer> {
           Retry.runUntilSuccess(
               FETCH_TIMEOUT, () -> requireMajority(start, quorum.describeQuorum()));
         }
-        requireSpareReplicas(image);
+        requireRedundantReplicas(image);
       } catch (RequestException e) {
         System.out.printf("Not safe to stop node %d. %s%n", nodeId, e.getMessage());
         return Main.EXIT_FAILURE;
@@ -92,7 +92,7 @@ public final class SafeToStopCommand implements Callable<Integer> {
     return caughtUpIds;
   }
 
-  private void requireSpareReplicas(MetadataImage image) throws RequestException {
+  private void requireRedundantReplicas(MetadataImage image) throws RequestException {
     var configs =
         new EffectiveConfigs(
             new Config("defaults", Map.of(NodeSettings.NODE_ID.name(), Integer.toString(nodeId))));

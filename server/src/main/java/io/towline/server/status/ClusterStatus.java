@@ -67,7 +67,7 @@ public record ClusterStatus(
    */
   public record Partitions(
       int topicCount, int total, int offline, int underReplicated, int reassigning) {
-    public static Partitions count(MetadataImage image) {
+    public static Partitions countPartitions(MetadataImage image) {
       int underReplicated = 0;
       for (Topic topic : image.getTopics()) {
         for (int index = 0; index < topic.partitionCount(); index++) {
@@ -117,7 +117,7 @@ public record ClusterStatus(
                     broker.rack(),
                     computeLag(replicas.get(broker.id()), quorum.highWatermark(), nowMs)))
             .toList(),
-        Partitions.count(image));
+        Partitions.countPartitions(image));
   }
 
   private static Lag computeLag(@Nullable ReplicaState replica, long highWatermark, long nowMs) {

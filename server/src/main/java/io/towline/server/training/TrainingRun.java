@@ -111,7 +111,7 @@ final class TrainingRun implements AutoCloseable {
             IncrementalAlterConfigsRequest.SET,
             Integer.toString(1_000_000 + changeIndex));
     quorum
-        .client()
+        .getClient()
         .send(
             broker,
             new IncrementalAlterConfigsRequest(
@@ -128,7 +128,7 @@ final class TrainingRun implements AutoCloseable {
                     index, replicas.stream().mapToInt(Integer::intValue).toArray()))
             .toList();
     quorum
-        .client()
+        .getClient()
         .send(
             broker,
             new AlterPartitionReassignmentsRequestBuilder()

@@ -46,7 +46,7 @@ public final class AuditedStore implements RaftStore {
 
   @Override
   public void truncate(long endOffset) throws IOException {
-    machine.getScheduler().count("log truncated");
+    machine.getScheduler().countEvent("log truncated");
     writtenEnd = LogPosition.ORIGIN;
     store.truncate(endOffset);
   }
@@ -79,7 +79,7 @@ public final class AuditedStore implements RaftStore {
 
   @Override
   public void installSnapshot(LogPosition id) throws IOException {
-    machine.getScheduler().count("snapshot installed");
+    machine.getScheduler().countEvent("snapshot installed");
     store.installSnapshot(id);
     writtenEnd = id;
     checker.recordSync(machine.getId(), id);

@@ -98,7 +98,7 @@ public final class QuorumChecker {
   }
 
   private void checkNewLeader(int nodeId, QuorumView view) {
-    scheduler.count("leader elected");
+    scheduler.countEvent("leader elected");
     Integer previousId = leaderIds.put(view.epoch(), nodeId);
     if (previousId != null) {
       throw new SafetyViolation(

@@ -173,7 +173,7 @@ final class AdminClients {
             .toArray();
     var partition =
         new AlterPartitionReassignmentsRequest.Partition(
-            random.nextInt(cluster.getLedgers().size()), isCancellation ? null : target);
+            random.nextInt(cluster.getTrackers().size()), isCancellation ? null : target);
     var topic =
         new AlterPartitionReassignmentsRequest.Topic(
             SimulatedCluster.DATA_TOPIC_NAME, List.of(partition));
@@ -182,12 +182,12 @@ final class AdminClients {
   }
 
   /** Decides whether a response fits the step from one committed state to the next. */
-  private interface Explanation<R> {
-    boolean explains(R response, MetadataImage before, MetadataImage after);
+  private interface ResponseCheck<R> {
+    boolean isConsistent(R response, MetadataImage before, MetadataImage after);
   }
 
   private <R extends Response> void sendChecked(
-      QuorumNode node, Request<R> request, Explanation<R> explanation) {
+      QuorumNode node, Request<R> request, ResponseCheck<R> responseCheck) {
     MetadataImage startImage = history.getLatestImage();
     cluster.sendRequest(
         node,
@@ -199,7 +199,7 @@ final class AdminClients {
           List<MetadataImage> images = history.getImagesSince(startImage);
           if (IntStream.range(0, images.size())
               .noneMatch(index ->
-                  explanation.explains(
+                  responseCheck.isConsistent(
                       response,
                       images.get(index),
                       images.get(Math.min(index + 1, images.size() - 1))))) {
@@ -212,7 +212,7 @@ final class AdminClients {
                         startImage.endOffset(),
                         images.getLast().endOffset()));
           }
-          scheduler.count("admin answer checked");
+          scheduler.countEvent("admin answer checked");
         });
   }
 

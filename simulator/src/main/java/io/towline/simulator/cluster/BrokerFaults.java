@@ -85,7 +85,7 @@ final class BrokerFaults {
     damagedBroker = registration;
     node.getMachine().getDisk().clearFaults();
     if (backup == null) {
-      node.changeDisk("wipe data", disk -> disk.wipe(SimulatedBroker.DATA_DIRECTORY));
+      node.changeDisk("wipe data", disk -> disk.erase(SimulatedBroker.DATA_DIRECTORY));
       cluster.replaceDirectoryId(node.getId());
       backups.remove(node.getId());
     } else {
@@ -126,7 +126,7 @@ final class BrokerFaults {
   }
 
   private void recordFault(String name, QuorumNode node) {
-    scheduler.count(name);
+    scheduler.countEvent(name);
     scheduler.trace(() -> "fault: %s on %d".formatted(name, node.getId()));
   }
 }

@@ -94,7 +94,7 @@ final class BrokerMembership {
           if (response != null && response.errorCode() == ErrorCode.STALE_BROKER_EPOCH.code()) {
             // A delayed registration of an earlier process has replaced this one. Only a restart
             // helps.
-            host.getCluster().getScheduler().count("registration replaced");
+            host.getCluster().getScheduler().countEvent("registration replaced");
             host.getNode().kill();
             host.getCluster()
                 .getScheduler()

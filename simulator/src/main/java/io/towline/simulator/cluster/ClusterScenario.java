@@ -59,9 +59,9 @@ public final class ClusterScenario implements Scenario {
           new SimulatedCluster(scheduler, failures, spec, version, drawSettings(scheduler));
       startCluster(cluster);
       List<DataClients> clients =
-          cluster.getLedgers().stream()
-              .map(ledger ->
-                  new DataClients(cluster, ledger, (int) scheduler.drawLogUniform(30, 300)))
+          cluster.getTrackers().stream()
+              .map(tracker ->
+                  new DataClients(cluster, tracker, (int) scheduler.drawLogUniform(30, 300)))
               .toList();
       clients.forEach(DataClients::start);
       runFaults(cluster, losesDisks);
@@ -119,7 +119,7 @@ public final class ClusterScenario implements Scenario {
         cluster,
         "the data topic exists",
         () -> cluster.getHistory().getLatestImage().topicCount() > 0);
-    cluster.openLedgers();
+    cluster.openTrackers();
   }
 
   private static void runFaults(SimulatedCluster cluster, boolean losesDisks) {
@@ -145,7 +145,8 @@ public final class ClusterScenario implements Scenario {
         () ->
             cluster.getHistory().getLatestImage().endOffset()
                 > endOffset + MIN_RECOVERY_RECORD_COUNT;
-    if (!cluster.runUntil(isCommitting, PROGRESS_TIMEOUT_MS) && faults.mayNeedOperator()) {
+    if (!cluster.runUntil(isCommitting, PROGRESS_TIMEOUT_MS)
+        && faults.canRequireOperatorRecovery()) {
       faults.recoverAsOperator();
     }
   }
@@ -164,10 +165,11 @@ public final class ClusterScenario implements Scenario {
         "every replica is in sync",
         () ->
             areBrokersActive(cluster)
-                && cluster.getLedgers().stream().allMatch(ledger -> isReplicated(cluster, ledger)));
-    for (RecordLedger ledger : cluster.getLedgers()) {
-      for (int brokerId : cluster.getPartition(ledger).replicas()) {
-        ledger.checkReplica(requireNonNull(cluster.findReplica(brokerId, ledger.getId())));
+                && cluster.getTrackers().stream()
+                    .allMatch(tracker -> isReplicated(cluster, tracker)));
+    for (RecordTracker tracker : cluster.getTrackers()) {
+      for (int brokerId : cluster.getPartition(tracker).replicas()) {
+        tracker.checkReplica(requireNonNull(cluster.findReplica(brokerId, tracker.getId())));
       }
     }
   }
@@ -178,21 +180,22 @@ public final class ClusterScenario implements Scenario {
    */
   private static void electAsOperator(SimulatedCluster cluster, boolean losesDisks) {
     QuorumNode leader = cluster.getQuorum().findLeader();
-    for (RecordLedger ledger : cluster.getLedgers()) {
-      Partition partition = cluster.getPartition(ledger);
+    for (RecordTracker tracker : cluster.getTrackers()) {
+      Partition partition = cluster.getPartition(tracker);
       if (leader != null
           && areBrokersActive(cluster)
           && partition.isr().length == 0
           && partition.elr().length == 0) {
         cluster
             .getScheduler()
-            .count(losesDisks ? "operator's election after a lost disk" : "operator's election");
+            .countEvent(
+                losesDisks ? "operator's election after a lost disk" : "operator's election");
         if (losesDisks) {
-          ledger.acceptLoss();
+          tracker.acceptLoss();
         }
         var topic =
             new ElectLeadersRequest.Topic(
-                SimulatedCluster.DATA_TOPIC_NAME, new int[] {ledger.getId().index()});
+                SimulatedCluster.DATA_TOPIC_NAME, new int[] {tracker.getId().index()});
         cluster.sendRequest(leader, new ElectLeadersRequest((byte) 1, List.of(topic), 0), _ -> {});
       }
     }
@@ -213,16 +216,16 @@ public final class ClusterScenario implements Scenario {
         });
   }
 
-  private static boolean isReplicated(SimulatedCluster cluster, RecordLedger ledger) {
-    Partition partition = cluster.getPartition(ledger);
+  private static boolean isReplicated(SimulatedCluster cluster, RecordTracker tracker) {
+    Partition partition = cluster.getPartition(tracker);
     return !partition.isReassigning()
         && Arrays.stream(partition.replicas())
             .allMatch(brokerId -> {
-              Replica replica = cluster.findReplica(brokerId, ledger.getId());
+              Replica replica = cluster.findReplica(brokerId, tracker.getId());
               return partition.isInIsr(brokerId)
                   && replica != null
-                  && (ledger.isLossAccepted()
-                      || replica.getLog().getEndOffset() >= ledger.getEndOffset());
+                  && (tracker.isLossAccepted()
+                      || replica.getLog().getEndOffset() >= tracker.getEndOffset());
             });
   }
 
@@ -234,7 +237,7 @@ public final class ClusterScenario implements Scenario {
               .formatted(
                   description,
                   PROGRESS_TIMEOUT_MS,
-                  cluster.getLedgers().stream().map(cluster::getPartition).toList(),
+                  cluster.getTrackers().stream().map(cluster::getPartition).toList(),
                   cluster.getQuorum().describeNodes()));
     }
   }

@@ -27,15 +27,15 @@ final class DataClients {
 
   private final SimulatedCluster cluster;
   private final Scheduler scheduler;
-  private final RecordLedger ledger;
+  private final RecordTracker tracker;
   private final int meanIntervalMs;
   private long acknowledgedCount;
   private long consumedOffset;
   private boolean isProducing = true;
 
-  DataClients(SimulatedCluster cluster, RecordLedger ledger, int meanIntervalMs) {
+  DataClients(SimulatedCluster cluster, RecordTracker tracker, int meanIntervalMs) {
     this.cluster = cluster;
-    this.ledger = ledger;
+    this.tracker = tracker;
     this.meanIntervalMs = meanIntervalMs;
     scheduler = cluster.getScheduler();
   }
@@ -54,16 +54,16 @@ final class DataClients {
   /** Returns whether a record has been acknowledged and consumed since this call. */
   BooleanSupplier expectProgress() {
     long previousCount = acknowledgedCount;
-    long previousEndOffset = ledger.getEndOffset();
+    long previousEndOffset = tracker.getEndOffset();
     return () ->
-        ledger.isLossAccepted()
+        tracker.isLossAccepted()
             || (acknowledgedCount > previousCount + PRODUCER_COUNT
                 && consumedOffset > previousEndOffset);
   }
 
   /** Sends one record, and repeats it with the same sequence number until it is acknowledged. */
   private void produce(int producerId, int sequence) {
-    if (!isProducing || ledger.isLossAccepted()) {
+    if (!isProducing || tracker.isLossAccepted()) {
       return;
     }
     long value = (long) sequence * PRODUCER_COUNT + producerId;
@@ -75,9 +75,9 @@ final class DataClients {
     var topic =
         new ProduceRequest.Topic(
             "",
-            ledger.getId().topicId(),
+            tracker.getId().topicId(),
             List.of(
-                new ProduceRequest.Partition(ledger.getId().index(), new Records.Memory(batch))));
+                new ProduceRequest.Partition(tracker.getId().index(), new Records.Memory(batch))));
     cluster.sendRequest(
         pickBroker(),
         new ProduceRequest(null, (short) -1, PRODUCE_TIMEOUT_MS, List.of(topic)),
@@ -92,15 +92,15 @@ final class DataClients {
 
   private boolean handleProduceResult(ProduceResponse.Partition result, long value) {
     if (result.errorCode() != ErrorCode.NONE.code()) {
-      scheduler.count("produce refused: " + ErrorCode.forCode(result.errorCode()));
+      scheduler.countEvent("produce refused: " + ErrorCode.forCode(result.errorCode()));
       return false;
     }
     scheduler.trace(() ->
         "acknowledged value %d at %d-%d"
-            .formatted(value, ledger.getId().index(), result.baseOffset()));
-    scheduler.count("record acknowledged");
+            .formatted(value, tracker.getId().index(), result.baseOffset()));
+    scheduler.countEvent("record acknowledged");
     acknowledgedCount++;
-    ledger.addRecord(result.baseOffset(), value);
+    tracker.addRecord(result.baseOffset(), value);
     return true;
   }
 
@@ -108,14 +108,14 @@ final class DataClients {
     long offset = Math.max(0, consumedOffset - scheduler.getRandom().nextInt(3));
     var position =
         new FetchRequestBuilder.Partition()
-            .setPartition(ledger.getId().index())
+            .setPartition(tracker.getId().index())
             .setFetchOffset(offset)
             .setPartitionMaxBytes(1 << 20)
             .build();
     var request =
         new FetchRequestBuilder()
             .setTopics(
-                List.of(new FetchRequest.Topic("", ledger.getId().topicId(), List.of(position))))
+                List.of(new FetchRequest.Topic("", tracker.getId().topicId(), List.of(position))))
             .build();
     cluster.sendRequest(
         pickBroker(),
@@ -129,10 +129,10 @@ final class DataClients {
                             response.responses().getFirst().partitions().getFirst().records())
                         .toBuffer())) {
               if (batch.baseOffset() != expectedOffset++) {
-                ledger.reportViolation(
+                tracker.reportViolation(
                     "a fetch from offset %d returned %s out of order".formatted(offset, batch));
               }
-              ledger.addRecord(batch.baseOffset(), RecordLedger.readValue(batch));
+              tracker.addRecord(batch.baseOffset(), RecordTracker.readValue(batch));
               consumedOffset = Math.max(consumedOffset, batch.endOffset());
             }
           }
@@ -142,16 +142,16 @@ final class DataClients {
 
   /** Asks a random broker for the leader, so that deposed leaders keep getting requests. */
   private QuorumNode pickBroker() {
-    QuorumNode informant = scheduler.pickRandom(cluster.getBrokerNodes());
-    SimulatedBroker broker = cluster.findBroker(informant.getId());
+    QuorumNode metadataSource = scheduler.pickRandom(cluster.getBrokerNodes());
+    SimulatedBroker broker = cluster.findBroker(metadataSource.getId());
     Partition partition =
         broker == null
             ? null
             : broker
                 .getAppliedImage()
-                .getPartition(ledger.getId().topicId(), ledger.getId().index());
+                .getPartition(tracker.getId().topicId(), tracker.getId().index());
     return partition == null || !partition.hasLeader()
-        ? informant
+        ? metadataSource
         : cluster.getQuorum().getNode(partition.leader());
   }
 

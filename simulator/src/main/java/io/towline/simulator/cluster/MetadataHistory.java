@@ -116,13 +116,13 @@ final class MetadataHistory {
           "%s-%d is inconsistent: %s".formatted(topic.name(), change.partitionId(), partition));
     }
     if (partition.hasLeader() && partition.leader() != previous.leader()) {
-      scheduler.count(
+      scheduler.countEvent(
           BrokerIds.contains(previous.elr(), partition.leader()) && !previous.hasLeader()
               ? "partition leader elected from the ELR"
               : "partition leader elected");
     }
     if (previous.isReassigning() && !partition.isReassigning()) {
-      scheduler.count("reassignment ended");
+      scheduler.countEvent("reassignment ended");
     }
   }
 

@@ -125,7 +125,7 @@ final class SimulatedBroker implements MetadataListener, Peers {
               requireNonNull(plane).close();
               runOnStore(closing -> closing.close(brokerEpoch));
               host.getNode().kill();
-              cluster.getScheduler().count("controlled shutdown completed");
+              cluster.getScheduler().countEvent("controlled shutdown completed");
               onExit.run();
             }));
   }

@@ -51,7 +51,7 @@ final class SimulatedCluster {
   private final Map<Integer, SimulatedBroker> brokers = new HashMap<>();
   private final Map<Integer, Uuid> directoryIds = new HashMap<>();
   private final List<QuorumNode> brokerNodes;
-  private final List<RecordLedger> ledgers = new ArrayList<>();
+  private final List<RecordTracker> trackers = new ArrayList<>();
 
   SimulatedCluster(
       Scheduler scheduler,
@@ -104,22 +104,22 @@ final class SimulatedCluster {
     return broker == null ? null : broker.findReplica(id);
   }
 
-  /** Returns one ledger for each partition of the data topic. */
-  List<RecordLedger> getLedgers() {
-    return ledgers;
+  /** Returns one tracker for each partition of the data topic. */
+  List<RecordTracker> getTrackers() {
+    return trackers;
   }
 
-  /** Starts the ledgers, once the data topic exists. */
-  void openLedgers() {
+  /** Starts the trackers, once the data topic exists. */
+  void openTrackers() {
     Topic topic = requireNonNull(history.getLatestImage().getTopic(DATA_TOPIC_NAME));
     IntStream.range(0, topic.partitionCount())
-        .forEach(index -> ledgers.add(new RecordLedger(new PartitionId(topic.id(), index))));
+        .forEach(index -> trackers.add(new RecordTracker(new PartitionId(topic.id(), index))));
   }
 
-  /** Returns the latest committed state of a ledger's partition. */
-  Partition getPartition(RecordLedger ledger) {
+  /** Returns the latest committed state of a tracker's partition. */
+  Partition getPartition(RecordTracker tracker) {
     return requireNonNull(
-        history.getLatestImage().getPartition(ledger.getId().topicId(), ledger.getId().index()));
+        history.getLatestImage().getPartition(tracker.getId().topicId(), tracker.getId().index()));
   }
 
   Uuid getDirectoryId(int brokerId) {
@@ -157,11 +157,11 @@ final class SimulatedCluster {
     return scheduler.runUntil(
         () -> {
           failures.rethrow();
-          for (RecordLedger ledger : ledgers) {
-            Partition partition = getPartition(ledger);
+          for (RecordTracker tracker : trackers) {
+            Partition partition = getPartition(tracker);
             if (partition.hasLeader()) {
-              ledger.checkLeader(
-                  partition.leaderEpoch(), findReplica(partition.leader(), ledger.getId()));
+              tracker.checkLeader(
+                  partition.leaderEpoch(), findReplica(partition.leader(), tracker.getId()));
             }
           }
           return condition.getAsBoolean();

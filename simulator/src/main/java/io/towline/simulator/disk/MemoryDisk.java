@@ -107,7 +107,7 @@ public final class MemoryDisk implements Disk {
   }
 
   /** Durably empties a directory. */
-  public synchronized void wipe(Path directory) throws IOException {
+  public synchronized void erase(Path directory) throws IOException {
     replaceTree(directory, new MemoryDirectory());
   }
 

@@ -89,7 +89,7 @@ public final class Scheduler {
   }
 
   /** Counts a fault or a protocol state that the run has reached. */
-  public void count(String name) {
+  public void countEvent(String name) {
     counters.merge(name, 1L, Long::sum);
   }
 

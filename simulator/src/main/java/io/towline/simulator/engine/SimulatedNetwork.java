@@ -25,18 +25,18 @@ public final class SimulatedNetwork {
   public record Message(int sourceId, int destinationId, @Nullable Object body) {}
 
   /** Holds the messages that it matches until it is removed. */
-  public static final class Blockage {
+  public static final class BlockRule {
     private final Predicate<Message> matcher;
     private final List<Runnable> held = new ArrayList<>();
 
-    private Blockage(Predicate<Message> matcher) {
+    private BlockRule(Predicate<Message> matcher) {
       this.matcher = matcher;
     }
   }
 
   private final Scheduler scheduler;
   private final Map<String, Machine> machines = new LinkedHashMap<>();
-  private final List<Blockage> blockages = new ArrayList<>();
+  private final List<BlockRule> blockRules = new ArrayList<>();
   private final List<Consumer<Message>> sendListeners = new ArrayList<>();
   private ToDoubleFunction<Message> lossProbability = _ -> 0;
   private double spikeProbability;
@@ -76,22 +76,22 @@ public final class SimulatedNetwork {
     this.spikeProbability = spikeProbability;
   }
 
-  public Blockage block(Predicate<Message> matcher) {
-    var blockage = new Blockage(matcher);
-    blockages.add(blockage);
-    return blockage;
+  public BlockRule block(Predicate<Message> matcher) {
+    var blockRule = new BlockRule(matcher);
+    blockRules.add(blockRule);
+    return blockRule;
   }
 
   /** Blocks all traffic between the machines {@code side} and the others. */
-  public Blockage partition(Set<Integer> side) {
+  public BlockRule partition(Set<Integer> side) {
     return block(
         message -> side.contains(message.sourceId) != side.contains(message.destinationId));
   }
 
-  /** Removes {@code blockage}; what it held is retransmitted. */
-  public void unblock(Blockage blockage) {
-    if (blockages.remove(blockage)) {
-      blockage.held.forEach(Runnable::run);
+  /** Removes {@code blockRule}; what it held is retransmitted. */
+  public void unblock(BlockRule blockRule) {
+    if (blockRules.remove(blockRule)) {
+      blockRule.held.forEach(Runnable::run);
     }
   }
 
@@ -99,7 +99,7 @@ public final class SimulatedNetwork {
   public void heal() {
     lossProbability = _ -> 0;
     spikeProbability = 0;
-    List.copyOf(blockages).forEach(this::unblock);
+    List.copyOf(blockRules).forEach(this::unblock);
   }
 
   void transmit(Machine source, Machine destination, @Nullable Object body, Runnable onArrival) {
@@ -108,14 +108,14 @@ public final class SimulatedNetwork {
       listener.accept(message);
     }
     if (scheduler.getRandom().nextDouble() >= lossProbability.applyAsDouble(message)) {
-      route(message, onArrival);
+      routeMessage(message, onArrival);
     }
   }
 
-  private void route(Message message, Runnable onArrival) {
-    for (Blockage blockage : blockages) {
-      if (blockage.matcher.test(message)) {
-        blockage.held.add(() -> route(message, onArrival));
+  private void routeMessage(Message message, Runnable onArrival) {
+    for (BlockRule blockRule : blockRules) {
+      if (blockRule.matcher.test(message)) {
+        blockRule.held.add(() -> routeMessage(message, onArrival));
         return;
       }
     }

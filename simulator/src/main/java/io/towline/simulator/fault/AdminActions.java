@@ -70,7 +70,7 @@ final class AdminActions {
 
   private void upgrade(QuorumReplica replica, int epoch) {
     if (replica.upgradeKraftVersion(epoch, false) == null) {
-      cluster.getScheduler().count("kraft.version upgraded");
+      cluster.getScheduler().countEvent("kraft.version upgraded");
     }
   }
 
@@ -81,10 +81,10 @@ final class AdminActions {
         QuorumCluster.LISTENER_NAME,
         response -> {
           if (response instanceof AddRaftVoterResponse added && added.errorCode() == 0) {
-            cluster.getScheduler().count("voter added");
+            cluster.getScheduler().countEvent("voter added");
           } else if (response instanceof RemoveRaftVoterResponse removed
               && removed.errorCode() == 0) {
-            cluster.getScheduler().count("voter removed");
+            cluster.getScheduler().countEvent("voter removed");
           }
         });
   }

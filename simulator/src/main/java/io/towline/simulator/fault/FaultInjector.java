@@ -70,7 +70,7 @@ public final class FaultInjector {
    * Returns whether the quorum may be waiting for {@code towline quorum recover}: its healthy
    * voters are no majority, and it is dynamic or one of the others has proof of a loss.
    */
-  public boolean mayNeedOperator() {
+  public boolean canRequireOperatorRecovery() {
     if (cluster.findLeader() != null) {
       return false;
     }
@@ -82,7 +82,7 @@ public final class FaultInjector {
 
   /** Follows the runbook for a lost majority: the controller with the latest log starts alone. */
   public void recoverAsOperator() {
-    scheduler.count("recovered by an operator");
+    scheduler.countEvent("recovered by an operator");
     List<QuorumNode> controllers =
         cluster.getNodes().stream().filter(QuorumNode::isController).toList();
     QuorumNode best =
@@ -150,7 +150,7 @@ public final class FaultInjector {
     ReplicaHost host = node.findHost();
     FaultKind kind = scheduler.pickRandom(kinds);
     if (!isStopped && host != null && !diskFaults.isReserved(node) && inject(kind, node, host)) {
-      scheduler.count(kind.name());
+      scheduler.countEvent(kind.name());
       scheduler.trace(() -> "fault " + kind + " on " + node.getId());
     }
   }
@@ -170,8 +170,8 @@ public final class FaultInjector {
         scheduleEnd(process::resume);
       }
       case PARTITION, ONE_WAY_PARTITION, SINGLE_LINK_FAILURE -> {
-        SimulatedNetwork.Blockage blockage = block(kind, node.getId());
-        scheduleEnd(() -> network.unblock(blockage));
+        SimulatedNetwork.BlockRule blockRule = block(kind, node.getId());
+        scheduleEnd(() -> network.unblock(blockRule));
       }
       case MESSAGE_LOSS -> {
         double probability = random.nextDouble(0.3);
@@ -202,7 +202,7 @@ public final class FaultInjector {
     return true;
   }
 
-  private SimulatedNetwork.Blockage block(FaultKind kind, int nodeId) {
+  private SimulatedNetwork.BlockRule block(FaultKind kind, int nodeId) {
     int otherId = pickNode().getId();
     var side = new HashSet<>(List.of(nodeId, random.nextBoolean() ? nodeId : otherId));
     if (kind == FaultKind.PARTITION) {

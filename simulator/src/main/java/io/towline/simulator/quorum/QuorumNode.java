@@ -107,7 +107,7 @@ public final class QuorumNode {
 
   /** Kills the process and replaces the metadata directory with a newly formatted one. */
   public void reformat(boolean hasNewDirectoryId) {
-    changeDisk("reformat", disk -> disk.wipe(METADATA_DIRECTORY));
+    changeDisk("reformat", disk -> disk.erase(METADATA_DIRECTORY));
     if (hasNewDirectoryId) {
       directoryId = Uuid.generate(machine.getScheduler().getRandom());
     }
@@ -115,7 +115,7 @@ public final class QuorumNode {
   }
 
   public void deleteWitness() {
-    changeDisk("delete witness", disk -> disk.wipe(WITNESS_DIRECTORY));
+    changeDisk("delete witness", disk -> disk.erase(WITNESS_DIRECTORY));
   }
 
   public MemoryDisk.Backup createBackup(Path directory) {
@@ -172,7 +172,7 @@ public final class QuorumNode {
   /** Ends the process after an I/O error, as the server does. */
   public void halt(IOException cause) {
     trace("halt: " + cause.getMessage());
-    machine.getScheduler().count("halted by an I/O error");
+    machine.getScheduler().countEvent("halted by an I/O error");
     machine.killProcess();
     cluster.handleExit(this);
   }

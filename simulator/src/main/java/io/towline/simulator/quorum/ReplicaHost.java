@@ -211,7 +211,7 @@ public final class ReplicaHost implements RaftEffects, ReplicatedLog {
       LogPosition id, long lastTimestampMs, Iterator<ByteBuffer> dataBatches) {
     try {
       directory
-          .snapshots()
+          .getSnapshotStore()
           .write(
               id,
               lastTimestampMs,

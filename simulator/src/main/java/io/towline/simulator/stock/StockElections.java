@@ -72,7 +72,7 @@ final class StockElections {
             ? ErrorCode.INVALID_REQUEST
             : RequestChecks.checkSender(state.getEpoch(), vote.replicaEpoch(), vote.replicaId());
     if (error == ErrorCode.NONE) {
-      state.adopt(LeaderHint.createLeaderless(vote.replicaEpoch()));
+      state.adoptLeaderHint(LeaderHint.createLeaderless(vote.replicaEpoch()));
     }
     // Real stock halts another stock node's resumed candidacy here, which Towline cannot prevent.
     boolean isResumed = !vote.preVote() && vote.lastOffsetEpoch() == vote.replicaEpoch();
@@ -108,7 +108,7 @@ final class StockElections {
   private ErrorCode adoptSender(int epoch, int leaderId, List<Listener> listeners) {
     ErrorCode error = RequestChecks.checkSender(state.getEpoch(), epoch, leaderId);
     if (error == ErrorCode.NONE) {
-      state.adopt(new LeaderHint(epoch, leaderId, Listeners.toEndpoints(listeners)));
+      state.adoptLeaderHint(new LeaderHint(epoch, leaderId, Listeners.toEndpoints(listeners)));
     }
     return error;
   }
@@ -129,7 +129,7 @@ final class StockElections {
     if (votedKey != null || state.election.leaderId() >= 0 || !isCurrent) {
       return votedKey != null && votedKey.matches(candidate);
     }
-    state.enter(state.role, new ElectionState(state.getEpoch(), -1, candidate), List.of());
+    state.enterRole(state.role, new ElectionState(state.getEpoch(), -1, candidate), List.of());
     state.restartElectionTimer();
     return true;
   }
@@ -140,14 +140,14 @@ final class StockElections {
     } else if (state.role == RoleName.RESIGNED) {
       state.becomeUnattached(state.getEpoch() + 1);
     } else {
-      state.enter(RoleName.PROSPECTIVE, state.election, state.leaderEndpoints);
+      state.enterRole(RoleName.PROSPECTIVE, state.election, state.leaderEndpoints);
       state.restartElectionTimer();
     }
   }
 
   private void endPreVote() {
     if (state.leaderEndpoints.isEmpty()) {
-      state.enter(RoleName.UNATTACHED, state.election, List.of());
+      state.enterRole(RoleName.UNATTACHED, state.election, List.of());
       state.restartElectionTimer();
     } else {
       state.becomeFollower(state.getEpoch(), state.election.leaderId(), state.leaderEndpoints);

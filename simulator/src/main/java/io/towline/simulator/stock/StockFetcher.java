@@ -49,7 +49,7 @@ final class StockFetcher {
       isInFlight = false;
       hasLeaderFailed = false;
       retryMs = 0;
-      download.abandon();
+      download.abortDownload();
     }
     boolean isFollower = state.role == RoleName.FOLLOWER;
     if ((!isFollower && state.role != RoleName.UNATTACHED)
@@ -134,7 +134,7 @@ final class StockFetcher {
     if (divergence.epoch() >= 0) {
       log.truncateToLeader(new LogPosition(divergence.endOffset(), divergence.epoch()));
     } else if (snapshotId.epoch() >= 0) {
-      if (!download.begin(snapshotId)) {
+      if (!download.beginDownload(snapshotId)) {
         throw state.createFatalError(
             "snapshot %s is not above %s".formatted(snapshotId, log.getEnd()));
       }
@@ -164,7 +164,7 @@ final class StockFetcher {
     }
     FetchSnapshotResponse.Partition chunk = response.topics().getFirst().partitions().getFirst();
     if (chunk.errorCode() == ErrorCode.SNAPSHOT_NOT_FOUND.code()) {
-      download.abandon();
+      download.abortDownload();
     }
     if (!state.acceptResponse(hint, chunk.errorCode())) {
       return false;

@@ -62,10 +62,10 @@ final class StockLeader {
     return epochStartOffset;
   }
 
-  void begin() {
+  void beginEpoch() {
     int epoch = state.getEpoch();
     int localId = state.config.localId();
-    state.enter(
+    state.enterRole(
         RoleName.LEADER, new ElectionState(epoch, localId, null), state.config.localEndpoints());
     epochStartOffset = state.log.getEnd().endOffset();
     matchOffsets.clear();
@@ -81,7 +81,7 @@ final class StockLeader {
             .filter(key -> key.nodeId() != state.config.localId())
             .sorted(Comparator.comparingLong(key -> -matchOffsets.getOrDefault(key.nodeId(), -1L)))
             .toList();
-    state.enter(RoleName.RESIGNED, state.election, state.leaderEndpoints);
+    state.enterRole(RoleName.RESIGNED, state.election, state.leaderEndpoints);
     state.restartElectionTimer();
   }
 
@@ -99,7 +99,7 @@ final class StockLeader {
   void handleFetch(InboundRequest inbound, FetchRequest request) {
     FetchCall call = FetchCall.parse(request, inbound.version(), inbound.listenerName());
     QuorumView view = state.getView();
-    if (fetchPolicy.decide(view, call, -1, false).isValid()
+    if (fetchPolicy.decideResponse(view, call, -1, false).isValid()
         && FetchPolicy.isVoter(view, call.replicaKey())) {
       matchOffsets.put(call.replicaKey().nodeId(), call.fetchOffset());
       recordContact(call.replicaKey().nodeId());
@@ -165,7 +165,7 @@ final class StockLeader {
     long knownHighWatermark = state.isRelease4 ? fetch.arrivalView.highWatermark() : Long.MAX_VALUE;
     FetchCall call = fetch.call;
     FetchResponse response;
-    switch (fetchPolicy.decide(view, call, knownHighWatermark, true)) {
+    switch (fetchPolicy.decideResponse(view, call, knownHighWatermark, true)) {
       case FetchDecision.Serve(long toOffset) -> {
         reader.serveRecords(view, fetch.inbound, call, toOffset);
         return true;
@@ -203,7 +203,7 @@ final class StockLeader {
           context.requests().buildBeginEpoch(voter.key(), state.getEpoch()),
           BeginQuorumEpochResponse.class,
           response -> {
-            state.requests.delay(voter.nodeId(), state.config.timeouts().fetchMs() / 2);
+            state.requests.delayNextRequest(voter.nodeId(), state.config.timeouts().fetchMs() / 2);
             state.acceptResponse(
                 requireNonNull(LeaderHint.read(response, state.config.listenerName())),
                 response.topics().getFirst().partitions().getFirst().errorCode());

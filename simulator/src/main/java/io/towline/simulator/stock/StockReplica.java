@@ -60,7 +60,7 @@ public final class StockReplica implements QuorumReplica {
         new DiskMaintenance(
             context.log(), context.disk(), context.clock(), context.random(), false);
     leader = new StockLeader(state);
-    elections = new StockElections(state, leader::begin);
+    elections = new StockElections(state, leader::beginEpoch);
     fetcher = new StockFetcher(state, delivery);
     effects.publishView(state.getView());
   }

@@ -56,9 +56,9 @@ final class StockState {
     if (stored.epoch() < log.getEnd().epoch()) {
       becomeUnattached(log.getEnd().epoch());
     } else if (stored.leaderId() == config.localId()) {
-      enter(RoleName.RESIGNED, stored, config.localEndpoints());
+      enterRole(RoleName.RESIGNED, stored, config.localEndpoints());
     } else if (stored.getVotedId() == config.localId()) {
-      enter(RoleName.CANDIDATE, stored, List.of());
+      enterRole(RoleName.CANDIDATE, stored, List.of());
     } else if (leader != null) {
       becomeFollower(stored.epoch(), stored.leaderId(), leader.endpoints());
     }
@@ -81,7 +81,7 @@ final class StockState {
     deadlineMs = clock.getNowMs() + config.timeouts().fetchMs();
   }
 
-  void enter(RoleName next, ElectionState nextElection, List<Endpoint> endpoints) {
+  void enterRole(RoleName next, ElectionState nextElection, List<Endpoint> endpoints) {
     if (!nextElection.equals(election)) {
       VoterHistory history = log.getVoterHistory();
       context
@@ -108,22 +108,23 @@ final class StockState {
     if (role == RoleName.FOLLOWER || role == RoleName.LEADER) {
       restartElectionTimer();
     }
-    enter(RoleName.UNATTACHED, new ElectionState(epoch, -1, null), List.of());
+    enterRole(RoleName.UNATTACHED, new ElectionState(epoch, -1, null), List.of());
   }
 
   void becomeFollower(int epoch, int leaderId, List<Endpoint> endpoints) {
     ReplicaKey vote = epoch == getEpoch() && isRelease4 ? election.votedKey() : null;
-    enter(RoleName.FOLLOWER, new ElectionState(epoch, leaderId, vote), endpoints);
+    enterRole(RoleName.FOLLOWER, new ElectionState(epoch, leaderId, vote), endpoints);
     restartFetchTimer();
   }
 
   void becomeCandidate() {
-    enter(RoleName.CANDIDATE, new ElectionState(getEpoch() + 1, -1, config.localKey()), List.of());
+    enterRole(
+        RoleName.CANDIDATE, new ElectionState(getEpoch() + 1, -1, config.localKey()), List.of());
     restartElectionTimer();
   }
 
   /** Adopts a leader or an epoch from a message whose epoch is not below the local one. */
-  void adopt(LeaderHint hint) {
+  void adoptLeaderHint(LeaderHint hint) {
     int leaderId = hint.leaderId();
     if (leaderId == config.localId() && role != RoleName.LEADER) {
       throw createFatalError("named as the leader of epoch " + hint.epoch());
@@ -159,7 +160,7 @@ final class StockState {
         || error == ErrorCode.FENCED_LEADER_EPOCH
         || error == ErrorCode.NOT_LEADER_OR_FOLLOWER
         || (hint.leaderId() >= 0 && leaderEndpoints.isEmpty())) {
-      adopt(hint);
+      adoptLeaderHint(hint);
     } else if (error == ErrorCode.INVALID_REQUEST) {
       throw createFatalError("INVALID_REQUEST in its own epoch");
     }

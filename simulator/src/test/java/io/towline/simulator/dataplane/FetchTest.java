@@ -64,7 +64,7 @@ class FetchTest {
     cluster.elect(2, 2, 3);
     assertThat(getPartitions(poll).getFirst().currentLeader())
         .isEqualTo(new FetchResponse.CurrentLeader(2, 1));
-    assertThat(cluster.await(poll).nodeEndpoints())
+    assertThat(cluster.awaitResponse(poll).nodeEndpoints())
         .containsExactly(new FetchResponse.NodeEndpoint(2, "broker-2", 9092, null));
   }
 
@@ -77,7 +77,7 @@ class FetchTest {
             new FetchRequest.Topic("", new Uuid(9, 9), List.of(createPosition(0, 0))),
             new FetchRequest.Topic("", topicId, List.of(createPosition(1, 5))));
     FetchResponse response =
-        cluster.await(
+        cluster.awaitResponse(
             first.fetch(new FetchRequestBuilder().setTopics(interleaved).build(), CALLER));
     assertThat(response.responses()).hasSize(2);
     assertThat(response.responses().stream().flatMap(topic -> topic.partitions().stream()))
@@ -89,7 +89,7 @@ class FetchTest {
   @Test
   void sessionListsOnlyPartitionsWithNewsAndChecksItsEpoch() {
     FetchResponse full =
-        cluster.await(
+        cluster.awaitResponse(
             first.fetch(
                 buildFetch(
                         topicId, createPosition(0, 0), createPosition(1, 0), createPosition(2, 0))
@@ -105,26 +105,29 @@ class FetchTest {
                     List.of(new FetchRequest.ForgottenTopic("", topicId, new int[] {2})))
                 .build(),
             CALLER);
-    cluster.await(first.produce(2, -1, createBatch("forgotten")));
+    cluster.awaitResponse(first.produce(2, -1, createBatch("forgotten")));
     assertThat(poll).isNotDone();
-    cluster.await(first.produce(1, -1, createBatch("a")));
+    cluster.awaitResponse(first.produce(1, -1, createBatch("a")));
     assertThat(getPartitions(poll)).map(FetchResponse.Partition::partitionIndex).containsExactly(1);
 
-    assertThat(cluster.await(first.fetch(next.build(), CALLER)).errorCode())
+    assertThat(cluster.awaitResponse(first.fetch(next.build(), CALLER)).errorCode())
         .isEqualTo(ErrorCode.INVALID_FETCH_SESSION_EPOCH.code());
     var stranger =
         new Caller(new Principal("User", "other", false), CALLER.address(), CALLER.authorizer());
-    assertThat(cluster.await(first.fetch(next.setSessionEpoch(2).build(), stranger)).errorCode())
+    assertThat(
+            cluster
+                .awaitResponse(first.fetch(next.setSessionEpoch(2).build(), stranger))
+                .errorCode())
         .isEqualTo(ErrorCode.FETCH_SESSION_ID_NOT_FOUND.code());
   }
 
   @Test
   void maxBytesStarvesNoPartitionAndNoLargeBatch() {
     for (int count = 0; count < 4; count++) {
-      cluster.await(first.produce(count % 2, -1, createBatch("x".repeat(1000))));
+      cluster.awaitResponse(first.produce(count % 2, -1, createBatch("x".repeat(1000))));
     }
     FetchResponse full =
-        cluster.await(
+        cluster.awaitResponse(
             first.fetch(
                 buildFetch(topicId, createPosition(0, 0), createPosition(1, 0))
                     .setSessionEpoch(0)
@@ -213,7 +216,7 @@ class FetchTest {
   }
 
   private List<FetchResponse.Partition> getPartitions(CompletableFuture<FetchResponse> response) {
-    return cluster.await(response).responses().getFirst().partitions();
+    return cluster.awaitResponse(response).responses().getFirst().partitions();
   }
 
   private static final class DenyingAuthorizer implements Authorizer {

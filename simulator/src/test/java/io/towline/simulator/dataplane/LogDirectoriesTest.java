@@ -51,10 +51,10 @@ class LogDirectoriesTest {
   void fullDiskAcknowledgesNothing() {
     first.disk.setCapacityBytes(0);
     var pending = first.produce(-1, Batches.createBatch("x".repeat(900_000)));
-    assertThatThrownBy(() -> cluster.run(ScriptedCluster.SETTLE_MS))
+    assertThatThrownBy(() -> cluster.run(ScriptedCluster.EXCHANGE_MS))
         .isInstanceOf(UncheckedIOException.class);
     first.isDiskStalled = true;
-    cluster.run(ScriptedCluster.SETTLE_MS);
+    cluster.run(ScriptedCluster.EXCHANGE_MS);
     assertThat(pending.isDone() && pending.join().errorCode() == ErrorCode.NONE.code()).isFalse();
   }
 

@@ -112,10 +112,10 @@ class ProduceTest {
     cluster.getBroker(3).isDiskStalled = true;
     var attempt = first.produce(-1, createIdempotentBatch(0, 0, "a"));
     var retry = first.produce(-1, createIdempotentBatch(0, 0, "a"));
-    cluster.run(ScriptedCluster.SETTLE_MS);
+    cluster.run(ScriptedCluster.EXCHANGE_MS);
     assertThat(retry).isNotDone();
     cluster.getBroker(3).isDiskStalled = false;
-    assertThat(cluster.await(retry)).isEqualTo(cluster.await(attempt));
+    assertThat(cluster.awaitResponse(retry)).isEqualTo(cluster.awaitResponse(attempt));
   }
 
   @Test
@@ -134,7 +134,7 @@ class ProduceTest {
   void secondBatchDoesNotOvertakeAFirstThatArrivedBeforeTheElection() {
     ScriptedBroker second = cluster.getBroker(2);
     ProduceResponse.Partition refused =
-        cluster.await(second.produce(-1, createIdempotentBatch(0, 0, "a")));
+        cluster.awaitResponse(second.produce(-1, createIdempotentBatch(0, 0, "a")));
     assertThat(refused.currentLeader()).isEqualTo(new ProduceResponse.CurrentLeader(1, 0));
     cluster.elect(2, 1, 2, 3);
     assertThat(cluster.awaitError(second.produce(-1, createIdempotentBatch(0, 1, "b"))))
@@ -155,7 +155,7 @@ class ProduceTest {
     cluster.getBroker(2).isDiskStalled = true;
     first.isDiskStalled = true;
     var result = first.produce(1, createBatch("a"));
-    cluster.run(ScriptedCluster.SETTLE_MS);
+    cluster.run(ScriptedCluster.EXCHANGE_MS);
     assertThat(result).isNotDone();
     first.isDiskStalled = false;
     assertThat(cluster.awaitError(result)).isEqualTo(ErrorCode.NONE);
@@ -189,7 +189,8 @@ class ProduceTest {
                     "x".repeat(100_000))))
         .isEqualTo(ErrorCode.MESSAGE_TOO_LARGE);
     cluster.setTopicConfig("cleanup.policy", "compact");
-    assertThat(cluster.await(first.produce(-1, createBatch("a", "b"))).recordErrors()).hasSize(2);
+    assertThat(cluster.awaitResponse(first.produce(-1, createBatch("a", "b"))).recordErrors())
+        .hasSize(2);
     assertThat(first.readLog()).isEmpty();
   }
 
@@ -198,7 +199,7 @@ class ProduceTest {
     cluster.setTopicConfig("compression.type", "gzip");
     cluster.setTopicConfig("message.timestamp.type", "LogAppendTime");
     long appendTimeMs = first.getScheduler().getWallClockMs();
-    assertThat(cluster.await(first.produce(-1, createBatch("a"))).logAppendTimeMs())
+    assertThat(cluster.awaitResponse(first.produce(-1, createBatch("a"))).logAppendTimeMs())
         .isEqualTo(appendTimeMs);
 
     RecordBatch stored =

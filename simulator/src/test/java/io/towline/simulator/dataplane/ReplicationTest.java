@@ -2,9 +2,9 @@ package io.towline.simulator.dataplane;
 
 import static io.towline.simulator.dataplane.Batches.createBatch;
 import static io.towline.simulator.dataplane.Batches.readValues;
+import static io.towline.simulator.dataplane.ScriptedCluster.EXCHANGE_MS;
 import static io.towline.simulator.dataplane.ScriptedCluster.FETCH_TIMEOUT_MS;
 import static io.towline.simulator.dataplane.ScriptedCluster.MAX_LAG_MS;
-import static io.towline.simulator.dataplane.ScriptedCluster.SETTLE_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.broker.manager.ReplicaAdmin;
@@ -83,7 +83,7 @@ class ReplicationTest {
     assertThat(readValues(cluster.consume(1, 0))).containsExactly("a");
 
     first.losePower();
-    first.disk.wipe(first.paths.getFirst());
+    first.disk.erase(first.paths.getFirst());
     second.isIsolated = false;
     cluster.elect(2, 2);
     cluster.start(1);
@@ -99,7 +99,7 @@ class ReplicationTest {
     cluster.apply(cluster.buildChange().setIsr(new int[] {1, 2}).build());
     cluster.run(MAX_LAG_MS);
     var result = first.produce(-1, createBatch("a"));
-    for (int elapsedMs = 0; elapsedMs < SETTLE_MS && !result.isDone(); elapsedMs++) {
+    for (int elapsedMs = 0; elapsedMs < EXCHANGE_MS && !result.isDone(); elapsedMs++) {
       cluster.run(1);
     }
     first.losePower();
@@ -117,7 +117,7 @@ class ReplicationTest {
     cluster.elect(1, 1, 3);
     cluster.start(2);
     assertThat(second.getDirectories().getPreviousBrokerEpoch()).isEqualTo(-1);
-    cluster.run(SETTLE_MS);
+    cluster.run(EXCHANGE_MS);
     assertThat(second.readLog()).containsExactly("a");
   }
 
@@ -127,7 +127,7 @@ class ReplicationTest {
     cluster.write("a");
     first.isIsolated = true;
     var lost = first.produce(-1, createBatch("lost-1", "lost-2", "lost-3"));
-    cluster.run(SETTLE_MS);
+    cluster.run(EXCHANGE_MS);
     cluster.elect(2, 1, 2, 3);
     assertThat(cluster.awaitError(lost)).isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER);
     var pending = second.produce(-1, createBatch("b"));
@@ -263,12 +263,12 @@ class ReplicationTest {
             new DeleteRecordsRequest(List.of(deletion), 1000),
             ScriptedBroker.CALLER,
             response::complete);
-    assertThat(cluster.await(response).topics().getFirst().partitions())
+    assertThat(cluster.awaitResponse(response).topics().getFirst().partitions())
         .containsExactly(new DeleteRecordsResponse.Partition(0, 2, (short) 0));
     assertThat(cluster.consume(1, 1).errorCode()).isEqualTo(ErrorCode.OFFSET_OUT_OF_RANGE.code());
 
     third.losePower();
-    third.disk.wipe(third.paths.getFirst());
+    third.disk.erase(third.paths.getFirst());
     cluster.elect(1, 1, 2);
     cluster.start(3);
     cluster.write("d");

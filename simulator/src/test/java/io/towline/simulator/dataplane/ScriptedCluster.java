@@ -51,7 +51,7 @@ final class ScriptedCluster {
   static final int FETCH_TIMEOUT_MS = 600;
 
   /** Long enough for any exchange that waits for no timeout. */
-  static final int SETTLE_MS = 50;
+  static final int EXCHANGE_MS = 50;
 
   final ScriptedController controller = new ScriptedController();
   private final List<ScriptedBroker> brokers;
@@ -127,7 +127,7 @@ final class ScriptedCluster {
               .build());
     }
     publish();
-    run(SETTLE_MS);
+    run(EXCHANGE_MS);
   }
 
   PartitionChangeRecordBuilder buildChange() {
@@ -169,8 +169,8 @@ final class ScriptedCluster {
   }
 
   /** Returns the result, which must arrive without any timeout's passing. */
-  <T> T await(CompletableFuture<T> future) {
-    run(SETTLE_MS);
+  <T> T awaitResponse(CompletableFuture<T> future) {
+    run(EXCHANGE_MS);
     assertThat(future).isDone();
     return future.join();
   }
@@ -181,19 +181,20 @@ final class ScriptedCluster {
   }
 
   long write(ByteBuffer batch) {
-    ProduceResponse.Partition result = await(getBroker(getPartition().leader()).produce(-1, batch));
+    ProduceResponse.Partition result =
+        awaitResponse(getBroker(getPartition().leader()).produce(-1, batch));
     assertThat(ErrorCode.forCode(result.errorCode())).isEqualTo(ErrorCode.NONE);
     return result.baseOffset();
   }
 
   ErrorCode awaitError(CompletableFuture<ProduceResponse.Partition> future) {
-    return ErrorCode.forCode(await(future).errorCode());
+    return ErrorCode.forCode(awaitResponse(future).errorCode());
   }
 
   /** Reads partition 0 from {@code offset} as a consumer. */
   FetchResponse.Partition consume(int brokerId, long offset) {
     FetchRequest request = Batches.buildFetch(topicId, Batches.createPosition(0, offset)).build();
-    return await(getBroker(brokerId).fetch(request, ScriptedBroker.CALLER))
+    return awaitResponse(getBroker(brokerId).fetch(request, ScriptedBroker.CALLER))
         .responses()
         .getFirst()
         .partitions()

@@ -40,7 +40,8 @@ class ElectionTest {
     List<String> trace = quorum.startTrace();
 
     // Voter 3 notices first, and waits for its turn.
-    SimulatedNetwork.Blockage reset = quorum.network.block(message -> message.destinationId() == 2);
+    SimulatedNetwork.BlockRule reset =
+        quorum.network.block(message -> message.destinationId() == 2);
     quorum.getLeader().kill();
     quorum.runFor(1);
     quorum.network.unblock(reset);
@@ -324,7 +325,7 @@ class ElectionTest {
   void observerLearnsNewLeaderWithoutRequestLoop(Implementation implementation) {
     var quorum = new ScriptedQuorum(ClusterSpec.create(3).withObservers(List.of(implementation)));
     QuorumNode observer = quorum.cluster.getNode(4);
-    SimulatedNetwork.Blockage votes =
+    SimulatedNetwork.BlockRule votes =
         quorum.network.block(message -> message.body() instanceof VoteRequest);
     var responses = new ArrayList<FetchResponse>();
     quorum.network.addSendListener(message -> {

@@ -23,15 +23,15 @@ class FailoverGapTest {
   @ParameterizedTest
   @CsvSource({"KILL, 10", "CLEAN_SHUTDOWN, 5", "POWER_LOSS, 3"})
   void gapIsShorterThanStocks(FaultKind fault, int factor) {
-    List<Sample> towline = measure(Implementation.TOWLINE, fault);
-    List<Sample> stock = measure(Implementation.STOCK_4_4, fault);
+    List<Sample> towline = measureGaps(Implementation.TOWLINE, fault);
+    List<Sample> stock = measureGaps(Implementation.STOCK_4_4, fault);
 
     System.out.printf("%s: Towline %s; stock %s%n", fault, describe(towline), describe(stock));
     assertThat(getMedianMs(towline) * factor).isLessThan(getMedianMs(stock));
     assertThat(towline).allMatch(sample -> sample.epochCount == 1);
   }
 
-  private static List<Sample> measure(Implementation implementation, FaultKind fault) {
+  private static List<Sample> measureGaps(Implementation implementation, FaultKind fault) {
     return IntStream.range(0, SEED_COUNT)
         .mapToObj(seed -> measureOnce(implementation, fault, seed))
         .sorted(Comparator.comparingLong(Sample::gapMs))

@@ -27,21 +27,21 @@ class LostDiskTest {
   /** KAFKA-14205. */
   @ParameterizedTest
   @ValueSource(strings = {"new directory id", "same directory id", "restored"})
-  void forgetfulVoterDoesNotElectLaggingOne(String loss) {
+  void rolledBackVoterDoesNotElectLaggingOne(String loss) {
     var quorum = new ScriptedQuorum(ClusterSpec.create(3));
     QuorumNode leader = quorum.getLeader();
-    QuorumNode forgetful = quorum.cluster.getNode(2);
-    MemoryDisk.Backup backup = forgetful.createBackup(QuorumNode.METADATA_DIRECTORY);
+    QuorumNode rolledBack = quorum.cluster.getNode(2);
+    MemoryDisk.Backup backup = rolledBack.createBackup(QuorumNode.METADATA_DIRECTORY);
     quorum.cluster.getNode(3).kill();
     quorum.commit();
     leader.kill();
 
     if (loss.equals("restored")) {
-      forgetful.restore(backup);
+      rolledBack.restore(backup);
     } else {
-      forgetful.reformat(loss.equals("new directory id"));
+      rolledBack.reformat(loss.equals("new directory id"));
     }
-    forgetful.start();
+    rolledBack.start();
     quorum.cluster.getNode(3).start();
 
     assertNoElectionUntilRestart(quorum, leader);
@@ -83,7 +83,7 @@ class LostDiskTest {
     var quorum = new ScriptedQuorum(ClusterSpec.create(5));
     QuorumNode candidate = quorum.cluster.getNode(2);
     QuorumNode wiped = quorum.cluster.getNode(3);
-    SimulatedNetwork.Blockage lateVotes =
+    SimulatedNetwork.BlockRule lateVotes =
         quorum.network.block(message ->
             isBindingVote(message) && message.sourceId() == 2 && message.destinationId() != 3);
     quorum.call(
@@ -121,7 +121,7 @@ class LostDiskTest {
   void restoredCandidacyIsNotResumed() {
     var quorum = new ScriptedQuorum(ClusterSpec.create(3));
     QuorumNode node = quorum.cluster.getNode(2);
-    SimulatedNetwork.Blockage votes = quorum.network.block(LostDiskTest::isBindingVote);
+    SimulatedNetwork.BlockRule votes = quorum.network.block(LostDiskTest::isBindingVote);
     quorum.getLeader().kill();
     quorum.waitUntil(() -> node.getView().role() == RoleName.CANDIDATE);
     quorum.runFor(5);
@@ -230,7 +230,7 @@ class LostDiskTest {
     quorum.converge();
     quorum.writeSnapshot(leader);
     long commitOffset = quorum.getCommitOffset();
-    SimulatedNetwork.Blockage toFirst =
+    SimulatedNetwork.BlockRule toFirst =
         quorum.network.block(message -> message.sourceId() == 2 && message.destinationId() == 1);
     quorum.network.block(message -> message.sourceId() == 2 && message.destinationId() > 3);
     quorum.append(leader);

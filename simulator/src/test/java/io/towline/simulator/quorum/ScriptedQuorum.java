@@ -108,7 +108,7 @@ public final class ScriptedQuorum {
     node.getHost().getProcess().resume();
   }
 
-  public SimulatedNetwork.Blockage isolate(QuorumNode... nodes) {
+  public SimulatedNetwork.BlockRule isolate(QuorumNode... nodes) {
     return network.partition(Stream.of(nodes).map(QuorumNode::getId).collect(Collectors.toSet()));
   }
 

@@ -23,7 +23,7 @@ final class LogLoader {
 
   /**
    * Stock's derived files would go stale under Towline, and stock rebuilds those that are absent.
-   * The rest are leftovers of an interrupted deletion or compaction.
+   * The rest remain from an interrupted deletion or compaction.
    */
   private static final Pattern OBSOLETE_NAME =
       Pattern.compile(

@@ -81,7 +81,7 @@ final class LogReplay {
   }
 
   /** Completes the log that {@link #recover} returned, once the volume is synced. */
-  void finish() throws IOException {
+  void finishReplay() throws IOException {
     PartitionLog log = Objects.requireNonNull(checkpoint).log();
     log.completeCheckpoint(checkpoint);
     log.finishRecovery(highWatermark, compaction);

@@ -82,7 +82,7 @@ final class StoreRecovery {
         threadCount,
         replay -> logs.put(replay.identity.logId(), replay.recover(files, directory)));
     volume.sync();
-    Parallel.forEach(List.copyOf(replays.values()), threadCount, LogReplay::finish);
+    Parallel.forEach(List.copyOf(replays.values()), threadCount, LogReplay::finishReplay);
     replays.values().stream()
         .map(replay -> replay.damage)
         .filter(Objects::nonNull)

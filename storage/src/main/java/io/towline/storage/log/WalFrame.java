@@ -16,13 +16,13 @@ final class WalFrame {
   private WalFrame() {}
 
   /** Empties {@code writer} and reserves the header. */
-  static void begin(WireWriter writer) {
+  static void beginFrame(WireWriter writer) {
     writer.reset();
     writer.writeLong(0);
     writer.writeLong(0);
   }
 
-  static ByteBuffer finish(WireWriter writer, long tag) {
+  static ByteBuffer endFrame(WireWriter writer, long tag) {
     ByteBuffer frame = writer.toBuffer();
     frame.putInt(SIZE_INDEX, frame.limit() - HEADER_BYTES).putLong(TAG_INDEX, tag);
     return frame.putInt(0, computeChecksum(frame));

@@ -68,7 +68,7 @@ final class WriteAheadLog implements Closeable {
     salt = start.salt();
     sequence = start.sequence();
     fileIndex = start.fileIndex();
-    WalFrame.begin(pending);
+    WalFrame.beginFrame(pending);
   }
 
   /** Returns the bytes that are added but not yet being committed. */
@@ -141,7 +141,7 @@ final class WriteAheadLog implements Closeable {
 
   private List<Completion> writeFrame() throws IOException {
     List<Completion> committed;
-    WalFrame.begin(spare);
+    WalFrame.beginFrame(spare);
     synchronized (this) {
       if (pendingBytes == 0) {
         return List.of();
@@ -153,7 +153,7 @@ final class WriteAheadLog implements Closeable {
       committed = completions;
       completions = new ArrayList<>();
     }
-    ByteBuffer frame = WalFrame.finish(spare, salt + sequence);
+    ByteBuffer frame = WalFrame.endFrame(spare, salt + sequence);
     DiskFile file = files.get(fileIndex);
     long start = position;
     file.write(frame, start);

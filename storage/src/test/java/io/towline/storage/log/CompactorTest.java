@@ -35,7 +35,7 @@ class CompactorTest {
         log, new RecordBatchBuilder().setCompression(compression), 0, "a=1", "b=1", "c=1");
     TestLogs.append(log, 0, "a=2");
     TestLogs.append(log, 0, "a=3", "c=2");
-    seal();
+    sealSegments();
     TestLogs.append(log, 0, "b=2");
     store.compact(0);
     assertThat(TestLogs.readRecords(log)).containsExactly("1:b=1", "4:a=3", "5:c=2", "6:b=2");
@@ -49,11 +49,11 @@ class CompactorTest {
   void ignoresRecordsAboveTheHighWatermarkOrWithinTheMinimumLag() throws IOException {
     createLog(1 << 20, 500, Long.MAX_VALUE);
     TestLogs.append(log, 0, "a=1");
-    seal();
+    sealSegments();
     TestLogs.append(log, 1000, "a=2");
     log.roll();
     store.compact(2000);
-    seal();
+    sealSegments();
     store.compact(1400);
     assertThat(TestLogs.readRecords(log)).containsExactly("0:a=1", "1:a=2");
     store.compact(1500);
@@ -66,7 +66,7 @@ class CompactorTest {
   void keepsATombstoneForItsRetentionAcrossARestart() throws IOException {
     createLog(1 << 20, 0, Long.MAX_VALUE);
     TestLogs.append(log, 0, "a=1", "a");
-    seal();
+    sealSegments();
     store.compact(5000);
     LogPolicy policy = log.getPolicy();
     store.close(1);
@@ -85,7 +85,7 @@ class CompactorTest {
     TestLogs.append(log, new RecordBatchBuilder().setProducer(8, (short) 0, 0), 0, "a=1");
     TestLogs.append(log, new RecordBatchBuilder().setProducer(8, (short) 0, 1), 0, "a=2", "a=3");
     TestLogs.append(log, 0, "a=4");
-    seal();
+    sealSegments();
     store.compact(Duration.ofHours(1).toMillis());
     assertThat(TestLogs.readBatches(log))
         .hasSize(2)
@@ -100,7 +100,7 @@ class CompactorTest {
     for (int sequence = 0; sequence < 3; sequence++) {
       TestLogs.append(log, new RecordBatchBuilder().setProducer(8, (short) 0, sequence), 0, "a=1");
     }
-    seal();
+    sealSegments();
     store.compact(0);
     assertThat(TestLogs.readBatches(log))
         .extracting(RecordBatch::lastSequence)
@@ -129,7 +129,7 @@ class CompactorTest {
             1 << 20, Long.MAX_VALUE, false, -1, -1, true, TOMBSTONE_MS, minLagMs, maxLagMs, 0.1));
   }
 
-  private void seal() {
+  private void sealSegments() {
     log.roll();
     log.setHighWatermark(log.getEndOffset());
   }

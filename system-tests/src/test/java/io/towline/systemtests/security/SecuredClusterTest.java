@@ -93,7 +93,7 @@ final class SecuredClusterTest {
       verifyAcls(cluster, application);
       verifyScramAndTokens(cluster, application);
       verifyQuotaAndConfigListings(cluster);
-      assertThatThrownBy(() -> listTopics(cluster.buildClientProperties("stranger")))
+      assertThatThrownBy(() -> listTopics(cluster.buildClientProperties("untrusted")))
           .hasCauseInstanceOf(SaslAuthenticationException.class);
       var withoutCertificate = new HashMap<>(application);
       withoutCertificate.keySet().removeIf(key -> key.startsWith("ssl.keystore."));

@@ -15,7 +15,7 @@ import java.util.stream.Collectors;
 final class BrokerViewCheck {
   private BrokerViewCheck() {}
 
-  static void check(History history, Report report) {
+  static void checkHistory(History history, Report report) {
     Set<Integer> acknowledged =
         history.selectEvents(SequenceWrite.class).stream()
             .filter(SequenceWrite::acknowledged)

@@ -23,7 +23,7 @@ final class QuorumLogCheck {
     this.report = report;
   }
 
-  static void check(History history, Report report) {
+  static void checkHistory(History history, Report report) {
     var check = new QuorumLogCheck(report);
     Set<Integer> stockControllerIds = history.getSetup().stockControllerIds();
     for (QuorumFetch fetch : history.selectEvents(QuorumFetch.class)) {

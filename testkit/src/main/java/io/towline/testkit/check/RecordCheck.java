@@ -35,7 +35,7 @@ final class RecordCheck {
     isCompacted = partition.startsWith(Consumed.COMPACTED_PREFIX);
   }
 
-  static void check(History history, Report report) {
+  static void checkHistory(History history, Report report) {
     var produced = history.groupEvents(Produced.class, Produced::partition);
     var consumed = history.groupEvents(Consumed.class, Consumed::partition);
     Stream.concat(produced.keySet().stream(), consumed.keySet().stream())

@@ -14,7 +14,7 @@ import java.util.Optional;
 final class RegisterCheck {
   private RegisterCheck() {}
 
-  static void check(History history, Report report) {
+  static void checkHistory(History history, Report report) {
     var writesByRegister = history.groupEvents(RegisterWrite.class, RegisterWrite::register);
     history
         .groupEvents(RegisterRead.class, RegisterRead::register)

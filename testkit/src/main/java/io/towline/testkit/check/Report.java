@@ -21,7 +21,7 @@ public final class Report {
   private final Map<String, Long> counts = new TreeMap<>();
 
   /** Runs every check on {@code history}. */
-  public static Report check(History history) {
+  public static Report checkHistory(History history) {
     var report = new Report();
     history
         .selectEvents(Failure.class)
@@ -32,11 +32,11 @@ public final class Report {
     history
         .selectEvents(Fault.class)
         .forEach(fault -> report.addCount("faults: " + fault.kind(), 1));
-    TopicCheck.check(history, report);
-    QuorumLogCheck.check(history, report);
-    BrokerViewCheck.check(history, report);
-    RecordCheck.check(history, report);
-    RegisterCheck.check(history, report);
+    TopicCheck.checkHistory(history, report);
+    QuorumLogCheck.checkHistory(history, report);
+    BrokerViewCheck.checkHistory(history, report);
+    RecordCheck.checkHistory(history, report);
+    RegisterCheck.checkHistory(history, report);
     return report;
   }
 

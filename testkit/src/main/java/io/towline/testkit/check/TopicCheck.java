@@ -56,7 +56,7 @@ final class TopicCheck {
     }
   }
 
-  static void check(History history, Report report) {
+  static void checkHistory(History history, Report report) {
     Set<Integer> stockControllerIds = history.getSetup().stockControllerIds();
     history
         .groupEvents(TopicOperation.class, TopicOperation::topic)

@@ -57,22 +57,23 @@ final class FaultInjector {
     for (FaultKind kind : kinds) {
       Waits.sleep(Duration.ofMillis(random.nextInt(MAX_GAP_MS)));
       cluster.requireNoCrash();
-      List<Node> victims = kind == FaultKind.KILL_ALL ? nodes : List.of(chooseVictim(kind));
+      List<Node> faultedNodes =
+          kind == FaultKind.KILL_ALL ? nodes : List.of(chooseFaultedNode(kind));
       long startMicros = history.getTimeMicros();
       try {
-        injectFault(kind, victims);
+        injectFault(kind, faultedNodes);
       } finally {
         history.append(
             new Fault(
                 (isControllerRole ? "controller " : "broker ") + kind,
-                victims.stream().map(Node::getId).toList(),
+                faultedNodes.stream().map(Node::getId).toList(),
                 startMicros,
                 history.getTimeMicros()));
       }
     }
   }
 
-  private Node chooseVictim(FaultKind kind) {
+  private Node chooseFaultedNode(FaultKind kind) {
     List<Node> eligible =
         nodes.stream()
             .filter(node -> !kind.losesData() || !node.getDistribution().isStock())
@@ -86,47 +87,47 @@ final class FaultInjector {
     return drawn;
   }
 
-  private void injectFault(FaultKind kind, List<Node> victims) throws IOException {
-    Node victim = victims.getFirst();
+  private void injectFault(FaultKind kind, List<Node> faultedNodes) throws IOException {
+    Node faultedNode = faultedNodes.getFirst();
     // One fault in eight outlasts a broker's lease.
     var duration =
         Duration.ofMillis(random.nextInt(8) == 0 ? LONG_FAULT_MS : random.nextInt(MAX_FAULT_MS));
     var peers = new ArrayList<>(cluster.getNodes());
-    peers.remove(victim);
+    peers.remove(faultedNode);
     switch (kind) {
       case KILL, KILL_ALL, TERMINATE -> {
-        stopNodes(victims, kind == FaultKind.TERMINATE ? Node::terminate : Node::kill);
+        stopNodes(faultedNodes, kind == FaultKind.TERMINATE ? Node::terminate : Node::kill);
         Waits.sleep(duration.dividedBy(2));
-        startNodes(victims);
+        startNodes(faultedNodes);
       }
       case PAUSE -> {
-        victim.pause();
+        faultedNode.pause();
         Waits.sleep(duration);
-        victim.resume();
+        faultedNode.resume();
       }
-      case PARTITION -> impairLinks(listLinks(victim, peers), Optional.empty(), duration);
+      case PARTITION -> impairLinks(listLinks(faultedNode, peers), Optional.empty(), duration);
       case PARTITION_OUTBOUND, PARTITION_INBOUND -> {
-        Set<ProxyNetwork.Link> links = listLinks(victim, peers);
+        Set<ProxyNetwork.Link> links = listLinks(faultedNode, peers);
         links.removeIf(
-            link -> link.sender().equals(victim) != (kind == FaultKind.PARTITION_OUTBOUND));
+            link -> link.sender().equals(faultedNode) != (kind == FaultKind.PARTITION_OUTBOUND));
         impairLinks(links, Optional.empty(), duration);
       }
       case PARTITION_PARTIAL -> {
         Collections.shuffle(peers, random);
         impairLinks(
-            listLinks(victim, peers.subList(0, peers.size() / 2)), Optional.empty(), duration);
+            listLinks(faultedNode, peers.subList(0, peers.size() / 2)), Optional.empty(), duration);
       }
       case SLOW_LINK -> {
         var delay = Duration.ofMillis(random.nextInt(MAX_LINK_DELAY_MS));
-        impairLinks(listLinks(victim, peers), Optional.of(delay), duration);
+        impairLinks(listLinks(faultedNode, peers), Optional.of(delay), duration);
       }
       case DISK_STALL -> {
-        Path stallFile = Files.createFile(FaultShim.getStallFile(victim));
+        Path stallFile = Files.createFile(FaultShim.getStallFile(faultedNode));
         Waits.sleep(duration);
         Files.delete(stallFile);
       }
-      case WIPE_DISK -> wipeDisk(victim);
-      case RESTORE_DISK -> restoreDisk(victim, duration);
+      case WIPE_DISK -> wipeDisk(faultedNode);
+      case RESTORE_DISK -> restoreDisk(faultedNode, duration);
     }
   }
 
@@ -188,24 +189,24 @@ final class FaultInjector {
             partition.isr().stream().anyMatch(replica -> replica.id() == broker.getId()));
   }
 
-  private void stopNodes(List<Node> victims, Consumer<Node> stop) throws IOException {
-    for (Node victim : victims) {
-      stop.accept(victim);
-      network.closeListeners(victim);
+  private void stopNodes(List<Node> faultedNodes, Consumer<Node> stop) throws IOException {
+    for (Node faultedNode : faultedNodes) {
+      stop.accept(faultedNode);
+      network.closeListeners(faultedNode);
     }
   }
 
-  private void startNodes(List<Node> victims) throws IOException {
-    for (Node victim : victims) {
-      network.openListeners(victim);
-      victim.start();
+  private void startNodes(List<Node> faultedNodes) throws IOException {
+    for (Node faultedNode : faultedNodes) {
+      network.openListeners(faultedNode);
+      faultedNode.start();
     }
     // A signal that arrives before the launcher has started the JVM would not test the node.
-    for (Node victim : victims) {
+    for (Node faultedNode : faultedNodes) {
       cluster.waitUntil(
-          victim + " to listen",
+          faultedNode + " to listen",
           () -> {
-            new WireConnection(victim).close();
+            new WireConnection(faultedNode).close();
             return true;
           });
     }

@@ -45,12 +45,12 @@ public record FaultRun(Path directory, int stockControllerCount, int roundCount,
             executor.execute(() -> runRounds(injector, history));
           }
         }
-        recorder.finish();
+        recorder.finishRecording();
         cluster.findStockFaults().forEach(line -> history.appendFailure("stock node", line));
       }
       cluster.requireNoCrash();
     }
-    return Report.check(History.read(historyFile));
+    return Report.checkHistory(History.read(historyFile));
   }
 
   private Cluster formatCluster() throws IOException {

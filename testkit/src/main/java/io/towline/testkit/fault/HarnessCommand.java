@@ -81,7 +81,7 @@ public final class HarnessCommand {
         var recorder = new Recorder(target, history)) {
       System.out.println("Recording to " + historyFile);
       stopRequest.join();
-      recorder.finish();
+      recorder.finishRecording();
     } finally {
       completion.complete(true);
     }
@@ -89,7 +89,7 @@ public final class HarnessCommand {
 
   @Command(name = "check", description = "Checks a history against the guarantees.")
   int checkHistory(@Parameters(paramLabel = "HISTORY") Path historyFile) throws IOException {
-    return printReport(Report.check(History.read(historyFile)));
+    return printReport(Report.checkHistory(History.read(historyFile)));
   }
 
   private static int printReport(Report report) {

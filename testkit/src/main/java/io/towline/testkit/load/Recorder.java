@@ -67,7 +67,7 @@ public final class Recorder implements AutoCloseable {
   }
 
   /** Stops the load and records the final reads. Every fault must have ended. */
-  public void finish() throws InterruptedException {
+  public void finishRecording() throws InterruptedException {
     stopClients();
     try {
       int lastIndex =

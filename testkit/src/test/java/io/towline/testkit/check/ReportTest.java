@@ -65,12 +65,12 @@ class ReportTest {
     }
     History history = History.read(file);
     assertThat(history.events()).isEqualTo(VALID_EVENTS);
-    assertThat(Report.check(history).toString()).endsWith("PASS");
+    assertThat(Report.checkHistory(history).toString()).endsWith("PASS");
   }
 
   @Test
   void rejectsEmptyHistoryAndFatalErrors() {
-    assertThat(Report.check(new History(VALID_EVENTS.subList(0, 1))).getViolatedRules())
+    assertThat(Report.checkHistory(new History(VALID_EVENTS.subList(0, 1))).getViolatedRules())
         .containsExactly("coverage", "recovery");
     assertViolation("no fatal error", new Failure("producer", "OutOfOrderSequence", 1));
   }
@@ -236,7 +236,8 @@ class ReportTest {
   }
 
   private static Set<String> findViolations(List<Event> prefix, Event... events) {
-    return Report.check(new History(Stream.concat(prefix.stream(), Stream.of(events)).toList()))
+    return Report.checkHistory(
+            new History(Stream.concat(prefix.stream(), Stream.of(events)).toList()))
         .getViolatedRules();
   }
 

@@ -7,12 +7,12 @@ import io.towline.raft.LogPosition;
 import io.towline.raft.core.io.OutboundRequest;
 import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.Voter;
-import io.towline.raft.core.state.Ballot;
 import io.towline.raft.core.state.Follower;
 import io.towline.raft.core.state.Leader;
 import io.towline.raft.core.state.Replica;
 import io.towline.raft.core.state.ReplicaContext;
 import io.towline.raft.core.state.Role;
+import io.towline.raft.core.state.VoteTally;
 import io.towline.raft.core.wire.LeaderHint;
 import io.towline.raft.core.wire.MetadataPartition;
 import java.util.Map;
@@ -49,8 +49,8 @@ public final class Campaign {
           startRoundWhenDue();
         }
       }
-      case Role.Prospective prospective -> pollRound(prospective.ballot(), true);
-      case Role.Candidate candidate -> pollRound(candidate.ballot(), false);
+      case Role.Prospective prospective -> pollRound(prospective.tally(), true);
+      case Role.Candidate candidate -> pollRound(candidate.tally(), false);
       case Leader _ -> {}
     }
   }
@@ -73,30 +73,30 @@ public final class Campaign {
     }
   }
 
-  private void pollRound(Ballot ballot, boolean isPreVote) {
-    if (ballot.isWon() && replica.canCampaign()) {
+  private void pollRound(VoteTally tally, boolean isPreVote) {
+    if (tally.isWon() && replica.canCampaign()) {
       if (isPreVote) {
-        replica.becomeCandidate("pre-votes from " + ballot.getGrantingIds());
+        replica.becomeCandidate("pre-votes from " + tally.getGrantingIds());
       } else if (!context.outbox().isWithholding()) {
         // A sole voter wins at once, but a restart must not find this epoch unused.
-        leadership.begin(ballot);
+        leadership.beginEpoch(tally);
       }
-    } else if (ballot.isLost() || replica.getTimer().hasExpired() || !replica.canCampaign()) {
+    } else if (tally.isLost() || replica.getTimer().hasExpired() || !replica.canCampaign()) {
       replica.abandonRound();
       replica.getTimer().startBackoff();
     } else {
-      for (Voter voter : ballot.getVoterSet().voters()) {
+      for (Voter voter : tally.getVoterSet().voters()) {
         Endpoint endpoint = context.findPeerEndpoint(voter);
         if (endpoint != null
-            && !ballot.hasAnswer(voter.nodeId())
+            && !tally.hasAnswer(voter.nodeId())
             && replica.getRoleRequests().isReady(voter.nodeId())) {
-          requestVote(ballot, voter, endpoint, isPreVote);
+          requestVote(tally, voter, endpoint, isPreVote);
         }
       }
     }
   }
 
-  private void requestVote(Ballot ballot, Voter voter, Endpoint endpoint, boolean isPreVote) {
+  private void requestVote(VoteTally tally, Voter voter, Endpoint endpoint, boolean isPreVote) {
     int voterId = voter.nodeId();
     LogPosition logEnd = context.log().getEnd();
     replica
@@ -106,19 +106,19 @@ public final class Campaign {
             endpoint,
             context.requests().buildVote(voter.key(), replica.getEpoch(), logEnd, isPreVote),
             VoteResponse.class,
-            response -> handleVoteResponse(ballot, voterId, response),
+            response -> handleVoteResponse(tally, voterId, response),
             failure -> {
               if (isPreVote && failure == OutboundRequest.Failure.UNSUPPORTED_VERSION) {
-                probeVoter(ballot, voterId, endpoint);
+                probeVoter(tally, voterId, endpoint);
               } else {
                 failures.put(
                     voterId, "%s:%d %s".formatted(endpoint.host(), endpoint.port(), failure));
-                ballot.recordAnswer(voterId, false);
+                tally.recordAnswer(voterId, false);
               }
             });
   }
 
-  private void handleVoteResponse(Ballot ballot, int voterId, VoteResponse response) {
+  private void handleVoteResponse(VoteTally tally, int voterId, VoteResponse response) {
     VoteResponse.Partition answer =
         MetadataPartition.findOnly(response.topics(), VoteResponse.Topic::partitions);
     boolean isGranted =
@@ -126,7 +126,7 @@ public final class Campaign {
             && answer.errorCode() == ErrorCode.NONE.code()
             && answer.leaderEpoch() == replica.getEpoch()
             && answer.voteGranted();
-    recordAnswer(ballot, voterId, isGranted);
+    recordAnswer(tally, voterId, isGranted);
     replica.observeLeader(LeaderHint.read(response, context.config().listenerName()));
   }
 
@@ -134,7 +134,7 @@ public final class Campaign {
    * Stands in for the pre-vote that a 3.9 voter lacks: it counts as granting if it knows no leader.
    * Stock would start an election instead, and so depose a healthy leader.
    */
-  private void probeVoter(Ballot ballot, int voterId, Endpoint endpoint) {
+  private void probeVoter(VoteTally tally, int voterId, Endpoint endpoint) {
     replica
         .getRoleRequests()
         .send(
@@ -144,17 +144,17 @@ public final class Campaign {
             FetchResponse.class,
             response -> {
               LeaderHint hint = LeaderHint.read(response, context.config().listenerName());
-              recordAnswer(ballot, voterId, hint != null && hint.leaderId() < 0);
+              recordAnswer(tally, voterId, hint != null && hint.leaderId() < 0);
               replica.observeLeader(hint);
             },
-            _ -> ballot.recordAnswer(voterId, false));
+            _ -> tally.recordAnswer(voterId, false));
   }
 
-  private void recordAnswer(Ballot ballot, int voterId, boolean isGranted) {
+  private void recordAnswer(VoteTally tally, int voterId, boolean isGranted) {
     boolean isLate =
         replica.getRole() instanceof Role.Candidate candidate
             && context.clock().getMonotonicMs() > candidate.expiryMonotonicMs();
-    ballot.recordAnswer(voterId, isGranted && !isLate);
+    tally.recordAnswer(voterId, isGranted && !isLate);
     if (!isGranted) {
       replica.getTimer().shortenRound();
     }

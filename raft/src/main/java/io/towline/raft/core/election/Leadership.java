@@ -13,10 +13,10 @@ import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.model.VoterHistory;
 import io.towline.raft.core.model.VoterSet;
 import io.towline.raft.core.runtime.RequestTracker;
-import io.towline.raft.core.state.Ballot;
 import io.towline.raft.core.state.Leader;
 import io.towline.raft.core.state.Replica;
 import io.towline.raft.core.state.ReplicaContext;
+import io.towline.raft.core.state.VoteTally;
 import io.towline.raft.core.state.VoterProgress;
 import io.towline.raft.core.wire.LeaderHint;
 import io.towline.raft.core.wire.RequestChecks;
@@ -44,7 +44,7 @@ public final class Leadership {
   }
 
   /** Becomes leader and appends the first batch of the epoch. */
-  void begin(Ballot ballot) {
+  void beginEpoch(VoteTally tally) {
     Leader leader = replica.becomeLeader();
     VoterHistory history = log.getVoterHistory();
     VoterSet voterSet = history.voterSet();
@@ -54,7 +54,7 @@ public final class Leadership {
             (short) 0,
             context.config().localId(),
             toVoterIds(voterSet.voters().stream().map(Voter::nodeId).collect(Collectors.toSet())),
-            toVoterIds(ballot.getGrantingIds())));
+            toVoterIds(tally.getGrantingIds())));
     // The bootstrap snapshot is never replicated, so its voters must enter the log.
     if (context.isLocalVoterOutdated()) {
       records.addAll(

@@ -10,13 +10,13 @@ import io.towline.raft.core.model.QuorumView;
 import io.towline.raft.core.model.ReplicaKey;
 import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.recovery.Recovery;
-import io.towline.raft.core.state.Ballot;
 import io.towline.raft.core.state.ElectionTimer;
 import io.towline.raft.core.state.Follower;
 import io.towline.raft.core.state.Leader;
 import io.towline.raft.core.state.Replica;
 import io.towline.raft.core.state.ReplicaContext;
 import io.towline.raft.core.state.Role;
+import io.towline.raft.core.state.VoteTally;
 import io.towline.raft.core.wire.LeaderHint;
 import io.towline.raft.core.wire.MetadataPartition;
 import io.towline.raft.core.wire.RequestChecks;
@@ -160,23 +160,23 @@ public final class VoteHandler {
   private void coordinateRounds(int candidateId, int logComparison) {
     ElectionTimer timer = replica.getTimer();
     switch (replica.getRole()) {
-      case Role.Prospective(Ballot ballot, Follower _) -> {
+      case Role.Prospective(VoteTally tally, Follower _) -> {
         // A voter that denied this round has lost the leader since, and has not seen it as a
         // competing round.
-        boolean hadDenied = ballot.hasDenial(candidateId);
+        boolean hadDenied = tally.hasDenial(candidateId);
         if (logComparison < 0) {
-          ballot.removeDenial(candidateId);
+          tally.removeDenial(candidateId);
         } else if (timer.canDefer()
             && (logComparison > 0 || hadDenied || candidateId < context.config().localId())) {
           replica.abandonRound();
-          timer.defer(replica.getRank());
+          timer.deferElection(replica.getRank());
         }
       }
       case Role.Unattached _, Follower _, Role.Resigned _ -> {
         if (logComparison < 0) {
-          timer.expedite();
+          timer.expediteElection();
         } else if (timer.canDefer()) {
-          timer.defer(replica.getRank());
+          timer.deferElection(replica.getRank());
         }
       }
       case Role.Candidate _, Leader _ -> {}

@@ -58,7 +58,7 @@ public final class FetchPolicy {
    *     used for versions in which the request does not carry it
    * @param canWait false once the request's deadline has passed
    */
-  public FetchDecision decide(
+  public FetchDecision decideResponse(
       QuorumView view, FetchCall call, long lastSentHighWatermark, boolean canWait) {
     ErrorCode addressError =
         RequestChecks.checkAddress(config, call.clusterId(), call.isMetadataPartition());

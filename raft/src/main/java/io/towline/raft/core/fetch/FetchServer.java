@@ -50,7 +50,7 @@ public final class FetchServer {
   public void handleFetch(InboundRequest inbound, FetchRequest request) {
     FetchCall call = FetchCall.parse(request, inbound.version(), inbound.listenerName());
     QuorumView view = replica.getView();
-    FetchDecision decision = fetchPolicy.decide(view, call, Long.MAX_VALUE, true);
+    FetchDecision decision = fetchPolicy.decideResponse(view, call, Long.MAX_VALUE, true);
     int waitMs = call.maxWaitMs();
     long wallClockMs = context.clock().getWallClockMs();
     VoterProgress voter = isAccepted(decision) ? recordVoterContact(call.replicaKey()) : null;
@@ -91,7 +91,7 @@ public final class FetchServer {
     int senderId = call.replicaKey().nodeId();
     boolean canWait = !context.clock().hasExpired(fetch.deadlineMs);
     long sentHighWatermark = sentHighWatermarks.getOrDefault(senderId, -1L);
-    switch (fetchPolicy.decide(view, call, sentHighWatermark, canWait)) {
+    switch (fetchPolicy.decideResponse(view, call, sentHighWatermark, canWait)) {
       case FetchDecision.Park _ -> {
         return false;
       }

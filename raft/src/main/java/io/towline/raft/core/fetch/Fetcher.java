@@ -54,7 +54,7 @@ public final class Fetcher {
     // Snapshots with one id differ between nodes, so a download cannot outlive its leader.
     if (!Objects.equals(follower, lastFollower)) {
       lastFollower = follower;
-      download.abandon();
+      download.abortDownload();
     }
     if (follower == null || follower.isLeaderResigned()) {
       return;
@@ -157,7 +157,7 @@ public final class Fetcher {
     if (divergence.epoch() >= 0) {
       log.truncateToLeader(new LogPosition(divergence.endOffset(), divergence.epoch()));
     } else if (snapshotId.epoch() >= 0) {
-      if (!download.begin(new LogPosition(snapshotId.endOffset(), snapshotId.epoch()))) {
+      if (!download.beginDownload(new LogPosition(snapshotId.endOffset(), snapshotId.epoch()))) {
         follower.getFetches().backOff(follower.getLeaderId());
       }
     } else if (partition.records() != null && partition.records().sizeBytes() > 0) {
@@ -178,7 +178,9 @@ public final class Fetcher {
       log.appendAsFollower(replica.getEpoch(), records);
     } catch (MalformedInputException e) {
       LOG.warn("Discarding records from leader {}: {}", follower.getLeaderId(), e.getMessage());
-      follower.getFetches().delay(follower.getLeaderId(), QuorumRequests.FETCH_MAX_WAIT_MS);
+      follower
+          .getFetches()
+          .delayNextRequest(follower.getLeaderId(), QuorumRequests.FETCH_MAX_WAIT_MS);
       return;
     }
     log.advanceHighWatermark(Math.min(leaderHighWatermark, log.getEnd().endOffset()));
@@ -188,16 +190,18 @@ public final class Fetcher {
     LeaderHint hint = LeaderHint.read(response, context.config().listenerName());
     if (hint == null) {
       // Stock reports a deleted snapshot or a lost leadership this way; a Fetch tells which.
-      download.abandon();
+      download.abortDownload();
       handleRequestError(follower, response.errorCode());
       return;
     }
     FetchSnapshotResponse.Partition partition =
         response.topics().getFirst().partitions().getFirst();
     if (!acceptResponse(follower, hint, partition.errorCode())) {
-      download.abandon();
+      download.abortDownload();
     } else if (!download.addChunk(partition)) {
-      follower.getFetches().delay(follower.getLeaderId(), QuorumRequests.FETCH_MAX_WAIT_MS);
+      follower
+          .getFetches()
+          .delayNextRequest(follower.getLeaderId(), QuorumRequests.FETCH_MAX_WAIT_MS);
     }
   }
 

@@ -41,7 +41,7 @@ public final class SnapshotDownload {
   }
 
   /** Starts to download {@code id}, unless it is not ahead of the local log. */
-  public boolean begin(LogPosition id) {
+  public boolean beginDownload(LogPosition id) {
     if (id.compareTo(context.log().getEnd()) <= 0) {
       return false;
     }
@@ -50,7 +50,7 @@ public final class SnapshotDownload {
     return true;
   }
 
-  public void abandon() {
+  public void abortDownload() {
     assembler = null;
     delivery.abandonDownload();
   }
@@ -76,7 +76,7 @@ public final class SnapshotDownload {
       batches = active.addChunk(chunk, isLast);
     } catch (MalformedInputException e) {
       LOG.warn("Abandoning the download of snapshot {}: {}", id, e.getMessage());
-      abandon();
+      abortDownload();
       return false;
     }
     unwrittenBytes += sizeBytes;

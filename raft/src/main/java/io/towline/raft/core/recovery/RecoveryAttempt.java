@@ -150,7 +150,7 @@ final class RecoveryAttempt {
           short errorCode = response.responses().getFirst().partitions().getFirst().errorCode();
           boolean isRecovering = errorCode == ErrorCode.BROKER_NOT_AVAILABLE.code();
           if (isRecovering && survey.hasEpoch(voterId)) {
-            requests.delay(voterId, PUBLICATION_INTERVAL_MS);
+            requests.delayNextRequest(voterId, PUBLICATION_INTERVAL_MS);
           }
           survey.recordEpoch(voterId, hint.epoch(), isRecovering, isSettled);
           replica.observeLeader(hint);
@@ -186,7 +186,7 @@ final class RecoveryAttempt {
         QuorumRequests.DESCRIBE_QUORUM,
         DescribeQuorumResponse.class,
         response -> {
-          requests.delay(follower.getLeaderId(), PUBLICATION_INTERVAL_MS);
+          requests.delayNextRequest(follower.getLeaderId(), PUBLICATION_INTERVAL_MS);
           QuorumDescription description = QuorumDescription.read(response);
           if (description != null && description.findLeaderEndOffset() > 0) {
             leaderEnd = new LogPosition(description.findLeaderEndOffset(), description.epoch());
@@ -233,7 +233,7 @@ final class RecoveryAttempt {
         context.requests().buildVote(voter.key(), replica.getEpoch(), logEnd, true),
         VoteResponse.class,
         response -> {
-          requests.delay(voter.nodeId(), PUBLICATION_INTERVAL_MS);
+          requests.delayNextRequest(voter.nodeId(), PUBLICATION_INTERVAL_MS);
           VoteResponse.Partition answer =
               MetadataPartition.findOnly(response.topics(), VoteResponse.Topic::partitions);
           if (answer != null && answer.voteGranted()) {
@@ -241,7 +241,7 @@ final class RecoveryAttempt {
           }
           replica.observeLeader(LeaderHint.read(response, listenerName));
         },
-        _ -> requests.delay(voter.nodeId(), PUBLICATION_INTERVAL_MS));
+        _ -> requests.delayNextRequest(voter.nodeId(), PUBLICATION_INTERVAL_MS));
   }
 
   private void sendToVoters(IntPredicate isDue, BiConsumer<Voter, Endpoint> send) {

@@ -59,7 +59,8 @@ public final class RequestTracker {
             },
             failure -> {
               peer.isInFlight = false;
-              delay(nodeId, retryBackoffMs << Math.min(peer.failureCount++, MAX_BACKOFF_SHIFT));
+              delayNextRequest(
+                  nodeId, retryBackoffMs << Math.min(peer.failureCount++, MAX_BACKOFF_SHIFT));
               if (!isCancelled) {
                 onFailure.accept(failure);
               }
@@ -69,10 +70,10 @@ public final class RequestTracker {
 
   /** Delays the next request to {@code nodeId} by the retry backoff. */
   public void backOff(int nodeId) {
-    delay(nodeId, retryBackoffMs);
+    delayNextRequest(nodeId, retryBackoffMs);
   }
 
-  public void delay(int nodeId, int delayMs) {
+  public void delayNextRequest(int nodeId, int delayMs) {
     getPeer(nodeId).retryMs = clock.getNowMs() + delayMs;
   }
 

@@ -72,7 +72,7 @@ public final class ElectionTimer {
   }
 
   /** Starts as soon as allowed, because this node's log is ahead of a campaigning voter's. */
-  public void expedite() {
+  public void expediteElection() {
     deadlineMs = Math.min(deadlineMs, Math.max(earliestStartMs, clock.getNowMs()));
   }
 
@@ -85,7 +85,7 @@ public final class ElectionTimer {
   }
 
   /** Defers to another voter's election, without shortening the current wait. */
-  public void defer(int rank) {
+  public void deferElection(int rank) {
     long previousDeadlineMs = deadlineMs;
     long previousEarliestMs = earliestStartMs;
     startDeferred(rank);

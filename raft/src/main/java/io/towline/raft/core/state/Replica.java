@@ -230,7 +230,7 @@ public final class Replica {
 
   public void becomeProspective() {
     timer.startElectionTimeout();
-    setRole(new Role.Prospective(createBallot(), findFollower()));
+    setRole(new Role.Prospective(createTally(), findFollower()));
   }
 
   public void becomeCandidate(String reason) {
@@ -238,7 +238,7 @@ public final class Replica {
     LOG.info("Starting the election of epoch {} at {}: {}", epoch, log.getEnd(), reason);
     persist(new ElectionState(epoch, ElectionState.NO_LEADER, config.localKey()));
     long expiryMs = context.clock().getMonotonicMs() + timer.startElectionTimeout();
-    setRole(new Role.Candidate(createBallot(), expiryMs));
+    setRole(new Role.Candidate(createTally(), expiryMs));
   }
 
   /** Ends a round of votes or pre-votes. The caller restarts the timer. */
@@ -386,8 +386,8 @@ public final class Replica {
     return voter == null || context.findPeerEndpoint(voter) == null ? List.of() : voter.endpoints();
   }
 
-  private Ballot createBallot() {
-    return new Ballot(context.getVoterSet(), config.localKey());
+  private VoteTally createTally() {
+    return new VoteTally(context.getVoterSet(), config.localKey());
   }
 
   private void setRole(Role next) {

@@ -30,7 +30,7 @@ public sealed interface Role
    *
    * @param follower the previous role, which keeps fetching in case its leader is alive
    */
-  record Prospective(Ballot ballot, @Nullable Follower follower) implements Role {}
+  record Prospective(VoteTally tally, @Nullable Follower follower) implements Role {}
 
   /**
    * Asks for binding votes.
@@ -38,7 +38,7 @@ public sealed interface Role
    * @param expiryMonotonicMs when votes stop counting, even across a pause; recovering voters rely
    *     on this bound
    */
-  record Candidate(Ballot ballot, long expiryMonotonicMs) implements Role {}
+  record Candidate(VoteTally tally, long expiryMonotonicMs) implements Role {}
 
   /**
    * Has led this epoch and never will again.

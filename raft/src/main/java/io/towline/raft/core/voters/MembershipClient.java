@@ -121,9 +121,9 @@ public final class MembershipClient {
         request,
         responseType,
         response -> {
-          requests.delay(leaderId, periodMs);
+          requests.delayNextRequest(leaderId, periodMs);
           onResponse.accept(response);
         },
-        _ -> requests.delay(leaderId, periodMs));
+        _ -> requests.delayNextRequest(leaderId, periodMs));
   }
 }

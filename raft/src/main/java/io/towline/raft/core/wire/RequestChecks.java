@@ -46,7 +46,8 @@ public final class RequestChecks {
     if (requestEpoch < localEpoch) {
       return ErrorCode.FENCED_LEADER_EPOCH;
     }
-    // An adopted epoch is durable and spreads, so the largest one would end all elections for good.
+    // An adopted epoch is durable and spreads, so the largest one would end all elections
+    // permanently.
     boolean exhaustsEpochs =
         requestEpoch > MAX_UNCHECKED_EPOCH && requestEpoch - localEpoch > MAX_EPOCH_INCREASE;
     return senderId < 0 || exhaustsEpochs ? ErrorCode.INVALID_REQUEST : ErrorCode.NONE;

@@ -6,13 +6,13 @@ import java.util.HashSet;
 import java.util.Set;
 
 /** The answers to one round of votes or pre-votes. */
-public final class Ballot {
+public final class VoteTally {
   private final VoterSet voterSet;
   private final Set<Integer> grantingIds = new HashSet<>();
   private final Set<Integer> denyingIds = new HashSet<>();
 
   /** Starts a round with the local node's own vote, which counts only if it is a voter. */
-  Ballot(VoterSet voterSet, ReplicaKey localKey) {
+  VoteTally(VoterSet voterSet, ReplicaKey localKey) {
     this.voterSet = voterSet;
     if (voterSet.contains(localKey)) {
       grantingIds.add(localKey.nodeId());

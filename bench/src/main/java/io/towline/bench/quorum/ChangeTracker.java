@@ -8,7 +8,7 @@ import java.util.TreeMap;
 import org.apache.kafka.common.protocol.Errors;
 
 /** Matches acknowledged changes with committed records. Confined to the control loop. */
-final class Ledger {
+final class ChangeTracker {
   final Map<String, Change> changesByKey = new HashMap<>();
   final Map<String, Long> rejectionCounts = new TreeMap<>();
   long acknowledgedCount;
@@ -16,7 +16,7 @@ final class Ledger {
   private final Checks checks;
   private final Set<Change> acknowledgedWithoutRecord = new HashSet<>();
 
-  Ledger(Checks checks) {
+  ChangeTracker(Checks checks) {
     this.checks = checks;
   }
 
@@ -33,7 +33,7 @@ final class Ledger {
       String suffix = change.attemptCount > 1 ? "_on_retry" : "";
       rejectionCounts.merge(Errors.forCode(errorCode).name() + suffix, 1L, Long::sum);
     }
-    releasePartitionIfSettled(change);
+    releasePartitionIfComplete(change);
     change.responseListener.accept(change);
   }
 
@@ -48,7 +48,7 @@ final class Ledger {
     if (change.batch == null) {
       change.batch = batch;
       acknowledgedWithoutRecord.remove(change);
-      releasePartitionIfSettled(change);
+      releasePartitionIfComplete(change);
       change.logListener.accept(change);
     }
   }
@@ -61,8 +61,8 @@ final class Ledger {
     }
   }
 
-  private static void releasePartitionIfSettled(Change change) {
-    if (change.isSettled()
+  private static void releasePartitionIfComplete(Change change) {
+    if (change.isComplete()
         && change.partition != null
         && change.partition.pendingChange == change) {
       change.partition.pendingChange = null;

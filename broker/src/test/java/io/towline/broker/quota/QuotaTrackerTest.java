@@ -13,11 +13,11 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
-final class QuotaLedgerTest {
-  private static final QuotaLedger.Kind KIND = QuotaLedger.Kind.PRODUCED_BYTES;
+final class QuotaTrackerTest {
+  private static final QuotaTracker.Kind KIND = QuotaTracker.Kind.PRODUCED_BYTES;
 
   private final Map<QuotaEntity, SortedMap<String, Double>> quotas = new HashMap<>();
-  private final QuotaLedger ledger = new QuotaLedger(10);
+  private final QuotaTracker tracker = new QuotaTracker(10);
 
   @Test
   void prefersAUsersQuotaToAClientIdsAndANameToTheDefault() {
@@ -41,9 +41,9 @@ final class QuotaLedgerTest {
   @Test
   void sharesAUsersQuotaAmongItsClientsButNotWithOtherUsers() {
     setQuota(List.of(createUser(null)), 1000);
-    assertThat(ledger.charge(findLimit("alice", "first"), 10_000, 0)).isZero();
-    assertThat(ledger.charge(findLimit("alice", "second"), 500, 0)).isEqualTo(500);
-    assertThat(ledger.charge(findLimit("bob", "first"), 500, 0)).isZero();
+    assertThat(tracker.charge(findLimit("alice", "first"), 10_000, 0)).isZero();
+    assertThat(tracker.charge(findLimit("alice", "second"), 500, 0)).isEqualTo(500);
+    assertThat(tracker.charge(findLimit("bob", "first"), 500, 0)).isZero();
   }
 
   @Test
@@ -51,13 +51,13 @@ final class QuotaLedgerTest {
     setQuota(List.of(createClient("app")), 1000);
     long nowNanos = SECONDS.toNanos(500);
     for (int count = 0; count < 1100; count++) {
-      nowNanos += MILLISECONDS.toNanos(ledger.charge(findLimit("alice", "app"), 100, nowNanos));
+      nowNanos += MILLISECONDS.toNanos(tracker.charge(findLimit("alice", "app"), 100, nowNanos));
     }
     assertThat(nowNanos).isBetween(SECONDS.toNanos(600), SECONDS.toNanos(601));
   }
 
-  private QuotaLedger.Limit findLimit(String user, String clientId) {
-    return QuotaLedger.findLimit(quotas, KIND, user, clientId);
+  private QuotaTracker.Limit findLimit(String user, String clientId) {
+    return QuotaTracker.findLimit(quotas, KIND, user, clientId);
   }
 
   private void setQuota(List<QuotaEntityPart> parts, double rate) {

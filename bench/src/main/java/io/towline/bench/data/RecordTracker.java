@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
  * partition, numbered from 0. Each stream is written by one thread, and read by others only after
  * it stops.
  */
-final class Ledger {
+final class RecordTracker {
   static final int HEADER_BYTES = 16;
 
   private final int streamsPerProducer;
@@ -53,7 +53,7 @@ final class Ledger {
     }
   }
 
-  Ledger(Workload workload) {
+  RecordTracker(Workload workload) {
     int partitionCount = workload.getPartitionCount();
     streamsPerProducer = workload.getInt("partitions.per.producer");
     recordBytes = workload.getInt("record.bytes");

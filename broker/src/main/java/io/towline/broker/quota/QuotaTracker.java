@@ -17,7 +17,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the quota that applies to a client and accounts for its use. Thread-safe. */
-final class QuotaLedger {
+final class QuotaTracker {
   /** Clients choose their ids, so the number of buckets needs a bound. */
   private static final int MAX_BUCKETS = 200_000;
 
@@ -47,7 +47,7 @@ final class QuotaLedger {
   private final Map<Account, TokenBucket> buckets = new ConcurrentHashMap<>();
   private final AtomicLong lastSweepNanos = new AtomicLong();
 
-  QuotaLedger(double burstSeconds) {
+  QuotaTracker(double burstSeconds) {
     this.burstSeconds = burstSeconds;
   }
 

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * The records of one partition that a client has been told about, by an acknowledgement or by a
  * fetch. Each must keep its offset, have no other, and be in the log of every later leader.
  */
-final class RecordLedger {
+final class RecordTracker {
   private record Entry(long offset, long value) {}
 
   private final PartitionId id;
@@ -30,7 +30,7 @@ final class RecordLedger {
   private int checkedEpoch = -1;
   private int checkedCount;
 
-  RecordLedger(PartitionId id) {
+  RecordTracker(PartitionId id) {
     this.id = id;
   }
 
