@@ -19,6 +19,30 @@ took about 4% of the time, because G1 scales its threshold down, as far as 1%, w
 expansion step at its minimum, the heap follows the live data instead. A small `-Xmx` would be simpler, but the same options
 must hold 1.2 million partitions, where they ran without a full collection.
 
+## The heap that doubled
+
+Those options held only for short runs: the leader had 1,503 MiB after 35 minutes of saturation. Direct buffers and the in-memory
+tail were the suspects, and both were innocent. Native memory tracking showed a heap of 228, 296, 400 and 768 MiB after successive
+marking cycles, for 90 MiB of live data throughout. G1 starts marking when the old generation nearly fills the *current* heap, and
+at the end of marking it enlarges the heap until `MinHeapFreeRatio` is free, counting the garbage that it has not yet collected. So
+each cycle multiplies the heap by about 0.85 / (1 - 0.55), up to the limit of 16 GiB.
+
+No pair of flags fixes this. With a marking threshold above 1 - `MinHeapFreeRatio` the heap grows without bound, and with one below
+it, the live data alone exceeds the threshold and marking never stops. The threshold has to follow the live data, so
+`MarkingTrigger` sets it: it requests a concurrent cycle when the old generation has grown by a third since its last low point.
+
+Leader after 20 to 40 s of saturation, 8 bursts and 300 snapshot downloads, one run each on 16 busy cores:
+
+| Change, cumulative | Heap, MiB | RSS, MiB | Marking cycles |
+|---|---|---|---|
+| None | 776 | 1,008 | 5 |
+| The trigger at a growth of one half, `MinHeapFreeRatio` 40 | 280 | 635 | 42: G1's own threshold fired after every fourth collection |
+| G1's threshold fixed at 75% | 356 | 644, with four direct arenas | 8 |
+| A growth of one third, `G1ReservePercent` 2 | 312 | 593 | 7 |
+
+Netty's pool gives each thread an arena with a zeroed 4 MiB chunk. Four arenas cut direct memory from 75 to 31 MiB. With 1.2
+million partitions (480 MiB live) the leader has 1,303 MiB and no full collection.
+
 ## Collector
 
 On a quiet machine, 7 cores, log in memory, one or two runs each. The cache had been recorded with G1.

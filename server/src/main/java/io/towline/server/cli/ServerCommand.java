@@ -59,6 +59,7 @@ final class ServerCommand implements Callable<Integer> {
       Thread.ofPlatform().daemon().name("input-watcher").start(ServerCommand::exitAtEndOfInput);
     }
     node.start();
+    MarkingTrigger.start();
     Thread.currentThread().join();
     return 0;
   }
