@@ -10,14 +10,17 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Serves snapshots and old log from one thread that may wait for the disk. Its connections live
- * there too, so a mass catch-up takes one core at most and delays no live observer.
+ * Serves snapshots and old log to some of the observers, on a thread that may wait for the disk.
+ * Their connections live there too, so a mass catch-up delays no live observer's thread.
  */
 final class CatchUpLoop {
   private static final Logger LOG = LoggerFactory.getLogger(CatchUpLoop.class);
 
-  /** All waiting observers share this, so that each is answered within 0.3 s at 1 Gbit/s. */
-  private static final int ROUND_BYTES = 32 << 20;
+  /** What the replies to all waiting observers of all threads may total: 0.3 s at 1 Gbit/s. */
+  private static final int MIN_ROUND_BYTES = 32 << 20;
+
+  /** On a faster link a round has the bytes of this duration, so that replies are larger. */
+  private static final long ROUND_MS = 300;
 
   private static final int MIN_REPLY_BYTES = 32 << 10;
   private static final int MAX_REPLY_BYTES = 8 << 20;
@@ -33,10 +36,12 @@ final class CatchUpLoop {
 
   private final EventLoop eventLoop;
   private final SendBudget budget;
+  private final int minRoundBytes;
   private final ArrayDeque<Entry> queue = new ArrayDeque<>();
   private boolean isRetryScheduled;
 
-  CatchUpLoop(EventLoop eventLoop, SendBudget budget) {
+  CatchUpLoop(EventLoop eventLoop, SendBudget budget, int loopCount) {
+    minRoundBytes = MIN_ROUND_BYTES / loopCount;
     this.eventLoop = eventLoop;
     this.budget = budget;
   }
@@ -55,7 +60,9 @@ final class CatchUpLoop {
 
   private void sendQueued() {
     while (!queue.isEmpty() && budget.hasCapacity(MonotonicClock.getMs())) {
-      int maxBytes = Math.clamp(ROUND_BYTES / queue.size(), MIN_REPLY_BYTES, MAX_REPLY_BYTES);
+      long roundBytes =
+          Math.max(minRoundBytes, budget.estimateSentBytes(ROUND_MS, MonotonicClock.getMs()));
+      int maxBytes = Math.clamp(roundBytes / queue.size(), MIN_REPLY_BYTES, MAX_REPLY_BYTES);
       Entry entry = queue.remove();
       try {
         // The connection is on this thread, so its next request cannot be counted before this.

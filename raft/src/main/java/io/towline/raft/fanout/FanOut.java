@@ -39,6 +39,8 @@ public final class FanOut {
   /** Observers that catch up get this fraction of the live observers' bytes in flight. */
   private static final int CATCH_UP_BUDGET_DIVISOR = 4;
 
+  private static final long HOUSEKEEPING_PERIOD_MS = 1000;
+
   /** The Raft thread, as the fan-out sees it. */
   public interface VoterPath {
     EventLoop eventLoop();
@@ -53,13 +55,15 @@ public final class FanOut {
   private final VoterPath voterPath;
   private final MetadataDirectory directory;
   private final ObserverRegistry registry;
-  private final SharedWindow window = new SharedWindow();
+  private final FetchResponder responder;
   private final List<ObserverLoop> loops = new ArrayList<>();
   private final ObserverSessions sessions;
-  private final CatchUpLoop catchUpLoop;
+  private final List<CatchUpLoop> catchUpLoops = new ArrayList<>();
   private volatile QuorumView view;
 
-  /** Starts the fan-out threads and the catch-up thread, which end with {@code network}. */
+  /**
+   * Starts the fan-out threads and as many catch-up threads, which end with {@code network}.
+   */
   public FanOut(
       Config config,
       RaftConfig raftConfig,
@@ -77,12 +81,9 @@ public final class FanOut {
     this.registry = registry;
     long inFlightBytes = config.get(QuorumSettings.OBSERVER_IN_FLIGHT_BYTES);
     int replyRate = config.get(QuorumSettings.OBSERVER_REPLY_RATE);
-    catchUpLoop =
-        new CatchUpLoop(
-            network.createEventLoops("raft-catch-up", 1).next(),
-            new SendBudget(inFlightBytes / CATCH_UP_BUDGET_DIVISOR, replyRate));
-    var responder =
-        new FetchResponder(fetchPolicy, () -> view, voterPath, window, catchUpLoop, directory);
+    responder =
+        new FetchResponder(
+            raftConfig, () -> view, voterPath, catchUpLoops, directory);
     int threadCount =
         config
             .find(QuorumSettings.FAN_OUT_THREADS)
@@ -92,7 +93,13 @@ public final class FanOut {
     sessions = new ObserverSessions(threadCount);
     directory.setOldestReadOffsetSupplier(sessions::getOldestFetchOffset);
     EventLoopGroup eventLoops = network.createEventLoops("raft-fan-out", threadCount);
+    EventLoopGroup catchUpEventLoops = network.createEventLoops("raft-catch-up", threadCount);
     for (int index = 0; index < threadCount; index++) {
+      catchUpLoops.add(
+          new CatchUpLoop(
+              catchUpEventLoops.next(),
+              new SendBudget(inFlightBytes / CATCH_UP_BUDGET_DIVISOR / threadCount, replyRate),
+              threadCount));
       loops.add(
           new ObserverLoop(
               eventLoops.next(),
@@ -101,16 +108,19 @@ public final class FanOut {
     }
     int sliceMs = config.get(QuorumSettings.FAN_OUT_SLICE_MS);
     if (sliceMs > 0) {
-      Stream.concat(loops.stream().map(ObserverLoop::eventLoop), Stream.of(catchUpLoop.eventLoop()))
+      Stream.concat(loops.stream().map(ObserverLoop::eventLoop), catchUpLoops.stream().map(CatchUpLoop::eventLoop))
           .forEach(
               eventLoop -> eventLoop.execute(() -> BulkScheduling.applyToCurrentThread(sliceMs)));
     }
-    long periodMs = ObserverSessions.STALL_TIMEOUT_MS / 2;
     var _ =
-        catchUpLoop
-            .eventLoop()
-            .scheduleWithFixedDelay(
-                sessions::closeStalledConnections, periodMs, periodMs, TimeUnit.MILLISECONDS);
+        catchUpEventLoops.scheduleWithFixedDelay(
+            () -> {
+              sessions.closeStalledConnections();
+              responder.releaseUnusedBuffers();
+            },
+            HOUSEKEEPING_PERIOD_MS,
+            HOUSEKEEPING_PERIOD_MS,
+            TimeUnit.MILLISECONDS);
   }
 
   /** Adopts the core's new state, and wakes the parked fetches if it can concern them. */
@@ -128,7 +138,7 @@ public final class FanOut {
       loops.forEach(ObserverLoop::wake);
     }
     if (!isLeader && previous.role() == RoleName.LEADER) {
-      window.clear();
+      responder.releaseBuffers();
     }
   }
 
@@ -148,10 +158,11 @@ public final class FanOut {
     ObserverSession session = sessions.recordRequest(exchange.connection());
     FetchDecision decision =
         fetchPolicy.decideResponse(current, call, session.lastSentHighWatermark, true);
-    boolean isOnDisk =
+    boolean needsCatchUp =
         decision instanceof FetchDecision.Serve
-            && !current.log().tail().contains(call.fetchOffset());
+            && responder.needsCatchUp(current, session, call.fetchOffset());
     if (decision.isValid()) {
+      session.isLive = !needsCatchUp;
       registry.recordFetch(
           current.epoch(),
           call.replicaKey(),
@@ -163,7 +174,7 @@ public final class FanOut {
     session.fetchOffset =
         decision.isValid() && call.replicaKey().nodeId() >= 0 ? call.fetchOffset() : -1;
     ObserverLoop loop = loops.get(session.loopIndex);
-    exchange.connection().moveTo(isOnDisk ? catchUpLoop.eventLoop() : loop.eventLoop());
+    exchange.connection().moveTo(needsCatchUp ? catchUpLoops.get(session.loopIndex).eventLoop() : loop.eventLoop());
     loop.submit(
         new PendingFetch(exchange, call, session, MonotonicClock.getMs() + call.maxWaitMs()));
   }
@@ -174,15 +185,15 @@ public final class FanOut {
       handOverToVoterPath(exchange);
       return;
     }
-    exchange.connection().moveTo(catchUpLoop.eventLoop());
-    catchUpLoop.submit(
-        exchange,
-        sessions.recordRequest(exchange.connection()),
-        maxBytes -> sendSnapshotChunk(exchange, maxBytes));
+    ObserverSession session = sessions.recordRequest(exchange.connection());
+    session.isLive = false;
+    CatchUpLoop loop = catchUpLoops.get(session.loopIndex);
+    exchange.connection().moveTo(loop.eventLoop());
+    loop.submit(exchange, session, maxBytes -> sendSnapshotChunk(exchange, maxBytes));
   }
 
   public void close() {
-    window.clear();
+    responder.releaseBuffers();
   }
 
   private void handOverToVoterPath(Exchange<?, ?> exchange) {

@@ -1,5 +1,8 @@
 package io.towline.raft.fanout;
 
+import java.util.List;
+import io.towline.raft.core.model.RaftConfig;
+import io.towline.raft.core.model.SnapshotFile;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.towline.protocol.Records;
@@ -16,31 +19,53 @@ import java.nio.ByteBuffer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Carries out {@link FetchPolicy}'s decisions, with bytes from the shared window, heap or disk. */
+/** Carries out {@link FetchPolicy}'s decisions, with bytes from the tail or the disk. */
 final class FetchResponder implements ObserverLoop.Responder {
   /** Copying less than this is cheaper than a reference count and a gathering write. */
   private static final int MIN_SHARED_BYTES = 4096;
 
+  /** An observer that is further behind on a new connection starts on a catch-up thread. */
+  private static final int MAX_JOINING_LAG_BYTES = 1 << 20;
+
   private final FetchPolicy policy;
+  private final boolean isStrict;
   private final Supplier<QuorumView> views;
   private final FanOut.VoterPath voterPath;
-  private final SharedWindow window;
-  private final CatchUpLoop catchUpLoop;
+  private final List<CatchUpLoop> catchUpLoops;
   private final MetadataDirectory directory;
+  private final SharedWindow window = new SharedWindow();
+  private final ChunkCache chunks = new ChunkCache();
 
   FetchResponder(
-      FetchPolicy policy,
+      RaftConfig config,
       Supplier<QuorumView> views,
       FanOut.VoterPath voterPath,
-      SharedWindow window,
-      CatchUpLoop catchUpLoop,
+      List<CatchUpLoop> catchUpLoops,
       MetadataDirectory directory) {
-    this.policy = policy;
+    policy = new FetchPolicy(config);
+    isStrict = config.isStrict();
     this.views = views;
     this.voterPath = voterPath;
-    this.window = window;
-    this.catchUpLoop = catchUpLoop;
+    this.catchUpLoops = catchUpLoops;
     this.directory = directory;
+  }
+
+  /** Returns whether the records from {@code fetchOffset}, which exist, are catch-up traffic. */
+  boolean needsCatchUp(QuorumView view, ObserverSession session, long fetchOffset) {
+    LogTail tail = view.log().tail();
+    return !tail.contains(fetchOffset)
+        || (!session.isLive
+            && !isStrict
+            && tail.getSizeBytes(fetchOffset, view.highWatermark()) > MAX_JOINING_LAG_BYTES);
+  }
+
+  void releaseUnusedBuffers() {
+    chunks.clearIfUnused();
+  }
+
+  void releaseBuffers() {
+    window.clear();
+    chunks.clear();
   }
 
   @Override
@@ -60,9 +85,11 @@ final class FetchResponder implements ObserverLoop.Responder {
       }
       case FetchDecision.Reply reply -> sendReply(fetch, view, reply);
       case FetchDecision.Serve serve -> {
-        if (!view.log().tail().contains(fetch.call().fetchOffset())) {
-          catchUpLoop.submit(
-              fetch.exchange(), fetch.session(), maxBytes -> sendFromDisk(fetch, view, maxBytes));
+        if (needsCatchUp(view, fetch.session(), fetch.call().fetchOffset())) {
+          catchUpLoops
+              .get(fetch.session().loopIndex)
+              .submit(
+                  fetch.exchange(), fetch.session(), maxBytes -> sendChunk(fetch, view, maxBytes));
         } else if (budget == null) {
           return ObserverLoop.Outcome.THROTTLED;
         } else {
@@ -83,13 +110,18 @@ final class FetchResponder implements ObserverLoop.Responder {
     }
   }
 
-  private int sendFromDisk(PendingFetch fetch, QuorumView view, int maxBytes) throws IOException {
-    // The disk can lose an uncommitted suffix before this read, so only committed bytes are read.
-    ByteBuffer batches =
-        directory.readLog(
-            fetch.call().fetchOffset(),
-            view.highWatermark(),
-            Math.min(maxBytes, policy.getReadBytes(fetch.call())));
+  /** Sends committed records only, since the disk can lose an uncommitted suffix before a read. */
+  private int sendChunk(PendingFetch fetch, QuorumView view, int roundShareBytes)
+      throws IOException {
+    long fromOffset = fetch.call().fetchOffset();
+    long toOffset = view.highWatermark();
+    int maxBytes = Math.min(roundShareBytes, policy.getReadBytes(fetch.call()));
+    LogTail tail = view.log().tail();
+    BatchBuffer.Slice slice =
+        tail.contains(fromOffset)
+            ? readTailChunk(tail, fromOffset, toOffset, maxBytes)
+            : readDiskChunk(fromOffset, toOffset, maxBytes);
+    ByteBuffer batches = slice == null ? Records.EMPTY.buffer() : holdUntilWritten(fetch, slice);
     sendBatches(fetch, view, batches);
     return batches.remaining();
   }
@@ -98,47 +130,53 @@ final class FetchResponder implements ObserverLoop.Responder {
     long fromOffset = fetch.call().fetchOffset();
     int maxBytes = policy.getReadBytes(fetch.call());
     LogTail tail = view.log().tail();
-    boolean isShared =
-        toOffset <= view.highWatermark()
-            && tail.getSizeBytes(fromOffset, toOffset) >= MIN_SHARED_BYTES;
-    SharedWindow.Slice slice = isShared ? readOffHeap(tail, fromOffset, toOffset, maxBytes) : null;
-    ByteBuffer batches =
-        slice == null ? tail.read(fromOffset, toOffset, maxBytes) : slice.batches();
-    if (slice != null) {
-      fetch.session().isWritePending = true;
-      fetch
-          .exchange()
-          .setWriteListener(() -> {
-            fetch.session().isWritePending = false;
-            slice.owner().release();
-          });
+    ByteBuffer batches;
+    // Strict replies may hold uncommitted records, which must not enter a shared buffer.
+    if (isStrict || tail.getSizeBytes(fromOffset, toOffset) < MIN_SHARED_BYTES) {
+      batches = tail.read(fromOffset, toOffset, maxBytes);
+    } else {
+      BatchBuffer.Slice slice = window.read(tail, fromOffset, toOffset, maxBytes);
+      batches =
+          holdUntilWritten(
+              fetch, slice != null ? slice : readTailChunk(tail, fromOffset, toOffset, maxBytes));
     }
     fetch.session().servedNanos = System.nanoTime();
     budget.addTransfer(fetch.session(), batches.remaining(), MonotonicClock.getMs());
     sendBatches(fetch, view, batches);
   }
 
-  /**
-   * An observer behind the window gets a pooled copy, since garbage of this size pauses commits.
-   */
-  private SharedWindow.Slice readOffHeap(
+  private BatchBuffer.Slice readTailChunk(
       LogTail tail, long fromOffset, long toOffset, int maxBytes) {
-    SharedWindow.Slice shared = window.read(tail, fromOffset, toOffset, maxBytes);
-    if (shared != null) {
-      return shared;
+    BatchBuffer.Slice cached = chunks.read(fromOffset, toOffset, maxBytes);
+    return cached != null
+        ? cached
+        : chunks.addAndRead(
+            tail.read(fromOffset, toOffset, ChunkCache.CHUNK_BYTES), fromOffset, toOffset, maxBytes);
+  }
+
+  /** Returns null if the log has no committed batch at {@code fromOffset}. */
+  private BatchBuffer.@Nullable Slice readDiskChunk(long fromOffset, long toOffset, int maxBytes)
+      throws IOException {
+    BatchBuffer.Slice cached =
+        fromOffset < toOffset ? chunks.read(fromOffset, toOffset, maxBytes) : null;
+    if (cached != null) {
+      return cached;
     }
-    ByteBuf copy =
-        ByteBufAllocator.DEFAULT.directBuffer(
-            (int) Math.min(maxBytes, tail.getSizeBytes(fromOffset, toOffset)));
-    for (long offset = fromOffset; offset < toOffset; ) {
-      RecordBatch batch = RecordBatch.wrap(tail.read(offset, toOffset, 0));
-      if (copy.isReadable() && batch.sizeBytes() > maxBytes - copy.readableBytes()) {
-        break;
-      }
-      copy.writeBytes(batch.toBuffer());
-      offset = batch.endOffset();
-    }
-    return new SharedWindow.Slice(copy.nioBuffer(), copy);
+    ByteBuffer batches = directory.readLog(fromOffset, toOffset, ChunkCache.CHUNK_BYTES);
+    return batches.hasRemaining()
+        ? chunks.addAndRead(batches, fromOffset, toOffset, maxBytes)
+        : null;
+  }
+
+  private static ByteBuffer holdUntilWritten(PendingFetch fetch, BatchBuffer.Slice slice) {
+    fetch.session().isWritePending = true;
+    fetch
+        .exchange()
+        .setWriteListener(() -> {
+          fetch.session().isWritePending = false;
+          slice.owner().release();
+        });
+    return slice.batches();
   }
 
   private void sendBatches(PendingFetch fetch, QuorumView view, ByteBuffer batches) {

@@ -9,7 +9,7 @@ final class ObserverSession {
 
   final Connection connection;
 
-  /** The fan-out thread that serves the observer while it follows the tail. */
+  /** Selects the observer's fan-out thread and its catch-up thread. */
   final int loopIndex;
 
   /** A new request shows that the previous reply has arrived. */
@@ -21,10 +21,13 @@ final class ObserverSession {
   /** The offset of the last valid Fetch; -1 while the observer is not reading the log. */
   volatile long fetchOffset = -1;
 
+  /** Whether the observer has come close to the high watermark and has stayed in the tail since. */
+  volatile boolean isLive;
+
   /** When the last Fetch was answered; {@link #NEVER} while it is pending. */
   volatile long answeredMs = NEVER;
 
-  /** Whether a reply holds a buffer of the shared window because its socket has not taken it. */
+  /** Whether a reply holds an off-heap buffer because its socket has not taken it. */
   volatile boolean isWritePending;
 
   /** When the observer last received records from the tail. Only its fan-out thread uses it. */

@@ -9,7 +9,8 @@ import java.util.ArrayDeque;
  * <p>The limit on the reply rate leaves the processors to commits when those are frequent. The
  * limit on bytes in flight keeps the queue at the leader's link short for voters. A reply stops
  * counting when TCP has delivered it, not when the observer has processed it, so slow brokers do
- * not look like a slow link. See journal/observer-fan-out.md.
+ * not look like a slow link. On a link that is fast enough, the limit rises to what the thread sends
+ * in {@value #QUEUE_DELAY_MS} ms. See journal/observer-fan-out.md.
  */
 final class SendBudget {
   /** How soon a thread that found the budget exhausted should look again. */
@@ -29,6 +30,11 @@ final class SendBudget {
   /** Unused rate is saved up for this long, so that a short run of commits is not delayed. */
   private static final long MAX_CREDIT_MS = 50;
 
+  private static final long QUEUE_DELAY_MS = 8;
+
+  /** The time constant of the moving average of the send rate. */
+  private static final double RATE_AVERAGING_MS = 200;
+
   private static final double MS_PER_SECOND = 1000;
 
   private record Transfer(
@@ -38,6 +44,8 @@ final class SendBudget {
   private final ArrayDeque<Transfer> transfers = new ArrayDeque<>();
   private final double replyIntervalMs;
   private long inFlightBytes;
+  private double bytesPerMs;
+  private long rateUpdateMs;
   private double nextReplyMs = Double.NEGATIVE_INFINITY;
 
   SendBudget(long limitBytes, int repliesPerSecond) {
@@ -50,7 +58,8 @@ final class SendBudget {
     if (nextReplyMs > (double) nowMs) {
       return false;
     }
-    for (int count = transfers.size(); count > 0 && inFlightBytes >= limitBytes; count--) {
+    long allowedBytes = Math.max(limitBytes, estimateSentBytes(QUEUE_DELAY_MS, nowMs));
+    for (int count = transfers.size(); count > 0 && inFlightBytes >= allowedBytes; count--) {
       Transfer transfer = transfers.removeFirst();
       if (isFinished(transfer, nowMs)) {
         inFlightBytes -= transfer.sizeBytes;
@@ -58,7 +67,13 @@ final class SendBudget {
         transfers.addLast(transfer);
       }
     }
-    return inFlightBytes < limitBytes;
+    return inFlightBytes < allowedBytes;
+  }
+
+  /** Returns the bytes that this thread sends in {@code durationMs} at its recent rate. */
+  long estimateSentBytes(long durationMs, long nowMs) {
+    updateRate(nowMs);
+    return (long) (bytesPerMs * (double) durationMs);
   }
 
   /** Counts a reply that is about to be sent. */
@@ -72,6 +87,15 @@ final class SendBudget {
           new Transfer(
               session, session.requestCount.get(), sizeBytes, nowMs + TRANSFER_TIMEOUT_MS));
       inFlightBytes += sizeBytes;
+      updateRate(nowMs);
+      bytesPerMs += sizeBytes / RATE_AVERAGING_MS;
+    }
+  }
+
+  private void updateRate(long nowMs) {
+    if (nowMs != rateUpdateMs) {
+      bytesPerMs *= Math.exp((double) Math.min(0, rateUpdateMs - nowMs) / RATE_AVERAGING_MS);
+      rateUpdateMs = nowMs;
     }
   }
 

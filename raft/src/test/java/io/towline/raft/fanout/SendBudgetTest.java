@@ -68,6 +68,22 @@ class SendBudgetTest {
   }
 
   @Test
+  void limitRisesWithSendRateAndFallsBackWhenIdle() {
+    var fastBudget = new SendBudget(100_000, 1_000_000);
+    for (long nowMs = 0; nowMs < 1000; nowMs++) {
+      fastBudget.addTransfer(session, 100_000, nowMs);
+      session.requestCount.incrementAndGet();
+    }
+    fastBudget.addTransfer(session, 500_000, 1000);
+    assertThat(fastBudget.hasCapacity(1001)).isTrue();
+    fastBudget.addTransfer(session, 500_000, 1001);
+    assertThat(fastBudget.hasCapacity(1002)).isFalse();
+
+    fastBudget.addTransfer(session, 200_000, 5000);
+    assertThat(fastBudget.hasCapacity(5001)).isFalse();
+  }
+
+  @Test
   void allowsShortRunOfRepliesAndThenSustainedRate() {
     assertThat(sendSmallReplies(10_000)).isEqualTo(51);
     assertThat(sendSmallReplies(10_007)).isEqualTo(7);

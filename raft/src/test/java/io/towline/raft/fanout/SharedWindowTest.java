@@ -32,7 +32,7 @@ class SharedWindowTest {
               : Math.max(round / 1500 * 1501L, endOffset - random.nextInt(1, 50));
       long toOffset = random.nextLong(fromOffset, endOffset) + 1;
       int maxBytes = random.nextBoolean() ? Integer.MAX_VALUE : random.nextInt(100_000);
-      SharedWindow.Slice slice = requireNonNull(window.read(tail, fromOffset, toOffset, maxBytes));
+      BatchBuffer.Slice slice = requireNonNull(window.read(tail, fromOffset, toOffset, maxBytes));
       assertThat(slice.batches()).isEqualTo(tail.read(fromOffset, toOffset, maxBytes));
       slice.owner().release();
     }
@@ -41,7 +41,7 @@ class SharedWindowTest {
   @Test // KAFKA-18723
   void sliceOutlivesItsBufferUntilReleased() {
     appendBatch(100);
-    SharedWindow.Slice slice = requireNonNull(window.read(tail, 0, 1, 1));
+    BatchBuffer.Slice slice = requireNonNull(window.read(tail, 0, 1, 1));
     for (int index = 0; index < 20; index++) {
       appendBatch(1 << 20);
     }
