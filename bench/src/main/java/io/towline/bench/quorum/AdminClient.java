@@ -42,14 +42,12 @@ final class AdminClient {
   private static final long FIRST_CONFIG_VALUE = 604_800_001;
   private static final String CONFIG_NAME = "retention.ms";
 
-  private final EventLoop loop;
   private final ChangeTracker tracker;
   private final short replicationFactor;
   private final ArrayDeque<ControllerChannel> idleChannels = new ArrayDeque<>();
   private final ArrayDeque<Consumer<ControllerChannel>> queuedRequests = new ArrayDeque<>();
 
   AdminClient(Simulation simulation, IntSupplier nodeIdSupplier) {
-    loop = simulation.controlLoop;
     tracker = simulation.tracker;
     replicationFactor = (short) simulation.workload.getInt("replication.factor");
     for (int index = 0; index < simulation.workload.getInt("admin.connection.count"); index++) {
@@ -66,7 +64,8 @@ final class AdminClient {
     }
     List<Change> result = List.copyOf(changes.values());
     sendChanges(
-        changes,
+        result,
+        change -> change.key,
         unanswered -> {
           var request = new CreateTopicsRequestData().setTimeoutMs(REQUEST_TIMEOUT_MS);
           unanswered.forEach(change ->
@@ -79,12 +78,12 @@ final class AdminClient {
                           .setReplicationFactor(replicationFactor)));
           return request;
         },
-        (response, resultConsumer) -> {
+        (response, call) -> {
           for (var topic : ((CreateTopicsResponseData) response).topics()) {
             boolean createdByEarlierAttempt =
                 topic.errorCode() == Errors.TOPIC_ALREADY_EXISTS.code()
                     && requireNonNull(changes.get(topic.name())).attemptCount > 1;
-            resultConsumer.accept(topic.name(), createdByEarlierAttempt ? 0 : topic.errorCode());
+            call.addResult(topic.name(), createdByEarlierAttempt ? 0 : topic.errorCode());
           }
         },
         completionListener);
@@ -133,13 +132,13 @@ final class AdminClient {
     var request = new IncrementalAlterConfigsRequestData();
     request.resources().add(resource);
     sendChanges(
-        new LinkedHashMap<>(Map.of(topicName, change)),
+        List.of(change),
+        _ -> topicName,
         _ -> request,
-        (response, resultConsumer) ->
+        (response, call) ->
             ((IncrementalAlterConfigsResponseData) response)
                 .responses()
-                .forEach(
-                    result -> resultConsumer.accept(result.resourceName(), result.errorCode())),
+                .forEach(result -> call.addResult(result.resourceName(), result.errorCode())),
         () -> {});
     return change;
   }
@@ -149,29 +148,25 @@ final class AdminClient {
    * measurement. The result sends it from the control loop and takes the completion listener.
    */
   Consumer<Runnable> prepareReassignment(List<Change> reassignments) {
-    var changes = new LinkedHashMap<PartitionName, Change>();
-    reassignments.forEach(change ->
-        changes.put(
-            new PartitionName(change.getPartition().topicName, change.getPartition().index),
-            change));
     ApiMessage fullRequest = buildReassignmentRequest(reassignments);
     return completionListener ->
         sendChanges(
-            changes,
+            reassignments,
+            change ->
+                new PartitionName(change.getPartition().topicName, change.getPartition().index),
             unanswered ->
                 unanswered.size() == reassignments.size()
                     ? fullRequest
                     : buildReassignmentRequest(unanswered),
-            (message, resultConsumer) -> {
+            (message, call) -> {
               var response = (AlterPartitionReassignmentsResponseData) message;
               if (response.errorCode() != 0) {
-                List.copyOf(changes.keySet())
-                    .forEach(key -> resultConsumer.accept(key, response.errorCode()));
+                call.addResultForAll(response.errorCode());
                 return;
               }
               for (var topic : response.responses()) {
                 for (var result : topic.partitions()) {
-                  resultConsumer.accept(
+                  call.addResult(
                       new PartitionName(topic.name(), result.partitionIndex()), result.errorCode());
                 }
               }
@@ -225,47 +220,31 @@ final class AdminClient {
     return change;
   }
 
-  /**
-   * Retries until {@code responseParser} has given a final error code for each key of {@code
-   * unanswered}.
-   */
+  /** Retries until {@code responseParser} has given a final error code for each change. */
   private <K> void sendChanges(
-      Map<K, Change> unanswered,
-      Function<Collection<Change>, ApiMessage> requestBuilder,
-      BiConsumer<ApiMessage, BiConsumer<K, Short>> responseParser,
+      List<Change> changes,
+      Function<Change, K> keyFunction,
+      Function<List<Change>, ApiMessage> requestBuilder,
+      BiConsumer<ApiMessage, ChangeCall<K>> responseParser,
       Runnable completionListener) {
-    sendRequest(
-        () -> {
-          unanswered.values().forEach(change -> change.attemptCount++);
-          return requestBuilder.apply(unanswered.values());
-        },
-        response -> {
-          responseParser.accept(
-              response,
-              (key, errorCode) -> {
-                if (!ControllerChannel.isRetriable(errorCode)) {
-                  tracker.recordResponse(requireNonNull(unanswered.remove(key)), errorCode);
-                }
-              });
-          if (unanswered.isEmpty()) {
-            loop.execute(completionListener);
-          }
-          return unanswered.isEmpty();
-        });
+    sendCall(
+        new ChangeCall<>(tracker, changes, keyFunction, requestBuilder, responseParser),
+        completionListener);
   }
 
   private void sendRequest(
       Supplier<ApiMessage> requestBuilder, Predicate<ApiMessage> responseHandler) {
+    sendCall(new ControllerChannel.ControlLoopCall(requestBuilder, responseHandler), () -> {});
+  }
+
+  private void sendCall(ControllerChannel.Call call, Runnable completionListener) {
     queuedRequests.add(channel ->
         channel.send(
-            requestBuilder,
-            response -> {
-              boolean isFinal = responseHandler.test(response);
-              if (isFinal) {
-                idleChannels.push(channel);
-                dispatchQueuedRequest();
-              }
-              return isFinal;
+            call,
+            () -> {
+              idleChannels.push(channel);
+              dispatchQueuedRequest();
+              completionListener.run();
             }));
     dispatchQueuedRequest();
   }

@@ -1,11 +1,8 @@
 package io.towline.bench.quorum;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.AlterPartitionRequestData;
@@ -15,6 +12,7 @@ import org.apache.kafka.common.message.BrokerHeartbeatRequestData;
 import org.apache.kafka.common.message.BrokerHeartbeatResponseData;
 import org.apache.kafka.common.message.BrokerRegistrationRequestData;
 import org.apache.kafka.common.message.BrokerRegistrationResponseData;
+import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 
 /**
@@ -42,7 +40,10 @@ final class Broker {
   final int id;
   final Observer observer;
   State state = State.STOPPED;
-  long epoch = -1;
+
+  /** The request loops read it. */
+  volatile long epoch = -1;
+
   long stoppedNanos;
 
   private final Simulation simulation;
@@ -232,44 +233,37 @@ final class Broker {
       alterPartitionInFlight = false;
       return;
     }
-    var changes = new LinkedHashMap<PartitionKey, Change>();
-    unsentChanges.forEach(change ->
-        changes.put(
-            new PartitionKey(change.getPartition().topicId, change.getPartition().index), change));
+    var call =
+        new ChangeCall<>(
+            simulation.tracker,
+            unsentChanges,
+            change -> new PartitionKey(change.getPartition().topicId, change.getPartition().index),
+            this::buildAlterPartitionRequest,
+            Broker::parseAlterPartitionResponse);
     unsentChanges = new ArrayList<>();
-    alterPartitionChannel.send(
-        () -> buildAlterPartitionRequest(changes.values()),
-        message -> {
-          var response = (AlterPartitionResponseData) message;
-          if (response.errorCode() != 0 && !ControllerChannel.isRetriable(response.errorCode())) {
-            changes
-                .values()
-                .forEach(change -> simulation.tracker.recordResponse(change, response.errorCode()));
-            changes.clear();
-          }
-          for (var topic : response.topics()) {
-            for (var result : topic.partitions()) {
-              if (!ControllerChannel.isRetriable(result.errorCode())) {
-                // NEW_LEADER_ELECTED reports a committed change that completed a reassignment.
-                boolean movedLeader = result.errorCode() == Errors.NEW_LEADER_ELECTED.code();
-                Change change =
-                    requireNonNull(
-                        changes.remove(new PartitionKey(topic.topicId(), result.partitionIndex())));
-                simulation.tracker.recordResponse(change, movedLeader ? 0 : result.errorCode());
-              }
-            }
-          }
-          if (changes.isEmpty()) {
-            loop.execute(this::sendAlterPartition);
-          }
-          return changes.isEmpty();
-        });
+    alterPartitionChannel.send(call, () -> loop.execute(this::sendAlterPartition));
+  }
+
+  private static void parseAlterPartitionResponse(
+      ApiMessage message, ChangeCall<PartitionKey> call) {
+    var response = (AlterPartitionResponseData) message;
+    if (response.errorCode() != 0) {
+      call.addResultForAll(response.errorCode());
+    }
+    for (var topic : response.topics()) {
+      for (var result : topic.partitions()) {
+        // NEW_LEADER_ELECTED reports a committed change that completed a reassignment.
+        boolean movedLeader = result.errorCode() == Errors.NEW_LEADER_ELECTED.code();
+        call.addResult(
+            new PartitionKey(topic.topicId(), result.partitionIndex()),
+            movedLeader ? 0 : result.errorCode());
+      }
+    }
   }
 
   private AlterPartitionRequestData buildAlterPartitionRequest(Iterable<Change> changes) {
     var topics = new HashMap<Uuid, AlterPartitionRequestData.TopicData>();
     for (Change change : changes) {
-      change.attemptCount++;
       var partition =
           new AlterPartitionRequestData.PartitionData()
               .setPartitionIndex(change.getPartition().index)

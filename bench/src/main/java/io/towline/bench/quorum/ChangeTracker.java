@@ -1,9 +1,8 @@
 package io.towline.bench.quorum;
 
+import java.util.ArrayDeque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import org.apache.kafka.common.protocol.Errors;
 
@@ -14,19 +13,21 @@ final class ChangeTracker {
   long acknowledgedCount;
 
   private final Checks checks;
-  private final Set<Change> acknowledgedWithoutRecord = new HashSet<>();
+
+  /** Changes that were acknowledged before their record was seen, which may have happened since. */
+  private final ArrayDeque<Change> acknowledgedEarly = new ArrayDeque<>();
 
   ChangeTracker(Checks checks) {
     this.checks = checks;
   }
 
-  void recordResponse(Change change, short errorCode) {
-    change.responseNanos = System.nanoTime();
+  void recordResponse(Change change, short errorCode, long responseNanos) {
+    change.responseNanos = responseNanos;
     if (errorCode == 0) {
       change.acknowledged = true;
       acknowledgedCount++;
       if (change.batch == null) {
-        acknowledgedWithoutRecord.add(change);
+        acknowledgedEarly.add(change);
       }
     } else {
       change.rejected = true;
@@ -47,7 +48,9 @@ final class ChangeTracker {
     }
     if (change.batch == null) {
       change.batch = batch;
-      acknowledgedWithoutRecord.remove(change);
+      while (!acknowledgedEarly.isEmpty() && acknowledgedEarly.getFirst().batch != null) {
+        acknowledgedEarly.removeFirst();
+      }
       releasePartitionIfComplete(change);
       change.logListener.accept(change);
     }
@@ -55,7 +58,8 @@ final class ChangeTracker {
 
   /** Call this only when the view has applied the leader's whole committed log. */
   void checkAcknowledgedChanges() {
-    for (Change change : acknowledgedWithoutRecord) {
+    acknowledgedEarly.removeIf(change -> change.batch != null);
+    for (Change change : acknowledgedEarly) {
       checks.reportViolation(
           "%s was acknowledged but is not in the committed log".formatted(change));
     }

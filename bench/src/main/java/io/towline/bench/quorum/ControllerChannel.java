@@ -1,5 +1,7 @@
 package io.towline.bench.quorum;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
@@ -13,6 +15,54 @@ import org.jspecify.annotations.Nullable;
  * Callers and callbacks run on the control loop; encoding and socket I/O run on a request loop.
  */
 final class ControllerChannel {
+  /** The steps of each attempt, in order. */
+  interface Call {
+    /** Runs on the control loop. */
+    void beginAttempt();
+
+    /** Runs on the request loop. */
+    ApiMessage buildRequest();
+
+    /** Runs on the request loop. */
+    void parseResponse(ApiMessage response);
+
+    /** Runs on the control loop. Returns true if the response is final, and false to retry. */
+    boolean completeAttempt(long responseNanos);
+  }
+
+  /** A call whose two functions both run on the control loop. */
+  static final class ControlLoopCall implements Call {
+    private final Supplier<ApiMessage> requestBuilder;
+    private final Predicate<ApiMessage> responseHandler;
+    private @Nullable ApiMessage request;
+    private @Nullable ApiMessage response;
+
+    ControlLoopCall(Supplier<ApiMessage> requestBuilder, Predicate<ApiMessage> responseHandler) {
+      this.requestBuilder = requestBuilder;
+      this.responseHandler = responseHandler;
+    }
+
+    @Override
+    public void beginAttempt() {
+      request = requestBuilder.get();
+    }
+
+    @Override
+    public ApiMessage buildRequest() {
+      return requireNonNull(request);
+    }
+
+    @Override
+    public void parseResponse(ApiMessage received) {
+      response = received;
+    }
+
+    @Override
+    public boolean completeAttempt(long responseNanos) {
+      return responseHandler.test(requireNonNull(response));
+    }
+  }
+
   private static final int RETRY_BACKOFF_MS = 50;
 
   private final EventLoop controlLoop;
@@ -43,24 +93,30 @@ final class ControllerChannel {
    * response is final, and false to retry.
    */
   void send(Supplier<ApiMessage> requestBuilder, Predicate<ApiMessage> responseHandler) {
+    send(new ControlLoopCall(requestBuilder, responseHandler), () -> {});
+  }
+
+  /** Repeats {@code call} until its response is final, and then runs {@code completionListener}. */
+  void send(Call call, Runnable completionListener) {
     Runnable retry =
-        () -> controlLoop.schedule(RETRY_BACKOFF_MS, () -> send(requestBuilder, responseHandler));
+        () -> controlLoop.schedule(RETRY_BACKOFF_MS, () -> send(call, completionListener));
     int leaderId = leaderIdSupplier.getAsInt();
     if (leaderId < 0) {
       retry.run();
       return;
     }
-    ApiMessage request = requestBuilder.get();
+    call.beginAttempt();
     Consumer<ApiMessage> responseForwarder =
-        response ->
-            controlLoop.execute(() -> {
-              if (!responseHandler.test(response)) {
-                retry.run();
-              }
-            });
+        response -> {
+          long responseNanos = System.nanoTime();
+          call.parseResponse(response);
+          controlLoop.execute(
+              () -> (call.completeAttempt(responseNanos) ? completionListener : retry).run());
+        };
     Runnable failureForwarder = () -> controlLoop.execute(retry);
     requestLoop.execute(() ->
-        getConnection(leaderId).send(request, timeoutMs, responseForwarder, failureForwarder));
+        getConnection(leaderId)
+            .send(call.buildRequest(), timeoutMs, responseForwarder, failureForwarder));
   }
 
   private Connection getConnection(int voterId) {

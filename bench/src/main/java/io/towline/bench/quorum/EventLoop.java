@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
+import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -30,16 +31,23 @@ final class EventLoop {
   private static final int TIMEOUT_SCAN_INTERVAL_MS = 50;
   private static final long TASK_SLICE_NANOS = 200_000;
 
+  /** Bound while an urgent task runs. */
+  private static final ScopedValue<Boolean> IS_URGENT = ScopedValue.newInstance();
+
   final Selector selector;
   final Recorder lagMicros = new Recorder(2);
   final LongAdder receivedBytes = new LongAdder();
   private final Checks checks;
   private final Thread thread;
+  private final Queue<Runnable> urgentTasks = new ConcurrentLinkedQueue<>();
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final Queue<Runnable> backgroundTasks = new ConcurrentLinkedQueue<>();
   private final Queue<Timer> timers =
       new PriorityQueue<>(Comparator.comparingLong(Timer::deadlineNanos));
   private final Map<Integer, ArrayDeque<ByteBuffer>> buffersByCapacity = new HashMap<>();
+
+  /** Set before the last look at the queues, so that only a loop that may block is woken. */
+  private volatile boolean mayBlock;
 
   EventLoop(String name, Checks checks) {
     this.checks = checks;
@@ -55,18 +63,22 @@ final class EventLoop {
 
   /** Queues {@code task} from any thread. */
   void execute(Runnable task) {
-    tasks.add(task);
-    if (Thread.currentThread() != thread) {
-      selector.wakeup();
-    }
+    enqueue(IS_URGENT.isBound() ? urgentTasks : tasks, task);
+  }
+
+  /**
+   * Queues {@code task} ahead of other tasks and of socket events. So are the tasks that it queues,
+   * on any loop, which keeps a probe from waiting for the generator's work on a burst.
+   */
+  void executeUrgently(Runnable task) {
+    enqueue(urgentTasks, task);
   }
 
   /**
    * Queues {@code task} from another thread, to run only when no task from execute() is waiting.
    */
   void executeInBackground(Runnable task) {
-    backgroundTasks.add(task);
-    selector.wakeup();
+    enqueue(backgroundTasks, task);
   }
 
   /** Runs {@code task} on this loop and blocks the calling thread, which must be another one. */
@@ -102,6 +114,13 @@ final class EventLoop {
     requireNonNull(buffersByCapacity.get(buffer.capacity())).push(buffer);
   }
 
+  private void enqueue(Queue<Runnable> queue, Runnable task) {
+    queue.add(task);
+    if (mayBlock) {
+      selector.wakeup();
+    }
+  }
+
   private void expireRequests() {
     schedule(TIMEOUT_SCAN_INTERVAL_MS, this::expireRequests);
     long nowNanos = System.nanoTime();
@@ -122,7 +141,7 @@ final class EventLoop {
   }
 
   private boolean hasTasks() {
-    return !tasks.isEmpty() || !backgroundTasks.isEmpty();
+    return !urgentTasks.isEmpty() || !tasks.isEmpty() || !backgroundTasks.isEmpty();
   }
 
   private void runIteration() throws IOException {
@@ -132,14 +151,31 @@ final class EventLoop {
     }
     // The time slice keeps a long task queue from delaying socket reads.
     while (hasTasks() && System.nanoTime() - startNanos < TASK_SLICE_NANOS) {
-      (tasks.isEmpty() ? backgroundTasks : tasks).remove().run();
+      if (urgentTasks.isEmpty()) {
+        (tasks.isEmpty() ? backgroundTasks : tasks).remove().run();
+      }
+      runUrgentTasks();
     }
+    mayBlock = true;
     if (hasTasks()) {
-      selector.selectNow(key -> ((Connection) key.attachment()).handleReady(key));
+      mayBlock = false;
+      selector.selectNow(this::handleReady);
     } else {
       long delayMs = Math.ceilDiv(timers.element().deadlineNanos() - System.nanoTime(), 1_000_000);
-      selector.select(
-          key -> ((Connection) key.attachment()).handleReady(key), Math.max(1, delayMs));
+      selector.select(this::handleReady, Math.max(1, delayMs));
+      mayBlock = false;
+    }
+  }
+
+  private void handleReady(SelectionKey key) {
+    mayBlock = false;
+    ((Connection) key.attachment()).handleReady(key);
+    runUrgentTasks();
+  }
+
+  private void runUrgentTasks() {
+    while (!urgentTasks.isEmpty()) {
+      ScopedValue.where(IS_URGENT, true).run(urgentTasks.remove());
     }
   }
 }

@@ -7,6 +7,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** Open-loop small changes with Poisson arrivals. The schedule never waits for a response. */
 final class ProbeLoad {
+  /** A sleep ends up to this late, which would count as latency. */
+  private static final long SPIN_NANOS = 200_000;
+
   /** In order of intended send time. Confined to the control loop until stop() returns. */
   final List<Change> changes = new ArrayList<>();
 
@@ -25,8 +28,11 @@ final class ProbeLoad {
               long nextNanos = System.nanoTime();
               while (!stopped) {
                 long intendedNanos = nextNanos;
-                Simulation.sleepUntil(intendedNanos);
-                simulation.controlLoop.execute(
+                Simulation.sleepUntil(intendedNanos - SPIN_NANOS);
+                while (System.nanoTime() < intendedNanos) {
+                  Thread.onSpinWait();
+                }
+                simulation.controlLoop.executeUrgently(
                     () -> changes.add(source.submitChange(intendedNanos)));
                 nextNanos += (long) (random.nextExponential() * meanIntervalNanos);
               }

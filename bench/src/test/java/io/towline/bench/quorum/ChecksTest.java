@@ -34,7 +34,7 @@ class ChecksTest {
 
   @Test
   void reportsAnAcknowledgedChangeThatIsNotInTheLog() {
-    tracker.recordResponse(new Change(Change.Kind.CREATE_TOPIC, 0), (short) 0);
+    tracker.recordResponse(new Change(Change.Kind.CREATE_TOPIC, 0), (short) 0, 0);
     tracker.checkAcknowledgedChanges();
     assertThat(checks.getViolations())
         .singleElement()

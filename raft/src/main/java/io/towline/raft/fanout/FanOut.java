@@ -61,9 +61,7 @@ public final class FanOut {
   private final List<CatchUpLoop> catchUpLoops = new ArrayList<>();
   private volatile QuorumView view;
 
-  /**
-   * Starts the fan-out threads and as many catch-up threads, which end with {@code network}.
-   */
+  /** Starts the fan-out threads and as many catch-up threads, which end with {@code network}. */
   public FanOut(
       Config config,
       RaftConfig raftConfig,
@@ -81,9 +79,7 @@ public final class FanOut {
     this.registry = registry;
     long inFlightBytes = config.get(QuorumSettings.OBSERVER_IN_FLIGHT_BYTES);
     int replyRate = config.get(QuorumSettings.OBSERVER_REPLY_RATE);
-    responder =
-        new FetchResponder(
-            raftConfig, () -> view, voterPath, catchUpLoops, directory);
+    responder = new FetchResponder(raftConfig, () -> view, voterPath, catchUpLoops, directory);
     int threadCount =
         config
             .find(QuorumSettings.FAN_OUT_THREADS)
@@ -108,7 +104,9 @@ public final class FanOut {
     }
     int sliceMs = config.get(QuorumSettings.FAN_OUT_SLICE_MS);
     if (sliceMs > 0) {
-      Stream.concat(loops.stream().map(ObserverLoop::eventLoop), catchUpLoops.stream().map(CatchUpLoop::eventLoop))
+      Stream.concat(
+              loops.stream().map(ObserverLoop::eventLoop),
+              catchUpLoops.stream().map(CatchUpLoop::eventLoop))
           .forEach(
               eventLoop -> eventLoop.execute(() -> BulkScheduling.applyToCurrentThread(sliceMs)));
     }
@@ -174,7 +172,9 @@ public final class FanOut {
     session.fetchOffset =
         decision.isValid() && call.replicaKey().nodeId() >= 0 ? call.fetchOffset() : -1;
     ObserverLoop loop = loops.get(session.loopIndex);
-    exchange.connection().moveTo(needsCatchUp ? catchUpLoops.get(session.loopIndex).eventLoop() : loop.eventLoop());
+    exchange
+        .connection()
+        .moveTo(needsCatchUp ? catchUpLoops.get(session.loopIndex).eventLoop() : loop.eventLoop());
     loop.submit(
         new PendingFetch(exchange, call, session, MonotonicClock.getMs() + call.maxWaitMs()));
   }

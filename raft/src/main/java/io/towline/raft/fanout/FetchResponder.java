@@ -1,21 +1,17 @@
 package io.towline.raft.fanout;
 
-import java.util.List;
-import io.towline.raft.core.model.RaftConfig;
-import io.towline.raft.core.model.SnapshotFile;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.towline.protocol.Records;
 import io.towline.protocol.message.fetch.FetchResponse;
-import io.towline.protocol.record.RecordBatch;
 import io.towline.raft.MonotonicClock;
 import io.towline.raft.core.fetch.FetchDecision;
 import io.towline.raft.core.fetch.FetchPolicy;
 import io.towline.raft.core.model.LogTail;
 import io.towline.raft.core.model.QuorumView;
+import io.towline.raft.core.model.RaftConfig;
 import io.towline.raft.disk.MetadataDirectory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -151,7 +147,10 @@ final class FetchResponder implements ObserverLoop.Responder {
     return cached != null
         ? cached
         : chunks.addAndRead(
-            tail.read(fromOffset, toOffset, ChunkCache.CHUNK_BYTES), fromOffset, toOffset, maxBytes);
+            tail.read(fromOffset, toOffset, ChunkCache.CHUNK_BYTES),
+            fromOffset,
+            toOffset,
+            maxBytes);
   }
 
   /** Returns null if the log has no committed batch at {@code fromOffset}. */

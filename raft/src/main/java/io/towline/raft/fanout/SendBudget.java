@@ -9,8 +9,8 @@ import java.util.ArrayDeque;
  * <p>The limit on the reply rate leaves the processors to commits when those are frequent. The
  * limit on bytes in flight keeps the queue at the leader's link short for voters. A reply stops
  * counting when TCP has delivered it, not when the observer has processed it, so slow brokers do
- * not look like a slow link. On a link that is fast enough, the limit rises to what the thread sends
- * in {@value #QUEUE_DELAY_MS} ms. See journal/observer-fan-out.md.
+ * not look like a slow link. On a link that is fast enough, the limit rises to what the thread
+ * sends in {@value #QUEUE_DELAY_MS} ms. See journal/observer-fan-out.md.
  */
 final class SendBudget {
   /** How soon a thread that found the budget exhausted should look again. */
