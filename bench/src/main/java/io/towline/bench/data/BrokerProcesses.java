@@ -52,6 +52,10 @@ final class BrokerProcesses implements AutoCloseable {
     cluster.waitUntilServing();
   }
 
+  Cluster getCluster() {
+    return cluster;
+  }
+
   String getBootstrapServers() {
     return cluster.getBootstrapServers();
   }

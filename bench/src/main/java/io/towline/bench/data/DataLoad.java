@@ -19,8 +19,7 @@ import java.util.concurrent.ExecutionException;
 public final class DataLoad {
   private DataLoad() {}
 
-  public static void main(String[] arguments)
-      throws IOException, InterruptedException, ExecutionException {
+  public static void main(String[] arguments) throws Exception {
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> {
       failure.printStackTrace(System.err);
       System.exit(1);
@@ -40,18 +39,29 @@ public final class DataLoad {
             Files.createDirectories(outputDirectory.resolve(system + "-" + repetition));
         results
             .computeIfAbsent(system, _ -> new ArrayList<>())
-            .add(run(workload, system, directory));
+            .add(
+                workload.getBoolean("admin")
+                    ? runAdmin(workload, system, directory)
+                    : runLoad(workload, system, directory));
       }
     }
     new Summary(results).write(outputDirectory, ".*");
     boolean hasViolations =
         results.values().stream()
             .flatMap(List::stream)
-            .anyMatch(figures -> figures.getOrDefault("violations", 1.0) > 0);
+            .anyMatch(figures -> figures.getOrDefault("violations", 0.0) > 0);
     System.exit(hasViolations ? 1 : 0);
   }
 
-  private static Map<String, Double> run(Workload workload, String system, Path directory)
+  private static Map<String, Double> runAdmin(Workload workload, String system, Path directory)
+      throws Exception {
+    try (var brokers = new BrokerProcesses(workload, system, directory);
+        var run = new AdminRun(workload, brokers.getCluster())) {
+      return run.run();
+    }
+  }
+
+  private static Map<String, Double> runLoad(Workload workload, String system, Path directory)
       throws IOException, InterruptedException, ExecutionException {
     try (var timeline =
             new PrintStream(

@@ -1,0 +1,144 @@
+package io.towline.systemtests.release;
+
+import static io.towline.systemtests.release.ReleasedData.EVENTS;
+import static io.towline.systemtests.release.ReleasedData.EVENTS_END_OFFSET;
+import static io.towline.systemtests.release.ReleasedData.EVENTS_START_OFFSET;
+import static io.towline.systemtests.release.ReleasedData.RECENT;
+import static io.towline.systemtests.release.ReleasedData.TABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.testkit.Cluster;
+import io.towline.testkit.Node;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.utils.Utils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class ReleasedDataTest {
+  private static final String RELEASE_PROPERTY = "newRelease";
+  private static final TopicPartition EVENTS_PARTITION = new TopicPartition(EVENTS, 0);
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @MethodSource("listArchiveNames")
+  void servesEverythingThatAReleaseWrote(String archiveName) throws Exception {
+    try (Cluster cluster = ReleasedData.describeCluster(directory).format()) {
+      replaceData(cluster, ReleasedData.ARCHIVE_DIRECTORY.resolve(archiveName));
+      // The second start reads whatever the first one has rewritten.
+      for (int startCount = 0; startCount < 2; startCount++) {
+        cluster.getNodes().forEach(Node::start);
+        cluster.waitUntilServing();
+        assertNoLossReported(cluster);
+        assertMetadata(cluster.getAdmin());
+        assertRecords(cluster);
+        assertProducerState(cluster);
+        assertGroups(cluster.getAdmin());
+        cluster.getNodes().reversed().forEach(Node::terminate);
+      }
+    }
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = RELEASE_PROPERTY, matches = ".+")
+  void archivesTheDataOfANewRelease() throws Exception {
+    String archiveName = System.getProperty(RELEASE_PROPERTY) + ".zip";
+    ReleasedDataWriter.writeArchive(
+        directory.resolve("writer"), ReleasedData.ARCHIVE_DIRECTORY.resolve(archiveName));
+    servesEverythingThatAReleaseWrote(archiveName);
+  }
+
+  static List<String> listArchiveNames() throws IOException {
+    try (Stream<Path> files = Files.list(ReleasedData.ARCHIVE_DIRECTORY)) {
+      return files
+          .map(file -> file.getFileName().toString())
+          .filter(name -> name.endsWith(".zip"))
+          .sorted()
+          .toList();
+    }
+  }
+
+  private static void replaceData(Cluster cluster, Path archive) throws IOException {
+    for (Node node : cluster.getNodes()) {
+      for (String name : ReleasedData.NODE_DIRECTORIES) {
+        Utils.delete(node.getDirectory().resolve(name).toFile());
+      }
+    }
+    try (var zip = new ZipInputStream(Files.newInputStream(archive))) {
+      for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
+        Path file = cluster.getDirectory().resolve(entry.getName());
+        Files.createDirectories(file.getParent());
+        Files.copy(zip, file);
+      }
+    }
+  }
+
+  /** A node that cannot read its witness or checkpoint still serves, so only its log shows it. */
+  private static void assertNoLossReported(Cluster cluster) {
+    assertThat(cluster.getBrokers().getFirst().readLog()).containsPattern("previous epoch \\d+");
+    assertThat(cluster.getControllers().getFirst().readLog())
+        .doesNotContain("Recovering before voting");
+  }
+
+  private static void assertMetadata(Admin admin) throws Exception {
+    assertThat(admin.listTopics().names().get()).containsExactlyInAnyOrder(EVENTS, TABLE, RECENT);
+    var resource = new ConfigResource(ConfigResource.Type.TOPIC, EVENTS);
+    assertThat(admin.describeConfigs(List.of(resource)).all().get().values())
+        .extracting(config -> config.get("max.message.bytes").value())
+        .containsExactly("123456");
+  }
+
+  private static void assertRecords(Cluster cluster) throws Exception {
+    assertThat(ReleasedData.readRecords(cluster, EVENTS))
+        .isEqualTo(
+            IntStream.range(EVENTS_START_OFFSET, EVENTS_END_OFFSET)
+                .mapToObj(offset -> offset + ":event=" + ReleasedData.getEventValue(offset))
+                .toList());
+    assertThat(ReleasedData.readRecords(cluster, TABLE))
+        .containsExactly("2:c=1", "3:a=2", "4:b=null");
+    assertThat(ReleasedData.readRecords(cluster, RECENT)).containsExactly("0:a=1", "1:b=2");
+    OffsetSpec search = OffsetSpec.forTimestamp(ReleasedData.getEventTimestampMs(15));
+    assertThat(
+            cluster
+                .getAdmin()
+                .listOffsets(Map.of(EVENTS_PARTITION, search))
+                .partitionResult(EVENTS_PARTITION)
+                .get()
+                .offset())
+        .isEqualTo(15);
+  }
+
+  private static void assertProducerState(Cluster cluster) throws IOException {
+    assertThat(ReleasedData.sendEvent(cluster, 0)).isZero();
+    assertThat(ReleasedData.sendEvent(cluster, EVENTS_END_OFFSET - 2))
+        .isEqualTo(EVENTS_END_OFFSET - 2);
+  }
+
+  private static void assertGroups(Admin admin) throws Exception {
+    for (String protocol : ReleasedData.GROUP_PROTOCOLS) {
+      assertThat(admin.listConsumerGroupOffsets(protocol).partitionsToOffsetAndMetadata().get())
+          .hasEntrySatisfying(
+              EVENTS_PARTITION,
+              committed -> assertThat(committed.offset()).isEqualTo(EVENTS_END_OFFSET));
+      assertThat(admin.describeConsumerGroups(List.of(protocol)).all().get().values())
+          .extracting(group -> group.type().toString().toLowerCase(Locale.ROOT))
+          .containsExactly(protocol);
+    }
+  }
+}

@@ -1,0 +1,164 @@
+package io.towline.systemtests.release;
+
+import static io.towline.systemtests.release.ReleasedData.EVENTS;
+import static io.towline.systemtests.release.ReleasedData.RECENT;
+import static io.towline.systemtests.release.ReleasedData.TABLE;
+
+import io.towline.testkit.Cluster;
+import io.towline.testkit.Node;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringSerializer;
+
+/** Has the current build write {@link ReleasedData}, kills it, and archives its directories. */
+final class ReleasedDataWriter {
+  private static final int CHECKPOINT_OFFSET = 20;
+  private static final TopicPartition EVENTS_PARTITION = new TopicPartition(EVENTS, 0);
+
+  private final Cluster cluster;
+  private final Admin admin;
+
+  private ReleasedDataWriter(Cluster cluster) {
+    this.cluster = cluster;
+    admin = cluster.getAdmin();
+  }
+
+  /** Runs a cluster in {@code directory}, and writes {@code archive}, which must not exist. */
+  static void writeArchive(Path directory, Path archive) throws Exception {
+    try (Cluster cluster =
+        ReleasedData.describeCluster(directory)
+            .setProperty("log.cleaner.backoff.ms", "100")
+            .setProperty("metadata.log.max.record.bytes.between.snapshots", "2000")
+            .start()) {
+      var writer = new ReleasedDataWriter(cluster);
+      writer.writeCheckpointedData();
+      Node broker = cluster.getBrokers().getFirst();
+      broker.terminate();
+      broker.start();
+      cluster.waitUntilServing();
+      writer.writeUnreplayedData();
+      cluster.getNodes().forEach(Node::kill);
+      writer.archiveNodes(archive);
+    }
+  }
+
+  private void writeCheckpointedData() throws Exception {
+    createTopic(EVENTS, Map.of("max.message.bytes", "123456"));
+    createTopic(
+        TABLE,
+        Map.of(
+            "cleanup.policy",
+            "compact",
+            "max.compaction.lag.ms",
+            "100",
+            "delete.retention.ms",
+            Long.toString(Long.MAX_VALUE)));
+    createTopic("deleted", Map.of());
+    sendEvents(0, CHECKPOINT_OFFSET);
+    sendRecords("deleted", "a=1");
+    sendRecords(TABLE, "a=1", "b=1", "c=1", "a=2", "b");
+    cluster.waitUntil("compaction", () -> ReleasedData.readRecords(cluster, TABLE).size() == 3);
+    consumeEvents(ReleasedData.GROUP_PROTOCOLS.getFirst(), CHECKPOINT_OFFSET);
+    cluster.waitUntil(
+        "a metadata snapshot on every node",
+        () -> {
+          for (Node node : cluster.getNodes()) {
+            if (node.listMetadataFiles(".checkpoint").stream()
+                .allMatch(file -> Node.parseOffset(file) == 0)) {
+              return false;
+            }
+          }
+          return true;
+        });
+  }
+
+  /** Leaves every type of entry in the write-ahead log. */
+  private void writeUnreplayedData() throws Exception {
+    sendEvents(CHECKPOINT_OFFSET, ReleasedData.EVENTS_END_OFFSET);
+    admin
+        .deleteRecords(
+            Map.of(
+                EVENTS_PARTITION, RecordsToDelete.beforeOffset(ReleasedData.EVENTS_START_OFFSET)))
+        .all()
+        .get();
+    admin.deleteTopics(List.of("deleted")).all().get();
+    createTopic(RECENT, Map.of());
+    sendRecords(RECENT, "a=1", "b=2");
+    for (String protocol : ReleasedData.GROUP_PROTOCOLS) {
+      consumeEvents(protocol, ReleasedData.EVENTS_END_OFFSET);
+    }
+  }
+
+  private void createTopic(String name, Map<String, String> configs) throws Exception {
+    admin.createTopics(List.of(new NewTopic(name, 1, (short) 1).configs(configs))).all().get();
+  }
+
+  private void sendEvents(int firstOffset, int endOffset) {
+    IntStream.range(firstOffset, endOffset)
+        .forEach(offset ->
+            cluster.waitUntil(
+                "offset " + offset, () -> ReleasedData.sendEvent(cluster, offset) == offset));
+  }
+
+  /** Sends each {@code key=value} as one batch. A record without {@code =} is a tombstone. */
+  private void sendRecords(String topic, String... records) throws Exception {
+    try (var producer =
+        new KafkaProducer<>(
+            Map.of("bootstrap.servers", cluster.getBootstrapServers()),
+            new StringSerializer(),
+            new StringSerializer())) {
+      for (String record : records) {
+        String[] parts = record.split("=", 2);
+        producer
+            .send(new ProducerRecord<>(topic, parts[0], parts.length == 1 ? null : parts[1]))
+            .get();
+      }
+    }
+  }
+
+  private void consumeEvents(String protocol, int endOffset) {
+    try (var consumer =
+        ReleasedData.createConsumer(
+            cluster, Map.of("group.id", protocol, "group.protocol", protocol))) {
+      consumer.subscribe(List.of(EVENTS));
+      cluster.waitUntil(
+          "the events in group " + protocol,
+          () -> {
+            consumer.poll(Duration.ofMillis(100));
+            return consumer.position(EVENTS_PARTITION) == endOffset;
+          });
+      consumer.commitSync();
+    }
+  }
+
+  private void archiveNodes(Path archive) throws IOException {
+    try (var zip =
+        new ZipOutputStream(Files.newOutputStream(archive, StandardOpenOption.CREATE_NEW))) {
+      for (Node node : cluster.getNodes()) {
+        for (String name : ReleasedData.NODE_DIRECTORIES) {
+          try (Stream<Path> paths = Files.walk(node.getDirectory().resolve(name))) {
+            for (Path file : paths.filter(Files::isRegularFile).sorted().toList()) {
+              zip.putNextEntry(new ZipEntry(cluster.getDirectory().relativize(file).toString()));
+              Files.copy(file, zip);
+            }
+          }
+        }
+      }
+    }
+  }
+}
