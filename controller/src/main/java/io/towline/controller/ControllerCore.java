@@ -51,7 +51,7 @@ public final class ControllerCore {
   private final BrokerSessions sessions;
   private final ElectionRules electionRules;
   private final BrokerFencing fencing;
-  private final Task missingLeaderTask;
+  private final LeaderElections elections;
   private final List<RequestHandler<?, ?>> handlers;
 
   public ControllerCore(
@@ -62,7 +62,7 @@ public final class ControllerCore {
     engine = new ControllerEngine(config, quorum.log(), quorum.pendingImages(), random);
     sessions = new BrokerSessions(config);
     electionRules = new ElectionRules(config, configs);
-    var elections = new LeaderElections(electionRules);
+    elections = new LeaderElections(electionRules);
     var quotas = new MutationQuotas(config);
     fencing = new BrokerFencing(sessions, elections, engine);
     handlers =
@@ -82,16 +82,15 @@ public final class ControllerCore {
             new ElectLeadersHandler(electionRules),
             new AssignReplicasToDirsHandler(electionRules));
 
-    missingLeaderTask =
-        new Task("elect missing leaders", Priority.NORMAL, elections::electMissingLeaders);
     engine.scheduleTask(
-        missingLeaderTask, config.get(PartitionSettings.UNCLEAN_ELECTION_INTERVAL_MS));
+        elections::createMissingLeaderTask,
+        config.get(PartitionSettings.UNCLEAN_ELECTION_INTERVAL_MS));
     engine.scheduleTask(
-        Task.ofSingleStep("check leases", Priority.URGENT, fencing::checkLeases),
+        () -> Task.ofSingleStep("check leases", Priority.URGENT, fencing::checkLeases),
         BrokerFencing.CHECK_INTERVAL_MS);
     if (config.get(PartitionSettings.AUTO_LEADER_REBALANCE)) {
       engine.scheduleTask(
-          new Task("elect preferred leaders", Priority.BULK, elections::electPreferredLeaders),
+          elections::createPreferredLeaderTask,
           TimeUnit.SECONDS.toMillis(
               config.get(PartitionSettings.IMBALANCE_CHECK_INTERVAL_SECONDS)));
     }
@@ -155,7 +154,7 @@ public final class ControllerCore {
             fencing.activate(time.monotonicMs());
           });
       // The predecessor may have committed an unfencing without the elections that follow it.
-      engine.submit(missingLeaderTask);
+      engine.submit(elections.createMissingLeaderTask());
     }
   }
 

@@ -32,7 +32,7 @@ public final class ManualLog implements ReplicatedLog {
   }
 
   @Override
-  public long getObserverBacklogBytes() {
+  public long getObserverBacklogBytes(int percentile) {
     return observerBacklogBytes;
   }
 

@@ -132,17 +132,15 @@ public abstract sealed class MetadataView permits MetadataImage, MetadataImageBu
 
   /** Returns the partitions that have a replica on {@code brokerId}, by topic and then index. */
   public final List<PartitionEntry> getPartitionsOfBroker(int brokerId) {
-    TopicTable topics = freezeTopics();
-    return topics.listPartitions(topics.getKeys(brokerId));
+    return freezeTopics().listPartitions(brokerId);
   }
 
   /** Returns the partitions that match {@code condition}, by topic and then index. */
   public final List<PartitionEntry> getPartitions(PartitionCondition condition) {
-    TopicTable topics = freezeTopics();
-    return topics.listPartitions(topics.getKeys(condition));
+    return freezeTopics().listPartitions(condition);
   }
 
   public final int countPartitions(PartitionCondition condition) {
-    return topicTable.getKeys(condition).size();
+    return topicTable.countPartitions(condition);
   }
 }

@@ -1,5 +1,7 @@
 package io.towline.metadata;
 
+import org.jspecify.annotations.Nullable;
+
 /** A condition for which the image keeps an index of the matching partitions. */
 public enum PartitionCondition {
   LEADERLESS,
@@ -8,12 +10,19 @@ public enum PartitionCondition {
   REASSIGNING,
   HAS_ELR;
 
-  boolean matches(Partition partition) {
-    return switch (this) {
-      case LEADERLESS -> !partition.hasLeader();
-      case NOT_ON_PREFERRED_LEADER -> !partition.hasPreferredLeader();
-      case REASSIGNING -> partition.isReassigning();
-      case HAS_ELR -> partition.hasElr();
-    };
+  /** Returns the bit {@code 1 << getCode()} of each condition that {@code partition} matches. */
+  static int getMatchingBits(@Nullable Partition partition) {
+    if (partition == null) {
+      return 0;
+    }
+    return (partition.hasLeader() ? 0 : 1 << LEADERLESS.getCode())
+        | (partition.hasPreferredLeader() ? 0 : 1 << NOT_ON_PREFERRED_LEADER.getCode())
+        | (partition.isReassigning() ? 1 << REASSIGNING.getCode() : 0)
+        | (partition.hasElr() ? 1 << HAS_ELR.getCode() : 0);
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The code never leaves this process.
+  int getCode() {
+    return ordinal();
   }
 }

@@ -2,7 +2,7 @@ package io.towline.metadata;
 
 import io.towline.metadata.collection.HashTrie;
 import io.towline.metadata.collection.IntTrie;
-import io.towline.metadata.collection.LongTreeSet;
+import io.towline.metadata.collection.KeyIndex;
 import io.towline.metadata.collection.Owner;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.metadata.ClearElrRecord;
@@ -25,8 +25,6 @@ import org.jspecify.annotations.Nullable;
  * indexes hold {@code slot << 32 | partition index}.
  */
 final class TopicTable {
-  private static final PartitionCondition[] CONDITIONS = PartitionCondition.values();
-
   private Owner owner = new Owner();
   private IntTrie<Topic> topicsBySlot = IntTrie.createEmpty();
   private HashTrie<Uuid, Integer> slotsById = HashTrie.createEmpty();
@@ -35,10 +33,13 @@ final class TopicTable {
   /** Names that contain a period, by their form with underscores. */
   private HashTrie<String, List<String>> periodNames = HashTrie.createEmpty();
 
-  private IntTrie<LongTreeSet> keysByBroker = IntTrie.createEmpty();
-  private IntTrie<LongTreeSet> keysByCondition = IntTrie.createEmpty();
+  private IntTrie<KeyIndex> keysByBroker = IntTrie.createEmpty();
+  private IntTrie<KeyIndex> keysByCondition = IntTrie.createEmpty();
   private int nextSlot;
   private int partitionCount;
+
+  /** The topic that was stored last, which the next record most often concerns too. */
+  private @Nullable Topic lastTopic;
 
   /** Returns a table with the same contents that can be changed independently. */
   TopicTable copy() {
@@ -83,35 +84,43 @@ final class TopicTable {
     if (!normalized.equals(name) && slotsByName.containsKey(normalized)) {
       return normalized;
     }
-    return periodNames.getOrDefault(normalized, List.of()).stream()
-        .filter(other -> !other.equals(name))
-        .findFirst()
-        .orElse(null);
+    for (String other : periodNames.getOrDefault(normalized, List.of())) {
+      if (!other.equals(name)) {
+        return other;
+      }
+    }
+    return null;
   }
 
-  LongTreeSet getKeys(int brokerId) {
-    return Objects.requireNonNullElse(keysByBroker.get(brokerId), LongTreeSet.EMPTY);
+  int countPartitions(PartitionCondition condition) {
+    return getIndex(keysByCondition, condition.getCode()).size();
   }
 
-  LongTreeSet getKeys(PartitionCondition condition) {
-    return Objects.requireNonNullElse(keysByCondition.get(getCode(condition)), LongTreeSet.EMPTY);
+  List<PartitionEntry> listPartitions(int brokerId) {
+    return listPartitions(
+        getIndex(keysByBroker, brokerId).toArray(key -> hasReplica(key, brokerId)));
+  }
+
+  List<PartitionEntry> listPartitions(PartitionCondition condition) {
+    return listPartitions(
+        getIndex(keysByCondition, condition.getCode())
+            .toArray(key -> matches(key, condition.getCode())));
   }
 
   /** Returns a list that resolves each of {@code keys} against this table when it is read. */
-  List<PartitionEntry> listPartitions(LongTreeSet keys) {
-    long[] keyArray = keys.toArray();
+  private List<PartitionEntry> listPartitions(long[] keys) {
     return new AbstractList<>() {
       @Override
       public PartitionEntry get(int position) {
         Topic topic =
-            Objects.requireNonNull(topicsBySlot.get((int) (keyArray[position] >>> Integer.SIZE)));
-        int index = (int) keyArray[position];
+            Objects.requireNonNull(topicsBySlot.get((int) (keys[position] >>> Integer.SIZE)));
+        int index = (int) keys[position];
         return new PartitionEntry(topic, index, topic.requirePartition(index));
       }
 
       @Override
       public int size() {
-        return keyArray.length;
+        return keys.length;
       }
     };
   }
@@ -124,25 +133,25 @@ final class TopicTable {
     }
     Integer slot = nextSlot;
     nextSlot = Math.incrementExact(nextSlot);
-    topicsBySlot =
-        topicsBySlot.with(
-            owner, slot, new Topic(record.name(), record.topicId(), slot, IntTrie.createEmpty()));
-    slotsById = slotsById.with(record.topicId(), slot);
-    slotsByName = slotsByName.with(record.name(), slot);
+    setTopic(slot, new Topic(record.name(), record.topicId(), slot, IntTrie.createEmpty()));
+    slotsById = slotsById.with(owner, record.topicId(), slot);
+    slotsByName = slotsByName.with(owner, record.name(), slot);
     updatePeriodNames(record.name(), true);
   }
 
   /** Returns the removed topic. */
   Topic replay(RemoveTopicRecord record) {
     Topic topic = requireTopic(record.topicId());
+    // The indexes ask this table which partitions remain, so the topic goes first.
+    setTopic(topic.slot(), null);
     topic
         .partitions()
-        .streamKeys()
-        .forEach(index -> updateIndexes(topic, index, topic.getPartition(index), null));
+        .compareWith(
+            IntTrie.createEmpty(),
+            (index, _, partition) -> updateIndexes(topic, index, partition, null));
     partitionCount -= topic.partitionCount();
-    topicsBySlot = topicsBySlot.with(owner, topic.slot(), null);
-    slotsById = slotsById.with(topic.id(), null);
-    slotsByName = slotsByName.with(topic.name(), null);
+    slotsById = slotsById.with(owner, topic.id(), null);
+    slotsByName = slotsByName.with(owner, topic.name(), null);
     updatePeriodNames(topic.name(), false);
     return topic;
   }
@@ -161,19 +170,26 @@ final class TopicTable {
   }
 
   void replay(ClearElrRecord record) {
-    boolean clearsAll = record.topicName().isEmpty();
-    if (!clearsAll && !slotsByName.containsKey(record.topicName())) {
+    if (record.topicName().isEmpty()) {
+      for (PartitionEntry entry : listPartitions(PartitionCondition.HAS_ELR)) {
+        setPartition(entry.topic(), entry.index(), entry.partition(), entry.partition().clearElr());
+      }
+      return;
+    }
+    Topic topic = getTopic(record.topicName());
+    if (topic == null) {
       throw new ReplayException("Topic %s does not exist".formatted(record.topicName()));
     }
-    for (PartitionEntry entry : listPartitions(getKeys(PartitionCondition.HAS_ELR))) {
-      if (clearsAll || entry.topic().name().equals(record.topicName())) {
-        setPartition(entry.topic(), entry.index(), entry.partition(), entry.partition().clearElr());
+    for (IntTrie.Cursor<Partition> cursor = topic.partitions().iterator(); cursor.hasNext(); ) {
+      Partition partition = cursor.next();
+      if (partition.hasElr()) {
+        setPartition(requireTopic(topic.id()), cursor.getKey(), partition, partition.clearElr());
       }
     }
   }
 
   private Topic requireTopic(Uuid id) {
-    Topic topic = getTopic(id);
+    Topic topic = lastTopic != null && lastTopic.id().equals(id) ? lastTopic : getTopic(id);
     if (topic == null) {
       throw new ReplayException("Topic id %s does not exist".formatted(id));
     }
@@ -184,13 +200,16 @@ final class TopicTable {
       Topic topic, int index, @Nullable Partition previous, Partition partition) {
     IntTrie<Partition> partitions = topic.partitions().with(owner, index, partition);
     if (partitions != topic.partitions()) {
-      topicsBySlot =
-          topicsBySlot.with(
-              owner, topic.slot(), new Topic(topic.name(), topic.id(), topic.slot(), partitions));
+      setTopic(topic.slot(), new Topic(topic.name(), topic.id(), topic.slot(), partitions));
     }
     partitionCount += previous == null ? 1 : 0;
     updateIndexes(topic, index, previous, partition);
     return partition;
+  }
+
+  private void setTopic(int slot, @Nullable Topic topic) {
+    topicsBySlot = topicsBySlot.with(owner, slot, topic);
+    lastTopic = topic;
   }
 
   private void updateIndexes(
@@ -199,30 +218,61 @@ final class TopicTable {
     int[] previousReplicas = previous == null ? BrokerIds.NONE : previous.replicas();
     int[] currentReplicas = current == null ? BrokerIds.NONE : current.replicas();
     if (!Arrays.equals(previousReplicas, currentReplicas)) {
-      for (int brokerId : previousReplicas) {
-        if (!BrokerIds.contains(currentReplicas, brokerId)) {
-          keysByBroker = updateIndex(keysByBroker, brokerId, key, false);
-        }
-      }
-      for (int brokerId : currentReplicas) {
-        if (!BrokerIds.contains(previousReplicas, brokerId)) {
-          keysByBroker = updateIndex(keysByBroker, brokerId, key, true);
-        }
-      }
+      updateBrokerIndexes(key, previousReplicas, currentReplicas, false);
+      updateBrokerIndexes(key, currentReplicas, previousReplicas, true);
     }
-    for (PartitionCondition condition : CONDITIONS) {
-      boolean matches = current != null && condition.matches(current);
-      if (matches != (previous != null && condition.matches(previous))) {
-        keysByCondition = updateIndex(keysByCondition, getCode(condition), key, matches);
+    int currentBits = PartitionCondition.getMatchingBits(current);
+    int changedBits = currentBits ^ PartitionCondition.getMatchingBits(previous);
+    for (; changedBits != 0; changedBits &= changedBits - 1) {
+      int code = Integer.numberOfTrailingZeros(changedBits);
+      KeyIndex keys = getIndex(keysByCondition, code);
+      keysByCondition =
+          keysByCondition.with(
+              owner,
+              code,
+              (currentBits & 1 << code) != 0
+                  ? keys.add(owner, key)
+                  : keys.remove(owner, other -> matches(other, code)));
+    }
+  }
+
+  /** Adds or removes {@code key} for each of {@code brokerIds} that {@code excludedIds} lacks. */
+  private void updateBrokerIndexes(long key, int[] brokerIds, int[] excludedIds, boolean isMember) {
+    for (int position = 0; position < brokerIds.length; position++) {
+      int brokerId = brokerIds[position];
+      // An existing log may list a broker twice, which must count once.
+      if (BrokerIds.contains(excludedIds, brokerId)
+          || BrokerIds.indexOf(brokerIds, brokerId) < position) {
+        continue;
+      }
+      KeyIndex previous = getIndex(keysByBroker, brokerId);
+      KeyIndex keys =
+          isMember
+              ? previous.add(owner, key)
+              : previous.remove(owner, other -> hasReplica(other, brokerId));
+      if (keys != previous) {
+        keysByBroker = keysByBroker.with(owner, brokerId, keys.size() == 0 ? null : keys);
       }
     }
   }
 
-  private IntTrie<LongTreeSet> updateIndex(
-      IntTrie<LongTreeSet> sets, int setId, long key, boolean isMember) {
-    LongTreeSet previous = Objects.requireNonNullElse(sets.get(setId), LongTreeSet.EMPTY);
-    LongTreeSet keys = isMember ? previous.with(owner, key) : previous.without(owner, key);
-    return keys == previous ? sets : sets.with(owner, setId, keys.size() == 0 ? null : keys);
+  private static KeyIndex getIndex(IntTrie<KeyIndex> indexes, int indexId) {
+    KeyIndex keys = indexes.get(indexId);
+    return keys == null ? KeyIndex.EMPTY : keys;
+  }
+
+  private boolean hasReplica(long key, int brokerId) {
+    Partition partition = findPartition(key);
+    return partition != null && partition.hasReplica(brokerId);
+  }
+
+  private boolean matches(long key, int conditionCode) {
+    return (PartitionCondition.getMatchingBits(findPartition(key)) & 1 << conditionCode) != 0;
+  }
+
+  private @Nullable Partition findPartition(long key) {
+    Topic topic = topicsBySlot.get((int) (key >>> Integer.SIZE));
+    return topic == null ? null : topic.getPartition((int) key);
   }
 
   private void updatePeriodNames(String name, boolean exists) {
@@ -234,12 +284,8 @@ final class TopicTable {
       } else {
         names.remove(name);
       }
-      periodNames = periodNames.with(normalized, names.isEmpty() ? null : List.copyOf(names));
+      periodNames =
+          periodNames.with(owner, normalized, names.isEmpty() ? null : List.copyOf(names));
     }
-  }
-
-  @SuppressWarnings("EnumOrdinal") // The code never leaves this process.
-  private static int getCode(PartitionCondition condition) {
-    return condition.ordinal();
   }
 }

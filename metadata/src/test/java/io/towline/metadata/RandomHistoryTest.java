@@ -36,9 +36,19 @@ class RandomHistoryTest {
                       all.stream().filter(entry -> entry.partition().hasReplica(id)).toList()));
       for (PartitionCondition condition : PartitionCondition.values()) {
         assertThat(image.getPartitions(condition))
-            .isEqualTo(all.stream().filter(entry -> condition.matches(entry.partition())).toList());
+            .isEqualTo(all.stream().filter(entry -> matches(condition, entry.partition())).toList())
+            .hasSize(image.countPartitions(condition));
       }
     }
+  }
+
+  private static boolean matches(PartitionCondition condition, Partition partition) {
+    return switch (condition) {
+      case LEADERLESS -> !partition.hasLeader();
+      case NOT_ON_PREFERRED_LEADER -> !partition.hasPreferredLeader();
+      case REASSIGNING -> partition.isReassigning();
+      case HAS_ELR -> partition.hasElr();
+    };
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.towline.protocol;
 import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** A 128-bit identifier whose text form is unpadded URL-safe base64. */
 public record Uuid(long high, long low) implements Comparable<Uuid> {
@@ -40,6 +41,17 @@ public record Uuid(long high, long low) implements Comparable<Uuid> {
 
   public boolean isReserved() {
     return high == 0 && low >= 0 && low < RESERVED_COUNT;
+  }
+
+  // The implicit equals and hashCode use method handles, which are slow until they are compiled.
+  @Override
+  public boolean equals(@Nullable Object object) {
+    return object instanceof Uuid other && high == other.high && low == other.low;
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * Long.hashCode(high) + Long.hashCode(low);
   }
 
   @Override

@@ -20,10 +20,10 @@ public interface ReplicatedLog {
   void resign(int epoch);
 
   /**
-   * Returns the committed bytes that the 90th-percentile live observer has not fetched, for
-   * admission of bulk writes.
+   * Returns the committed bytes that the live observer at {@code percentile} (1 to 100, where 100
+   * is the slowest) has not fetched, for the admission of writes.
    */
-  long getObserverBacklogBytes();
+  long getObserverBacklogBytes(int percentile);
 
   /**
    * Writes a snapshot from data batches, adding its header, voters and footer. Blocks the calling

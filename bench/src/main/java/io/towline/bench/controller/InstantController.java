@@ -115,7 +115,7 @@ final class InstantController implements ReplicatedLog {
   }
 
   @Override
-  public long getObserverBacklogBytes() {
+  public long getObserverBacklogBytes(int percentile) {
     return 0;
   }
 

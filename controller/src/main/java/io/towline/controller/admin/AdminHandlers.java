@@ -32,7 +32,7 @@ public final class AdminHandlers {
 
   public static void scheduleTasks(Config config, ControllerEngine engine) {
     engine.scheduleTask(
-        new Task("remove expired tokens", Priority.BULK, DelegationTokens::removeExpired),
+        () -> new Task("remove expired tokens", Priority.BULK, DelegationTokens::removeExpired),
         config.get(TokenSettings.EXPIRY_CHECK_INTERVAL_MS));
   }
 }

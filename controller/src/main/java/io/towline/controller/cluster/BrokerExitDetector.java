@@ -49,6 +49,9 @@ public final class BrokerExitDetector implements MetadataListener {
 
   private static final long FIRST_SEARCH_DELAY_MS = 80;
 
+  /** A standby needs the result only after a failover, and brokers often start by the hundred. */
+  private static final long STANDBY_SEARCH_DELAY_MS = 1_280;
+
   /** Leaves the first moments after an election to the requests that have waited for it. */
   private static final long FAILOVER_DELAY_MS = 160;
 
@@ -147,7 +150,7 @@ public final class BrokerExitDetector implements MetadataListener {
       if (!broker.isFenced() && !watches.containsKey(broker.id())) {
         var watch = new Watch(broker);
         watches.put(broker.id(), watch);
-        watch.findAcceptingEndpoint(FIRST_SEARCH_DELAY_MS);
+        watch.findAcceptingEndpoint(isLeader ? FIRST_SEARCH_DELAY_MS : STANDBY_SEARCH_DELAY_MS);
       }
     }
   }

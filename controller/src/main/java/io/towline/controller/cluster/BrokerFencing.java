@@ -117,7 +117,7 @@ public final class BrokerFencing {
     if (!failures.isEmpty() && !isTaskQueued) {
       isTaskQueued = true;
       engine.submit(
-          new Task("fence failed brokers", Priority.NORMAL, this::fenceNextBroker),
+          new Task("fence failed brokers", Priority.FAILOVER, this::fenceNextBroker),
           () -> isTaskQueued = false);
     }
   }

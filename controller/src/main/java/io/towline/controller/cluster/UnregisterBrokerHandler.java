@@ -1,6 +1,7 @@
 package io.towline.controller.cluster;
 
 import io.towline.controller.operation.ChangeSet;
+import io.towline.controller.operation.Priority;
 import io.towline.controller.operation.RequestContext;
 import io.towline.controller.operation.RequestHandler;
 import io.towline.controller.partition.LeaderElections;
@@ -27,6 +28,11 @@ public final class UnregisterBrokerHandler
   @Override
   public Class<UnregisterBrokerRequest> getRequestType() {
     return UnregisterBrokerRequest.class;
+  }
+
+  @Override
+  public Priority getPriority(UnregisterBrokerRequest request) {
+    return Priority.FAILOVER;
   }
 
   @Override

@@ -11,7 +11,9 @@ import io.towline.protocol.metadata.NoOpRecord;
 import io.towline.raft.ReplicatedLog;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,6 +39,12 @@ public final class ControllerEngine {
 
   private static final long MAX_COMPRESSION_LINGER_MS = 30;
 
+  /** The slowest tenth cannot hold bulk work back. The median would let half fall behind. */
+  private static final int BULK_PERCENTILE = 90;
+
+  /** Producers wait for some small changes, so no minority of the brokers may slow them. */
+  private static final int NORMAL_PERCENTILE = 50;
+
   private static final String NOT_CONTROLLER_MESSAGE = "This node is not the active controller.";
 
   private record QueuedOperation(Operation operation, long arrivalMs) {}
@@ -46,8 +54,10 @@ public final class ControllerEngine {
   private final RandomGenerator random;
   private final long maxIdleMs;
   private final long bulkDelayMs;
+  private final long maxBacklogMs;
   private final boolean isCompressionEnabled;
   private final ArrayDeque<QueuedOperation> urgentQueue = new ArrayDeque<>();
+  private final ArrayDeque<QueuedOperation> failoverQueue = new ArrayDeque<>();
   private final ArrayDeque<QueuedOperation> normalQueue = new ArrayDeque<>();
   private final ArrayDeque<QueuedOperation> bulkQueue = new ArrayDeque<>();
   private final TaskSchedule schedule = new TaskSchedule();
@@ -55,6 +65,7 @@ public final class ControllerEngine {
   private @Nullable WritePipeline pipeline;
   private long lastPollMs;
   private BulkPacer pacer;
+  private BacklogLimiter limiter;
 
   public ControllerEngine(
       Config config,
@@ -67,6 +78,8 @@ public final class ControllerEngine {
     maxIdleMs = config.get(EngineSettings.MAX_IDLE_INTERVAL_MS);
     bulkDelayMs = config.get(EngineSettings.BULK_DELAY_MS);
     pacer = new BulkPacer(bulkDelayMs);
+    maxBacklogMs = config.get(EngineSettings.MAX_BACKLOG_MS);
+    limiter = new BacklogLimiter(maxBacklogMs, 0);
     isCompressionEnabled = config.get(EngineSettings.COMPRESSION);
   }
 
@@ -79,9 +92,9 @@ public final class ControllerEngine {
     return pipeline == null ? -1 : pipeline.getEpoch();
   }
 
-  /** Runs {@code task} every {@code periodMs} while this node is active. */
-  public void scheduleTask(Task task, long periodMs) {
-    schedule.add(task, periodMs);
+  /** Runs a task of {@code taskFactory} every {@code periodMs} while this node is active. */
+  public void scheduleTask(Supplier<Task> taskFactory, long periodMs) {
+    schedule.add(taskFactory, periodMs);
   }
 
   /**
@@ -107,6 +120,7 @@ public final class ControllerEngine {
     schedule.restart(time.monotonicMs());
     lastPollMs = time.monotonicMs();
     pacer = new BulkPacer(bulkDelayMs);
+    limiter = new BacklogLimiter(maxBacklogMs, time.monotonicMs());
     pipeline = started;
   }
 
@@ -183,8 +197,8 @@ public final class ControllerEngine {
     if (executeBulkOperation(active, time) || hasSmallWork) {
       return nowMs;
     }
-    // Nothing signals the observers' progress, so waiting bulk work polls for it.
-    return bulkQueue.isEmpty() && !isLingering
+    // Nothing signals the observers' progress, so paced work polls for it.
+    return bulkQueue.isEmpty() && normalQueue.isEmpty() && !isLingering
         ? Math.min(nextTaskMs, getIdleDeadlineMs(active))
         : nowMs + 1;
   }
@@ -196,33 +210,68 @@ public final class ControllerEngine {
   private boolean shouldLinger(WritePipeline active, long nowMs) {
     return isCompressionEnabled
         && nowMs < active.getLastAppendMs() + MAX_COMPRESSION_LINGER_MS
-        && log.getObserverBacklogBytes() > BulkPacer.MIN_WINDOW_BYTES / 4;
+        && log.getObserverBacklogBytes(BULK_PERCENTILE) > BulkPacer.MIN_WINDOW_BYTES / 4;
   }
 
-  /** Returns whether it stopped at the limit for one poll. */
+  /** Returns whether more operations could execute at once. */
   private boolean executeSmallOperations(WritePipeline active, Instants time) {
+    if (repeatWithinLimits(active, () -> executeFirst(active, urgentQueue, time))) {
+      return true;
+    }
+    // One step a poll lets small changes pass while a whole zone is being fenced.
+    boolean hasFailoverWork = !isQuorumBehind(active) && executeFirst(active, failoverQueue, time);
+    return repeatWithinLimits(active, () -> executeNormalOperation(active, time))
+        || hasFailoverWork;
+  }
+
+  /** Runs {@code step} until it returns false, and returns whether a limit ended that earlier. */
+  private static boolean repeatWithinLimits(WritePipeline active, BooleanSupplier step) {
     long endOffsetLimit = active.getPendingEndOffset() + MAX_RECORDS_PER_POLL;
     for (int count = 0;
         count < MAX_OPERATIONS_PER_POLL && active.getPendingEndOffset() < endOffsetLimit;
         count++) {
-      QueuedOperation next = urgentQueue.poll();
-      if (next == null && active.getUncommittedBytes() < MAX_UNCOMMITTED_BYTES) {
-        next = normalQueue.poll();
-      }
-      if (next == null) {
+      if (!step.getAsBoolean()) {
         return false;
       }
-      executeOperation(active, next, time);
     }
     return true;
   }
 
-  /** Returns whether one was waiting and the pacer admitted it. */
-  private boolean executeBulkOperation(WritePipeline active, Instants time) {
-    if (bulkQueue.isEmpty() || active.getUncommittedBytes() >= MAX_UNCOMMITTED_BYTES) {
+  /** Returns whether {@code queue} had an operation. */
+  private boolean executeFirst(
+      WritePipeline active, ArrayDeque<QueuedOperation> queue, Instants time) {
+    if (queue.isEmpty()) {
       return false;
     }
-    long observerBacklogBytes = log.getObserverBacklogBytes();
+    executeOperation(active, queue.remove(), time);
+    return true;
+  }
+
+  /** Returns whether one was waiting and the limiter admitted it. */
+  private boolean executeNormalOperation(WritePipeline active, Instants time) {
+    if (normalQueue.isEmpty()
+        || isQuorumBehind(active)
+        || !limiter.canAdmit(
+            time.monotonicMs(),
+            () -> active.getCommittedBytes() - log.getObserverBacklogBytes(NORMAL_PERCENTILE))) {
+      return false;
+    }
+    long startBytes = active.getWrittenBytes();
+    executeOperation(active, normalQueue.remove(), time);
+    limiter.recordAdmission(active.getAppendedBytes(), active.getWrittenBytes() - startBytes);
+    return true;
+  }
+
+  private static boolean isQuorumBehind(WritePipeline active) {
+    return active.getUncommittedBytes() >= MAX_UNCOMMITTED_BYTES;
+  }
+
+  /** Returns whether one was waiting and the pacer admitted it. */
+  private boolean executeBulkOperation(WritePipeline active, Instants time) {
+    if (bulkQueue.isEmpty() || isQuorumBehind(active)) {
+      return false;
+    }
+    long observerBacklogBytes = log.getObserverBacklogBytes(BULK_PERCENTILE);
     if (!pacer.canAdmit(
         time.monotonicMs(),
         bulkQueue.element().arrivalMs(),
@@ -304,6 +353,7 @@ public final class ControllerEngine {
   private ArrayDeque<QueuedOperation> getQueue(Priority priority) {
     return switch (priority) {
       case URGENT -> urgentQueue;
+      case FAILOVER -> failoverQueue;
       case NORMAL -> normalQueue;
       case BULK -> bulkQueue;
     };

@@ -17,6 +17,13 @@ public final class EngineSettings {
           0,
           "How long large requests may hold up a small change on its way to the brokers. They are admitted at a rate that keeps this target; a higher value finishes a burst with less CPU.");
 
+  public static final Setting<Integer> MAX_BACKLOG_MS =
+      Setting.defineInt(
+          "towline.controller.max.backlog.ms",
+          500,
+          1,
+          "How far small changes may put the median broker behind the log. Beyond it they are admitted at the rate at which the brokers receive them.");
+
   /**
    * Compresses large metadata batches with zstd.
    *

@@ -2,25 +2,26 @@ package io.towline.controller.engine;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Starts each periodic task whenever its period has passed. */
 final class TaskSchedule {
   private static final class Entry {
-    final Task task;
+    final Supplier<Task> taskFactory;
     final long periodMs;
     long dueMs;
     boolean isRunning;
 
-    Entry(Task task, long periodMs) {
-      this.task = task;
+    Entry(Supplier<Task> taskFactory, long periodMs) {
+      this.taskFactory = taskFactory;
       this.periodMs = periodMs;
     }
   }
 
   private final List<Entry> entries = new ArrayList<>();
 
-  void add(Task task, long periodMs) {
-    entries.add(new Entry(task, periodMs));
+  void add(Supplier<Task> taskFactory, long periodMs) {
+    entries.add(new Entry(taskFactory, periodMs));
   }
 
   /** Makes every task due one period after {@code nowMs}. */
@@ -36,7 +37,7 @@ final class TaskSchedule {
         entry.dueMs = nowMs + entry.periodMs;
         if (!entry.isRunning) {
           entry.isRunning = true;
-          engine.submit(entry.task, () -> entry.isRunning = false);
+          engine.submit(entry.taskFactory.get(), () -> entry.isRunning = false);
         }
       }
       nextDueMs = Math.min(nextDueMs, entry.dueMs);

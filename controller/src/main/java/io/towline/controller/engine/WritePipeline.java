@@ -48,6 +48,7 @@ final class WritePipeline {
   private MetadataImage pendingImage;
   private long appendedEndOffset;
   private long appendedBytes;
+  private long writtenBytes;
   private long uncommittedBytes;
   private long lastAppendMs;
 
@@ -82,6 +83,15 @@ final class WritePipeline {
   /** Returns the size of all batches of this epoch. */
   long getAppendedBytes() {
     return appendedBytes;
+  }
+
+  long getCommittedBytes() {
+    return appendedBytes - uncommittedBytes;
+  }
+
+  /** Returns the size of this epoch's batches before compression, the open one included. */
+  long getWrittenBytes() {
+    return writtenBytes + encoder.getBatchBytes();
   }
 
   long getPendingEndOffset() {
@@ -184,6 +194,7 @@ final class WritePipeline {
   /** Appends the open batch; {@code image} is null if the batch ends inside an operation. */
   private void appendBatch(@Nullable MetadataImage image, Instants time) {
     appendedEndOffset += encoder.getBatchRecordCount();
+    writtenBytes += encoder.getBatchBytes();
     ByteBuffer bytes = encoder.finishBatch();
     uncommittedBatches.add(
         new Batch(time.monotonicMs(), bytes.remaining(), appendedEndOffset, image, openWaiters));

@@ -4,7 +4,9 @@ package io.towline.controller.operation;
 public enum Priority {
   /** Heartbeats and registrations, on which brokers' liveness depends. */
   URGENT,
-  /** Small changes. */
+  /** Fencing and leader elections, on which partitions' availability depends. Never paced. */
+  FAILOVER,
+  /** Small changes, which wait only if they arrive faster than the brokers can fetch them. */
   NORMAL,
   /** Large changes, admitted at the rate at which the brokers fetch the log. */
   BULK;

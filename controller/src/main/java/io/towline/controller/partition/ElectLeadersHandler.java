@@ -38,10 +38,14 @@ public final class ElectLeadersHandler
 
   @Override
   public Priority getPriority(ElectLeadersRequest request) {
-    return request.topicPartitions() == null
+    if (request.topicPartitions() == null) {
+      return Priority.BULK;
+    }
+    long partitionCount =
+        request.topicPartitions().stream().mapToLong(topic -> topic.partitions().length).sum();
+    return Priority.forRecordCount(partitionCount) == Priority.BULK
         ? Priority.BULK
-        : Priority.forRecordCount(
-            request.topicPartitions().stream().mapToLong(topic -> topic.partitions().length).sum());
+        : Priority.FAILOVER;
   }
 
   @Override

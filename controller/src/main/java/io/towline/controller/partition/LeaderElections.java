@@ -1,16 +1,21 @@
 package io.towline.controller.partition;
 
+import io.towline.controller.engine.Task;
 import io.towline.controller.operation.ChangeSet;
+import io.towline.controller.operation.Priority;
 import io.towline.metadata.BrokerIds;
 import io.towline.metadata.MetadataView;
 import io.towline.metadata.PartitionCondition;
 import io.towline.metadata.PartitionEntry;
+import io.towline.metadata.Topic;
 import io.towline.protocol.Uuid;
+import java.util.Iterator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The partition changes that follow from a change of a broker's state, and the periodic ones. */
 public final class LeaderElections {
-  private static final int MAX_RECORDS_PER_STEP = 1_000;
+  private static final int MAX_PARTITIONS_PER_STEP = 1_000;
 
   private final ElectionRules rules;
 
@@ -73,24 +78,50 @@ public final class LeaderElections {
     }
   }
 
-  /** Elects for some leaderless partitions, and returns whether more may remain. */
-  public boolean electMissingLeaders(ChangeSet changes) {
-    return runElectionStep(changes, PartitionCondition.LEADERLESS, Election.CONFIGURED);
+  /** Returns a task that elects for the partitions that are leaderless at its first step. */
+  public Task createMissingLeaderTask() {
+    return new Task(
+        "elect missing leaders",
+        Priority.FAILOVER,
+        new Sweep(PartitionCondition.LEADERLESS, Election.CONFIGURED)::runStep);
   }
 
-  /** Returns some partitions to their first replica, and returns whether more may remain. */
-  public boolean electPreferredLeaders(ChangeSet changes) {
-    return runElectionStep(changes, PartitionCondition.NOT_ON_PREFERRED_LEADER, Election.PREFERRED);
+  /** Returns a task that returns partitions to their first replica. */
+  public Task createPreferredLeaderTask() {
+    return new Task(
+        "elect preferred leaders",
+        Priority.BULK,
+        new Sweep(PartitionCondition.NOT_ON_PREFERRED_LEADER, Election.PREFERRED)::runStep);
   }
 
-  private boolean runElectionStep(
-      ChangeSet changes, PartitionCondition condition, Election election) {
-    for (PartitionEntry entry : changes.getImage().getPartitions(condition)) {
-      if (changes.getRecordCount() >= MAX_RECORDS_PER_STEP) {
-        return true;
-      }
-      new PartitionChange(rules, changes, entry).append(election);
+  /** One pass over the partitions that match a condition, which visits each of them once. */
+  private final class Sweep {
+    private final PartitionCondition condition;
+    private final Election election;
+    private @Nullable Iterator<PartitionEntry> candidates;
+
+    Sweep(PartitionCondition condition, Election election) {
+      this.condition = condition;
+      this.election = election;
     }
-    return false;
+
+    /** Returns whether candidates remain. */
+    boolean runStep(ChangeSet changes) {
+      MetadataView image = changes.getImage();
+      if (candidates == null) {
+        candidates = image.getPartitions(condition).iterator();
+      }
+      for (int count = 0; count < MAX_PARTITIONS_PER_STEP && candidates.hasNext(); count++) {
+        PartitionEntry candidate = candidates.next();
+        // Other operations have run since the first step.
+        Topic topic = image.getTopic(candidate.topic().id());
+        if (topic != null) {
+          int index = candidate.index();
+          new PartitionChange(rules, changes, topic, index, topic.requirePartition(index))
+              .append(election);
+        }
+      }
+      return candidates.hasNext();
+    }
   }
 }

@@ -12,6 +12,7 @@ import io.towline.protocol.message.cluster.BrokerRegistrationRequest;
 import io.towline.protocol.message.topic.CreateTopicsRequest;
 import io.towline.protocol.message.topic.CreateTopicsResponse;
 import io.towline.protocol.message.topic.DeleteTopicsRequest;
+import io.towline.protocol.message.topic.ElectLeadersRequest;
 import io.towline.protocol.message.topic.ListPartitionReassignmentsRequest;
 import io.towline.protocol.metadata.NoOpRecord;
 import io.towline.protocol.metadata.RemoveTopicRecord;
@@ -128,6 +129,49 @@ class ControllerEngineTest {
     var bulk = controller.submit(buildCreation("bulk", 200, 3));
     controller.runFor(2_100);
     assertThat(bulk).isDone();
+  }
+
+  /** Submits small changes, which the brokers do not receive, until one has to wait. */
+  private CompletableFuture<CreateTopicsResponse> fillBacklogWindow() {
+    controller.log.setObserverBacklogBytes(10 << 20);
+    for (int index = 0; index < 100; index++) {
+      var response = controller.submit(buildCreation("small-" + index, 90, 3));
+      controller.runUntilIdle();
+      if (!response.isDone()) {
+        return response;
+      }
+    }
+    throw new AssertionError("100 creations of 90 partitions did not fill the window");
+  }
+
+  @Test
+  void smallChangesWaitUntilTheBrokersHaveReceivedEarlierOnes() {
+    var waiting = fillBacklogWindow();
+    controller.log.setObserverBacklogBytes(0);
+    controller.pause(1);
+    assertThat(getError(controller.awaitResponse(waiting))).isEqualTo(ErrorCode.NONE);
+  }
+
+  @Test
+  void smallChangesProceedWhenBrokersNeverCatchUp() {
+    var waiting = fillBacklogWindow();
+    controller.runFor(500);
+    assertThat(waiting).isDone();
+  }
+
+  @Test
+  void heartbeatsFencingAndElectionsPassWaitingSmallChanges() {
+    controller.createTopic("a", 1, 2, 3);
+    var waiting = fillBacklogWindow();
+    assertThat(controller.call(controller.beginHeartbeat(2).build()).errorCode()).isZero();
+    controller.killBrokers(1);
+    assertThat(controller.getPartition("a").leader()).isEqualTo(2);
+    var election =
+        controller.call(
+            new ElectLeadersRequest(
+                (byte) 1, List.of(new ElectLeadersRequest.Topic("a", new int[] {0})), 0));
+    assertThat(election.errorCode()).isZero();
+    assertThat(waiting).isNotDone();
   }
 
   @Test

@@ -30,8 +30,9 @@ public final class HashTrie<K, V> extends AbstractMap<K, V> {
   private record Leaf<K, V>(int hash, K key, V value, @Nullable Leaf<K, V> next)
       implements Node<K, V> {}
 
-  /** One child for each bit that is set in {@code bitmap}. */
-  private record Branch<K, V>(int bitmap, Node<K, V>[] children) implements Node<K, V> {
+  /** One child for each bit that is set in {@code bitmap}. Only its owner replaces a child. */
+  private record Branch<K, V>(Owner owner, int bitmap, Node<K, V>[] children)
+      implements Node<K, V> {
     int getIndex(int bit) {
       return Integer.bitCount(bitmap & (bit - 1));
     }
@@ -80,12 +81,17 @@ public final class HashTrie<K, V> extends AbstractMap<K, V> {
 
   /** Returns a map in which {@code key} has {@code value}, or is absent if that is null. */
   public HashTrie<K, V> with(K key, @Nullable V value) {
+    return with(new Owner(), key, value);
+  }
+
+  /** Like {@link #with(Object, Object)}, but reuses the nodes of {@code editor}. */
+  public HashTrie<K, V> with(Owner editor, K key, @Nullable V value) {
     V previous = get(key);
     if (Objects.equals(previous, value)) {
       return this;
     }
     int sizeChange = (value == null ? 0 : 1) - (previous == null ? 0 : 1);
-    return new HashTrie<>(update(root, 0, key.hashCode(), key, value), size + sizeChange);
+    return new HashTrie<>(update(editor, root, 0, key.hashCode(), key, value), size + sizeChange);
   }
 
   /** Returns the keys whose values differ from those in {@code previous}, skipping shared nodes. */
@@ -118,19 +124,18 @@ public final class HashTrie<K, V> extends AbstractMap<K, V> {
   }
 
   private static <K, V> @Nullable Node<K, V> update(
-      @Nullable Node<K, V> node, int shift, int hash, K key, @Nullable V value) {
-    return switch (node) {
-      case null -> updateChain(null, hash, key, value);
-      case Leaf<K, V> leaf when leaf.hash() == hash -> updateChain(leaf, hash, key, value);
-      case Leaf<K, V> leaf ->
-          update(
-              new Branch<>(getBit(leaf.hash(), shift), createArray(leaf)), shift, hash, key, value);
-      case Branch<K, V> branch -> {
-        int bit = getBit(hash, shift);
-        yield replaceChild(
-            branch, bit, update(branch.getChild(bit), shift + BITS, hash, key, value));
-      }
-    };
+      Owner editor, @Nullable Node<K, V> node, int shift, int hash, K key, @Nullable V value) {
+    if (node instanceof Branch<K, V> branch) {
+      int bit = getBit(hash, shift);
+      Node<K, V> child = update(editor, branch.getChild(bit), shift + BITS, hash, key, value);
+      return replaceChild(editor, branch, bit, child);
+    }
+    var leaf = (Leaf<K, V>) node;
+    if (leaf == null || leaf.hash() == hash) {
+      return updateChain(leaf, hash, key, value);
+    }
+    var parent = new Branch<>(editor, getBit(leaf.hash(), shift), createArray(leaf));
+    return update(editor, parent, shift, hash, key, value);
   }
 
   private static <K, V> @Nullable Leaf<K, V> updateChain(
@@ -145,10 +150,14 @@ public final class HashTrie<K, V> extends AbstractMap<K, V> {
   }
 
   private static <K, V> @Nullable Node<K, V> replaceChild(
-      Branch<K, V> branch, int bit, @Nullable Node<K, V> child) {
+      Owner editor, Branch<K, V> branch, int bit, @Nullable Node<K, V> child) {
     Node<K, V>[] source = branch.children();
     int bitmap = child == null ? branch.bitmap() & ~bit : branch.bitmap() | bit;
     int index = branch.getIndex(bit);
+    if (branch.owner() == editor && bitmap == branch.bitmap() && child != null) {
+      source[index] = child;
+      return branch;
+    }
     Node<K, V>[] target = Arrays.copyOf(source, Integer.bitCount(bitmap));
     int tailCount = target.length - index - (child == null ? 0 : 1);
     System.arraycopy(
@@ -156,7 +165,7 @@ public final class HashTrie<K, V> extends AbstractMap<K, V> {
     if (child != null) {
       target[index] = child;
     }
-    return bitmap == 0 ? null : new Branch<>(bitmap, target);
+    return bitmap == 0 ? null : new Branch<>(editor, bitmap, target);
   }
 
   @SuppressWarnings("unchecked") // Java cannot create an array of a generic type.

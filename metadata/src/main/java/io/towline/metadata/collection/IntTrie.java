@@ -2,10 +2,11 @@ package io.towline.metadata.collection;
 
 import java.util.Arrays;
 import java.util.Iterator;
-import java.util.Objects;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
+import java.util.NoSuchElementException;
+import java.util.Spliterator;
+import java.util.Spliterators;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,63 @@ public final class IntTrie<V> implements Iterable<V> {
   @FunctionalInterface
   public interface DifferenceVisitor<V> {
     void visit(int key, @Nullable V previous, @Nullable V current);
+  }
+
+  /** Iterates over the values in order of key. */
+  public static final class Cursor<V> implements Iterator<V> {
+    private final IntTrie<V> root;
+    private int remainingCount;
+
+    /** The leaf of {@code key}. */
+    private IntTrie<V> leaf;
+
+    private int key = -1;
+
+    private Cursor(IntTrie<V> root) {
+      this.root = root;
+      leaf = root;
+      remainingCount = root.size;
+    }
+
+    /** Returns the key of the value that {@link #next} returned last. */
+    public int getKey() {
+      return key;
+    }
+
+    @Override
+    public boolean hasNext() {
+      return remainingCount > 0;
+    }
+
+    @Override
+    public V next() {
+      if (remainingCount == 0) {
+        throw new NoSuchElementException();
+      }
+      remainingCount--;
+      while (true) {
+        key++;
+        if (key % WIDTH == 0) {
+          findLeaf();
+        }
+        V value = leaf.getSlot(key & (WIDTH - 1));
+        if (value != null) {
+          return value;
+        }
+      }
+    }
+
+    /** Advances {@code key} over absent subtrees, to the first key of a leaf. */
+    private void findLeaf() {
+      leaf = root;
+      while (leaf.shift > 0) {
+        IntTrie<V> child = leaf.getSlot(leaf.getIndex(key));
+        if (child == null) {
+          key = ((key >>> leaf.shift) + 1) << leaf.shift;
+        }
+        leaf = child == null ? root : child;
+      }
+    }
   }
 
   private static final int BITS = 5;
@@ -84,37 +142,14 @@ public final class IntTrie<V> implements Iterable<V> {
     compareNodes(previous, current, current.shift, 0, visitor);
   }
 
-  /** Returns the smallest key that is not below {@code fromKey} as an unsigned number, or -1. */
-  public long findNextKey(long fromKey) {
-    long firstIndex = fromKey >>> shift;
-    for (long index = firstIndex; index < slots.length; index++) {
-      if (slots[(int) index] == null) {
-        continue;
-      }
-      if (shift == 0) {
-        return index;
-      }
-      IntTrie<V> child = Objects.requireNonNull(getSlot((int) index));
-      long childKey = child.findNextKey(index == firstIndex ? fromKey - (index << shift) : 0);
-      if (childKey >= 0) {
-        return (index << shift) + childKey;
-      }
-    }
-    return -1;
-  }
-
-  public IntStream streamKeys() {
-    return LongStream.iterate(findNextKey(0), key -> key >= 0, key -> findNextKey(key + 1))
-        .mapToInt(key -> (int) key);
-  }
-
   public Stream<V> streamValues() {
-    return streamKeys().mapToObj(key -> Objects.requireNonNull(get(key)));
+    return StreamSupport.stream(
+        Spliterators.spliterator(iterator(), size, Spliterator.ORDERED), false);
   }
 
   @Override
-  public Iterator<V> iterator() {
-    return streamValues().iterator();
+  public Cursor<V> iterator() {
+    return new Cursor<>(this);
   }
 
   private boolean covers(int key) {

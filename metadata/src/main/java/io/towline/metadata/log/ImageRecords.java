@@ -4,51 +4,84 @@ import io.towline.metadata.Broker;
 import io.towline.metadata.ConfigResource;
 import io.towline.metadata.Features;
 import io.towline.metadata.MetadataImage;
+import io.towline.metadata.Partition;
 import io.towline.metadata.QuotaEntity;
 import io.towline.metadata.Topic;
+import io.towline.metadata.collection.IntTrie;
 import io.towline.metadata.feature.Feature;
+import io.towline.protocol.Uuid;
 import io.towline.protocol.metadata.ClientQuotaRecord;
 import io.towline.protocol.metadata.ConfigRecord;
 import io.towline.protocol.metadata.FeatureLevelRecord;
 import io.towline.protocol.metadata.MetadataRecord;
 import io.towline.protocol.metadata.ProducerIdsRecord;
 import io.towline.protocol.metadata.TopicRecord;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import java.util.stream.StreamSupport;
 
 /** The records that recreate an image, in the order of a snapshot. */
 public final class ImageRecords {
+  /** Each topic's record, followed by those of its partitions. */
+  private static final class TopicRecords implements Iterator<MetadataRecord> {
+    private final Iterator<Topic> topics;
+    private IntTrie.Cursor<Partition> partitions = IntTrie.<Partition>createEmpty().iterator();
+    private Uuid topicId = Uuid.ZERO;
+
+    TopicRecords(Iterator<Topic> topics) {
+      this.topics = topics;
+    }
+
+    @Override
+    public boolean hasNext() {
+      return partitions.hasNext() || topics.hasNext();
+    }
+
+    @Override
+    public MetadataRecord next() {
+      if (partitions.hasNext()) {
+        Partition partition = partitions.next();
+        return partition.toRecord(topicId, partitions.getKey());
+      }
+      Topic topic = topics.next();
+      topicId = topic.id();
+      partitions = topic.partitions().iterator();
+      return new TopicRecord(topic.name(), topicId);
+    }
+  }
+
   private ImageRecords() {}
 
   public static List<MetadataRecord> list(MetadataImage image) {
-    return streamSections(image).<MetadataRecord>flatMap(section -> section).toList();
+    var records = new ArrayList<MetadataRecord>();
+    listSections(image).forEach(section -> section.forEachRemaining(records::add));
+    return records;
   }
 
-  /** Returns the records in sections, because an iterator over flatMap buffers a whole topic. */
-  static Stream<Stream<? extends MetadataRecord>> streamSections(MetadataImage image) {
-    Stream<Stream<? extends MetadataRecord>> head =
-        Stream.of(
-            streamFeatures(image.features()),
-            image.cluster().brokers().streamValues().map(Broker::toRecord),
-            image.cluster().controllers().streamValues());
-    Stream<Stream<? extends MetadataRecord>> topics =
-        StreamSupport.stream(image.getTopics().spliterator(), false).map(ImageRecords::streamTopic);
-    Stream<Stream<? extends MetadataRecord>> tail =
-        Stream.of(
-            image.configs().byResource().entrySet().stream()
-                .flatMap(entry -> streamConfigs(entry.getKey(), entry.getValue())),
-            image.quotas().entrySet().stream()
-                .flatMap(entry -> streamQuotas(entry.getKey(), entry.getValue())),
-            Stream.of(new ProducerIdsRecord(-1, -1, image.nextProducerId()))
-                .filter(record -> record.nextProducerId() > 0),
-            image.acls().byId().entrySet().stream()
-                .map(entry -> entry.getValue().toRecord(entry.getKey())),
-            image.credentials().scram().values().stream(),
-            image.credentials().tokens().values().stream());
-    return Stream.concat(head, Stream.concat(topics, tail));
+  /** Returns the records in consecutive sections, which create them on demand. */
+  static List<Iterator<? extends MetadataRecord>> listSections(MetadataImage image) {
+    return List.of(
+        streamFeatures(image.features()).iterator(),
+        image.cluster().brokers().streamValues().map(Broker::toRecord).iterator(),
+        image.cluster().controllers().iterator(),
+        new TopicRecords(image.getTopics().iterator()),
+        image.configs().byResource().entrySet().stream()
+            .flatMap(entry -> streamConfigs(entry.getKey(), entry.getValue()))
+            .iterator(),
+        image.quotas().entrySet().stream()
+            .flatMap(entry -> streamQuotas(entry.getKey(), entry.getValue()))
+            .iterator(),
+        Stream.of(new ProducerIdsRecord(-1, -1, image.nextProducerId()))
+            .filter(record -> record.nextProducerId() > 0)
+            .iterator(),
+        image.acls().byId().entrySet().stream()
+            .map(entry -> entry.getValue().toRecord(entry.getKey()))
+            .iterator(),
+        image.credentials().scram().values().iterator(),
+        image.credentials().tokens().values().iterator());
   }
 
   private static Stream<FeatureLevelRecord> streamFeatures(Features features) {
@@ -57,15 +90,6 @@ public final class ImageRecords {
         .map(entry -> new FeatureLevelRecord(entry.getKey(), entry.getValue()))
         .sorted(
             Comparator.comparing(record -> !record.name().equals(Feature.METADATA.featureName())));
-  }
-
-  private static Stream<MetadataRecord> streamTopic(Topic topic) {
-    return Stream.concat(
-        Stream.of(new TopicRecord(topic.name(), topic.id())),
-        topic
-            .partitions()
-            .streamKeys()
-            .mapToObj(index -> topic.requirePartition(index).toRecord(topic.id(), index)));
   }
 
   private static Stream<ConfigRecord> streamConfigs(

@@ -7,7 +7,6 @@ import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.NoSuchElementException;
-import java.util.stream.Stream;
 
 /**
  * The data batches of a snapshot of one image. They are encoded on demand, so memory use does not
@@ -20,7 +19,7 @@ public final class SnapshotBatches implements Iterator<ByteBuffer> {
   private final MetadataBatchBuilder batch = new MetadataBatchBuilder();
   private final MetadataVersion version;
   private final long timestampMs;
-  private final Iterator<Stream<? extends MetadataRecord>> sections;
+  private final Iterator<Iterator<? extends MetadataRecord>> sections;
   private Iterator<? extends MetadataRecord> records = Collections.emptyIterator();
   private long encodedBytes;
 
@@ -31,13 +30,13 @@ public final class SnapshotBatches implements Iterator<ByteBuffer> {
     }
     this.version = image.metadataVersion();
     this.timestampMs = timestampMs;
-    this.sections = ImageRecords.streamSections(image).iterator();
+    this.sections = ImageRecords.listSections(image).iterator();
   }
 
   @Override
   public boolean hasNext() {
     while (!records.hasNext() && sections.hasNext()) {
-      records = sections.next().iterator();
+      records = sections.next();
     }
     return records.hasNext();
   }

@@ -54,7 +54,11 @@ class CollectionModelTest {
     IntTrie<Integer> latest = trie;
     versions.forEach((version, expected) -> {
       assertThat(version.size()).isEqualTo(expected.size());
-      assertThat(version.streamKeys().boxed().toList()).isEqualTo(List.copyOf(expected.keySet()));
+      IntTrie.Cursor<Integer> cursor = version.iterator();
+      expected.forEach((key, value) -> {
+        assertThat(cursor.next()).isEqualTo(value);
+        assertThat(cursor.getKey()).isEqualTo(key);
+      });
       assertThat(version).containsExactlyElementsOf(expected.values());
       var patched = new TreeMap<>(expected);
       latest.compareWith(
@@ -68,26 +72,34 @@ class CollectionModelTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {10, 300, 30_000})
-  void longTreeSetKeepsEveryVersion(int keyBound) {
+  @ValueSource(ints = {10, 300, 10_000})
+  void keyIndexKeepsEveryVersionAlsoWhenVersionsBranch(int keyBound) {
     var random = new Random(keyBound);
-    LongTreeSet set = LongTreeSet.EMPTY;
-    var model = new TreeSet<Long>();
-    Map<LongTreeSet, long[]> versions = new LinkedHashMap<>();
-    for (int round = 0; round < 60; round++) {
+    List<Map.Entry<KeyIndex, Set<Long>>> versions = new ArrayList<>();
+    versions.add(Map.entry(KeyIndex.EMPTY, Set.of()));
+    for (int round = 0; round < 100; round++) {
+      var base = versions.get(Math.max(0, versions.size() - 1 - random.nextInt(3)));
+      KeyIndex index = base.getKey();
+      var model = new TreeSet<>(base.getValue());
       var owner = new Owner();
-      boolean isRun = random.nextBoolean();
       boolean adds = random.nextInt(5) < 3;
-      long start = random.nextInt(keyBound);
-      for (int step = random.nextInt(keyBound); step >= 0; step--) {
-        long key = isRun ? start++ % keyBound : random.nextInt(keyBound);
-        set = adds ? set.with(owner, key) : set.without(owner, key);
-        var _ = adds ? model.add(key) : model.remove(key);
+      for (int step = random.nextInt(2 * keyBound); step >= 0; step--) {
+        long key = random.nextInt(keyBound);
+        if (adds && model.add(key)) {
+          index = index.add(owner, key);
+        } else if (!adds && model.remove(key)) {
+          index = index.remove(owner, model::contains);
+        }
       }
-      versions.put(set, model.stream().mapToLong(Long::longValue).toArray());
+      versions.add(Map.entry(index, model));
     }
 
-    versions.forEach((version, expected) -> assertThat(version.toArray()).isEqualTo(expected));
+    for (var version : versions) {
+      Set<Long> expected = version.getValue();
+      assertThat(version.getKey().size()).isEqualTo(expected.size());
+      assertThat(version.getKey().toArray(expected::contains))
+          .isEqualTo(expected.stream().mapToLong(Long::longValue).toArray());
+    }
   }
 
   @Test
@@ -96,14 +108,16 @@ class CollectionModelTest {
     HashTrie<Object, Integer> trie = HashTrie.createEmpty();
     var model = new HashMap<Object, Integer>();
     List<Map.Entry<HashTrie<Object, Integer>, Map<Object, Integer>>> versions = new ArrayList<>();
+    var owner = new Owner();
     for (int step = 0; step < 10_000; step++) {
       Object key =
           random.nextBoolean() ? new WeakKey(random.nextInt(300)) : "key" + random.nextInt(300);
       Integer value = random.nextBoolean() ? null : Integer.valueOf(random.nextInt(3));
-      trie = trie.with(key, value);
+      trie = step % 7 == 0 ? trie.with(key, value) : trie.with(owner, key, value);
       model.compute(key, (_, _) -> value);
       if (step % 200 == 0) {
         versions.add(Map.entry(trie, Map.copyOf(model)));
+        owner = new Owner();
       }
     }
 

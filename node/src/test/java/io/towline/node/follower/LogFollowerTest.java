@@ -207,7 +207,7 @@ class LogFollowerTest {
     }
 
     @Override
-    public long getObserverBacklogBytes() {
+    public long getObserverBacklogBytes(int percentile) {
       return 0;
     }
 

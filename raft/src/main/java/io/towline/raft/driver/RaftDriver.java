@@ -168,8 +168,8 @@ public final class RaftDriver implements RaftNode {
   }
 
   @Override
-  public long getObserverBacklogBytes() {
-    return fanOut == null ? 0 : fanOut.getBacklogBytes();
+  public long getObserverBacklogBytes(int percentile) {
+    return fanOut == null ? 0 : fanOut.getBacklogBytes(percentile);
   }
 
   @Override

@@ -141,8 +141,8 @@ public final class FanOut {
   }
 
   /** Implements {@link ReplicatedLog#getObserverBacklogBytes}. */
-  public long getBacklogBytes() {
-    return sessions.getBacklogBytes(view);
+  public long getBacklogBytes(int percentile) {
+    return sessions.getBacklogBytes(view, percentile);
   }
 
   public void handleFetch(Exchange<FetchRequest, FetchResponse> exchange) {

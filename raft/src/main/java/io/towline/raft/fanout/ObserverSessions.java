@@ -23,11 +23,6 @@ final class ObserverSessions {
   /** An unread reply holds its buffer. Observers give up on a request after 2 s by default. */
   static final long STALL_TIMEOUT_MS = 30_000;
 
-  /**
-   * The slowest tenth cannot hold bulk work back. The median would let half fall behind forever.
-   */
-  private static final int IGNORED_SLOWEST_DIVISOR = 10;
-
   private final int loopCount;
   private final AtomicInteger nextLoopIndex = new AtomicInteger();
   private final List<ObserverSession> sessions = new CopyOnWriteArrayList<>();
@@ -47,8 +42,8 @@ final class ObserverSessions {
     return session;
   }
 
-  /** Returns the committed bytes that the 90th-percentile live observer has not acknowledged. */
-  long getBacklogBytes(QuorumView view) {
+  /** Returns the committed bytes that the live observer at {@code percentile} lacks. */
+  long getBacklogBytes(QuorumView view, int percentile) {
     long oldestLiveMs = MonotonicClock.getMs() - LIVENESS_TIMEOUT_MS;
     var offsets = new long[sessions.size()];
     int count = 0;
@@ -63,7 +58,7 @@ final class ObserverSessions {
         ? 0
         : view.log()
             .tail()
-            .getSizeBytes(offsets[count / IGNORED_SLOWEST_DIVISOR], view.highWatermark());
+            .getSizeBytes(offsets[count * (100 - percentile) / 100], view.highWatermark());
   }
 
   /** Returns the lowest offset from which a live observer reads, or {@link Long#MAX_VALUE}. */

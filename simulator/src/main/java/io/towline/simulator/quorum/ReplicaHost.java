@@ -202,7 +202,7 @@ public final class ReplicaHost implements RaftEffects, ReplicatedLog {
   }
 
   @Override
-  public long getObserverBacklogBytes() {
+  public long getObserverBacklogBytes(int percentile) {
     return 0;
   }
 

@@ -1,0 +1,106 @@
+package io.towline.metadata.collection;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.Arrays;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A persistent set of non-negative keys whose membership is recorded elsewhere, so that a predicate
+ * can tell it. An addition appends to an array and a removal only counts; stale entries are dropped
+ * when the keys are read, or when they are the majority. Both take constant amortized time.
+ *
+ * <p>Versions share the array, of which each reads its own prefix. An element is written once, so a
+ * version that finds another key after its prefix continues in a copy.
+ */
+public final class KeyIndex {
+  public static final KeyIndex EMPTY = new KeyIndex(null, new long[0], 0, 0);
+
+  private static final VarHandle ENTRY = MethodHandles.arrayElementVarHandle(long[].class);
+  private static final long FREE = 0;
+  private static final int MIN_SPARE_CAPACITY = 16;
+
+  private final @Nullable Owner owner;
+
+  /** Each key plus one, which distinguishes it from {@link #FREE}. */
+  private long[] entries;
+
+  private int entryCount;
+  private int size;
+
+  private KeyIndex(@Nullable Owner owner, long[] entries, int entryCount, int size) {
+    this.owner = owner;
+    this.entries = entries;
+    this.entryCount = entryCount;
+    this.size = size;
+  }
+
+  public int size() {
+    return size;
+  }
+
+  /** Returns an index with {@code key}, which must not be a member yet. */
+  public KeyIndex add(Owner editor, long key) {
+    KeyIndex index = makeEditable(editor);
+    if (!claimNextEntry(key + 1)) {
+      index.entries = copyWithSpareCapacity(entries, entryCount);
+      index.entries[entryCount] = key + 1;
+    }
+    index.entryCount++;
+    index.size++;
+    return index;
+  }
+
+  /** Returns an index with one member fewer, which {@code isMember} must already reject. */
+  public KeyIndex remove(Owner editor, LongPredicate isMember) {
+    if (size == 1) {
+      return EMPTY;
+    }
+    KeyIndex index = makeEditable(editor);
+    index.size--;
+    if (entryCount > 2L * index.size + MIN_SPARE_CAPACITY) {
+      long[] keys = index.toArray(isMember);
+      Arrays.setAll(keys, position -> keys[position] + 1);
+      index.entries = copyWithSpareCapacity(keys, keys.length);
+      index.entryCount = keys.length;
+    }
+    return index;
+  }
+
+  /** Returns the members in ascending order. */
+  public long[] toArray(LongPredicate isMember) {
+    long[] keys = Arrays.copyOf(entries, entryCount);
+    Arrays.sort(keys);
+    boolean hasStaleEntries = entryCount > size;
+    int keyCount = 0;
+    long previousKey = -1;
+    for (int position = 0; position < keys.length; position++) {
+      long key = keys[position] - 1;
+      if (key != previousKey && (!hasStaleEntries || isMember.test(key))) {
+        keys[keyCount++] = key;
+      }
+      previousKey = key;
+    }
+    return keyCount == keys.length ? keys : Arrays.copyOf(keys, keyCount);
+  }
+
+  private KeyIndex makeEditable(Owner editor) {
+    return owner == editor ? this : new KeyIndex(editor, entries, entryCount, size);
+  }
+
+  /** Atomic, because builders on two threads may continue from versions that share the array. */
+  private boolean claimNextEntry(long entry) {
+    if (entryCount == entries.length) {
+      return false;
+    }
+    long previous = (long) ENTRY.compareAndExchange(entries, entryCount, FREE, entry);
+    return previous == FREE || previous == entry;
+  }
+
+  private static long[] copyWithSpareCapacity(long[] source, int count) {
+    var copy = new long[count + count / 2 + MIN_SPARE_CAPACITY];
+    System.arraycopy(source, 0, copy, 0, count);
+    return copy;
+  }
+}
