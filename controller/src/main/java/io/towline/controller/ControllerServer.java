@@ -1,5 +1,6 @@
 package io.towline.controller;
 
+import io.netty.channel.EventLoopGroup;
 import io.towline.config.Config;
 import io.towline.config.ConfigException;
 import io.towline.config.NodeSettings;
@@ -10,6 +11,7 @@ import io.towline.controller.cluster.ControllerRegistrar;
 import io.towline.controller.cluster.DescribeControllersHandler;
 import io.towline.controller.engine.EngineStatistics;
 import io.towline.controller.engine.RequestOperation;
+import io.towline.controller.operation.Priority;
 import io.towline.controller.operation.RequestContext;
 import io.towline.controller.operation.RequestHandler;
 import io.towline.metadata.MetadataImage;
@@ -50,6 +52,7 @@ public final class ControllerServer implements AutoCloseable {
   private final ControllerCore core;
   private final ControllerThread thread;
   private final Server server;
+  private final EventLoopGroup networkLoops;
   private final ControllerChannel registrationChannel;
   private final @Nullable BrokerExitDetector exitDetector;
   private final LongAdder leaderChangeCount = new LongAdder();
@@ -92,6 +95,7 @@ public final class ControllerServer implements AutoCloseable {
                     thread.execute(() -> core.handleBrokerExit(brokerId, brokerEpoch)))
             : null;
 
+    networkLoops = network.eventLoops();
     server = network.createServer(NodeSettings.Role.CONTROLLER, authorizer);
     server.serveEnvelopes();
     raft.registerApis(server);
@@ -183,7 +187,14 @@ public final class ControllerServer implements AutoCloseable {
                       exchange
                           .eventLoop()
                           .execute(() -> sendResponse(handler, exchange, response, error)));
-          thread.execute(() -> core.getEngine().submit(operation, nowMs));
+          Runnable submission = () -> core.getEngine().submit(operation, nowMs);
+          // A connection that has sent a quorum request lives on the Raft thread or a fan-out one.
+          if (operation.getPriority() == Priority.NORMAL
+              && networkLoops.equals(exchange.eventLoop().parent())) {
+            thread.executeSmallRequest(submission);
+          } else {
+            thread.execute(submission);
+          }
         });
   }
 
@@ -227,8 +238,13 @@ public final class ControllerServer implements AutoCloseable {
     }
 
     @Override
+    public boolean canHandleInline(MetadataImage image) {
+      return true;
+    }
+
+    @Override
     public void handleBatchCommit(int epoch, long endOffset) {
-      thread.execute(() ->
+      thread.executeCommit(() ->
           core.getEngine().handleBatchCommit(epoch, endOffset, ControllerThread.getMonotonicMs()));
     }
 

@@ -156,6 +156,11 @@ public final class BrokerExitDetector implements MetadataListener {
   }
 
   @Override
+  public boolean canHandleInline(MetadataImage image) {
+    return image.cluster().brokers().equals(brokers);
+  }
+
+  @Override
   public void handleLeaderChange(int leaderId, int epoch, MetadataImage latestImage) {
     isLeader = leaderId == nodeId;
     if (isLeader) {

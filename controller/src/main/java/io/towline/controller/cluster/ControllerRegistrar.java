@@ -1,5 +1,6 @@
 package io.towline.controller.cluster;
 
+import io.towline.metadata.MetadataImage;
 import io.towline.metadata.feature.Feature;
 import io.towline.network.Endpoint;
 import io.towline.node.ControllerChannel;
@@ -70,6 +71,11 @@ public final class ControllerRegistrar implements MetadataListener {
                   REQUEST_TIMEOUT_MS)
               .whenComplete(this::handleResult);
     }
+  }
+
+  @Override
+  public boolean canHandleInline(MetadataImage image) {
+    return true;
   }
 
   private void handleResult(

@@ -92,6 +92,16 @@ public final class ControllerEngine {
     return pipeline == null ? -1 : pipeline.getEpoch();
   }
 
+  /** Returns whether a {@link #poll} would only run timers. */
+  public boolean isIdle() {
+    for (Priority priority : Priority.values()) {
+      if (!getQueue(priority).isEmpty()) {
+        return false;
+      }
+    }
+    return pipeline == null || !pipeline.needsNoOp();
+  }
+
   /** Runs a task of {@code taskFactory} every {@code periodMs} while this node is active. */
   public void scheduleTask(Supplier<Task> taskFactory, long periodMs) {
     schedule.add(taskFactory, periodMs);

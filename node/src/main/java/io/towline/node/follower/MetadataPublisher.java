@@ -13,17 +13,29 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a {@link LogFollower} on its own thread and publishes its images. A process has one, which
  * is the listener of its Raft node. Every method is thread-safe.
+ *
+ * <p>A leader's own small commit needs no replay. It is published on the calling thread if no work
+ * is queued and every listener allows it, which costs less than waking the replay thread. See
+ * journal/commit-latency.md.
  */
 public final class MetadataPublisher implements RaftListener, AutoCloseable {
+  /** Bounds the number of requests that an inline commit completes. */
+  private static final int MAX_INLINE_BYTES = 2 << 10;
+
   private final ExecutorService replayThread = createThread("metadata-replay");
   private final ExecutorService snapshotThread = createThread("metadata-snapshot");
   private final List<MetadataListener> listeners = new ArrayList<>();
+  private final Lock followerLock = new ReentrantLock();
+  private final AtomicInteger unfinishedTaskCount = new AtomicInteger();
   private final AtomicLong queuedBytes = new AtomicLong();
   private final AtomicLong snapshotLoadCount = new AtomicLong();
   private final SnapshotScheduler snapshots;
@@ -64,12 +76,14 @@ public final class MetadataPublisher implements RaftListener, AutoCloseable {
    * node starts.
    */
   public void addListener(MetadataListener listener) {
-    replayThread.execute(() -> {
-      listeners.add(listener);
-      if (!latestUpdate.equals(MetadataUpdate.NONE)) {
-        listener.handleUpdate(latestUpdate);
-      }
-    });
+    enqueue(
+        0,
+        () -> {
+          listeners.add(listener);
+          if (!latestUpdate.equals(MetadataUpdate.NONE)) {
+            listener.handleUpdate(latestUpdate);
+          }
+        });
   }
 
   /** See {@link LogFollower#addPendingImage}. */
@@ -79,7 +93,9 @@ public final class MetadataPublisher implements RaftListener, AutoCloseable {
 
   @Override
   public void handleCommit(ByteBuffer batches, long highWatermark) {
-    enqueue(batches.remaining(), () -> follower.handleCommit(batches, highWatermark));
+    if (batches.remaining() > MAX_INLINE_BYTES || !tryCommitInline(batches, highWatermark)) {
+      enqueue(batches.remaining(), () -> follower.handleCommit(batches, highWatermark));
+    }
   }
 
   @Override
@@ -103,17 +119,50 @@ public final class MetadataPublisher implements RaftListener, AutoCloseable {
     snapshotThread.close();
   }
 
+  private boolean tryCommitInline(ByteBuffer batches, long highWatermark) {
+    if (!followerLock.tryLock()) {
+      return false;
+    }
+    try {
+      MetadataImage image =
+          unfinishedTaskCount.get() > 0 || replayThread.isShutdown()
+              ? null
+              : follower.findPendingImage(batches);
+      if (image == null) {
+        return false;
+      }
+      for (MetadataListener listener : listeners) {
+        if (!listener.canHandleInline(image)) {
+          return false;
+        }
+      }
+      runTask(() -> follower.handleCommit(batches, highWatermark));
+      return true;
+    } finally {
+      followerLock.unlock();
+    }
+  }
+
+  private void runTask(Runnable task) {
+    followerLock.lock();
+    try {
+      task.run();
+    } catch (RuntimeException | Error e) {
+      // Until the uncaught-exception handler halts the process, nothing more may be published.
+      replayThread.shutdownNow();
+      throw e;
+    } finally {
+      followerLock.unlock();
+    }
+  }
+
   private void enqueue(int sizeBytes, Runnable task) {
+    unfinishedTaskCount.incrementAndGet();
     queuedBytes.addAndGet(sizeBytes);
     replayThread.execute(() -> {
-      try {
-        task.run();
-      } catch (RuntimeException | Error e) {
-        // Until the uncaught-exception handler halts the process, nothing more may be published.
-        replayThread.shutdownNow();
-        throw e;
-      }
+      runTask(task);
       queuedBytes.addAndGet(-sizeBytes);
+      unfinishedTaskCount.decrementAndGet();
     });
   }
 

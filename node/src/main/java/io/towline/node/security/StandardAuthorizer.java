@@ -30,9 +30,15 @@ final class StandardAuthorizer implements Authorizer {
     allowsUncoveredResources = config.get(SecuritySettings.ALLOW_IF_NO_ACL);
   }
 
-  /** Replaces the ACLs atomically. One thread calls it. */
+  /** Replaces the ACLs atomically. One thread at a time calls it. */
   void setAcls(Acls acls) {
     index = Objects.requireNonNullElse(index, AclIndex.EMPTY).update(acls);
+  }
+
+  /** Returns whether {@link #setAcls} would have nothing to index. */
+  boolean hasIndexed(Acls acls) {
+    AclIndex current = index;
+    return current != null && current.isBuiltFrom(acls);
   }
 
   @Override

@@ -130,7 +130,6 @@ public final class RaftCore implements QuorumReplica {
       leadership.poll();
       resignation.poll();
     } while (!role.equals(replica.getRole()));
-    fetchServer.poll();
     discovery.poll();
     membershipClient.poll();
     maintenance.poll();
@@ -142,6 +141,8 @@ public final class RaftCore implements QuorumReplica {
     }
     delivery.poll();
     delivery.reportLeader(getReportedLeaderId(), replica.getEpoch());
+    // After delivery, so that a client's response does not wait for a write to every voter.
+    fetchServer.poll();
     return context.clock().endPoll();
   }
 

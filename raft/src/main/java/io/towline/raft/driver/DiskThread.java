@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The queue is bounded by the core, which has one Fetch in flight as a follower and appends only
  * what the controller has admitted as a leader.
+ *
+ * <p>The methods that add, take or count tasks are called inside the monitor of {@link RaftThread}.
  */
 final class DiskThread {
   /** Ends the thread; the core never submits an empty group. */
@@ -27,6 +29,8 @@ final class DiskThread {
   private final BlockingQueue<List<DiskTask>> queue = new LinkedBlockingQueue<>();
   private @Nullable Thread thread;
   private List<DiskTask> pendingTasks = new ArrayList<>();
+  private int unfinishedTaskCount;
+  private boolean isCallerExecuting;
 
   DiskThread(DiskWorker worker, LatencyTracker latencies) {
     this.latencies = latencies;
@@ -37,25 +41,67 @@ final class DiskThread {
     thread = Thread.ofPlatform().name("raft-disk").start(() -> runTasks(resultListener));
   }
 
-  /** Buffers a task until {@link #submitPendingTasks}. Raft thread only. */
+  /** Buffers a task until {@link #submitPendingTasks} or {@link #takePendingAppends}. */
   void addTask(DiskTask task) {
     pendingTasks.add(task);
   }
 
-  /** Hands the tasks of one poll over together, so that they share a sync. Raft thread only. */
+  /** Hands the tasks of one poll over together, so that they share a sync. */
   void submitPendingTasks() {
-    if (!pendingTasks.isEmpty()) {
-      queue.add(pendingTasks);
-      pendingTasks = new ArrayList<>();
+    if (!pendingTasks.isEmpty() && !isCallerExecuting) {
+      queue.add(takePendingTasks());
     }
   }
 
-  /** Returns once every submitted task and the witness are durable. */
+  /**
+   * Returns the pending tasks if all are appends and no earlier task is unfinished, and otherwise
+   * none. The caller passes them to {@link #executeTasks}; later tasks wait for their result.
+   */
+  List<DiskTask> takePendingAppends() {
+    if (unfinishedTaskCount > 0 || pendingTasks.isEmpty()) {
+      return List.of();
+    }
+    for (DiskTask task : pendingTasks) {
+      if (!(task instanceof DiskTask.Append)) {
+        return List.of();
+      }
+    }
+    isCallerExecuting = true;
+    return takePendingTasks();
+  }
+
+  /** Runs {@code tasks} on the calling thread, which must not hold the core's monitor. */
+  DiskResult executeTasks(List<DiskTask> tasks) {
+    long startNanos = System.nanoTime();
+    try {
+      DiskResult result = worker.execute(tasks);
+      latencies.recordDiskTasks(tasks, System.nanoTime() - startNanos);
+      return result;
+    } catch (IOException e) {
+      throw createFailure(e);
+    }
+  }
+
+  /** Notes that the core receives {@code result}. */
+  void recordResult(DiskResult result) {
+    unfinishedTaskCount -= result.taskCount();
+    isCallerExecuting = false;
+  }
+
+  /** Returns once every task and the witness are durable. The core must have stopped. */
   void stop() throws InterruptedException {
     if (thread != null) {
+      submitPendingTasks();
       queue.add(STOP);
       thread.join();
     }
+  }
+
+  private List<DiskTask> takePendingTasks() {
+    List<DiskTask> tasks = pendingTasks;
+    pendingTasks = new ArrayList<>();
+    unfinishedTaskCount += tasks.size();
+    return tasks;
   }
 
   private void runTasks(Consumer<DiskResult> resultListener) {
@@ -67,16 +113,22 @@ final class DiskThread {
           isStopped |= group.isEmpty();
           tasks.addAll(group);
         }
-        long startNanos = System.nanoTime();
-        resultListener.accept(worker.execute(tasks));
-        latencies.recordDiskTasks(tasks, System.nanoTime() - startNanos);
+        // After a failure on the caller's thread, the log must not be synced a second time.
+        if (!tasks.isEmpty()) {
+          resultListener.accept(executeTasks(tasks));
+        }
       }
       worker.syncWitness();
     } catch (IOException e) {
-      throw new UncheckedIOException(
-          "The metadata directory failed, so this node stops acknowledging: " + e.getMessage(), e);
+      throw createFailure(e);
     } catch (InterruptedException e) {
       throw new IllegalStateException("The metadata disk thread was interrupted", e);
     }
+  }
+
+  private static UncheckedIOException createFailure(IOException cause) {
+    return new UncheckedIOException(
+        "The metadata directory failed, so this node stops acknowledging: " + cause.getMessage(),
+        cause);
   }
 }

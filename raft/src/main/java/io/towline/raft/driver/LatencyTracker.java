@@ -18,12 +18,12 @@ final class LatencyTracker {
     this.listener = listener;
   }
 
-  /** Raft thread only. */
+  /** Inside the monitor of {@link RaftThread} only. */
   void recordAppend(long endOffset) {
     uncommittedAppends.add(new Append(endOffset, System.nanoTime()));
   }
 
-  /** Raft thread only. */
+  /** Inside the monitor of {@link RaftThread} only. */
   void recordView(QuorumView view) {
     if (view.role() != RoleName.LEADER) {
       uncommittedAppends.clear();

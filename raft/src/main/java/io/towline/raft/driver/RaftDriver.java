@@ -1,5 +1,6 @@
 package io.towline.raft.driver;
 
+import io.netty.channel.EventLoop;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
 import io.towline.network.ApiRegistry;
@@ -92,8 +93,10 @@ public final class RaftDriver implements RaftNode {
             RecoveryPhase.VERIFYING,
             null);
     diskThread = new DiskThread(new DiskWorker(directory, stored, raftConfig.canVote()), latencies);
-    raftThread =
-        new RaftThread(network.createEventLoops("raft", 1).next(), diskThread::submitPendingTasks);
+    EventLoop raftLoop = network.createEventLoops("raft", 1).next();
+    EventLoop fetchLoop =
+        raftConfig.canVote() ? network.createEventLoops("raft-fetch", 1).next() : raftLoop;
+    raftThread = new RaftThread(raftLoop, fetchLoop, diskThread, this::wakeObservers);
     peers =
         new PeerConnections(
             network.createClient(
@@ -142,7 +145,6 @@ public final class RaftDriver implements RaftNode {
 
   @Override
   public void start(RaftListener listener) {
-    diskThread.start(result -> raftThread.submit(replica -> replica.handleDiskResult(result)));
     raftThread.start(
         listener,
         () ->
@@ -177,7 +179,8 @@ public final class RaftDriver implements RaftNode {
       LogPosition snapshotId, long lastTimestampMs, Iterator<ByteBuffer> dataBatches)
       throws IOException {
     // The poll that delivered the snapshot's last record may not have published its voter set yet.
-    QuorumView current = CompletableFuture.supplyAsync(() -> view, raftThread.eventLoop()).join();
+    raftThread.waitUntilPolled();
+    QuorumView current = view;
     if (snapshotId.endOffset() > current.log().startOffset()) {
       directory
           .getSnapshotStore()
@@ -290,7 +293,13 @@ public final class RaftDriver implements RaftNode {
     }
   }
 
-  /** Carries out the core's effects, on the Raft thread. */
+  private void wakeObservers() {
+    if (fanOut != null) {
+      fanOut.wakeObservers();
+    }
+  }
+
+  /** Carries out the core's effects, inside the monitor of {@link RaftThread}. */
   private final class Effects implements RaftEffects {
     @Override
     public void sendRequest(OutboundRequest request) {

@@ -60,6 +60,7 @@ public final class FanOut {
   private final ObserverSessions sessions;
   private final List<CatchUpLoop> catchUpLoops = new ArrayList<>();
   private volatile QuorumView view;
+  private boolean needsWake;
 
   /** Starts the fan-out threads and as many catch-up threads, which end with {@code network}. */
   public FanOut(
@@ -121,7 +122,7 @@ public final class FanOut {
             TimeUnit.MILLISECONDS);
   }
 
-  /** Adopts the core's new state, and wakes the parked fetches if it can concern them. */
+  /** Adopts the core's new state, which new requests see at once. */
   public void publishView(QuorumView newView) {
     QuorumView previous = view;
     view = newView;
@@ -133,10 +134,21 @@ public final class FanOut {
         || newView.voterHistory().offset() != previous.voterHistory().offset()
         || (isLeader && newView.highWatermark() != previous.highWatermark())
         || (isLeader && isStrict && newView.log().endOffset() != previous.log().endOffset())) {
-      loops.forEach(ObserverLoop::wake);
+      needsWake = true;
     }
     if (!isLeader && previous.role() == RoleName.LEADER) {
       responder.releaseBuffers();
+    }
+  }
+
+  /**
+   * Wakes the parked fetches if a published view can concern them. It is a separate step because
+   * each wake-up delays the caller, whose responses to clients and voters go first.
+   */
+  public void wakeObservers() {
+    if (needsWake) {
+      needsWake = false;
+      loops.forEach(ObserverLoop::wake);
     }
   }
 

@@ -12,6 +12,7 @@ import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchRequestBuilder;
 import io.towline.protocol.message.quorum.DescribeQuorumResponse;
 import io.towline.protocol.message.quorum.EndQuorumEpochRequest;
+import io.towline.raft.RaftStatus;
 import io.towline.raft.TestBatches;
 import io.towline.raft.core.RaftCore;
 import io.towline.raft.core.wire.MetadataPartition;
@@ -71,6 +72,36 @@ class DriverFaultTest {
           () ->
               quorum.nodes.values().stream()
                   .anyMatch(node -> node.id != leader.id && node.ledEpoch >= 0));
+      quorum.commit("after the handover");
+    } finally {
+      resumed.complete(null);
+    }
+    quorum.waitUntilAllHaveCommittedValues();
+    assertThat(fatalErrors).isEmpty();
+  }
+
+  @Test
+  void followerThatIsBlockedInSyncLearnsNextLeaderAndLosesNothing() {
+    TestNode leader = quorum.waitForLeader();
+    int epoch = leader.ledEpoch;
+    TestNode follower = requireNonNull(quorum.nodes.get(leader.id % 3 + 1));
+    var stalled = new CompletableFuture<Void>();
+    var resumed = new CompletableFuture<Void>();
+    disks.get(follower.id - 1).fault =
+        _ -> {
+          stalled.complete(null);
+          resumed.join();
+        };
+    try {
+      quorum.commit("during the stall");
+      stalled.join();
+      leader.driver.resign(epoch);
+      waitUntil(
+          "the follower knows the next leader",
+          () -> {
+            RaftStatus status = follower.driver.getStatus();
+            return status.epoch() > epoch && status.leaderId() >= 0;
+          });
       quorum.commit("after the handover");
     } finally {
       resumed.complete(null);
