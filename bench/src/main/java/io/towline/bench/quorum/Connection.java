@@ -2,25 +2,20 @@ package io.towline.bench.quorum;
 
 import static java.util.Objects.requireNonNull;
 
-import java.io.EOFException;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.reflect.Proxy;
 import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
 import java.util.function.Consumer;
-import javax.net.ssl.SSLContext;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.message.ResponseHeaderData;
-import org.apache.kafka.common.network.ChannelMetadataRegistry;
-import org.apache.kafka.common.network.PlaintextTransportLayer;
-import org.apache.kafka.common.network.SslTransportLayer;
-import org.apache.kafka.common.network.TransportLayer;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
@@ -35,18 +30,11 @@ final class Connection {
   private static final short API_VERSIONS_VERSION = 4;
   private static final int MAX_FRAME_BYTES = 128 << 20;
 
-  /** The TLS layer only reports its cipher suite to this registry, which discards it. */
-  private static final ChannelMetadataRegistry UNUSED_REGISTRY =
-      (ChannelMetadataRegistry)
-          Proxy.newProxyInstance(
-              Connection.class.getClassLoader(),
-              new Class<?>[] {ChannelMetadataRegistry.class},
-              (_, _, _) -> null);
-
   private final EventLoop loop;
   private final InetSocketAddress address;
-  private final @Nullable SSLContext tlsContext;
-  private @Nullable TransportLayer transport;
+  private final @Nullable SslContext tlsContext;
+  private @Nullable Transport transport;
+  private boolean isEstablished;
   private @Nullable ApiVersionsResponseData apiVersions;
   private ByteBuffer sendBuffer = ByteBuffer.allocate(0);
   private @Nullable ByteBuffer receiveBuffer;
@@ -58,7 +46,7 @@ final class Connection {
   private Runnable failureHandler = () -> {};
   private long deadlineNanos;
 
-  Connection(EventLoop loop, InetSocketAddress address, @Nullable SSLContext tlsContext) {
+  Connection(EventLoop loop, InetSocketAddress address, @Nullable SslContext tlsContext) {
     this.loop = loop;
     this.address = address;
     this.tlsContext = tlsContext;
@@ -95,7 +83,7 @@ final class Connection {
   void close() {
     try {
       if (transport != null) {
-        transport.socketChannel().close();
+        transport.close();
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -104,6 +92,7 @@ final class Connection {
       loop.releaseBuffer(receiveBuffer);
     }
     transport = null;
+    isEstablished = false;
     apiVersions = null;
     receiveBuffer = null;
     request = null;
@@ -120,14 +109,10 @@ final class Connection {
       if (!key.isValid() || transport == null) {
         return;
       }
-      if (key.isConnectable()) {
-        if (transport.finishConnect()) {
-          advanceHandshake(transport);
-        }
-      } else if (!transport.ready()) {
-        advanceHandshake(transport);
+      if (!isEstablished) {
+        advanceSetup(transport);
       } else if (key.isWritable()) {
-        flushSendBuffer(transport);
+        transport.write(sendBuffer);
       } else {
         readFrame(transport);
       }
@@ -149,21 +134,18 @@ final class Connection {
     socket.configureBlocking(false);
     socket.setOption(StandardSocketOptions.TCP_NODELAY, true);
     SelectionKey key = socket.register(loop.selector, SelectionKey.OP_CONNECT, this);
-    if (tlsContext == null) {
-      transport = new PlaintextTransportLayer(key);
-    } else {
-      var engine = tlsContext.createSSLEngine();
-      engine.setUseClientMode(true);
-      transport = SslTransportLayer.create(address.toString(), key, engine, UNUSED_REGISTRY);
-    }
-    if (socket.connect(address) && transport.finishConnect()) {
-      advanceHandshake(transport);
+    transport =
+        tlsContext == null
+            ? new Transport(key)
+            : new TlsTransport(key, tlsContext.newEngine(ByteBufAllocator.DEFAULT));
+    if (socket.connect(address)) {
+      advanceSetup(transport);
     }
   }
 
-  private void advanceHandshake(TransportLayer channel) throws IOException {
-    channel.handshake();
-    if (channel.ready()) {
+  private void advanceSetup(Transport channel) throws IOException {
+    isEstablished = channel.advanceSetup();
+    if (isEstablished) {
       writeRequest(buildApiVersionsRequest());
     }
   }
@@ -196,28 +178,14 @@ final class Connection {
     header.write(writer, cache, headerVersion);
     message.write(writer, cache, sentVersion);
     sendBuffer.flip();
-    flushSendBuffer(requireNonNull(transport));
+    requireNonNull(transport).write(sendBuffer);
   }
 
-  private void flushSendBuffer(TransportLayer channel) throws IOException {
-    channel.write(sendBuffer);
-    channel
-        .selectionKey()
-        .interestOps(
-            sendBuffer.hasRemaining() || channel.hasPendingWrites()
-                ? SelectionKey.OP_WRITE
-                : SelectionKey.OP_READ);
-  }
-
-  private void readFrame(TransportLayer channel) throws IOException {
+  private void readFrame(Transport channel) throws IOException {
     if (receiveBuffer == null) {
       receiveBuffer = loop.acquireBuffer(EventLoop.BUFFER_SIZE_BYTES);
     }
-    int readBytes = channel.read(receiveBuffer);
-    if (readBytes < 0) {
-      throw new EOFException();
-    }
-    loop.receivedBytes.add(readBytes);
+    loop.receivedBytes.add(channel.read(receiveBuffer));
     if (receiveBuffer.position() < Integer.BYTES) {
       return;
     }
@@ -227,13 +195,9 @@ final class Connection {
       throw new IllegalStateException(
           "Unexpected frame from " + address + ": frameBytes=" + frameBytes);
     }
-    if (frameBytes > receiveBuffer.capacity()) {
-      ByteBuffer largerBuffer = loop.acquireBuffer(frameBytes).put(receiveBuffer.flip());
-      loop.releaseBuffer(receiveBuffer);
-      receiveBuffer = largerBuffer;
-      // TLS may hold decrypted bytes, for which the selector reports no event.
-      readFrame(channel);
-    } else if (frameBytes == receiveBuffer.position()) {
+    if (frameBytes > receiveBuffer.position()) {
+      reserveCapacity(receiveBuffer, frameBytes + TlsTransport.OVERHEAD_BYTES);
+    } else {
       ByteBuffer frame = receiveBuffer.flip().position(Integer.BYTES);
       receiveBuffer = null;
       try {
@@ -241,6 +205,13 @@ final class Connection {
       } finally {
         loop.releaseBuffer(frame);
       }
+    }
+  }
+
+  private void reserveCapacity(ByteBuffer current, int capacityBytes) {
+    if (capacityBytes > current.capacity()) {
+      receiveBuffer = loop.acquireBuffer(capacityBytes).put(current.flip());
+      loop.releaseBuffer(current);
     }
   }
 

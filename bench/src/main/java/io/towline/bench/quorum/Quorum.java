@@ -2,6 +2,7 @@ package io.towline.bench.quorum;
 
 import static java.util.Objects.requireNonNull;
 
+import io.netty.handler.ssl.SslContext;
 import io.towline.bench.harness.ProcessUsage;
 import io.towline.testkit.Distribution;
 import java.io.IOException;
@@ -18,7 +19,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
-import javax.net.ssl.SSLContext;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +32,7 @@ final class Quorum {
   private final Workload workload;
   private final NodeFiles files;
   private final Map<Integer, InetSocketAddress> voterAddresses = new TreeMap<>();
-  private final @Nullable SSLContext tlsContext;
+  private final @Nullable SslContext tlsContext;
   private final Map<Integer, Process> servers = new TreeMap<>();
   private final List<Process> startedProcesses = new ArrayList<>();
   private final List<Path> dataDirectories = new ArrayList<>();

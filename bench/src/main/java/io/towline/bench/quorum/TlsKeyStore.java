@@ -1,5 +1,8 @@
 package io.towline.bench.quorum;
 
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -7,7 +10,6 @@ import java.security.KeyStore;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 
 /** One self-signed certificate for 127.0.0.1, which every node presents and trusts. */
@@ -15,7 +17,7 @@ record TlsKeyStore(Path file) {
   private static final String PASSWORD = "quorum-load";
 
   /** Generates the file, and returns a client context that trusts it. */
-  SSLContext generate() throws IOException {
+  SslContext generate() throws IOException {
     Process keytool =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "keytool").toString(),
@@ -38,9 +40,12 @@ record TlsKeyStore(Path file) {
     try {
       var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
       trust.init(KeyStore.getInstance(file.toFile(), PASSWORD.toCharArray()));
-      var context = SSLContext.getInstance("TLS");
-      context.init(null, trust.getTrustManagers(), null);
-      return context;
+      // BoringSSL decrypts several times faster than the JDK's provider.
+      return SslContextBuilder.forClient()
+          .sslProvider(SslProvider.OPENSSL)
+          .endpointIdentificationAlgorithm(null)
+          .trustManager(trust)
+          .build();
     } catch (GeneralSecurityException e) {
       throw new IOException("Cannot load " + file, e);
     }
