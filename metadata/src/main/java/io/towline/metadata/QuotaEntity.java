@@ -12,6 +12,9 @@ public record QuotaEntity(List<QuotaEntityPart> parts) {
   public static final List<String> TYPES = List.of(USER, CLIENT_ID, IP);
 
   public QuotaEntity {
-    parts = parts.stream().sorted(Comparator.comparing(QuotaEntityPart::entityType)).toList();
+    parts =
+        parts.size() < 2
+            ? List.copyOf(parts)
+            : parts.stream().sorted(Comparator.comparing(QuotaEntityPart::entityType)).toList();
   }
 }

@@ -1,5 +1,7 @@
 package io.towline.protocol;
 
+import java.util.function.Supplier;
+
 /** A refusal that is reported to a client as an error code. It has no stack trace. */
 public class ApiException extends RuntimeException {
   private final ErrorCode error;
@@ -28,6 +30,13 @@ public class ApiException extends RuntimeException {
   public static void requireValidRequest(boolean condition, String message) {
     if (!condition) {
       throw new ApiException(ErrorCode.INVALID_REQUEST, message);
+    }
+  }
+
+  /** Like {@link #requireValidRequest(boolean, String)}, for a message that has to be built. */
+  public static void requireValidRequest(boolean condition, Supplier<String> message) {
+    if (!condition) {
+      throw new ApiException(ErrorCode.INVALID_REQUEST, message.get());
     }
   }
 

@@ -91,7 +91,7 @@ final class AlterClientQuotasHandler
   private static List<ClientQuotaRecord> createRecords(
       QuotaEntity entity, List<Operation> operations, MetadataView image) {
     requireValidRequest(
-        operations.stream().map(Operation::key).distinct().count() == operations.size(),
+        RequestItems.groupByKey(operations, Operation::key).size() == operations.size(),
         "The request lists a quota key more than once.");
     Map<String, ValueRange> ranges = getKeysOf(entity);
     Map<String, Double> current = image.quotas().getOrDefault(entity, Collections.emptySortedMap());
@@ -116,7 +116,7 @@ final class AlterClientQuotasHandler
       String name = part.entityName();
       requireValidRequest(
           QuotaEntity.TYPES.contains(part.entityType()) && types.add(part.entityType()),
-          "Entity types must be distinct members of " + QuotaEntity.TYPES);
+          () -> "Entity types must be distinct members of " + QuotaEntity.TYPES);
       requireValidRequest(name == null || !name.isEmpty(), "An entity name must not be empty.");
       // A host name is refused: resolving it would block the controller thread.
       requireValidRequest(
@@ -142,9 +142,11 @@ final class AlterClientQuotasHandler
     double value = operation.value();
     requireValidRequest(
         value > 0 && value <= range.maximum(),
-        "%s=%s must be above 0 and at most %s.".formatted(operation.key(), value, range.maximum()));
+        () ->
+            "%s=%s must be above 0 and at most %s."
+                .formatted(operation.key(), value, range.maximum()));
     requireValidRequest(
         !range.isIntegral() || value % 1 <= INTEGRAL_TOLERANCE,
-        "%s=%s must be an integer.".formatted(operation.key(), value));
+        () -> "%s=%s must be an integer.".formatted(operation.key(), value));
   }
 }

@@ -4,14 +4,11 @@ import io.towline.controller.operation.ChangeSet;
 import io.towline.controller.operation.Priority;
 import io.towline.controller.operation.RequestContext;
 import io.towline.controller.operation.RequestHandler;
-import io.towline.metadata.ConfigResource;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.admin.AlterConfigsRequest;
 import io.towline.protocol.message.admin.AlterConfigsRequest.Resource;
 import io.towline.protocol.message.admin.AlterConfigsResponse;
-import io.towline.protocol.message.admin.AlterConfigsResult;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -26,27 +23,21 @@ record AlterConfigsHandler(ConfigEditor editor)
   @Override
   public AlterConfigsResponse handle(
       AlterConfigsRequest request, RequestContext context, ChangeSet changes) {
-    List<ConfigEditor.Edit> edits =
-        request.resources().stream()
-            .map(resource ->
-                new ConfigEditor.Edit(
-                    new ConfigResource(resource.resourceType(), resource.resourceName()),
-                    previous -> computeValues(resource, previous)))
-            .toList();
     return new AlterConfigsResponse(
-        0, editor.apply(edits, request.validateOnly(), context, changes));
+        0,
+        editor.apply(
+            request.resources(),
+            AlterConfigsHandler::computeValues,
+            request.validateOnly(),
+            context,
+            changes));
   }
 
   @Override
   public AlterConfigsResponse createErrorResponse(
       AlterConfigsRequest request, ErrorCode error, @Nullable String message) {
     return new AlterConfigsResponse(
-        0,
-        request.resources().stream()
-            .map(resource ->
-                new AlterConfigsResult(
-                    error.code(), message, resource.resourceType(), resource.resourceName()))
-            .toList());
+        0, ConfigEditor.createErrors(request.resources(), error, message));
   }
 
   @Override

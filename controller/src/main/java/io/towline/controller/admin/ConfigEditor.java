@@ -20,6 +20,7 @@ import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.acl.AclOperation;
 import io.towline.protocol.message.admin.AlterConfigsResult;
+import io.towline.protocol.message.admin.AlteredResource;
 import io.towline.protocol.metadata.ClearElrRecord;
 import io.towline.protocol.metadata.ConfigRecord;
 import io.towline.raft.QuorumSettings;
@@ -30,19 +31,20 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Validates and writes the config changes of both config APIs. Each resource is all or nothing. */
 final class ConfigEditor {
   /**
-   * The change that a request asks for on one resource.
+   * The change that one API asks for on a resource.
    *
-   * @param computeValues maps the current overrides to the new values; null deletes a key
+   * @param <T> the request's element
    */
-  record Edit(
-      ConfigResource resource,
-      Function<Map<String, String>, Map<String, @Nullable String>> computeValues) {}
+  @FunctionalInterface
+  interface Edit<T> {
+    /** Maps the current overrides to the new values; null deletes a key. */
+    Map<String, @Nullable String> computeValues(T element, Map<String, String> previous);
+  }
 
   private static final String MIN_ISR = TopicConfigs.MIN_INSYNC_REPLICAS.name();
 
@@ -54,16 +56,33 @@ final class ConfigEditor {
     staticVoterIds = config.get(QuorumSettings.VOTERS).keySet();
   }
 
+  /** Returns the results of a request that has failed as a whole. */
+  static List<AlterConfigsResult> createErrors(
+      List<? extends AlteredResource> elements, ErrorCode error, @Nullable String message) {
+    return elements.stream()
+        .map(element ->
+            new AlterConfigsResult(
+                error.code(), message, element.resourceType(), element.resourceName()))
+        .toList();
+  }
+
   /** Returns one result for each distinct resource. */
-  List<AlterConfigsResult> apply(
-      List<Edit> edits, boolean validateOnly, RequestContext context, ChangeSet changes) {
+  <T extends AlteredResource> List<AlterConfigsResult> apply(
+      List<T> elements,
+      Edit<T> edit,
+      boolean validateOnly,
+      RequestContext context,
+      ChangeSet changes) {
+    MetadataView image = changes.getImage();
     List<AlterConfigsResult> results = new ArrayList<>();
     List<ConfigRecord> records = new ArrayList<>();
-    for (List<Edit> group : RequestItems.groupByKey(edits, Edit::resource)) {
-      ConfigResource resource = group.getFirst().resource();
+    for (List<T> group : RequestItems.groupByKey(elements, ConfigEditor::getResource)) {
+      ConfigResource resource = getResource(group.getFirst());
       try {
         checkResource(resource, group, context);
-        records.addAll(createRecords(group.getFirst(), context.isForwarded(), changes.getImage()));
+        Map<String, String> previous = image.configs().get(resource);
+        Map<String, @Nullable String> values = edit.computeValues(group.getFirst(), previous);
+        records.addAll(createRecords(resource, previous, values, context.isForwarded(), image));
         results.add(
             new AlterConfigsResult(ErrorCode.NONE.code(), null, resource.type(), resource.name()));
       } catch (ApiException e) {
@@ -86,8 +105,12 @@ final class ConfigEditor {
     return results;
   }
 
+  private static ConfigResource getResource(AlteredResource element) {
+    return new ConfigResource(element.resourceType(), element.resourceName());
+  }
+
   private static void checkResource(
-      ConfigResource resource, List<Edit> group, RequestContext context) {
+      ConfigResource resource, List<?> group, RequestContext context) {
     if (!ConfigResource.TYPES.contains(resource.type())) {
       throw new ApiException(
           ErrorCode.UNSUPPORTED_VERSION, "Unknown resource type %d.".formatted(resource.type()));
@@ -101,9 +124,12 @@ final class ConfigEditor {
     ConfigAccess.authorize(context.caller(), AclOperation.ALTER_CONFIGS, resource);
   }
 
-  private List<ConfigRecord> createRecords(Edit edit, boolean isForwarded, MetadataView image) {
-    ConfigResource resource = edit.resource();
-    Map<String, String> previous = image.configs().get(resource);
+  private List<ConfigRecord> createRecords(
+      ConfigResource resource,
+      Map<String, String> previous,
+      Map<String, @Nullable String> values,
+      boolean isForwarded,
+      MetadataView image) {
     Map<String, String> next = new TreeMap<>(previous);
     ConfigKeys keys = ConfigKeys.findForType(resource.type());
     if (keys != null) {
@@ -111,17 +137,14 @@ final class ConfigEditor {
       next.keySet().removeIf(name -> keys.find(name) == null);
     }
     List<ConfigRecord> records = new ArrayList<>();
-    edit.computeValues()
-        .apply(previous)
-        .forEach((name, value) -> {
-          // A repeated broker value is written again, since it makes brokers reload their key
-          // stores.
-          if (resource.type() == ConfigResource.BROKER
-              || !Objects.equals(value, previous.get(name))) {
-            records.add(new ConfigRecord(resource.type(), resource.name(), name, value));
-            next.compute(name, (_, _) -> value);
-          }
-        });
+    values.forEach((name, value) -> {
+      // A repeated broker value is written again, since it makes brokers reload their key
+      // stores.
+      if (resource.type() == ConfigResource.BROKER || !Objects.equals(value, previous.get(name))) {
+        records.add(new ConfigRecord(resource.type(), resource.name(), name, value));
+        next.compute(name, (_, _) -> value);
+      }
+    });
     records.forEach(record -> checkRecord(record, previous, isForwarded, image));
     ConfigAccess.validateName(resource);
     validateResult(resource, previous, next, image);

@@ -86,10 +86,10 @@ final class CreateAclsHandler implements RequestHandler<CreateAclsRequest, Creat
     AclOperation operation = AclOperation.fromCode(acl.operation());
     requireValidRequest(
         resourceType != ResourceType.UNKNOWN && resourceType != ResourceType.ANY,
-        "resourceType=%d is not a concrete type.".formatted(acl.resourceType()));
+        () -> "resourceType=%d is not a concrete type.".formatted(acl.resourceType()));
     requireValidRequest(
         operation != AclOperation.UNKNOWN && operation != AclOperation.ANY,
-        "operation=%d is not a concrete operation.".formatted(acl.operation()));
+        () -> "operation=%d is not a concrete operation.".formatted(acl.operation()));
     requireValidRequest(
         acl.patternType() == PatternType.LITERAL.code()
             || acl.patternType() == PatternType.PREFIXED.code(),

@@ -36,18 +36,13 @@ final class DeleteAclsHandler implements RequestHandler<DeleteAclsRequest, Delet
     AclFilter.requireAuthorizer(context.caller());
     Set<Uuid> ids = new LinkedHashSet<>();
     List<FilterResult> results = new ArrayList<>();
-    for (DeleteAclsRequest.Filter filter : request.filters()) {
+    List<AclFilter> filters = request.filters().stream().map(DeleteAclsHandler::toFilter).toList();
+    Map<AclFilter, Map<Uuid, Acl>> matchesByFilter =
+        AclFilter.findMatches(filters, changes.getImage().acls());
+    for (AclFilter filter : filters) {
       try {
-        Map<Uuid, Acl> matches =
-            new AclFilter(
-                    filter.resourceTypeFilter(),
-                    filter.resourceNameFilter(),
-                    filter.patternTypeFilter(),
-                    filter.principalFilter(),
-                    filter.hostFilter(),
-                    filter.operation(),
-                    filter.permissionType())
-                .findMatches(changes.getImage().acls());
+        filter.validateCodes();
+        Map<Uuid, Acl> matches = matchesByFilter.getOrDefault(filter, Map.of());
         ids.addAll(matches.keySet());
         results.add(
             new FilterResult(
@@ -75,6 +70,17 @@ final class DeleteAclsHandler implements RequestHandler<DeleteAclsRequest, Delet
         0,
         Collections.nCopies(
             request.filters().size(), new FilterResult(error.code(), message, List.of())));
+  }
+
+  private static AclFilter toFilter(DeleteAclsRequest.Filter filter) {
+    return new AclFilter(
+        filter.resourceTypeFilter(),
+        filter.resourceNameFilter(),
+        filter.patternTypeFilter(),
+        filter.principalFilter(),
+        filter.hostFilter(),
+        filter.operation(),
+        filter.permissionType());
   }
 
   private static MatchingAcl toMatchingAcl(Acl acl) {

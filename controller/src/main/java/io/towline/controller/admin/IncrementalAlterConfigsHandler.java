@@ -44,15 +44,16 @@ record IncrementalAlterConfigsHandler(ConfigEditor editor, LoggerConfigs loggers
   @Override
   public IncrementalAlterConfigsResponse handle(
       IncrementalAlterConfigsRequest request, RequestContext context, ChangeSet changes) {
-    List<ConfigEditor.Edit> edits =
-        request.resources().stream()
-            .filter(resource -> !isLogger(resource))
-            .map(resource ->
-                new ConfigEditor.Edit(
-                    new ConfigResource(resource.resourceType(), resource.resourceName()),
-                    previous -> computeValues(resource, previous)))
-            .toList();
-    var results = new ArrayList<>(editor.apply(edits, request.validateOnly(), context, changes));
+    List<Resource> resources =
+        request.resources().stream().filter(resource -> !isLogger(resource)).toList();
+    var results =
+        new ArrayList<>(
+            editor.apply(
+                resources,
+                IncrementalAlterConfigsHandler::computeValues,
+                request.validateOnly(),
+                context,
+                changes));
     results.addAll(alterLoggers(request, context));
     return new IncrementalAlterConfigsResponse(0, results);
   }
@@ -61,12 +62,7 @@ record IncrementalAlterConfigsHandler(ConfigEditor editor, LoggerConfigs loggers
   public IncrementalAlterConfigsResponse createErrorResponse(
       IncrementalAlterConfigsRequest request, ErrorCode error, @Nullable String message) {
     return new IncrementalAlterConfigsResponse(
-        0,
-        request.resources().stream()
-            .map(resource ->
-                new AlterConfigsResult(
-                    error.code(), message, resource.resourceType(), resource.resourceName()))
-            .toList());
+        0, ConfigEditor.createErrors(request.resources(), error, message));
   }
 
   @Override

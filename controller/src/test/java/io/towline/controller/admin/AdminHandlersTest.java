@@ -106,7 +106,7 @@ class AdminHandlersTest {
 
   // KAFKA-13892
   @Test
-  void aclThatTwoFiltersMatchIsRemovedOnce() {
+  void aclThatSeveralFiltersMatchIsRemovedOnce() {
     var config =
         CONFIG.withOverrides(
             Map.of(
@@ -128,11 +128,13 @@ class AdminHandlersTest {
                 List.of(
                     new DeleteAclsRequest.Filter(
                         any, "orders", PatternType.MATCH.code(), null, null, any, any),
-                    new DeleteAclsRequest.Filter(any, null, any, "User:alice", null, any, any))));
+                    new DeleteAclsRequest.Filter(any, null, any, "User:alice", null, any, any),
+                    new DeleteAclsRequest.Filter(any, "ord", any, null, null, any, any),
+                    new DeleteAclsRequest.Filter(any, "ord", any, "User:bob", null, any, any))));
 
     assertThat(response.filterResults())
         .extracting(result -> result.matchingAcls().size())
-        .containsExactly(1, 1);
+        .containsExactly(1, 1, 1, 0);
     assertThat(controller.takeRecords()).containsExactly(new RemoveAccessControlEntryRecord(id));
   }
 

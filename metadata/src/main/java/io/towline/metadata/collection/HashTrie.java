@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -100,6 +101,11 @@ public final class HashTrie<K, V> extends AbstractMap<K, V> {
     collectUnsharedKeys(previous.root, root, keys);
     keys.removeIf(key -> Objects.equals(previous.get(key), get(key)));
     return keys;
+  }
+
+  @Override
+  public void forEach(BiConsumer<? super K, ? super V> action) {
+    visitLeaves(root, leaf -> action.accept(leaf.key(), leaf.value()));
   }
 
   @Override

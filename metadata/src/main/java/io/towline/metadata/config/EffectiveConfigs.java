@@ -8,10 +8,13 @@ import io.towline.metadata.ConfigResource;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.MetadataView;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,8 +25,15 @@ import org.slf4j.LoggerFactory;
 public final class EffectiveConfigs {
   private static final Logger LOG = LoggerFactory.getLogger(EffectiveConfigs.class);
 
+  /** A cache of the keys' values without an override, valid for these dynamic broker values. */
+  private record InheritedValues(
+      Map<String, String> nodeValues,
+      Map<String, String> clusterValues,
+      Map<ConfigKey<?>, String> textsByKey) {}
+
   private final Config config;
   private final ConfigResource nodeResource;
+  private volatile @Nullable InheritedValues inheritedValues;
 
   /**
    * Checks the defaults that {@code config} sets, and throws {@link ConfigException} if invalid.
@@ -41,9 +51,12 @@ public final class EffectiveConfigs {
 
   /** Returns the value of a key that has a default, for a resource with {@code overrides}. */
   public <T> T getValue(MetadataView metadata, Map<String, String> overrides, ConfigKey<T> key) {
+    if (overrides.containsKey(key.name())) {
+      return key.parse(resolveText(metadata, overrides, key));
+    }
     return key.parse(
-        Objects.requireNonNull(
-            resolve(metadata, overrides, key, ConfigSource.TOPIC).value(), key.name()));
+        getInheritedTexts(metadata)
+            .computeIfAbsent(key, _ -> resolveText(metadata, Map.of(), key)));
   }
 
   /** Returns the value that this node's file or the built-in default gives {@code key}. */
@@ -72,6 +85,28 @@ public final class EffectiveConfigs {
         ? new ConfigEntry(setting, null, ConfigSource.DEFAULT, candidates)
         : new ConfigEntry(
             setting, candidates.getFirst().value(), candidates.getFirst().source(), candidates);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // An image shares the maps that did not change.
+  private Map<ConfigKey<?>, String> getInheritedTexts(MetadataView metadata) {
+    Map<String, String> nodeValues = metadata.configs().get(nodeResource);
+    Map<String, String> clusterValues = metadata.configs().get(ConfigResource.CLUSTER_DEFAULT);
+    InheritedValues current = inheritedValues;
+    if (current == null
+        || current.nodeValues() != nodeValues
+        || current.clusterValues() != clusterValues) {
+      current =
+          new InheritedValues(
+              nodeValues, clusterValues, Collections.synchronizedMap(new IdentityHashMap<>()));
+      inheritedValues = current;
+    }
+    return current.textsByKey();
+  }
+
+  private String resolveText(
+      MetadataView metadata, Map<String, String> overrides, ConfigKey<?> key) {
+    return Objects.requireNonNull(
+        resolve(metadata, overrides, key, ConfigSource.TOPIC).value(), key.name());
   }
 
   private ConfigEntry resolve(

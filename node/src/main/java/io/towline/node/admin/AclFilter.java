@@ -10,7 +10,10 @@ import io.towline.protocol.acl.AclOperation;
 import io.towline.protocol.acl.PatternType;
 import io.towline.protocol.acl.PermissionType;
 import io.towline.protocol.acl.ResourceType;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +38,32 @@ public record AclFilter(
 
   /** Returns the matching ACLs by id, or throws {@link ApiException} if a code is unknown. */
   public Map<Uuid, Acl> findMatches(Acls acls) {
+    validateCodes();
+    return findMatches(List.of(this), acls).getOrDefault(this, Map.of());
+  }
+
+  /** Returns the matching ACLs by id for each filter that has any, in one pass over the ACLs. */
+  public static Map<AclFilter, Map<Uuid, Acl>> findMatches(List<AclFilter> filters, Acls acls) {
+    var filtersByName = new HashMap<String, List<AclFilter>>();
+    var otherFilters = new ArrayList<AclFilter>();
+    for (AclFilter filter : filters) {
+      if (filter.resourceName == null || filter.patternType == PatternType.MATCH.code()) {
+        otherFilters.add(filter);
+      } else {
+        filtersByName.computeIfAbsent(filter.resourceName, _ -> new ArrayList<>()).add(filter);
+      }
+    }
+    var matches = new HashMap<AclFilter, Map<Uuid, Acl>>();
+    acls.byId()
+        .forEach((id, acl) -> {
+          addMatches(filtersByName.getOrDefault(acl.resourceName(), List.of()), id, acl, matches);
+          addMatches(otherFilters, id, acl, matches);
+        });
+    return matches;
+  }
+
+  /** Throws {@link ApiException} if a code is unknown. */
+  public void validateCodes() {
     if (ResourceType.fromCode(resourceType) == ResourceType.UNKNOWN
         || PatternType.fromCode(patternType) == PatternType.UNKNOWN
         || AclOperation.fromCode(operation) == AclOperation.UNKNOWN
@@ -43,9 +72,15 @@ public record AclFilter(
           ErrorCode.INVALID_REQUEST,
           "The filter has an unknown resource type, pattern type, operation or permission type.");
     }
-    var matches = new LinkedHashMap<>(acls.byId());
-    matches.values().removeIf(acl -> !matches(acl));
-    return matches;
+  }
+
+  private static void addMatches(
+      List<AclFilter> filters, Uuid id, Acl acl, Map<AclFilter, Map<Uuid, Acl>> matches) {
+    for (AclFilter filter : filters) {
+      if (filter.matches(acl)) {
+        matches.computeIfAbsent(filter, _ -> new LinkedHashMap<>()).put(id, acl);
+      }
+    }
   }
 
   private boolean matches(Acl acl) {

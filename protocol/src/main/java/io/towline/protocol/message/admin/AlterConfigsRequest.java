@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 public record AlterConfigsRequest(List<Resource> resources, boolean validateOnly)
     implements Request<AlterConfigsResponse> {
   /** A resource and its new overrides. */
-  public record Resource(byte resourceType, String resourceName, List<Entry> configs) {}
+  public record Resource(byte resourceType, String resourceName, List<Entry> configs)
+      implements AlteredResource {}
 
   /** One override. */
   public record Entry(String name, @Nullable String value) {}

@@ -16,7 +16,8 @@ public record IncrementalAlterConfigsRequest(List<Resource> resources, boolean v
   public static final byte SUBTRACT = 3;
 
   /** A resource and the operations on it. */
-  public record Resource(byte resourceType, String resourceName, List<Operation> configs) {}
+  public record Resource(byte resourceType, String resourceName, List<Operation> configs)
+      implements AlteredResource {}
 
   /** An operation on one key. */
   public record Operation(String name, byte configOperation, @Nullable String value) {}
