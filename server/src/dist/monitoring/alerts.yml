@@ -3,12 +3,22 @@ groups:
   - name: towline
     rules:
       - alert: TowlineNoActiveController
-        expr: sum by (job) (towline_controller_active) != 1
+        # The second term keeps the alert firing when no controller answers a scrape.
+        expr: >-
+          (sum by (job) (towline_controller_active)
+          or 0 * count by (job) (last_over_time(towline_controller_active[1d]))) != 1
         for: 1m
         labels:
           severity: critical
         annotations:
           description: 'The quorum does not have exactly one active Towline controller. While a stock controller may lead, use ActiveControllerCount over both kinds instead.'
+      - alert: TowlineNodeDown
+        expr: up == 0 and on (job, instance) last_over_time(towline_ready[1d])
+        for: 2m
+        labels:
+          severity: warning
+        annotations:
+          description: '{{ $labels.instance }} does not answer scrapes.'
       - alert: TowlineNodeNotReady
         expr: towline_ready == 0
         for: 5m
@@ -24,11 +34,11 @@ groups:
         annotations:
           description: '{{ $labels.instance }} may have lost data and does not vote. Its log says what it waits for.'
       - alert: TowlineFrequentElections
-        expr: changes(towline_quorum_epoch[15m]) > 3
+        expr: max by (job) (changes(towline_quorum_epoch[15m])) > 3
         labels:
           severity: warning
         annotations:
-          description: '{{ $labels.instance }} saw more than 3 elections in 15 minutes.'
+          description: 'The quorum had {{ $value }} elections in 15 minutes.'
       - alert: TowlineOfflinePartitions
         expr: max by (job) (towline_offline_partitions) > 0
         for: 1m

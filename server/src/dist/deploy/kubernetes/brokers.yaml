@@ -12,9 +12,10 @@ data:
     controller.quorum.voters=1@towline-controller-1.towline-controller:9093,2@towline-controller-2.towline-controller:9093,3@towline-controller-3.towline-controller:9093
     controller.listener.names=CONTROLLER
     listeners=PLAINTEXT://0.0.0.0:9092
-    advertised.listeners=PLAINTEXT://${env:POD_NAME}.towline-broker:9092
+    advertised.listeners=PLAINTEXT://${env:POD_NAME}.towline-broker.${env:POD_NAMESPACE}.svc:9092
     log.dirs=/var/lib/towline/data/log
     towline.http.listener=0.0.0.0:9640
+    towline.witness.dir=/var/lib/towline/witness
 ---
 apiVersion: v1
 kind: Service
@@ -65,6 +66,9 @@ spec:
         runAsNonRoot: true
         runAsUser: 10001
         fsGroup: 10001
+        fsGroupChangePolicy: OnRootMismatch
+        seccompProfile:
+          type: RuntimeDefault
       affinity:
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
@@ -76,6 +80,10 @@ spec:
         - name: format
           image: towline:0.1.0
           args: [format, --config, /etc/towline/server.properties, --cluster-id, $(CLUSTER_ID), --ignore-formatted]
+          securityContext: &security
+            allowPrivilegeEscalation: false
+            capabilities:
+              drop: [ALL]
           env: &environment
             - name: CLUSTER_ID
               valueFrom:
@@ -86,6 +94,10 @@ spec:
               valueFrom:
                 fieldRef:
                   fieldPath: metadata.name
+            - name: POD_NAMESPACE
+              valueFrom:
+                fieldRef:
+                  fieldPath: metadata.namespace
             - name: NODE_ID
               valueFrom:
                 fieldRef:
@@ -95,9 +107,12 @@ spec:
               mountPath: /etc/towline
             - name: data
               mountPath: /var/lib/towline/data
+            - name: witness
+              mountPath: /var/lib/towline/witness
       containers:
         - name: towline
           image: towline:0.1.0
+          securityContext: *security
           env: *environment
           volumeMounts: *mounts
           resources:
@@ -130,3 +145,10 @@ spec:
         resources:
           requests:
             storage: 100Gi
+    - metadata:
+        name: witness
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources:
+          requests:
+            storage: 1Gi

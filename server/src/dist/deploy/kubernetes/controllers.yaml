@@ -13,7 +13,7 @@ data:
     controller.quorum.voters=1@towline-controller-1.towline-controller:9093,2@towline-controller-2.towline-controller:9093,3@towline-controller-3.towline-controller:9093
     controller.listener.names=CONTROLLER
     listeners=CONTROLLER://0.0.0.0:9093
-    advertised.listeners=CONTROLLER://${env:POD_NAME}.towline-controller:9093
+    advertised.listeners=CONTROLLER://${env:POD_NAME}.towline-controller.${env:POD_NAMESPACE}.svc:9093
     log.dirs=/var/lib/towline/data/log
     towline.http.listener=0.0.0.0:9640
     towline.witness.dir=/var/lib/towline/witness
@@ -67,6 +67,9 @@ spec:
         runAsNonRoot: true
         runAsUser: 10001
         fsGroup: 10001
+        fsGroupChangePolicy: OnRootMismatch
+        seccompProfile:
+          type: RuntimeDefault
       affinity:
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
@@ -78,6 +81,10 @@ spec:
         - name: format
           image: towline:0.1.0
           args: [format, --config, /etc/towline/server.properties, --cluster-id, $(CLUSTER_ID), --ignore-formatted]
+          securityContext: &security
+            allowPrivilegeEscalation: false
+            capabilities:
+              drop: [ALL]
           env: &environment
             - name: CLUSTER_ID
               valueFrom:
@@ -88,6 +95,10 @@ spec:
               valueFrom:
                 fieldRef:
                   fieldPath: metadata.name
+            - name: POD_NAMESPACE
+              valueFrom:
+                fieldRef:
+                  fieldPath: metadata.namespace
             - name: NODE_ID
               valueFrom:
                 fieldRef:
@@ -102,6 +113,7 @@ spec:
       containers:
         - name: towline
           image: towline:0.1.0
+          securityContext: *security
           env: *environment
           volumeMounts: *mounts
           resources:
