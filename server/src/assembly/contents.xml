@@ -24,9 +24,12 @@
       <outputDirectory/>
       <includes>
         <include>LICENSE</include>
-        <include>README.md</include>
         <include>CHANGELOG.md</include>
         <include>docs/**</include>
+        <!-- The pages that docs/ links to. -->
+        <include>bench/README.md</include>
+        <include>bench/workloads/*</include>
+        <include>fixtures/**/README.md</include>
       </includes>
     </fileSet>
   </fileSets>
