@@ -110,7 +110,11 @@ class ControllerSwapTest {
   private void swapController(Node node, Distribution next) throws Exception {
     String configFile = node.getConfigFile().toString();
     if (!next.isStock()) {
-      runTowline("preflight", configFile).requireSuccess();
+      String report = runTowline("preflight", configFile).requireSuccess();
+// By the last node's turn, stock has written a snapshot to compare with.
+if (node.equals(cluster.getControllers().getLast())) {
+assertThat(report).contains("replay of the log have the same");
+}
     }
     cluster.waitUntil(
         "safe-to-stop " + node,

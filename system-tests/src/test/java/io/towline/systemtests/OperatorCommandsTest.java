@@ -31,7 +31,7 @@ class OperatorCommandsTest {
   private Cluster cluster;
 
   @Test
-  void inspectsAndSteersASecuredMixedQuorum() throws Exception {
+  void inspectsASecuredMixedQuorumAndTransfersLeadership() throws Exception {
     try (Cluster started =
         new ClusterBuilder(directory)
             .addControllers(2, Distribution.STOCK_4_4)

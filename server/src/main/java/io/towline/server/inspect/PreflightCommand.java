@@ -34,7 +34,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "preflight",
     description =
-        "Checks whether Towline can take over a node, while stock Kafka still runs on it. Changes nothing. Exits with 1 if a check fails.",
+        {"Checks whether Towline can take over a node, while stock Kafka still runs on it.", "Changes nothing. Exits with 1 if a check fails."},
     footer = {"", "Example:", "  towline preflight /etc/kafka/controller.properties"})
 public final class PreflightCommand implements Callable<Integer> {
   private static final Duration CERTIFICATE_WARNING_PERIOD = Duration.ofDays(30);
@@ -53,8 +53,8 @@ public final class PreflightCommand implements Callable<Integer> {
       if (findings.runCheck("directories", () -> checkIdentity(config))) {
         findings.runCheck("replay", () -> checkReplay(config));
         for (Path directory : NodeSettings.getAllDirectories(config)) {
-          findings.runCheck("disk space", () -> DirectoryChecks.checkSpace(directory, findings));
-          findings.runCheck("disk latency", () -> DirectoryChecks.measureSync(directory, findings));
+          findings.runCheck("disk space", () -> DiskChecks.checkSpace(directory, findings));
+          findings.runCheck("disk latency", () -> DiskChecks.measureSync(directory, findings));
         }
       }
       findings.runCheck("witness", () -> checkWitness(config));
@@ -98,7 +98,8 @@ public final class PreflightCommand implements Callable<Integer> {
   }
 
   private void checkReplay(Config config) throws IOException {
-    image = DirectoryChecks.replayMetadata(NodeSettings.getMetadataDirectory(config));
+    var stored = new StoredMetadata(NodeSettings.getMetadataDirectory(config));
+image = stored.replayAll();
     findings.reportSuccess(
         "to offset %,d: %,d brokers, %,d topics, %,d partitions"
             .formatted(
@@ -106,7 +107,17 @@ public final class PreflightCommand implements Callable<Integer> {
                 image.getBrokers().size(),
                 image.topicCount(),
                 image.partitionCount()));
-  }
+stored.compareLatestSnapshot().ifPresent(this::reportComparison);
+}
+
+private void reportComparison(StoredMetadata.Comparison comparison) {
+String subject = "the snapshot at offset %,d and Towline's replay of the log".formatted(comparison.endOffset());
+if (comparison.differingTypes().isEmpty()) {
+findings.reportSuccess("%s have the same %,d records".formatted(subject, comparison.recordCount()));
+} else {
+findings.reportWarning("%s differ in %s; see docs/swap.md".formatted(subject, comparison.differingTypes()));
+}
+}
 
   private void checkSecurity(Config config) {
     try (var network = new NettyNetwork(config, new ClusterSecurity(config))) {

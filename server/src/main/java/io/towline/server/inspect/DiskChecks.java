@@ -18,52 +18,17 @@ import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 
-/** The checks of {@code towline preflight} on a node's directories. */
-final class DirectoryChecks {
+/** The checks of {@code towline preflight} on a node's disks. */
+final class DiskChecks {
   private static final long MIB = 1 << 20;
   private static final long MIN_FREE_BYTES = 1024 * MIB;
   private static final int SYNC_COUNT = 50;
   private static final int SYNC_SIZE_BYTES = 4096;
   private static final double SLOW_SYNC_MS = 10;
 
-  private static final LogConfig READ_ONLY_CONFIG =
-      new LogConfig(Integer.MAX_VALUE, Long.MAX_VALUE, 0, 0);
+  
 
-  private DirectoryChecks() {}
-
-  /** Replays the latest snapshot and the log after it, as start-up would. */
-  static MetadataImage replayMetadata(Path metadataDirectory) throws IOException {
-    Path directory = MetadataPaths.getPartitionDirectory(metadataDirectory);
-    var reader = new ImageReader();
-    if (!Files.isDirectory(directory)) {
-      return reader.getImage();
-    }
-    List<LogPosition> snapshots = MetadataPaths.listSnapshots(LocalDisk.INSTANCE, directory);
-    LogPosition start = snapshots.isEmpty() ? MetadataPaths.BOOTSTRAP_ID : snapshots.getLast();
-    if (!snapshots.isEmpty()) {
-      SnapshotReader.forEachBatch(
-          LocalDisk.INSTANCE,
-          MetadataPaths.getSnapshotPath(directory, start),
-          batch ->
-              reader.handleSnapshotChunk(start, batch.toBuffer(), batch.baseOffset() == 0, false));
-    }
-    // A log changes no file before its first flush.
-    try (Log log =
-        Log.open(LocalDisk.INSTANCE, directory, Uuid.METADATA_TOPIC_ID, READ_ONLY_CONFIG, 0)) {
-      log.getDamage()
-          .ifPresent(damage -> {
-            throw new CommandException(
-                damage
-                    + ". A voter repairs this from its peers at start-up; see docs/recovery.md.");
-          });
-      if (start.endOffset() < log.getEndOffset()) {
-        log.forEachBatch(
-            Math.max(start.endOffset(), log.getStartOffset()),
-            batch -> reader.handleCommit(batch, log.getEndOffset()));
-      }
-    }
-    return reader.getImage();
-  }
+  private DiskChecks() {}
 
   static void checkSpace(Path directory, Findings findings) throws IOException {
     long freeBytes = Files.getFileStore(directory).getUsableSpace();
