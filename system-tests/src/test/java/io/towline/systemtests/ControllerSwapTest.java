@@ -111,10 +111,10 @@ class ControllerSwapTest {
     String configFile = node.getConfigFile().toString();
     if (!next.isStock()) {
       String report = runTowline("preflight", configFile).requireSuccess();
-// By the last node's turn, stock has written a snapshot to compare with.
-if (node.equals(cluster.getControllers().getLast())) {
-assertThat(report).contains("replay of the log have the same");
-}
+      // By the last node's turn, stock has written a snapshot to compare with.
+      if (node.equals(cluster.getControllers().getLast())) {
+        assertThat(report).contains("replay of the log have the same");
+      }
     }
     cluster.waitUntil(
         "safe-to-stop " + node,

@@ -58,7 +58,7 @@ public final class Main implements CommandLine.IVersionProvider {
     System.exit(createCommandLine().execute(arguments));
   }
 
-  static CommandLine createCommandLine() {
+  public static CommandLine createCommandLine() {
     return new CommandLine(new Main())
         .setExpandAtFiles(false)
         .setExecutionExceptionHandler(

@@ -21,8 +21,10 @@ import picocli.CommandLine.Parameters;
 /** {@code towline server}. */
 @Command(
     name = "server",
-    description =
-        "Runs a node in the foreground. SIGTERM hands over its leadership and stops it. Exit status: 2 for a configuration error, 70 for an internal error, 1 for another failure.",
+    description = {
+      "Runs a node in the foreground.",
+      "SIGTERM hands over its leadership and stops it. Exit status: 2 for a configuration error, 70 for an internal error, 1 for another failure."
+    },
     footer = {"", "Example:", "  towline server /etc/kafka/controller.properties"})
 final class ServerCommand implements Callable<Integer> {
   private static final int EXIT_INTERNAL_ERROR = 70;

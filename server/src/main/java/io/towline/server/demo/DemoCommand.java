@@ -26,8 +26,10 @@ import picocli.CommandLine.Command;
 /** {@code towline demo}. */
 @Command(
     name = "demo",
-    description =
-        "Starts a temporary cluster, streams shipment events with acks=all, kills the leading controller and a broker, and reads everything back. Exits with 1 on any loss.",
+    description = {
+      "Starts a temporary cluster, streams shipment events with acks=all, kills the leading controller and a broker, and reads everything back.",
+      "Exits with 1 on any loss."
+    },
     footer = {"", "Example:", "  towline demo"})
 public final class DemoCommand implements Callable<Integer> {
   private static final int NODES_PER_ROLE = 3;

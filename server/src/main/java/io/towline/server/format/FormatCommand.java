@@ -21,8 +21,10 @@ import picocli.CommandLine.Option;
 /** {@code towline format}, with the flags of stock's {@code kafka-storage format}. */
 @Command(
     name = "format",
-    description =
-        "Prepares a new node's directories. Every node of a cluster needs the same cluster id.",
+    description = {
+      "Prepares a new node's directories.",
+      "Every node of a cluster needs the same cluster id."
+    },
     footer = {
       "",
       "Example:",

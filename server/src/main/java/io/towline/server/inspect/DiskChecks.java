@@ -1,14 +1,5 @@
 package io.towline.server.inspect;
 
-import io.towline.metadata.MetadataImage;
-import io.towline.protocol.Uuid;
-import io.towline.raft.LogPosition;
-import io.towline.raft.disk.MetadataPaths;
-import io.towline.raft.disk.SnapshotReader;
-import io.towline.server.cli.CommandException;
-import io.towline.storage.disk.LocalDisk;
-import io.towline.storage.log.Log;
-import io.towline.storage.log.LogConfig;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -16,7 +7,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
-import java.util.List;
 
 /** The checks of {@code towline preflight} on a node's disks. */
 final class DiskChecks {
@@ -25,8 +15,6 @@ final class DiskChecks {
   private static final int SYNC_COUNT = 50;
   private static final int SYNC_SIZE_BYTES = 4096;
   private static final double SLOW_SYNC_MS = 10;
-
-  
 
   private DiskChecks() {}
 

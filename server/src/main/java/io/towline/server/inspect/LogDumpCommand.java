@@ -29,8 +29,10 @@ import picocli.CommandLine.Parameters;
 /** {@code towline log dump}. */
 @Command(
     name = "dump",
-    description =
-        "Prints metadata records as JSON lines, with secrets hidden: from files, which a running node may hold and whose tail may be uncommitted, or from a quorum, starting with its snapshot.",
+    description = {
+      "Prints metadata records as JSON lines, with secrets hidden.",
+      "It reads a quorum, starting with its snapshot, or files, which a running node may hold and whose tail may be uncommitted."
+    },
     footer = {
       "",
       "Examples:",

@@ -33,8 +33,10 @@ import picocli.CommandLine.Parameters;
 /** {@code towline preflight}. */
 @Command(
     name = "preflight",
-    description =
-        {"Checks whether Towline can take over a node, while stock Kafka still runs on it.", "Changes nothing. Exits with 1 if a check fails."},
+    description = {
+      "Checks whether Towline can take over a node, while stock Kafka still runs on it.",
+      "Changes nothing. Exits with 1 if a check fails."
+    },
     footer = {"", "Example:", "  towline preflight /etc/kafka/controller.properties"})
 public final class PreflightCommand implements Callable<Integer> {
   private static final Duration CERTIFICATE_WARNING_PERIOD = Duration.ofDays(30);
@@ -99,7 +101,7 @@ public final class PreflightCommand implements Callable<Integer> {
 
   private void checkReplay(Config config) throws IOException {
     var stored = new StoredMetadata(NodeSettings.getMetadataDirectory(config));
-image = stored.replayAll();
+    image = stored.replayAll();
     findings.reportSuccess(
         "to offset %,d: %,d brokers, %,d topics, %,d partitions"
             .formatted(
@@ -107,17 +109,21 @@ image = stored.replayAll();
                 image.getBrokers().size(),
                 image.topicCount(),
                 image.partitionCount()));
-stored.compareLatestSnapshot().ifPresent(this::reportComparison);
-}
+    stored.compareLatestSnapshot().ifPresent(this::reportComparison);
+  }
 
-private void reportComparison(StoredMetadata.Comparison comparison) {
-String subject = "the snapshot at offset %,d and Towline's replay of the log".formatted(comparison.endOffset());
-if (comparison.differingTypes().isEmpty()) {
-findings.reportSuccess("%s have the same %,d records".formatted(subject, comparison.recordCount()));
-} else {
-findings.reportWarning("%s differ in %s; see docs/swap.md".formatted(subject, comparison.differingTypes()));
-}
-}
+  private void reportComparison(StoredMetadata.Comparison comparison) {
+    String subject =
+        "the snapshot at offset %,d and Towline's replay of the log"
+            .formatted(comparison.endOffset());
+    if (comparison.differingTypes().isEmpty()) {
+      findings.reportSuccess(
+          "%s have the same %,d records".formatted(subject, comparison.recordCount()));
+    } else {
+      findings.reportWarning(
+          "%s differ in %s; see docs/swap.md".formatted(subject, comparison.differingTypes()));
+    }
+  }
 
   private void checkSecurity(Config config) {
     try (var network = new NettyNetwork(config, new ClusterSecurity(config))) {

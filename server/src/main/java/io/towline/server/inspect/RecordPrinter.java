@@ -1,5 +1,6 @@
 package io.towline.server.inspect;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.towline.config.Setting;
 import io.towline.metadata.ConfigResource;
@@ -13,7 +14,9 @@ import io.towline.raft.LogPosition;
 import io.towline.raft.RaftListener;
 import io.towline.server.SettingCatalog;
 import io.towline.server.status.Json;
+import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.List;
@@ -24,7 +27,7 @@ import java.util.stream.Collectors;
 final class RecordPrinter implements RaftListener {
   private static final String HIDDEN = "[hidden]";
 
-  private final PrintWriter output;
+  private final JsonGenerator json;
   private final boolean skipsNoOps;
   private final Set<String> publicBrokerKeys =
       SettingCatalog.getSettings().stream()
@@ -32,8 +35,12 @@ final class RecordPrinter implements RaftListener {
           .map(Setting::name)
           .collect(Collectors.toSet());
 
-  RecordPrinter(PrintWriter output, boolean skipsNoOps) {
-    this.output = output;
+  RecordPrinter(PrintWriter output, boolean skipsNoOps) throws IOException {
+    json =
+        Json.MAPPER
+            .createGenerator(output)
+            .disable(JsonGenerator.Feature.FLUSH_PASSED_TO_STREAM)
+            .setRootValueSeparator(null);
     this.skipsNoOps = skipsNoOps;
   }
 
@@ -42,19 +49,25 @@ final class RecordPrinter implements RaftListener {
         batch.isControl()
             ? ControlRecords.readBatch(batch)
             : RecordFraming.readBatches(batch.toBuffer());
-    for (int index = 0; index < records.size(); index++) {
-      Object record = records.get(index);
-      if (skipsNoOps && record instanceof NoOpRecord) {
-        continue;
+    String timestamp = Instant.ofEpochMilli(batch.maxTimestamp()).toString();
+    try {
+      for (int index = 0; index < records.size(); index++) {
+        Object record = records.get(index);
+        if (skipsNoOps && record instanceof NoOpRecord) {
+          continue;
+        }
+        json.writeStartObject();
+        json.writeNumberField(isSnapshot ? "snapshotIndex" : "offset", batch.baseOffset() + index);
+        json.writeNumberField("epoch", batch.leaderEpoch());
+        json.writeStringField("timestamp", timestamp);
+        json.writeStringField("type", record.getClass().getSimpleName());
+        json.writePOJOField("data", hideSecrets(record));
+        json.writeEndObject();
+        json.writeRaw('\n');
       }
-      ObjectNode line =
-          Json.MAPPER
-              .createObjectNode()
-              .put(isSnapshot ? "snapshotIndex" : "offset", batch.baseOffset() + index)
-              .put("epoch", batch.leaderEpoch())
-              .put("timestamp", Instant.ofEpochMilli(batch.maxTimestamp()).toString())
-              .put("type", record.getClass().getSimpleName());
-      output.println(line.set("data", toJson(record)).toString());
+      json.flush();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
@@ -72,17 +85,21 @@ final class RecordPrinter implements RaftListener {
   @Override
   public void handleLeaderChange(int leaderId, int epoch) {}
 
-  private ObjectNode toJson(Object record) {
-    ObjectNode data = Json.MAPPER.valueToTree(record);
-    if (record instanceof UserScramCredentialRecord) {
-      data.put("salt", HIDDEN).put("storedKey", HIDDEN).put("serverKey", HIDDEN);
-    } else if (record instanceof ConfigRecord config
-        && config.resourceType() == ConfigResource.BROKER
-        && config.value() != null
-        && !publicBrokerKeys.contains(config.name())) {
+  private Object hideSecrets(Object record) {
+    return switch (record) {
+      case UserScramCredentialRecord _ ->
+          toTree(record).put("salt", HIDDEN).put("storedKey", HIDDEN).put("serverKey", HIDDEN);
       // A key that Towline does not know may be a plug-in's password.
-      data.put("value", HIDDEN);
-    }
-    return data;
+      case ConfigRecord config
+          when config.resourceType() == ConfigResource.BROKER
+              && config.value() != null
+              && !publicBrokerKeys.contains(config.name()) ->
+          toTree(record).put("value", HIDDEN);
+      default -> record;
+    };
+  }
+
+  private static ObjectNode toTree(Object record) {
+    return Json.MAPPER.valueToTree(record);
   }
 }

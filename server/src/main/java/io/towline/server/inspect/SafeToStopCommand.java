@@ -24,8 +24,10 @@ import picocli.CommandLine.Parameters;
 /** {@code towline quorum safe-to-stop}. */
 @Command(
     name = "safe-to-stop",
-    description =
-        "Exits with 0 if the cluster stays writable without a node: the other voters that are caught up form a majority, and no partition falls below its minimum ISR. Exits with 1 otherwise, or if that cannot be determined.",
+    description = {
+      "Checks whether the cluster stays writable without a node.",
+      "Exits with 0 if the other voters that are caught up form a majority and no partition falls below its minimum ISR. Exits with 1 otherwise, or if that cannot be determined."
+    },
     footer = {
       "",
       "Example:",

@@ -13,6 +13,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -21,8 +24,10 @@ import picocli.CommandLine.Option;
 /** {@code towline status}. */
 @Command(
     name = "status",
-    description =
-        "Shows the quorum's leader and voters, lagging or fenced brokers, and unhealthy partitions. Works on stock and mixed quorums.",
+    description = {
+      "Shows the quorum's leader and voters, lagging or fenced brokers, and unhealthy partitions.",
+      "Works on stock and mixed quorums."
+    },
     footer = {"", "Example:", "  towline status --bootstrap-controller controller-1:9093 --watch"})
 public final class StatusCommand implements Callable<Integer> {
   private static final Duration WATCH_INTERVAL = Duration.ofSeconds(1);
@@ -41,29 +46,52 @@ public final class StatusCommand implements Callable<Integer> {
     try (QuorumClient quorum = quorumOptions.connect()) {
       var images = new ImageReader();
       var log = new RemoteLogReader(quorum, images);
-      do {
+      if (!watches) {
+        printStatus(readStatus(quorum, log, images));
+      }
+      // checkError ends the loop when the reader of a pipe has gone.
+      while (watches && !System.out.checkError()) {
+        // A query waits several seconds for a leader, during which the last status is out of date.
+        Future<?> notice =
+            ForkJoinPool.commonPool()
+                .schedule(
+                    () -> printProblem("Waiting for the quorum leader."),
+                    WATCH_INTERVAL.toMillis(),
+                    TimeUnit.MILLISECONDS);
         try {
-          log.readToHighWatermark();
-          printStatus(ClusterStatus.create(quorum.describeQuorum().partition(), images.getImage()));
+          ClusterStatus status = readStatus(quorum, log, images);
+          notice.cancel(false);
+          printStatus(status);
         } catch (RequestException e) {
-          if (!watches) {
-            throw e;
-          }
-          System.err.println(e.getMessage());
+          notice.cancel(false);
+          printProblem(String.valueOf(e.getMessage()));
         }
-        if (watches) {
-          Retry.sleep(WATCH_INTERVAL);
-        }
-      } while (watches && !System.out.checkError());
+        Retry.sleep(WATCH_INTERVAL);
+      }
       return 0;
     }
   }
 
-  private void printStatus(ClusterStatus status) {
-    boolean clearsScreen = watches && !printsJson && CommandLine.Help.Ansi.AUTO.enabled();
-    System.out.println(
-        (clearsScreen ? CLEAR_SCREEN : "")
-            + (printsJson ? Json.format(status) : formatText(status)));
+  private static ClusterStatus readStatus(
+      QuorumClient quorum, RemoteLogReader log, ImageReader images) throws IOException {
+    log.readToHighWatermark();
+    return ClusterStatus.create(quorum.describeQuorum().partition(), images.getImage());
+  }
+
+  private synchronized void printProblem(String message) {
+    clearScreen();
+    System.err.println(message);
+  }
+
+  private synchronized void printStatus(ClusterStatus status) {
+    clearScreen();
+    System.out.println(printsJson ? Json.format(status) : formatText(status));
+  }
+
+  private void clearScreen() {
+    if (watches && !printsJson && CommandLine.Help.Ansi.AUTO.enabled()) {
+      System.out.print(CLEAR_SCREEN);
+    }
   }
 
   static String formatText(ClusterStatus status) {

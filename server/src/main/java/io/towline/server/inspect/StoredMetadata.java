@@ -1,45 +1,43 @@
 package io.towline.server.inspect;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.towline.metadata.MetadataImage;
+import io.towline.metadata.log.ImageRecords;
+import io.towline.protocol.Uuid;
+import io.towline.protocol.metadata.MetadataRecord;
 import io.towline.protocol.metadata.RegisterBrokerRecord;
 import io.towline.protocol.metadata.RegisterControllerRecord;
-import io.towline.protocol.metadata.MetadataRecord;
-import java.util.stream.Stream;
 import io.towline.protocol.record.RecordBatch;
-import io.towline.metadata.MetadataImage;
-import io.towline.protocol.Uuid;
 import io.towline.raft.LogPosition;
 import io.towline.raft.disk.MetadataPaths;
 import io.towline.raft.disk.SnapshotReader;
 import io.towline.server.cli.CommandException;
+import io.towline.server.status.Json;
 import io.towline.storage.disk.LocalDisk;
 import io.towline.storage.log.Log;
 import io.towline.storage.log.LogConfig;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.util.Arrays;
 import java.util.List;
-import io.towline.metadata.log.ImageRecords;
-import io.towline.server.status.Json;
-import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Replays the snapshots and the log of a metadata directory, and changes no file. */
 final class StoredMetadata {
-  private static final LogConfig READ_ONLY_CONFIG = new LogConfig(Integer.MAX_VALUE, Long.MAX_VALUE, 0, 0);
+  private static final LogConfig READ_ONLY_CONFIG =
+      new LogConfig(Integer.MAX_VALUE, Long.MAX_VALUE, 0, 0);
 
   /**
    * The result of comparing a snapshot with a replay of the log up to its offset.
    *
-   * @param differingTypes the types of the records that only one side has. Their values may be secret
+   * @param differingTypes the types of the records that only one side has. Their values may be
+   *     secret
    */
   record Comparison(long endOffset, int recordCount, SortedSet<String> differingTypes) {}
 
@@ -50,7 +48,10 @@ final class StoredMetadata {
 
   StoredMetadata(Path metadataDirectory) throws IOException {
     directory = MetadataPaths.getPartitionDirectory(metadataDirectory);
-    snapshots = Files.isDirectory(directory) ? MetadataPaths.listSnapshots(LocalDisk.INSTANCE, directory) : List.of();
+    snapshots =
+        Files.isDirectory(directory)
+            ? MetadataPaths.listSnapshots(LocalDisk.INSTANCE, directory)
+            : List.of();
   }
 
   /** Replays the latest snapshot and the log after it, as start-up would. */
@@ -59,12 +60,16 @@ final class StoredMetadata {
       return MetadataImage.EMPTY;
     }
     try (Log log = openLog()) {
-      return replay(log, snapshots.isEmpty() ? MetadataPaths.BOOTSTRAP_ID : snapshots.getLast(), log.getEndOffset());
+      return replay(
+          log,
+          snapshots.isEmpty() ? MetadataPaths.BOOTSTRAP_ID : snapshots.getLast(),
+          log.getEndOffset());
     }
   }
 
   /**
-   * Compares the latest snapshot with a replay of the longest stretch of log that leads to it, or returns nothing if there is no such log.
+   * Compares the latest snapshot with a replay of the longest stretch of log that leads to it, or
+   * returns nothing if there is no such log.
    */
   Optional<Comparison> compareLatestSnapshot() throws IOException {
     if (snapshots.isEmpty()) {
@@ -72,17 +77,23 @@ final class StoredMetadata {
     }
     LogPosition latest = snapshots.getLast();
     try (Log log = openLog()) {
-      LogPosition start = log.getStartOffset() == 0 ? MetadataPaths.BOOTSTRAP_ID
-          : snapshots.stream().filter(id -> id.endOffset() >= log.getStartOffset()).findFirst().orElse(latest);
+      LogPosition start =
+          log.getStartOffset() == 0
+              ? MetadataPaths.BOOTSTRAP_ID
+              : snapshots.stream()
+                  .filter(id -> id.endOffset() >= log.getStartOffset())
+                  .findFirst()
+                  .orElse(latest);
       if (start.equals(latest) || log.getEndOffset() < latest.endOffset()) {
         return Optional.empty();
       }
       Set<RecordText> stored = listRecords(replay(log, latest, latest.endOffset()));
       Set<RecordText> replayed = listRecords(replay(log, start, latest.endOffset()));
-      SortedSet<String> differingTypes = Stream.concat(stored.stream(), replayed.stream())
-          .filter(record -> !stored.contains(record) || !replayed.contains(record))
-          .map(RecordText::type)
-          .collect(Collectors.toCollection(TreeSet::new));
+      SortedSet<String> differingTypes =
+          Stream.concat(stored.stream(), replayed.stream())
+              .filter(record -> !stored.contains(record) || !replayed.contains(record))
+              .map(RecordText::type)
+              .collect(Collectors.toCollection(TreeSet::new));
       return Optional.of(new Comparison(latest.endOffset(), stored.size(), differingTypes));
     }
   }
@@ -93,37 +104,52 @@ final class StoredMetadata {
   }
 
   private MetadataImage replay(Log log, LogPosition start, long endOffset) throws IOException {
-    log.getDamage().ifPresent(damage -> {
-      throw new CommandException(damage + ". A voter repairs this from its peers at start-up; see docs/recovery.md.");
-    });
+    log.getDamage()
+        .ifPresent(damage -> {
+          throw new CommandException(
+              damage + ". A voter repairs this from its peers at start-up; see docs/recovery.md.");
+        });
     var reader = new ImageReader();
     if (snapshots.contains(start)) {
-      SnapshotReader.forEachBatch(LocalDisk.INSTANCE, MetadataPaths.getSnapshotPath(directory, start),
-          batch -> reader.handleSnapshotChunk(start, batch.toBuffer(), batch.baseOffset() == 0, false));
+      SnapshotReader.forEachBatch(
+          LocalDisk.INSTANCE,
+          MetadataPaths.getSnapshotPath(directory, start),
+          batch ->
+              reader.handleSnapshotChunk(start, batch.toBuffer(), batch.baseOffset() == 0, false));
     }
     if (start.endOffset() < endOffset) {
-      log.forEachBatch(Math.max(start.endOffset(), log.getStartOffset()), batch -> {
-        if (RecordBatch.wrap(batch).endOffset() <= endOffset) {
-          reader.handleCommit(batch, endOffset);
-        }
-      });
+      log.forEachBatch(
+          Math.max(start.endOffset(), log.getStartOffset()),
+          batch -> {
+            if (RecordBatch.wrap(batch).endOffset() <= endOffset) {
+              reader.handleCommit(batch, endOffset);
+            }
+          });
     }
     return reader.getImage();
   }
 
   private static Set<RecordText> listRecords(MetadataImage image) {
     return ImageRecords.list(image).stream()
-        .map(record -> new RecordText(record.getClass().getSimpleName(), formatCanonically(record))).collect(Collectors.toSet()); }
+        .map(record -> new RecordText(record.getClass().getSimpleName(), formatCanonically(record)))
+        .collect(Collectors.toSet());
+  }
 
-/** Stock writes the endpoints and features of a registration in hash order. */
-private static String formatCanonically(MetadataRecord record) {
-if (!(record instanceof RegisterBrokerRecord || record instanceof RegisterControllerRecord)) {
-return Json.format(record);
-}
-ObjectNode tree = Json.MAPPER.valueToTree(record);
-for (String field : List.of("endPoints", "features")) {
-tree.put(field, tree.required(field).valueStream().map(JsonNode::toString).sorted().collect(Collectors.joining()));
-}
-return tree.toString();
-}
+  /** Stock writes the endpoints and features of a registration in hash order. */
+  private static String formatCanonically(MetadataRecord record) {
+    if (!(record instanceof RegisterBrokerRecord || record instanceof RegisterControllerRecord)) {
+      return Json.format(record);
+    }
+    ObjectNode tree = Json.MAPPER.valueToTree(record);
+    for (String field : List.of("endPoints", "features")) {
+      tree.put(
+          field,
+          tree.required(field)
+              .valueStream()
+              .map(JsonNode::toString)
+              .sorted()
+              .collect(Collectors.joining()));
+    }
+    return tree.toString();
+  }
 }

@@ -26,8 +26,10 @@ import picocli.CommandLine.Option;
 /** {@code towline up}. */
 @Command(
     name = "up",
-    description =
-        "Runs a local cluster on loopback, one process per node, until Ctrl-C. Its data is kept for the next run.",
+    description = {
+      "Runs a local cluster on loopback, one process per node, until Ctrl-C.",
+      "Its data is kept for the next run."
+    },
     footer = {"", "Example:", "  towline up --brokers 5 --set num.partitions=6"})
 public final class UpCommand implements Callable<Integer> {
   private static final int DEFAULT_NODE_COUNT = 3;

@@ -36,8 +36,10 @@ import picocli.CommandLine.Option;
 /** {@code towline quorum recover}. */
 @Command(
     name = "recover",
-    description =
-        "Makes one stopped controller's log the history of the quorum, after the loss of a majority or a change of every host name. Without --execute it only shows what each choice would lose. Stop every controller first, and execute it on one of them only. See docs/recovery.md.",
+    description = {
+      "Makes one stopped controller's log the history of the quorum, after the loss of a majority or a change of every host name.",
+      "Without --execute it only shows what each choice would lose. Stop every controller first, and execute it on one of them only. See docs/recovery.md."
+    },
     footer = {
       "",
       "Examples:",

@@ -8,8 +8,10 @@ import picocli.CommandLine.Command;
 /** {@code towline train}. The start script adds the JVM options that record the cache. */
 @Command(
     name = "train",
-    description =
-        "Runs a temporary cluster for a few seconds and stores the JVM's classes and profiles, which makes every later start and failover faster. Repeat it after upgrading Towline or the JDK.",
+    description = {
+      "Runs a temporary cluster for a few seconds and stores the JVM's classes and profiles, which makes every later start and failover faster.",
+      "Repeat it after upgrading Towline or the JDK."
+    },
     footer = {"", "Example:", "  towline train"})
 public final class TrainCommand implements Callable<Integer> {
   @Override

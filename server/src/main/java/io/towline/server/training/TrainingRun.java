@@ -3,6 +3,7 @@ package io.towline.server.training;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.config.ConfigFile;
+import io.towline.metadata.ConfigResource;
 import io.towline.network.NetworkSettings;
 import io.towline.node.follower.SnapshotSettings;
 import io.towline.protocol.Uuid;
@@ -12,6 +13,7 @@ import io.towline.protocol.message.topic.AlterPartitionReassignmentsRequestBuild
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordBatchBuilder;
 import io.towline.server.Node;
+import io.towline.server.cli.Main;
 import io.towline.server.client.BrokerClient;
 import io.towline.server.client.QuorumClient;
 import io.towline.server.client.Retry;
@@ -31,8 +33,9 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
- * Takes a cluster inside this process through start-up, metadata changes, produce, fetch, elections
- * and a restart from a snapshot, so that the JVM sees the code of each.
+ * Takes a cluster inside this process through start-up, metadata changes, produce, fetch,
+ * elections, a restart from a snapshot and the inspection commands, so that the JVM sees the code
+ * of each.
  */
 final class TrainingRun implements AutoCloseable {
   static final int CLUSTER_SIZE = 3;
@@ -41,7 +44,7 @@ final class TrainingRun implements AutoCloseable {
   private static final int TOPIC_COUNT = 8;
   private static final int PARTITION_COUNT = 25;
   private static final int CHANGE_COUNT = 200;
-  private static final byte TOPIC_RESOURCE_TYPE = 2;
+
   private static final Map<String, String> OVERRIDES =
       Map.of(
           SnapshotSettings.MAX_BYTES_BETWEEN_SNAPSHOTS.name(),
@@ -78,6 +81,17 @@ final class TrainingRun implements AutoCloseable {
     restartNode(quorum.describeQuorum().leader().id());
     restartNode(layout.getBrokerIds().getFirst());
     Retry.runUntilSuccess(TIMEOUT, () -> changeTopic(0));
+    runCommand("status", "--json");
+    runCommand("log", "dump");
+  }
+
+  private void runCommand(String... words) throws IOException {
+    var arguments = new ArrayList<>(List.of(words));
+    arguments.add("--config=" + layout.getConfigFile(layout.getControllerIds().getFirst()));
+    int exitStatus = Main.createCommandLine().execute(arguments.toArray(String[]::new));
+    if (exitStatus != 0) {
+      throw new IOException("towline %s exited with status %d".formatted(arguments, exitStatus));
+    }
   }
 
   /** Stops the brokers first, since their shutdown needs the controllers. */
@@ -117,7 +131,7 @@ final class TrainingRun implements AutoCloseable {
             new IncrementalAlterConfigsRequest(
                 List.of(
                     new IncrementalAlterConfigsRequest.Resource(
-                        TOPIC_RESOURCE_TYPE, name, List.of(operation))),
+                        ConfigResource.TOPIC, name, List.of(operation))),
                 false));
     var replicas = new ArrayList<>(layout.getBrokerIds());
     Collections.rotate(replicas, changeIndex / TOPIC_COUNT);

@@ -37,9 +37,12 @@ class StoredMetadataTest {
   @Test
   void findsASnapshotThatHoldsTheStateOfAnotherOffset() throws IOException {
     copyFixture(SEGMENT_NAME);
-    Files.move(partition.resolve(SNAPSHOT_NAME), partition.resolve("00000000000000000001-0000000001.checkpoint"));
+    Files.move(
+        partition.resolve(SNAPSHOT_NAME),
+        partition.resolve("00000000000000000001-0000000001.checkpoint"));
 
-    assertThat(new StoredMetadata(directory).compareLatestSnapshot().orElseThrow().differingTypes()).contains("RegisterBrokerRecord");
+    assertThat(new StoredMetadata(directory).compareLatestSnapshot().orElseThrow().differingTypes())
+        .contains("RegisterBrokerRecord");
   }
 
   @Test
@@ -48,7 +51,11 @@ class StoredMetadataTest {
   }
 
   private void copyFixture(String name) throws IOException {
-    Path fixture = Path.of(System.getProperty("towline.root"), "fixtures/disk/4.4.0/controller-after-broker-scenario", PARTITION_NAME);
+    Path fixture =
+        Path.of(
+            System.getProperty("towline.root"),
+            "fixtures/disk/4.4.0/controller-after-broker-scenario",
+            PARTITION_NAME);
     Files.copy(fixture.resolve(name), partition.resolve(name));
   }
 }
