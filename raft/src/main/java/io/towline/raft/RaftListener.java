@@ -26,6 +26,9 @@ public interface RaftListener {
    */
   void handleLeaderChange(int leaderId, int epoch);
 
+  /** Asks for a snapshot of the delivered state, because many observers are about to need one. */
+  default void handleSnapshotRequest() {}
+
   /** Returns the delivered bytes that await processing. Delivery pauses while they are many. */
   default long getQueuedBytes() {
     return 0;

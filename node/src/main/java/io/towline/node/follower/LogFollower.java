@@ -34,6 +34,7 @@ public final class LogFollower implements RaftListener {
   private final Queue<PendingImage> pendingImages = new ConcurrentLinkedQueue<>();
   private MetadataImage image = MetadataImage.EMPTY;
   private @Nullable MetadataImageBuilder loadingSnapshot;
+  private @Nullable RecordBatch lastBatch;
   private long snapshotTimestampMs;
   private int loadedSnapshotEpoch = -1;
   private boolean isCaughtUp;
@@ -94,6 +95,7 @@ public final class LogFollower implements RaftListener {
       snapshots.countBatch(batch);
     }
     image = builder.build();
+    lastBatch = committed.getLast();
     isCaughtUp |= image.endOffset() >= highWatermark;
     listener.handleUpdate(
         new MetadataUpdate(image.getStableImage(), committed.getLast().maxTimestamp(), isCaughtUp));
@@ -121,6 +123,7 @@ public final class LogFollower implements RaftListener {
     if (isLast) {
       image = builder.build();
       loadingSnapshot = null;
+      lastBatch = null;
       loadedSnapshotEpoch = snapshotId.epoch();
       snapshots.handleSnapshotLoad();
       LOG.info(
@@ -135,6 +138,13 @@ public final class LogFollower implements RaftListener {
   @Override
   public void handleLeaderChange(int leaderId, int epoch) {
     listener.handleLeaderChange(leaderId, epoch, image);
+  }
+
+  @Override
+  public void handleSnapshotRequest() {
+    if (lastBatch != null) {
+      snapshots.startSnapshot(image, lastBatch);
+    }
   }
 
   private @Nullable PendingImage takePendingImage(RecordBatch batch) {

@@ -112,6 +112,11 @@ public final class MetadataPublisher implements RaftListener, AutoCloseable {
     enqueue(0, () -> follower.handleLeaderChange(leaderId, epoch));
   }
 
+  @Override
+  public void handleSnapshotRequest() {
+    enqueue(0, follower::handleSnapshotRequest);
+  }
+
   /** Waits for queued replay and for a snapshot in progress. Later deliveries are ignored. */
   @Override
   public void close() {

@@ -61,12 +61,21 @@ public final class SnapshotScheduler {
 
   /** Starts a snapshot of {@code image}, which ends with {@code lastBatch}, if one is due. */
   void startSnapshotIfDue(MetadataImage image, RecordBatch lastBatch) {
+    if (uncoveredBytes >= maxBytes
+        || (maxIntervalMs > 0
+            && lastBatch.maxTimestamp() - firstUncoveredTimestampMs >= maxIntervalMs)) {
+      startSnapshot(image, lastBatch);
+    }
+  }
+
+  /** Starts a snapshot of {@code image}, which ends with {@code lastBatch}, if that is possible. */
+  void startSnapshot(MetadataImage image, RecordBatch lastBatch) {
     long timestampMs = lastBatch.maxTimestamp();
-    boolean isDue =
-        uncoveredBytes >= maxBytes
-            || (maxIntervalMs > 0 && timestampMs - firstUncoveredTimestampMs >= maxIntervalMs);
     // The stable image of an open transaction may end inside a batch, where no fetch can resume.
-    if (!isDue || isWriting || image.isInTransaction() || !image.features().isBootstrapped()) {
+    if (uncoveredBytes == 0
+        || isWriting
+        || image.isInTransaction()
+        || !image.features().isBootstrapped()) {
       return;
     }
     uncoveredBytes = 0;

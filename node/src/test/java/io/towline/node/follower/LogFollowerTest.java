@@ -87,6 +87,19 @@ class LogFollowerTest {
   }
 
   @Test
+  void requestedSnapshotIsWrittenOnlyIfItCoversNewRecordsOutsideATransaction() {
+    follower.handleSnapshotRequest();
+    commit(1, VERSION, createTopic("a"));
+    follower.handleSnapshotRequest();
+    assertThat(snapshots.remove(new LogPosition(2, 1))).isNotNull();
+
+    follower.handleSnapshotRequest();
+    commit(1, new BeginTransactionRecord(null), createTopic("b"));
+    follower.handleSnapshotRequest();
+    assertThat(snapshots).isEmpty();
+  }
+
+  @Test
   void incompleteSnapshotIsNeverPublished() {
     commit(1, VERSION, createTopic("old"));
 

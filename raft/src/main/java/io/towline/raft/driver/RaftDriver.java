@@ -49,6 +49,7 @@ import java.nio.ByteBuffer;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -69,6 +70,7 @@ public final class RaftDriver implements RaftNode {
   private final PeerConnections peers;
   private final @Nullable FanOut fanOut;
   private volatile QuorumView view;
+  private volatile @Nullable RaftListener stateMachine;
 
   private RaftDriver(
       Config config,
@@ -105,7 +107,15 @@ public final class RaftDriver implements RaftNode {
 
     fanOut =
         raftConfig.canVote()
-            ? new FanOut(config, raftConfig, view, raftThread, directory, observers, network)
+            ? new FanOut(
+                config,
+                raftConfig,
+                view,
+                raftThread,
+                directory,
+                observers,
+                network,
+                this::requestSnapshot)
             : null;
   }
 
@@ -145,6 +155,7 @@ public final class RaftDriver implements RaftNode {
 
   @Override
   public void start(RaftListener listener) {
+    stateMachine = listener;
     raftThread.start(
         listener,
         () ->
@@ -291,6 +302,10 @@ public final class RaftDriver implements RaftNode {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  private void requestSnapshot() {
+    raftThread.submit(_ -> Objects.requireNonNull(stateMachine).handleSnapshotRequest());
   }
 
   private void wakeObservers() {

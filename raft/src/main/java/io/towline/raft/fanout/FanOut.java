@@ -62,7 +62,11 @@ public final class FanOut {
   private volatile QuorumView view;
   private boolean needsWake;
 
-  /** Starts the fan-out threads and as many catch-up threads, which end with {@code network}. */
+  /**
+   * Starts the fan-out threads and as many catch-up threads, which end with {@code network}.
+   *
+   * @param snapshotRequester asks the state machine for a new snapshot, from any thread
+   */
   public FanOut(
       Config config,
       RaftConfig raftConfig,
@@ -70,7 +74,8 @@ public final class FanOut {
       VoterPath voterPath,
       MetadataDirectory directory,
       ObserverRegistry registry,
-      Network network) {
+      Network network,
+      Runnable snapshotRequester) {
     isStrict = raftConfig.isStrict();
     fetchPolicy = new FetchPolicy(raftConfig);
     snapshotPolicy = new SnapshotPolicy(raftConfig);
@@ -80,7 +85,14 @@ public final class FanOut {
     this.registry = registry;
     long inFlightBytes = config.get(QuorumSettings.OBSERVER_IN_FLIGHT_BYTES);
     int replyRate = config.get(QuorumSettings.OBSERVER_REPLY_RATE);
-    responder = new FetchResponder(raftConfig, () -> view, voterPath, catchUpLoops, directory);
+    responder =
+        new FetchResponder(
+            raftConfig,
+            () -> view,
+            voterPath,
+            catchUpLoops,
+            directory,
+            new SnapshotRefresh(snapshotRequester));
     int threadCount =
         config
             .find(QuorumSettings.FAN_OUT_THREADS)
@@ -133,6 +145,7 @@ public final class FanOut {
         || !newView.leaderEndpoints().equals(previous.leaderEndpoints())
         || newView.voterHistory().offset() != previous.voterHistory().offset()
         || (isLeader && newView.highWatermark() != previous.highWatermark())
+        || (isLeader && !newView.log().snapshots().equals(previous.log().snapshots()))
         || (isLeader && isStrict && newView.log().endOffset() != previous.log().endOffset())) {
       needsWake = true;
     }
@@ -173,6 +186,7 @@ public final class FanOut {
             && responder.needsCatchUp(current, session, call.fetchOffset());
     if (decision.isValid()) {
       session.isLive = !needsCatchUp;
+      session.isRestoring = session.isRestoring && needsCatchUp;
       registry.recordFetch(
           current.epoch(),
           call.replicaKey(),
@@ -199,6 +213,7 @@ public final class FanOut {
     }
     ObserverSession session = sessions.recordRequest(exchange.connection());
     session.isLive = false;
+    session.isRestoring = true;
     CatchUpLoop loop = catchUpLoops.get(session.loopIndex);
     exchange.connection().moveTo(loop.eventLoop());
     loop.submit(exchange, session, maxBytes -> sendSnapshotChunk(exchange, maxBytes));

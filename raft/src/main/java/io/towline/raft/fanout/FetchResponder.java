@@ -8,6 +8,7 @@ import io.towline.raft.core.fetch.FetchPolicy;
 import io.towline.raft.core.model.LogTail;
 import io.towline.raft.core.model.QuorumView;
 import io.towline.raft.core.model.RaftConfig;
+import io.towline.raft.core.model.SnapshotFile;
 import io.towline.raft.disk.MetadataDirectory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -29,6 +30,7 @@ final class FetchResponder implements ObserverLoop.Responder {
   private final FanOut.VoterPath voterPath;
   private final List<CatchUpLoop> catchUpLoops;
   private final MetadataDirectory directory;
+  private final SnapshotRefresh snapshotRefresh;
   private final SharedWindow window = new SharedWindow();
   private final ChunkCache chunks = new ChunkCache();
 
@@ -37,7 +39,9 @@ final class FetchResponder implements ObserverLoop.Responder {
       Supplier<QuorumView> views,
       FanOut.VoterPath voterPath,
       List<CatchUpLoop> catchUpLoops,
-      MetadataDirectory directory) {
+      MetadataDirectory directory,
+      SnapshotRefresh snapshotRefresh) {
+    this.snapshotRefresh = snapshotRefresh;
     policy = new FetchPolicy(config);
     isStrict = config.isStrict();
     this.views = views;
@@ -79,7 +83,12 @@ final class FetchResponder implements ObserverLoop.Responder {
       case FetchDecision.Park _ -> {
         return ObserverLoop.Outcome.PARKED;
       }
-      case FetchDecision.Reply reply -> sendReply(fetch, view, reply);
+      case FetchDecision.Reply reply -> {
+        if (canWait && waitsForNewerSnapshot(view, reply)) {
+          return ObserverLoop.Outcome.PARKED;
+        }
+        sendReply(fetch, view, reply);
+      }
       case FetchDecision.Serve serve -> {
         if (needsCatchUp(view, fetch.session(), fetch.call().fetchOffset())) {
           catchUpLoops
@@ -104,6 +113,24 @@ final class FetchResponder implements ObserverLoop.Responder {
     } else {
       sendBatches(fetch, view, Records.EMPTY.buffer());
     }
+  }
+
+  private boolean waitsForNewerSnapshot(QuorumView view, FetchDecision.Reply reply) {
+    SnapshotFile latest = view.log().findLatestSnapshot();
+    return !isStrict
+        && latest != null
+        && !reply.isValid()
+        && offersSnapshot(reply.response())
+        && snapshotRefresh.deferOffer(
+            latest,
+            view.log().tail().getSizeBytes(latest.id().endOffset(), view.highWatermark()),
+            MonotonicClock.getMs());
+  }
+
+  private static boolean offersSnapshot(FetchResponse response) {
+    return response.responses().stream()
+        .flatMap(topic -> topic.partitions().stream())
+        .anyMatch(partition -> !partition.snapshotId().equals(FetchResponse.SnapshotId.NONE));
   }
 
   /** Sends committed records only, since the disk can lose an uncommitted suffix before a read. */

@@ -24,6 +24,9 @@ final class ObserverSession {
   /** Whether the observer has come close to the high watermark and has stayed in the tail since. */
   volatile boolean isLive;
 
+  /** Whether the observer has downloaded a snapshot and has not been live since. */
+  volatile boolean isRestoring;
+
   /** When the last Fetch was answered; {@link #NEVER} while it is pending. */
   volatile long answeredMs = NEVER;
 

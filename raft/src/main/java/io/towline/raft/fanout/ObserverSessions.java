@@ -49,7 +49,11 @@ final class ObserverSessions {
     int count = 0;
     for (ObserverSession session : sessions) {
       long offset = session.fetchOffset;
-      if (count < offsets.length && offset >= 0 && session.answeredMs > oldestLiveMs) {
+      // Brokers that start from a snapshot must not delay the changes of those that serve.
+      if (count < offsets.length
+          && offset >= 0
+          && !session.isRestoring
+          && session.answeredMs > oldestLiveMs) {
         offsets[count++] = offset;
       }
     }

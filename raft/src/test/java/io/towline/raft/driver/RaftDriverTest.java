@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.protocol.Uuid;
 import io.towline.protocol.control.VotersRecord;
+import io.towline.protocol.message.fetch.FetchRequest;
+import io.towline.protocol.message.fetch.FetchRequestBuilder;
 import io.towline.protocol.message.quorum.DescribeQuorumResponse;
 import io.towline.protocol.message.quorum.FetchSnapshotRequest;
 import io.towline.protocol.message.quorum.SnapshotId;
@@ -113,6 +115,26 @@ class RaftDriverTest {
     List<TestNode> returned = List.of(quorum.start(followerId), quorum.start(10));
     quorum.waitUntilAllHaveCommittedValues();
     assertThat(returned).allMatch(node -> node.getSnapshotChunkCount() > 0);
+  }
+
+  @Test
+  void manyEmptyObserversWaitForNewerSnapshotInPlaceOfLongLog() throws IOException {
+    quorum.startControllers();
+    quorum.commit("first");
+    TestNode leader = quorum.waitForLeader();
+    LogPosition oldId = leader.writeSnapshot(quorum.committedValues);
+    quorum.commit(createValues("value", 20, 100_000));
+    waitUntil(
+        "the snapshot is served", () -> leader.driver.getStatus().latestSnapshot().equals(oldId));
+    assertThat(fetchSnapshotOffset(leader).join()).isEqualTo(oldId.endOffset());
+    assertThat(leader.isSnapshotRequested).isFalse();
+
+    List<CompletableFuture<Long>> offsets =
+        Stream.generate(() -> fetchSnapshotOffset(leader)).limit(50).toList();
+    waitUntil("a snapshot is requested", () -> leader.isSnapshotRequested);
+    LogPosition newId = leader.writeSnapshot(quorum.committedValues);
+    assertThat(offsets.stream().map(CompletableFuture::join))
+        .containsOnly(oldId.endOffset(), newId.endOffset());
   }
 
   @Test
@@ -244,6 +266,21 @@ class RaftDriverTest {
     assertThat(partition.observers())
         .extracting(DescribeQuorumResponse.ReplicaState::replicaId)
         .containsExactly(10);
+  }
+
+  /** Returns the end offset of the snapshot that an observer without a log is offered. */
+  private CompletableFuture<Long> fetchSnapshotOffset(TestNode leader) {
+    var partition = new FetchRequest.Partition(0, leader.ledEpoch, 0, 0, -1, 0, Uuid.ZERO, -1);
+    FetchRequest request =
+        new FetchRequestBuilder()
+            .setMaxWaitMs(10_000)
+            .setTopics(
+                List.of(new FetchRequest.Topic("", Uuid.METADATA_TOPIC_ID, List.of(partition))))
+            .build();
+    return quorum
+        .send(leader.id, request)
+        .thenApply(response ->
+            response.responses().getFirst().partitions().getFirst().snapshotId().endOffset());
   }
 
   private CompletableFuture<ByteBuffer> fetchChunk(

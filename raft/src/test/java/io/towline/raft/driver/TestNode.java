@@ -34,6 +34,7 @@ final class TestNode implements RaftListener, AutoCloseable {
   private LogPosition appliedPosition = new LogPosition(0, 0);
   private int snapshotChunkCount;
   volatile int ledEpoch = -1;
+  volatile boolean isSnapshotRequested;
 
   TestNode(Config config, MetaProperties identity, Disk disk) throws IOException {
     id = identity.nodeId();
@@ -79,6 +80,11 @@ final class TestNode implements RaftListener, AutoCloseable {
   @Override
   public void handleLeaderChange(int leaderId, int epoch) {
     ledEpoch = leaderId == id ? epoch : -1;
+  }
+
+  @Override
+  public void handleSnapshotRequest() {
+    isSnapshotRequested = true;
   }
 
   synchronized List<String> getValues() {
