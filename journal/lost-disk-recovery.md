@@ -62,3 +62,32 @@ disk was wiped. It recovered in epoch 1, which the survey showed to be safe, and
 two brokers ignore a leader of an older epoch, as stock's do. A recovering voter now starts in its witness's epoch, which
 costs one election in that rare case. Letting an observer return to an older epoch would also cover a lost witness, but
 not stock brokers, and would end the rule that a node's epoch never decreases; we did not build it.
+
+## A reformatted majority
+
+In 0.1.0 an empty disk proved nothing, because a voter that starts late looks the same. Two reformatted voters of three
+therefore elected the survivor, however far it lagged. The missing observation: a record exists only after a majority has
+finished recovering. So if a majority has no records while some voter has one, a disk was lost.
+
+| Option | Why not |
+|---|---|
+| Treat an empty voter that sees records as damaged | It then needs *healthy* peers, so a swap of all stock voters with one replaced disk would need an operator |
+| Flag an incomplete log in the answer to a probe | The flag and the log end arrive in different messages, and a peer can be wiped between them |
+| A voter with an incomplete log reports it as empty (chosen) | A reported record then proves an intact log in the same message, with no new field |
+
+The tests for this found three more ways to lose committed records silently:
+
+- A reformatted majority acknowledged a deposed leader, which never needs a vote. Hence the condition on acknowledging.
+- A reformatted voter that had fetched part of the log looked intact after a restart. Hence the witness status `EMPTY`.
+- A failed write replaced the status `DAMAGED`, and the next start had no proof of the loss.
+
+The waiting voters must learn that an operator has decided. Running a command on each of them would have broken the
+released runbook. Recognizing the forced epoch by its remainder modulo 1,000 would be wrong for one ordinary epoch in 1,000.
+The recovered voter instead puts a reserved directory id in its pre-votes, for as long as the forced record ends its log.
+
+## A "torn write" that was not one
+
+About 1 in 10,000 crash sequences reported damage after a power loss, and we blamed the detector of torn writes. The
+detector was right. A process had been killed between a truncation and its sync. The next one saw the short file, appended,
+and lost power: the new sectors had reached the disk, the truncation had not, and removed batches followed new ones. The
+first write after opening a log now syncs the file first.

@@ -4,6 +4,7 @@ import io.towline.simulator.engine.Scheduler;
 import io.towline.simulator.engine.SimulatedNetwork;
 import io.towline.simulator.fault.FaultInjector;
 import io.towline.simulator.fault.FaultKind;
+import io.towline.simulator.fault.RecoveryOperator;
 import io.towline.simulator.quorum.ClusterSpec;
 import io.towline.simulator.quorum.DigestStateMachine;
 import io.towline.simulator.quorum.Implementation;
@@ -11,6 +12,7 @@ import io.towline.simulator.quorum.MessageTrace;
 import io.towline.simulator.quorum.QuorumCluster;
 import io.towline.simulator.quorum.QuorumNode;
 import io.towline.simulator.quorum.Workload;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
@@ -40,20 +42,25 @@ public final class QuorumScenario implements Scenario {
       scheduler.scheduleMs(random.nextInt(50), node::start);
     }
     Workload.start(cluster, (int) scheduler.drawLogUniform(60, 600), random.nextDouble(0.5));
+    var kinds = new ArrayList<>(FaultKind.drawSubset(random));
+    if (random.nextInt(8) == 0) {
+      kinds.add(FaultKind.MAJORITY_WIPED);
+    }
     FaultInjector faults =
         FaultInjector.start(
-            cluster,
-            FaultKind.drawSubset(random),
-            (int) scheduler.drawLogUniform(100, 800),
-            random.nextDouble(0.3));
+            cluster, kinds, (int) scheduler.drawLogUniform(100, 800), random.nextDouble(0.3));
     scheduler.runFor(random.nextInt(2000, 12_000));
     scheduler.trace(() -> "faults stop");
     faults.stop();
     long targetOffset = cluster.getChecker().getCommitOffset() + 1;
     BooleanSupplier hasConverged = () -> cluster.hasConverged(targetOffset);
-    if (!scheduler.runUntil(hasConverged, PROGRESS_TIMEOUT_MS)
-        && faults.canRequireOperatorRecovery()) {
-      faults.recoverAsOperator();
+    RecoveryOperator operator = faults.getOperator();
+    if (!scheduler.runUntil(hasConverged, PROGRESS_TIMEOUT_MS) && operator.isNeeded()) {
+      if (operator.wouldLoseCommits()) {
+        scheduler.countEvent("waited instead of losing commits");
+        return;
+      }
+      operator.recoverQuorum();
       scheduler.runUntil(hasConverged, PROGRESS_TIMEOUT_MS);
     }
     if (!hasConverged.getAsBoolean()) {

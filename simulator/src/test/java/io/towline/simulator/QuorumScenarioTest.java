@@ -29,7 +29,9 @@ class QuorumScenarioTest {
             "voter added",
             "voter removed",
             "kraft.version upgraded",
-            "mixed quorum");
+            "mixed quorum",
+            "recovered from a wiped majority",
+            "waited instead of losing commits");
   }
 
   @Test

@@ -1,14 +1,13 @@
 package io.towline.raft.disk;
 
-import io.towline.protocol.Uuid;
 import io.towline.protocol.control.ControlRecord;
 import io.towline.protocol.control.ControlRecords;
-import io.towline.protocol.control.LeaderChangeMessage;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.raft.LogPosition;
 import io.towline.raft.core.io.DiskTask;
 import io.towline.raft.core.io.DiskWorker;
 import io.towline.raft.core.io.StoredState;
+import io.towline.raft.core.log.ForcedRecord;
 import io.towline.raft.core.log.VoterRecords;
 import io.towline.raft.core.model.ElectionState;
 import io.towline.raft.core.model.RaftConfig;
@@ -48,9 +47,8 @@ public final class ForcedRecovery {
       @Nullable VoterSet dynamicVoters,
       long wallClockMs)
       throws IOException {
-    var self = List.of(new LeaderChangeMessage.Voter(config.localId(), Uuid.ZERO));
     var records = new ArrayList<ControlRecord>();
-    records.add(new LeaderChangeMessage((short) 0, config.localId(), self, self));
+    records.add(ForcedRecord.create(config.localId()));
     if (dynamicVoters != null) {
       records.addAll(VoterRecords.createDynamicRecords(dynamicVoters));
     }

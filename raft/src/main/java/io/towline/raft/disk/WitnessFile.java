@@ -32,7 +32,8 @@ public final class WitnessFile implements Closeable {
           Witness.Status.CURRENT,
           Witness.Status.RECOVERING,
           Witness.Status.WRITE_FAILED,
-          Witness.Status.DAMAGED);
+          Witness.Status.DAMAGED,
+          Witness.Status.EMPTY);
 
   private final Disk disk;
   private final Path path;

@@ -40,6 +40,18 @@ public final class QuorumChecker {
     return commitPoint.endOffset();
   }
 
+  /** Returns whether the node has synced a record of the epoch of the latest commit. */
+  public boolean hasSyncedCommittedRecord(int nodeId) {
+    return syncedOffsets.getOrDefault(new NodeEpoch(nodeId, commitPoint.epoch()), 0L) > 0;
+  }
+
+  /** Returns whether {@code log} holds every committed record. */
+  public boolean holdsCommitPoint(LogView log) {
+    long offset = commitPoint.endOffset();
+    return offset <= log.endOffset()
+        && (offset < log.startOffset() || log.getPositionAt(offset).equals(commitPoint));
+  }
+
   public int getLatestLeaderEpoch() {
     return latestLeaderEpoch;
   }
@@ -113,9 +125,7 @@ public final class QuorumChecker {
 
   private void checkHoldsCommitPoint(int nodeId, QuorumView view) {
     LogView log = view.log();
-    long offset = commitPoint.endOffset();
-    if (offset > log.endOffset()
-        || (offset >= log.startOffset() && !log.getPositionAt(offset).equals(commitPoint))) {
+    if (!holdsCommitPoint(log)) {
       throw new SafetyViolation(
           "Durable: leader %d of epoch %d, whose log ends at %s, lacks the committed %s"
               .formatted(nodeId, view.epoch(), log.end(), commitPoint));

@@ -145,9 +145,8 @@ public final class ClusterScenario implements Scenario {
         () ->
             cluster.getHistory().getLatestImage().endOffset()
                 > endOffset + MIN_RECOVERY_RECORD_COUNT;
-    if (!cluster.runUntil(isCommitting, PROGRESS_TIMEOUT_MS)
-        && faults.canRequireOperatorRecovery()) {
-      faults.recoverAsOperator();
+    if (!cluster.runUntil(isCommitting, PROGRESS_TIMEOUT_MS) && faults.getOperator().isNeeded()) {
+      faults.getOperator().recoverQuorum();
     }
   }
 

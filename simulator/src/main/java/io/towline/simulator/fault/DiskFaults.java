@@ -20,6 +20,8 @@ import io.towline.storage.disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -30,9 +32,9 @@ import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /**
- * The faults that make a node lose data or doubt its disk. They stay within what the quorum
- * promises to survive: a minority of voters at a time, none of them stock, and no rollback that a
- * power loss hides from the witness.
+ * The faults that make a node lose data or doubt its disk. Apart from {@link
+ * FaultKind#MAJORITY_WIPED}, they stay within what the quorum promises to survive: a minority of
+ * voters at a time, none of them stock, and no rollback that a power loss hides from the witness.
  */
 final class DiskFaults {
   private static final int LOST_WRITE_WINDOW_MS = 300;
@@ -52,6 +54,8 @@ final class DiskFaults {
   /** Controllers that have not recovered from their last fault. */
   private final Set<QuorumNode> damaged = new LinkedHashSet<>();
 
+  private boolean hasWipedMajority;
+
   DiskFaults(QuorumCluster cluster, Consumer<QuorumNode> restarter) {
     this.cluster = cluster;
     this.restarter = restarter;
@@ -59,6 +63,10 @@ final class DiskFaults {
     random = scheduler.getRandom();
     // A new directory has no witness either.
     cluster.getNodes().stream().filter(QuorumNode::isController).forEach(damaged::add);
+  }
+
+  boolean hasWipedMajority() {
+    return hasWipedMajority;
   }
 
   boolean isReserved(QuorumNode node) {
@@ -103,6 +111,9 @@ final class DiskFaults {
   boolean inject(FaultKind kind, QuorumNode node, ReplicaHost host) {
     if (kind == FaultKind.ALL_WITNESSES_LOST) {
       return deleteAllWitnesses();
+    }
+    if (kind == FaultKind.MAJORITY_WIPED) {
+      return wipeMajority();
     }
     SavedDirectory saved = backups.get(node.getId());
     if (kind == FaultKind.RESTORED_DISK && (saved == null || !saved.key.equals(node.getKey()))) {
@@ -171,6 +182,30 @@ final class DiskFaults {
         restarter.accept(node);
       }
     }
+    return true;
+  }
+
+  /** Replaces the disks of a majority. A survivor's records are the evidence of the loss. */
+  private boolean wipeMajority() {
+    ClusterSpec spec = cluster.getSpec();
+    var voters = new ArrayList<>(cluster.getNodes().subList(0, spec.voters().size()));
+    Collections.shuffle(voters, random);
+    if (spec.spareCount() > 0
+        || voters.size() < 3
+        || spec.voters().stream().anyMatch(voter -> voter != Implementation.TOWLINE)
+        || !isEveryNodeRepaired()
+        || !cluster.getChecker().hasSyncedCommittedRecord(voters.getLast().getId())) {
+      return false;
+    }
+    for (QuorumNode node : voters.subList(0, voters.size() / 2 + 1)) {
+      damaged.add(node);
+      if (random.nextInt(4) > 0) {
+        node.deleteWitness();
+      }
+      node.reformat(random.nextBoolean());
+      restarter.accept(node);
+    }
+    hasWipedMajority = true;
     return true;
   }
 

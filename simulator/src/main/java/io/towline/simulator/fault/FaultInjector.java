@@ -3,8 +3,6 @@ package io.towline.simulator.fault;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.raft.core.io.QuorumReplica;
-import io.towline.raft.core.model.QuorumView;
-import io.towline.raft.core.model.VoterSet;
 import io.towline.simulator.engine.Machine;
 import io.towline.simulator.engine.Scheduler;
 import io.towline.simulator.engine.SimulatedNetwork;
@@ -12,11 +10,8 @@ import io.towline.simulator.engine.SimulatedProcess;
 import io.towline.simulator.quorum.QuorumCluster;
 import io.towline.simulator.quorum.QuorumNode;
 import io.towline.simulator.quorum.ReplicaHost;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -66,40 +61,9 @@ public final class FaultInjector {
     return injector;
   }
 
-  /**
-   * Returns whether the quorum may be waiting for {@code towline quorum recover}: its healthy
-   * voters are no majority, and it is dynamic or one of the others has proof of a loss.
-   */
-  public boolean canRequireOperatorRecovery() {
-    if (cluster.findLeader() != null) {
-      return false;
-    }
-    return cluster.getNodes().stream()
-        .map(QuorumNode::getView)
-        .filter(view -> view.voterHistory().kraftVersion() > 0 || hasProvenLoss(view))
-        .anyMatch(view -> lacksHealthyMajority(view.voterSet()));
-  }
-
-  /** Follows the runbook for a lost majority: the controller with the latest log starts alone. */
-  public void recoverAsOperator() {
-    scheduler.countEvent("recovered by an operator");
-    List<QuorumNode> controllers =
-        cluster.getNodes().stream().filter(QuorumNode::isController).toList();
-    QuorumNode best =
-        Collections.max(controllers, Comparator.comparing(node -> node.getView().log().end()));
-    int highestEpoch =
-        controllers.stream().mapToInt(node -> node.getView().epoch()).max().orElseThrow();
-    boolean isDynamic = best.getView().voterHistory().kraftVersion() > 0;
-    List<QuorumNode> replaced =
-        controllers.stream()
-            .filter(node -> !isDynamic && !node.equals(best) && hasProvenLoss(node.getView()))
-            .toList();
-    controllers.forEach(QuorumNode::kill);
-    replaced.forEach(node -> node.reformat(true));
-    best.forceRecovery(highestEpoch, isDynamic);
-    best.start();
-    scheduler.runFor(MAX_DURATION_MS);
-    cluster.startAll();
+  /** Returns the operator, who knows whether the faults have exceeded what the quorum promises. */
+  public RecoveryOperator getOperator() {
+    return new RecoveryOperator(cluster, diskFaults.hasWipedMajority());
   }
 
   /** Ends every fault and starts every node. */
@@ -237,18 +201,5 @@ public final class FaultInjector {
 
   private QuorumNode pickNode() {
     return scheduler.pickRandom(cluster.getNodes());
-  }
-
-  private boolean lacksHealthyMajority(VoterSet voterSet) {
-    long recoveringCount =
-        voterSet.voters().stream()
-            .filter(
-                voter -> cluster.getNode(voter.nodeId()).getView().recoveryPhase().isRecovering())
-            .count();
-    return recoveringCount > 0 && voterSet.size() - recoveringCount < voterSet.getMajoritySize();
-  }
-
-  private static boolean hasProvenLoss(QuorumView view) {
-    return Objects.toString(view.recoveryStatus(), "").contains("has lost data");
   }
 }

@@ -2,6 +2,7 @@ package io.towline.simulator.fault;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
@@ -34,11 +35,16 @@ public enum FaultKind {
   WIPED_DISK,
   RESTORED_DISK,
   LOST_WITNESS,
-  ALL_WITNESSES_LOST;
+  ALL_WITNESSES_LOST,
+  /** More than the quorum promises to survive: it may wait for an operator, but loses nothing. */
+  MAJORITY_WIPED;
 
-  /** Draws a subset, because a run with few kinds goes deeper into each than one with all. */
+  /**
+   * Draws a subset of the faults that need no operator, because a run with few kinds goes deeper
+   * into each than one with all.
+   */
   public static List<FaultKind> drawSubset(RandomGenerator random) {
-    var kinds = new ArrayList<>(List.of(values()));
+    var kinds = new ArrayList<>(EnumSet.complementOf(EnumSet.of(MAJORITY_WIPED)));
     Collections.shuffle(kinds, random);
     List<FaultKind> drawn = new ArrayList<>(kinds.subList(0, random.nextInt(2, 12)));
     drawn.add(VOTER_CHANGE);

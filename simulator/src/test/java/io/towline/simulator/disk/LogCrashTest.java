@@ -2,9 +2,11 @@ package io.towline.simulator.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchIOException;
 
 import io.towline.protocol.Uuid;
 import io.towline.storage.disk.Disk;
+import io.towline.storage.disk.DiskFile;
 import io.towline.storage.log.Log;
 import io.towline.storage.log.LogConfig;
 import java.io.IOException;
@@ -12,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Crashes and damages a standalone log, as the metadata log is. */
@@ -31,6 +34,30 @@ class LogCrashTest {
       } catch (AssertionError | IOException | RuntimeException e) {
         throw new AssertionError("seed=" + seed, e);
       }
+    }
+  }
+
+  @Test
+  void powerLossDoesNotRestoreBytesThatAKilledProcessTruncated() throws IOException {
+    for (int seed = 0; seed < 200; seed++) {
+      var random = new SplittableRandom(seed);
+      var crashingDisk = new MemoryDisk();
+      var model = new LogModel(random);
+      Log log = open(crashingDisk, ONE_SEGMENT, 0);
+      IntStream.range(0, 10).forEach(_ -> model.appendBatches(log));
+      log.flush();
+      crashingDisk.killProcess();
+      try (DiskFile file = crashingDisk.openForWrite(FIRST_SEGMENT)) {
+        file.truncate(0);
+      }
+      Log restarted = open(crashingDisk, ONE_SEGMENT, 0);
+      new LogModel(random).appendBatches(restarted);
+      crashingDisk.failAfterOperations(random.nextInt(10));
+      var _ = catchIOException(restarted::flush);
+
+      crashingDisk.losePower(random);
+
+      assertThat(open(crashingDisk, ONE_SEGMENT, 0).getDamage()).as("seed=%d", seed).isEmpty();
     }
   }
 

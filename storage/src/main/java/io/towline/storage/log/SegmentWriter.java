@@ -52,6 +52,7 @@ final class SegmentWriter {
   private final Lock readerExclusion;
   private final List<Path> obsoleteFiles;
   private boolean isDirectoryPrepared;
+  private boolean hasWritten;
   private boolean needsDirectorySync;
 
   /** Whether the directory's entry and its {@code partition.metadata} may not be durable yet. */
@@ -119,7 +120,12 @@ final class SegmentWriter {
       if (segment.fileBytes < 0) {
         segment.fileBytes = 0;
         needsDirectorySync = true;
+      } else if (syncs && !hasWritten) {
+        // A killed process may have truncated the file without a sync. A power loss would then
+        // bring the removed bytes back, behind or in place of parts of this write.
+        file.sync();
       }
+      hasWritten = true;
       if (write.truncation < segment.fileBytes) {
         truncate(segment, file, write.truncation);
       }

@@ -2,6 +2,7 @@ package io.towline.raft.core.election;
 
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.fetch.FetchResponse;
+import io.towline.protocol.message.quorum.VoteRequest;
 import io.towline.protocol.message.quorum.VoteResponse;
 import io.towline.raft.LogPosition;
 import io.towline.raft.core.io.OutboundRequest;
@@ -99,12 +100,16 @@ public final class Campaign {
   private void requestVote(VoteTally tally, Voter voter, Endpoint endpoint, boolean isPreVote) {
     int voterId = voter.nodeId();
     LogPosition logEnd = context.log().getEnd();
+    VoteRequest request =
+        isPreVote && context.log().isEndForced()
+            ? context.requests().buildForcedPreVote(voter.key(), replica.getEpoch(), logEnd)
+            : context.requests().buildVote(voter.key(), replica.getEpoch(), logEnd, isPreVote);
     replica
         .getRoleRequests()
         .send(
             voterId,
             endpoint,
-            context.requests().buildVote(voter.key(), replica.getEpoch(), logEnd, isPreVote),
+            request,
             VoteResponse.class,
             response -> handleVoteResponse(tally, voterId, response),
             failure -> {

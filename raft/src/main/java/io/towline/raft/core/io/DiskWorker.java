@@ -21,13 +21,13 @@ public final class DiskWorker {
     this.store = store;
     this.canVote = canVote;
     writtenEnd = stored.log().end();
-    // The core's first task sets the real status.
+    // Until the core sets the status, no write may erase what the stored witness proves.
     witness =
         new Witness(
             stored.election().epoch(),
             stored.election().getVotedId(),
             writtenEnd,
-            Witness.Status.RECOVERING);
+            WitnessCheck.getRecoveryStatus(stored));
   }
 
   /**
@@ -41,7 +41,9 @@ public final class DiskWorker {
       return executeGroup(tasks);
     } catch (IOException e) {
       try {
-        setStatus(Witness.Status.WRITE_FAILED);
+        // An incomplete log must stay marked. Its next start rewrites the bytes after logEnd.
+        setStatus(
+            witness.status().isLogIncomplete() ? witness.status() : Witness.Status.WRITE_FAILED);
       } catch (IOException witnessFailure) {
         e.addSuppressed(witnessFailure);
       }

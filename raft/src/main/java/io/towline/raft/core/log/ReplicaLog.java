@@ -16,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +31,10 @@ public final class ReplicaLog {
 
   private final RaftConfig config;
   private final DiskQueue disk;
+
+  /** The log end at start-up if a forced recovery of this node wrote the last batch. */
+  private @Nullable LogPosition forcedEnd;
+
   private LogView view;
   private VoterHistory voterHistory;
   private long highWatermark = -1;
@@ -48,7 +53,15 @@ public final class ReplicaLog {
     for (ByteBuffer buffer : stored.logControlBatches()) {
       RecordBatch batch = RecordBatch.wrap(buffer);
       voterHistory = VoterRecords.apply(voterHistory, batch, batch.lastOffset());
+      if (batch.endOffset() == view.endOffset() && ForcedRecord.isIn(batch, config.localId())) {
+        forcedEnd = view.end();
+      }
     }
+  }
+
+  /** Returns whether an operator has chosen this log, and nothing has been appended since. */
+  public boolean isEndForced() {
+    return view.end().equals(forcedEnd);
   }
 
   public LogView getView() {

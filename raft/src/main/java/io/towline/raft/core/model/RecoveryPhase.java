@@ -4,7 +4,9 @@ package io.towline.raft.core.model;
 public enum RecoveryPhase {
   /** The disk matches its witness; the node asks whether the leader remembers more. */
   VERIFYING,
-  /** A vote may have been forgotten: the node neither votes nor acknowledges records. */
+  /**
+   * A vote or an election may have been forgotten: the node neither votes nor acknowledges records.
+   */
   SURVEYING,
   /** The epoch floor is known: the node acknowledges records, but its log may lack older ones. */
   CATCHING_UP,

@@ -19,6 +19,13 @@ public record Witness(int epoch, int votedId, LogPosition logEnd, Status status)
     /** A write failed: bytes after {@code logEnd} may be readable but not durable. */
     WRITE_FAILED,
     /** The node is recovering, and is known to have lost something that was durable. */
-    DAMAGED
+    DAMAGED,
+    /** The node is recovering from an empty log: it is new, or it has lost everything. */
+    EMPTY;
+
+    /** Returns whether the log is no evidence of what the node has acknowledged. */
+    public boolean isLogIncomplete() {
+      return this == DAMAGED || this == EMPTY;
+    }
   }
 }

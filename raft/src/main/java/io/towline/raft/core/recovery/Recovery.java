@@ -3,6 +3,7 @@ package io.towline.raft.core.recovery;
 import io.towline.protocol.message.quorum.VoteRequest;
 import io.towline.raft.core.io.DiskTask;
 import io.towline.raft.core.io.StoredState;
+import io.towline.raft.core.io.WitnessCheck;
 import io.towline.raft.core.model.RecoveryPhase;
 import io.towline.raft.core.model.Witness;
 import io.towline.raft.core.state.Replica;
@@ -34,7 +35,7 @@ public final class Recovery {
     }
     String reason = WitnessCheck.findRecoveryReason(stored);
     if (reason != null) {
-      replica.beginRecovery(reason, WitnessCheck.findLoss(stored) != null);
+      replica.beginRecovery(reason, WitnessCheck.getRecoveryStatus(stored));
       Witness witness = stored.witness();
       if (witness != null) {
         // Observers may have learned this epoch from this node alone, and follow no older leader.
@@ -90,7 +91,7 @@ public final class Recovery {
       return;
     }
     replica.setRecoveryPhase(
-        attempt.hasEpochFloor() ? RecoveryPhase.CATCHING_UP : RecoveryPhase.SURVEYING, status);
+        attempt.canAcknowledge() ? RecoveryPhase.CATCHING_UP : RecoveryPhase.SURVEYING, status);
     if (context.clock().getNowMs() >= nextLogMs) {
       nextLogMs = context.clock().getNowMs() + LOG_INTERVAL_MS;
       LOG.warn("Still recovering, and not voting: {}", status);

@@ -11,6 +11,7 @@ import io.towline.raft.core.io.OutboundRequest;
 import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.RaftConfig;
 import io.towline.raft.core.model.Voter;
+import io.towline.raft.core.model.Witness;
 import io.towline.raft.core.runtime.RequestTracker;
 import io.towline.raft.core.state.Follower;
 import io.towline.raft.core.state.Replica;
@@ -40,6 +41,7 @@ final class RecoveryAttempt {
   private final long settledMs;
 
   private boolean hasEpochFloor;
+  private boolean canAcknowledge;
 
   /** Later commits do not raise it, so that constant load cannot postpone the recovery. */
   private long firstLeaderHighWatermark = Long.MAX_VALUE;
@@ -74,6 +76,8 @@ final class RecoveryAttempt {
       hasEpochFloor = true;
       replica.closeEpoch();
     }
+    // If a majority has forgotten an election, the leader that remains may be a deposed one.
+    canAcknowledge |= survey.hasHealthyVoterInEveryMajority() || canTrustSurvey();
     String blockingReason =
         follower != null && !follower.isLeaderSuspected() ? catchUp(follower) : surveyLogs();
     if (blockingReason == null) {
@@ -82,8 +86,8 @@ final class RecoveryAttempt {
     return blockingReason;
   }
 
-  boolean hasEpochFloor() {
-    return hasEpochFloor;
+  boolean canAcknowledge() {
+    return canAcknowledge;
   }
 
   void observeVoteRequest(VoteRequest.Partition vote) {
@@ -100,11 +104,14 @@ final class RecoveryAttempt {
       return false;
     }
     // A longer dynamic log may name voters that this node has not surveyed. A candidate that was
-    // recovering has surveyed them itself.
+    // recovering has surveyed them itself, and an operator has seen them.
     boolean isStatic =
         context.log().getVoterHistory().kraftVersion() == 0
             && vote.voterDirectoryId().equals(Uuid.ZERO);
-    return isStatic || isVoterSetConfirmed() || survey.isRecovering(vote.replicaId());
+    return isStatic
+        || isVoterSetConfirmed()
+        || survey.hasForcedLog()
+        || survey.wasRecovering(vote.replicaId());
   }
 
   private @Nullable String surveyEpochs() {
@@ -133,6 +140,11 @@ final class RecoveryAttempt {
   /** Returns whether the log holds every voter set that had committed when this attempt began. */
   private boolean isVoterSetConfirmed() {
     return context.log().getHighWatermark() >= firstLeaderHighWatermark;
+  }
+
+  private void probeVoters(IntPredicate hasAnswered) {
+    sendToVoters(
+        hasAnswered.negate(), (voter, endpoint) -> sendProbe(voter.nodeId(), endpoint, false));
   }
 
   private void sendProbe(int voterId, Endpoint endpoint, boolean isSettled) {
@@ -164,6 +176,11 @@ final class RecoveryAttempt {
    */
   private @Nullable String catchUp(Follower follower) {
     int leaderId = follower.getLeaderId();
+    if (!canAcknowledge) {
+      probeVoters(survey::hasHealthyAnswer);
+      return "waiting for voters %s to recover, because too few healthy voters confirm leader %d"
+          .formatted(survey.listMissing(survey::hasHealthyAnswer), leaderId);
+    }
     if (leaderEnd.epoch() != replica.getEpoch()) {
       if (requests.isReady(leaderId)) {
         requestLeaderEnd(follower);
@@ -196,37 +213,58 @@ final class RecoveryAttempt {
   }
 
   /**
-   * Returns whether the logs of all voters can bound what was committed. After a proven loss they
-   * cannot if the other holders may be recovering too. The node then keeps its own log end to
-   * itself, so that no other survey completes on it.
+   * Returns whether the logs of all voters bound what was committed. If the local log is
+   * incomplete, they do only if no majority can consist of such voters, or if no voter has any
+   * record.
    */
   private boolean canTrustSurvey() {
-    return !replica.isLossProven() || survey.hasHealthyVoterInEveryMajority();
+    Witness.Status cause = replica.getRecoveryCause();
+    if (!cause.isLogIncomplete() || survey.hasForcedLog()) {
+      return true;
+    }
+    // After a proven loss, a peer without a witness may have been rolled back by the same event.
+    if (cause == Witness.Status.DAMAGED && !survey.hasHealthyVoterInEveryMajority()) {
+      return false;
+    }
+    return survey.hasIntactLogInEveryMajority()
+        || (isLogEmpty() && LogPosition.ORIGIN.equals(survey.findLogFloor()));
+  }
+
+  private boolean isLogEmpty() {
+    return context.log().getEnd().endOffset() == 0;
   }
 
   private @Nullable String surveyLogs() {
     // A Vote request counts as evidence only beside its sender's answer to a probe.
-    sendToVoters(
-        id -> !survey.hasEpoch(id),
-        (voter, endpoint) -> sendProbe(voter.nodeId(), endpoint, false));
-    if (!canTrustSurvey()) {
-      return "waiting for a leader, because this node has lost data and too few healthy voters answer; if none can come back, run towline quorum recover";
-    }
+    probeVoters(survey::hasEpoch);
+    boolean isTrusted = canTrustSurvey();
     LogPosition floor = survey.findLogFloor();
-    if (floor != null && context.log().getEnd().compareTo(floor) >= 0) {
+    if (isTrusted && floor != null && context.log().getEnd().compareTo(floor) >= 0) {
       return null;
     }
+    // A node that knows of lost records reports no log end, so that no other survey completes.
+    boolean isLossKnown = replica.getRecoveryCause() == Witness.Status.DAMAGED || !isLogEmpty();
+    if (!isTrusted && isLossKnown) {
+      return "waiting for a leader, because this node has lost data and too few healthy voters answer; if none can come back, run towline quorum recover";
+    }
     sendToVoters(survey::hasEpoch, this::publishLogEnd);
-    return floor == null
-        ? "waiting for a leader, or the log ends of voters " + survey.listMissing(survey::hasLogEnd)
-        : "waiting for a leader whose log reaches "
+    if (floor == null) {
+      return "waiting for a leader, or the log ends of voters "
+          + survey.listMissing(survey::hasLogEnd);
+    }
+    return isTrusted
+        ? "waiting for a leader whose log reaches "
             + floor
-            + "; if a majority of the voters is recovering, run towline quorum recover";
+            + "; if a majority of the voters is recovering, run towline quorum recover"
+        : "waiting for a leader, because the quorum has a history up to %s but this node and voters %s have no records, so committed ones may be lost; if their disks cannot come back, run towline quorum recover"
+            .formatted(floor, survey.listMissing(survey::hasRecords));
   }
 
   /** Sends a pre-vote: it shows this log's end, and a grant shows that the peer's is no higher. */
   private void publishLogEnd(Voter voter, Endpoint endpoint) {
-    LogPosition logEnd = context.log().getEnd();
+    // Peers take reported records for an intact log.
+    LogPosition logEnd =
+        replica.getRecoveryCause().isLogIncomplete() ? LogPosition.ORIGIN : context.log().getEnd();
     requests.send(
         voter.nodeId(),
         endpoint,

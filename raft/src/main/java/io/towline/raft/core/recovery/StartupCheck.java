@@ -5,6 +5,7 @@ import io.towline.raft.core.io.OutboundRequest;
 import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.RecoveryPhase;
 import io.towline.raft.core.model.Voter;
+import io.towline.raft.core.model.Witness;
 import io.towline.raft.core.runtime.RequestTracker;
 import io.towline.raft.core.state.Replica;
 import io.towline.raft.core.state.ReplicaContext;
@@ -68,7 +69,7 @@ final class StartupCheck {
       replica.beginRecovery(
           "the log ends at offset %d, but leader %d has an acknowledgement of offset %d"
               .formatted(endOffset, description.leaderId(), acknowledgedOffset),
-          /* isLossProven= */ true);
+          Witness.Status.DAMAGED);
     }
     replica.observeLeader(new LeaderHint(description.epoch(), description.leaderId(), List.of()));
   }

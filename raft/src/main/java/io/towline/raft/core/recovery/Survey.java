@@ -5,6 +5,7 @@ import io.towline.raft.LogPosition;
 import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.model.VoterSet;
 import io.towline.raft.core.state.ReplicaContext;
+import io.towline.raft.core.wire.QuorumRequests;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +19,10 @@ final class Survey {
     /** The epoch of its first answer, or -1. */
     int epoch = -1;
 
-    boolean isRecovering;
+    /** Whether any of its answers came while it was recovering. */
+    boolean wasRecovering;
+
+    boolean hasHealthyAnswer;
 
     /** Whether it answered, not recovering, after every forgotten candidacy had expired. */
     boolean hasSettledAnswer;
@@ -32,6 +36,9 @@ final class Survey {
   private final ReplicaContext context;
   private final Map<Integer, Peer> peers = new HashMap<>();
 
+  /** The end of the log that an operator has chosen with a forced recovery, or null. */
+  private @Nullable LogPosition forcedEnd;
+
   Survey(ReplicaContext context) {
     this.context = context;
   }
@@ -41,7 +48,8 @@ final class Survey {
     if (peer.epoch < 0) {
       peer.epoch = epoch;
     }
-    peer.isRecovering |= isRecovering;
+    peer.wasRecovering |= isRecovering;
+    peer.hasHealthyAnswer |= !isRecovering;
     peer.hasSettledAnswer |= isSettled && !isRecovering;
     // No record exists before the first election.
     if (epoch == 0) {
@@ -58,10 +66,15 @@ final class Survey {
     }
   }
 
-  /** Records a bound. Any one covers the forgotten acknowledgements, so the lowest is kept. */
+  /**
+   * Records a bound. Any one covers the forgotten acknowledgements, so the lowest is kept. The
+   * exception is an empty log, which a voter also reports while its own log is incomplete.
+   */
   void recordLogEndBound(int voterId, LogPosition bound) {
     Peer peer = getPeer(voterId);
-    if (peer.logEndBound == null || bound.compareTo(peer.logEndBound) < 0) {
+    if (peer.logEndBound == null
+        || peer.logEndBound.endOffset() == 0
+        || (bound.endOffset() > 0 && bound.compareTo(peer.logEndBound) < 0)) {
       peer.logEndBound = bound;
     }
   }
@@ -78,9 +91,13 @@ final class Survey {
     return getPeer(voterId).logEndBound != null;
   }
 
-  boolean isRecovering(int voterId) {
+  boolean hasHealthyAnswer(int voterId) {
+    return getPeer(voterId).hasHealthyAnswer;
+  }
+
+  boolean wasRecovering(int voterId) {
     Peer peer = peers.get(voterId);
-    return peer != null && peer.isRecovering;
+    return peer != null && peer.wasRecovering;
   }
 
   /** Returns the other voters for which {@code hasAnswered} is false. */
@@ -94,24 +111,35 @@ final class Survey {
    * majority in a node that has forgotten nothing, once every undecided candidacy has expired.
    */
   boolean coversEveryVote() {
-    VoterSet voterSet = context.getVoterSet();
-    int settledCount = listOtherIds().size() - listMissing(this::hasSettledAnswer).size();
-    return voterSet.size() > 0
-        && (listMissing(this::hasEpoch).isEmpty()
-            || settledCount > voterSet.size() - voterSet.getMajoritySize());
+    return context.getVoterSet().size() > 0
+        && (listMissing(this::hasEpoch).isEmpty() || isInEveryMajority(this::hasSettledAnswer));
   }
 
   /** Returns whether every majority includes a voter that answered and was not recovering. */
   boolean hasHealthyVoterInEveryMajority() {
-    VoterSet voterSet = context.getVoterSet();
-    long healthyCount =
-        listOtherIds().stream().filter(id -> hasEpoch(id) && !isRecovering(id)).count();
-    return healthyCount > voterSet.size() - voterSet.getMajoritySize();
+    return isInEveryMajority(this::hasHealthyAnswer);
+  }
+
+  /**
+   * Returns whether every majority includes a voter that has reported records. Only a voter with an
+   * intact log reports any, so the log floor then covers every committed record.
+   */
+  boolean hasIntactLogInEveryMajority() {
+    return isInEveryMajority(this::hasRecords);
+  }
+
+  boolean hasRecords(int voterId) {
+    LogPosition bound = getPeer(voterId).logEndBound;
+    return bound != null && bound.endOffset() > 0;
+  }
+
+  boolean hasForcedLog() {
+    return forcedEnd != null;
   }
 
   /** Returns the highest log end of all other voters, or null while one is unknown. */
   @Nullable LogPosition findLogFloor() {
-    LogPosition floor = LogPosition.ORIGIN;
+    LogPosition floor = forcedEnd == null ? LogPosition.ORIGIN : forcedEnd;
     for (int voterId : listOtherIds()) {
       LogPosition bound = getPeer(voterId).logEndBound;
       if (bound == null) {
@@ -129,8 +157,20 @@ final class Survey {
     if (vote != null
         && peer.epoch >= 0
         && vote.replicaEpoch() >= (vote.preVote() ? peer.epoch : peer.epoch + 1L)) {
-      recordLogEndBound(voterId, new LogPosition(vote.lastOffset(), vote.lastOffsetEpoch()));
+      var logEnd = new LogPosition(vote.lastOffset(), vote.lastOffsetEpoch());
+      recordLogEndBound(voterId, logEnd);
+      if (vote.replicaDirectoryId().equals(QuorumRequests.FORCED_LOG_DIRECTORY_ID)
+          && (forcedEnd == null || logEnd.compareTo(forcedEnd) > 0)) {
+        forcedEnd = logEnd;
+      }
     }
+  }
+
+  /** Returns whether every majority includes another voter that satisfies {@code condition}. */
+  private boolean isInEveryMajority(IntPredicate condition) {
+    VoterSet voterSet = context.getVoterSet();
+    long matchCount = listOtherIds().stream().filter(condition::test).count();
+    return matchCount > voterSet.size() - voterSet.getMajoritySize();
   }
 
   private List<Integer> listOtherIds() {

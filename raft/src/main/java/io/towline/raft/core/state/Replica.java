@@ -46,7 +46,7 @@ public final class Replica {
   private @Nullable String recoveryStatus;
   private @Nullable QuorumView view;
   private boolean isShuttingDown;
-  private boolean isLossProven;
+  private Witness.Status recoveryCause = Witness.Status.CURRENT;
 
   /** Resumes from {@code stored}. A candidacy or leadership is never resumed. */
   public Replica(ReplicaContext context, ElectionState stored) {
@@ -112,9 +112,9 @@ public final class Replica {
     return recoveryPhase;
   }
 
-  /** Returns whether the last recovery began with proof of a loss, and not only a possibility. */
-  public boolean isLossProven() {
-    return isLossProven;
+  /** Returns the status of the witness during the last recovery. */
+  public Witness.Status getRecoveryCause() {
+    return recoveryCause;
   }
 
   public void setRecoveryPhase(RecoveryPhase phase, @Nullable String status) {
@@ -152,18 +152,22 @@ public final class Replica {
   }
 
   /** Stops voting and acknowledging, because the disk may lack a promise. */
-  public void beginRecovery(String reason, boolean isLossProven) {
-    if (config.canVote() && !recoveryPhase.isRecovering()) {
-      LOG.info("Recovering before voting or acknowledging records: {}", reason);
+  public void beginRecovery(String reason, Witness.Status cause) {
+    // A recovery in progress is affected only by the first proof of a loss.
+    if (!config.canVote()
+        || (recoveryPhase.isRecovering() && recoveryCause == Witness.Status.DAMAGED)) {
+      return;
+    }
+    LOG.info("Recovering before voting or acknowledging records: {}", reason);
+    recoveryCause = cause;
+    context.outbox().persist(new DiskTask.SetWitnessStatus(cause));
+    if (!recoveryPhase.isRecovering()) {
       setRecoveryPhase(RecoveryPhase.SURVEYING, "waiting for the epochs of the other voters");
-      this.isLossProven = isLossProven;
-      Witness.Status status = isLossProven ? Witness.Status.DAMAGED : Witness.Status.RECOVERING;
-      context.outbox().persist(new DiskTask.SetWitnessStatus(status));
-      if (role instanceof Leader leader) {
-        resign(leader, -1, reason);
-      } else if (role instanceof Role.Prospective || role instanceof Role.Candidate) {
-        abandonRound();
-      }
+    }
+    if (role instanceof Leader leader) {
+      resign(leader, -1, reason);
+    } else if (role instanceof Role.Prospective || role instanceof Role.Candidate) {
+      abandonRound();
     }
   }
 
@@ -184,8 +188,7 @@ public final class Replica {
     }
     if (leaderId == config.localId() && (isNewEpoch || election.leaderId() != leaderId)) {
       beginRecovery(
-          "a peer knows this node as the leader of epoch " + hint.epoch(),
-          /* isLossProven= */ true);
+          "a peer knows this node as the leader of epoch " + hint.epoch(), Witness.Status.DAMAGED);
     }
     Follower follower = isNewEpoch ? null : findFollower();
     List<Endpoint> endpoints = leaderId == config.localId() ? List.of() : resolveEndpoints(hint);

@@ -24,6 +24,12 @@ public final class QuorumRequests {
   /** The key of a Fetch that acknowledges nothing, because no leader tracks it. */
   public static final ReplicaKey ANONYMOUS = new ReplicaKey(-1, Uuid.ZERO);
 
+  /**
+   * Replaces the sender's directory id in a pre-vote, where no receiver reads it, to report that an
+   * operator has chosen the sender's log. It is in the reserved range, so no directory has it.
+   */
+  public static final Uuid FORCED_LOG_DIRECTORY_ID = new Uuid(0, 99);
+
   public static final DescribeQuorumRequest DESCRIBE_QUORUM =
       new DescribeQuorumRequest(
           List.of(
@@ -38,12 +44,17 @@ public final class QuorumRequests {
   }
 
   public VoteRequest buildVote(ReplicaKey voter, int epoch, LogPosition logEnd, boolean isPreVote) {
+    return buildVote(config.localKey().directoryId(), voter, epoch, logEnd, isPreVote);
+  }
+
+  private VoteRequest buildVote(
+      Uuid senderDirectoryId, ReplicaKey voter, int epoch, LogPosition logEnd, boolean isPreVote) {
     var partition =
         new VoteRequest.Partition(
             MetadataPartition.INDEX,
             epoch,
             config.localId(),
-            config.localKey().directoryId(),
+            senderDirectoryId,
             voter.directoryId(),
             logEnd.epoch(),
             logEnd.endOffset(),
@@ -52,6 +63,11 @@ public final class QuorumRequests {
         config.clusterId(),
         voter.nodeId(),
         List.of(new VoteRequest.Topic(MetadataPartition.TOPIC_NAME, List.of(partition))));
+  }
+
+  /** Returns the pre-vote of a log that ends with the record of a forced recovery. */
+  public VoteRequest buildForcedPreVote(ReplicaKey voter, int epoch, LogPosition logEnd) {
+    return buildVote(FORCED_LOG_DIRECTORY_ID, voter, epoch, logEnd, true);
   }
 
   public BeginQuorumEpochRequest buildBeginEpoch(ReplicaKey voter, int epoch) {

@@ -1,6 +1,5 @@
-package io.towline.raft.core.recovery;
+package io.towline.raft.core.io;
 
-import io.towline.raft.core.io.StoredState;
 import io.towline.raft.core.model.ElectionState;
 import io.towline.raft.core.model.Witness;
 import org.jspecify.annotations.Nullable;
@@ -20,8 +19,21 @@ public final class WitnessCheck {
         : "the witness has status " + witness.status();
   }
 
+  /** Returns the status in which a recovery of the directory begins. */
+  public static Witness.Status getRecoveryStatus(StoredState stored) {
+    if (findLoss(stored) != null) {
+      return Witness.Status.DAMAGED;
+    }
+    // Records that an unfinished recovery has fetched do not make the log complete.
+    Witness witness = stored.witness();
+    return stored.log().endOffset() == 0
+            || (witness != null && witness.status() == Witness.Status.EMPTY)
+        ? Witness.Status.EMPTY
+        : Witness.Status.RECOVERING;
+  }
+
   /** Returns the proof that the directory has lost a promise, or null if there is none. */
-  static @Nullable String findLoss(StoredState stored) {
+  private static @Nullable String findLoss(StoredState stored) {
     Witness witness = stored.witness();
     if (witness == null) {
       return null;

@@ -1,0 +1,25 @@
+package io.towline.raft.core.log;
+
+import io.towline.protocol.Uuid;
+import io.towline.protocol.control.ControlRecords;
+import io.towline.protocol.control.LeaderChangeMessage;
+import io.towline.protocol.record.RecordBatch;
+import java.util.List;
+
+/**
+ * The record that {@code towline quorum recover} appends: a LeaderChange that lists the recovered
+ * node as the only voter. No election among several voters writes such a record.
+ */
+public final class ForcedRecord {
+  private ForcedRecord() {}
+
+  public static LeaderChangeMessage create(int nodeId) {
+    var voters = List.of(new LeaderChangeMessage.Voter(nodeId, Uuid.ZERO));
+    return new LeaderChangeMessage((short) 0, nodeId, voters, voters);
+  }
+
+  /** Returns whether {@code controlBatch} is the result of a forced recovery of {@code nodeId}. */
+  static boolean isIn(RecordBatch controlBatch, int nodeId) {
+    return ControlRecords.readBatch(controlBatch).contains(create(nodeId));
+  }
+}
