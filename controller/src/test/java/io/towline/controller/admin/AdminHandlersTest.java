@@ -3,6 +3,9 @@ package io.towline.controller.admin;
 import static io.towline.protocol.message.admin.IncrementalAlterConfigsRequest.SET;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.protocol.message.admin.UpdateFeaturesRequest;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import io.towline.config.Config;
 import io.towline.controller.ControllerFixture;
 import io.towline.controller.operation.RequestHandler;
@@ -54,6 +57,41 @@ class AdminHandlersTest {
             List.of(
                 new ConfigRecord(ConfigResource.TOPIC, "orders", "min.insync.replicas", "3"),
                 new ClearElrRecord("orders")));
+  }
+
+  // KAFKA-13324
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void incrementalConfigChangeIsWrittenUnlessValidateOnly(boolean validateOnly) {
+    var operation = new IncrementalAlterConfigsRequest.Operation("retention.ms", SET, "1");
+    var resource =
+        new IncrementalAlterConfigsRequest.Resource(
+            ConfigResource.TOPIC, "orders", List.of(operation));
+
+    var response =
+        call(
+            new IncrementalAlterConfigsHandler(new ConfigEditor(CONFIG), null),
+            new IncrementalAlterConfigsRequest(List.of(resource), validateOnly));
+
+    assertThat(response.responses().getFirst().errorCode()).isZero();
+    assertThat(controller.takeRecords()).hasSize(validateOnly ? 0 : 1);
+  }
+
+  // KAFKA-13324
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void featureUpdateIsWrittenUnlessValidateOnly(boolean validateOnly) {
+    var update =
+        new UpdateFeaturesRequest.Update(
+            "eligible.leader.replicas.version", (short) 0, false, UpdateFeaturesRequest.SAFE_DOWNGRADE);
+
+    var response =
+        call(
+            new UpdateFeaturesHandler(CONFIG, null),
+            new UpdateFeaturesRequest(0, List.of(update), validateOnly));
+
+    assertThat(response.errorCode()).as(response.errorMessage()).isZero();
+    assertThat(controller.takeRecords()).hasSize(validateOnly ? 0 : 1);
   }
 
   // KAFKA-13324

@@ -102,6 +102,30 @@ class ReplicationTest {
     assertThat(RecordBatch.wrap(fetched.records().toBuffer()).endOffset()).isEqualTo(4);
   }
 
+  /** KAFKA-15100. */
+  @Test
+  void answersExpiringFetchOnceWhenLeadershipEnds() {
+    ScriptedReplica leader = startLeader(false);
+    leader.acknowledge(SECOND, 3);
+    List<Response> responses =
+        leader.submit(createFetch(OBSERVER, new LogPosition(3, 2), 3), (short) 18);
+    for (long nowMs = 0; nowMs < 500; nowMs += 10) {
+      leader.getCore().setTime(nowMs, 0);
+    }
+    assertThat(responses).isEmpty();
+
+    leader.getCore().setTime(500, 0);
+    leader.call(
+        new QuorumRequests(createConfig(SECOND.nodeId(), false))
+            .buildVote(new ReplicaKey(1, Uuid.ZERO), 3, new LogPosition(3, 2), false));
+    leader.poll();
+
+    assertThat(responses).hasSize(1);
+    FetchResponse.Partition refusal = getPartition(responses.getFirst());
+    assertThat(refusal.errorCode()).isEqualTo(ErrorCode.FENCED_LEADER_EPOCH.code());
+    assertThat(refusal.currentLeader().leaderEpoch()).isEqualTo(3);
+  }
+
   @ParameterizedTest
   @CsvSource({"false, 100, true", "true, 100, false", "false, 2, false"})
   void offersSnapshotEarlyOnlyToFarBehindObserver(

@@ -4,6 +4,7 @@ import static io.towline.simulator.quorum.Implementation.STOCK_4_4;
 import static io.towline.simulator.quorum.Implementation.TOWLINE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.raft.core.wire.MetadataPartition;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.quorum.EndQuorumEpochResponse;
 import io.towline.protocol.message.quorum.FetchSnapshotResponse;
@@ -105,8 +106,18 @@ class LostDiskTest {
     wiped.reformat(true);
     wiped.start();
 
-    quorum.runFor(900);
+    quorum.runFor(20);
+    int epoch = candidate.getView().epoch();
+    var rivalVote =
+        new VoteRequest.Partition(0, epoch, 4, Uuid.ZERO, Uuid.ZERO, epoch - 1, 1000, false);
+    var rivalTopic = new VoteRequest.Topic(MetadataPartition.TOPIC_NAME, List.of(rivalVote));
+    VoteResponse rivalResponse =
+        quorum.call(wiped, new VoteRequest(null, -1, List.of(rivalTopic)), VoteResponse.class);
+    quorum.runFor(880);
 
+    assertThat(rivalResponse.topics().getFirst().partitions().getFirst())
+        .extracting(VoteResponse.Partition::errorCode, VoteResponse.Partition::voteGranted)
+        .containsExactly((short) 0, false);
     assertThat(candidate.getView().role()).isEqualTo(RoleName.CANDIDATE);
     assertThat(wiped.getView().recoveryPhase()).isEqualTo(RecoveryPhase.SURVEYING);
     assertThat(grants).isEmpty();
