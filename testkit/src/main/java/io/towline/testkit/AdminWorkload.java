@@ -1,5 +1,9 @@
 package io.towline.testkit;
 
+import java.util.Optional;
+import java.io.IOException;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.message.topic.DeleteTopicsRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -24,17 +28,19 @@ import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 public final class AdminWorkload extends Workload {
   private static final Duration INTERVAL = Duration.ofMillis(200);
   private static final String TOPIC_PREFIX = "change-";
+  private static final int DELETION_TIMEOUT_MS = 5000;
   private static final String CONFIG_KEY = "retention.bytes";
 
   private final Cluster cluster;
   private final Admin admin;
-  private final Set<String> undeterminedTopics = ConcurrentHashMap.newKeySet();
+  private final Optional<WireCredentials> credentials;
   private final Map<String, String> expectedConfigValues = new ConcurrentHashMap<>();
   private final AtomicLong acknowledgedCount = new AtomicLong();
 
   private AdminWorkload(Cluster cluster, String user) {
     super(INTERVAL);
     this.cluster = cluster;
+    credentials = WireCredentials.load(cluster.buildSecurityProperties(user));
     admin = Admin.create(Map.copyOf(cluster.buildClientProperties(user)));
   }
 
@@ -68,9 +74,7 @@ public final class AdminWorkload extends Workload {
   @Override
   void runStep(int index) throws ExecutionException, InterruptedException {
     String topic = TOPIC_PREFIX + index;
-    applyChange(
-        () -> admin.createTopics(List.of(new NewTopic(topic, 1, (short) 1))).all(),
-        Set.of(TopicExistsException.class));
+    createTopic(topic);
     if (index % 2 == 0) {
       var operation =
           new AlterConfigOp(
@@ -83,21 +87,76 @@ public final class AdminWorkload extends Workload {
           Set.of());
       expectedConfigValues.put(topic, Integer.toString(index));
     } else {
-      boolean isConfirmed =
-          applyChange(
-              () -> admin.deleteTopics(List.of(topic)).all(),
-              Set.of(UnknownTopicOrPartitionException.class));
-      // A new stock leader looks up topic names before it has replayed its log, so it can call an
-      // existing topic unknown. Towline must not.
-      if (!isConfirmed && cluster.findLeader().getDistribution().isStock()) {
-        undeterminedTopics.add(topic);
-      }
+      deleteTopic(topic);
     }
   }
 
   @Override
   void closeClient() {
     admin.close(Duration.ZERO);
+  }
+
+  private void createTopic(String topic) throws ExecutionException, InterruptedException {
+    applyChange(
+        () -> admin.createTopics(List.of(new NewTopic(topic, 1, (short) 1))).all(),
+        Set.of(TopicExistsException.class));
+  }
+
+  /**
+   * Deletes a topic that exists. A stock controller looks the name up in whatever it has replayed,
+   * so it can call the topic unknown. Towline must not. A forwarded reply does not show which kind
+   * gave it, so the request goes directly to the controllers while any of them is stock.
+   */
+  private void deleteTopic(String topic) throws ExecutionException, InterruptedException {
+    if (!hasStockController()) {
+      boolean isConfirmed =
+          applyChange(
+              () -> admin.deleteTopics(List.of(topic)).all(),
+              Set.of(UnknownTopicOrPartitionException.class));
+      if (isConfirmed || !hasStockController()) {
+        return;
+      }
+      createTopic(topic);
+    }
+    while (!tryDirectDeletion(topic)) {
+      // An attempt may have succeeded without an answer, and only a change is sure to find out.
+      createTopic(topic);
+      Waits.sleep(INTERVAL);
+    }
+  }
+
+  /** Returns whether a controller confirmed the deletion, or Towline called the topic unknown. */
+  private boolean tryDirectDeletion(String topic) {
+    for (Node controller : cluster.getControllers()) {
+      ErrorCode error = sendDeletion(controller, topic);
+      if (error == ErrorCode.NONE) {
+        acknowledgedCount.incrementAndGet();
+        return true;
+      }
+      if (error == ErrorCode.UNKNOWN_TOPIC_OR_PARTITION && !controller.getDistribution().isStock()) {
+        // The final check requires that the topic is gone.
+        return true;
+      }
+      if (!error.isRetriable()) {
+        throw new AssertionError(controller + " answered the deletion of " + topic + ": " + error);
+      }
+    }
+    return false;
+  }
+
+  private ErrorCode sendDeletion(Node controller, String topic) {
+    var request = new DeleteTopicsRequest(List.of(), List.of(topic), DELETION_TIMEOUT_MS);
+    try (var connection =
+        new WireConnection(
+            controller.getSocketAddress(), Duration.ofMillis(DELETION_TIMEOUT_MS), credentials)) {
+      return ErrorCode.forCode(connection.send(request, 5).responses().getFirst().errorCode());
+    } catch (IOException _) {
+      return ErrorCode.NETWORK_EXCEPTION;
+    }
+  }
+
+  private boolean hasStockController() {
+    return cluster.getControllers().stream().anyMatch(node -> node.getDistribution().isStock());
   }
 
   /**
@@ -128,7 +187,7 @@ public final class AdminWorkload extends Workload {
   private Map<String, String> readConfigValues() throws ExecutionException, InterruptedException {
     List<ConfigResource> resources =
         admin.listTopics().names().get().stream()
-            .filter(name -> name.startsWith(TOPIC_PREFIX) && !undeterminedTopics.contains(name))
+            .filter(name -> name.startsWith(TOPIC_PREFIX))
             .map(AdminWorkload::createResource)
             .toList();
     var values = new TreeMap<String, String>();

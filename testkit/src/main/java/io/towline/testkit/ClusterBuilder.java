@@ -112,9 +112,8 @@ public final class ClusterBuilder {
           if (dynamicQuorum && controllers.contains(node)) {
             arguments.addAll(List.of("--initial-controllers", initialControllers));
           }
-          ChildProcess.run(
-                  node.getDistribution().createFormatCommand(arguments), node.getDirectory())
-              .requireSuccess();
+          node.setFormatArguments(arguments);
+          node.formatStorage();
         });
     return cluster;
   }

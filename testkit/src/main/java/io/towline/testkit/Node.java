@@ -28,6 +28,7 @@ public final class Node {
   private volatile Distribution distribution;
   private volatile @Nullable ChildProcess process;
   private Consumer<ProcessBuilder> commandEditor = _ -> {};
+  private List<String> formatArguments = List.of();
   private int startCount;
 
   Node(int id, int port, int httpPort, Path directory, Distribution distribution) {
@@ -100,6 +101,11 @@ public final class Node {
 
   public long getPid() {
     return getProcess().getPid();
+  }
+
+  /** Formats the data directory with the arguments of the cluster's creation. */
+  public void formatStorage() {
+    ChildProcess.run(distribution.createFormatCommand(formatArguments), directory).requireSuccess();
   }
 
   public void start() {
@@ -181,6 +187,10 @@ public final class Node {
   @Override
   public String toString() {
     return "node " + id + " (" + distribution + ")";
+  }
+
+  void setFormatArguments(List<String> arguments) {
+    formatArguments = arguments;
   }
 
   /** Fails if the node's process has exited by itself. */

@@ -1,5 +1,9 @@
 package io.towline.testkit;
 
+import java.util.Optional;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.message.common.SaslHandshakeRequest;
+import io.towline.protocol.message.common.SaslAuthenticateRequest;
 import io.towline.protocol.Api;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
@@ -14,23 +18,37 @@ import java.net.SocketException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 
-/** A blocking plaintext connection on which a test chooses every byte and version. */
+/** A blocking connection on which a test chooses every byte and version. */
 public final class WireConnection implements AutoCloseable {
   private final Socket socket;
   private final DataInputStream input;
   private int correlationId;
 
   public WireConnection(Node node) throws IOException {
-    this(node.getSocketAddress(), Waits.TIMEOUT);
+    this(node.getSocketAddress(), Waits.TIMEOUT, Optional.empty());
   }
 
-  /** Connects to {@code address}. The timeout applies to connecting and to each read. */
-  public WireConnection(InetSocketAddress address, Duration timeout) throws IOException {
-    socket = new Socket();
-    socket.connect(address, (int) timeout.toMillis());
-    socket.setSoTimeout((int) timeout.toMillis());
-    socket.setTcpNoDelay(true);
-    input = new DataInputStream(socket.getInputStream());
+  /**
+   * Connects to {@code address}, in plaintext unless there are {@code credentials}. The timeout
+   * applies to connecting and to each read.
+   */
+  public WireConnection(
+      InetSocketAddress address, Duration timeout, Optional<WireCredentials> credentials)
+      throws IOException {
+    var transport = new Socket();
+    try {
+      transport.connect(address, (int) timeout.toMillis());
+      transport.setSoTimeout((int) timeout.toMillis());
+      transport.setTcpNoDelay(true);
+      socket = credentials.isEmpty() ? transport : credentials.get().wrapSocket(transport, address);
+      input = new DataInputStream(socket.getInputStream());
+      if (credentials.isPresent()) {
+        authenticateUser(credentials.get());
+      }
+    } catch (IOException e) {
+      transport.close();
+      throw e;
+    }
   }
 
   /** Sends {@code request} in {@code version} and returns the response. */
@@ -80,5 +98,13 @@ public final class WireConnection implements AutoCloseable {
   @Override
   public void close() throws IOException {
     socket.close();
+  }
+
+  private void authenticateUser(WireCredentials credentials) throws IOException {
+    send(new SaslHandshakeRequest("PLAIN"), 1);
+    var response = send(new SaslAuthenticateRequest(credentials.encodePlainMessage()), 2);
+    if (response.errorCode() != ErrorCode.NONE.code()) {
+      throw new AssertionError("Authentication failed: " + response);
+    }
   }
 }

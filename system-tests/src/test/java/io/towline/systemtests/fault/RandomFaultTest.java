@@ -2,6 +2,9 @@ package io.towline.systemtests.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Set;
+import java.util.EnumSet;
+import org.junit.jupiter.api.Test;
 import io.towline.testkit.check.Report;
 import io.towline.testkit.fault.FaultRun;
 import java.nio.file.Path;
@@ -19,13 +22,29 @@ class RandomFaultTest {
   @ParameterizedTest(name = "stockControllerCount={0}")
   @ValueSource(ints = {0, 2})
   void keepsEveryGuaranteeUnderRandomFaults(int stockControllerCount) throws Exception {
-    Report report =
-        new FaultRun(directory, stockControllerCount, 1, 1 + stockControllerCount).execute();
+    verifyReport(
+        new FaultRun(directory, stockControllerCount, Set.of(), 1, 1 + stockControllerCount).execute());
+  }
+
+  @Test
+  void keepsEveryGuaranteeOverTlsWhileVotersChange() throws Exception {
+    Report report = new FaultRun(directory, 0, EnumSet.allOf(FaultRun.Variant.class), 1, 2).execute();
+    verifyReport(report);
+    requireCounts(report, "leadership transfers", "voter removals", "voter additions");
+  }
+
+  private void verifyReport(Report report) {
     assertThat(report.getViolatedRules()).as("%s%n%s", directory, report).isEmpty();
-    assertThat(
-            List.of(
-                "metadata batches compared between leaders", "records removed by compaction",
-                "offset writes", "replicas writes"))
-        .allSatisfy(name -> assertThat(report.getCount(name)).as(name).isPositive());
+    requireCounts(
+        report,
+        "metadata batches compared between leaders",
+        "records removed by compaction",
+        "records removed by retention",
+        "offset writes",
+        "replicas writes");
+  }
+
+  private static void requireCounts(Report report, String... names) {
+    assertThat(names).allSatisfy(name -> assertThat(report.getCount(name)).as(name).isPositive());
   }
 }

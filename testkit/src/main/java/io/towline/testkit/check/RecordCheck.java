@@ -1,6 +1,8 @@
 package io.towline.testkit.check;
 
+import io.towline.testkit.history.DataTopic;
 import io.towline.testkit.history.Event;
+import io.towline.testkit.history.Event.Completion;
 import io.towline.testkit.history.Event.Consumed;
 import io.towline.testkit.history.Event.Produced;
 import io.towline.testkit.history.History;
@@ -12,73 +14,80 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Checks one partition: producers and all readers agree on one log, which holds every acknowledged
- * record once and in its producer's order. Compaction may remove only a superseded record.
+ * record once and in its producer's order, unless {@link CleanupCheck} allows its removal.
  */
 final class RecordCheck {
-  private record RecordId(int producerId, long sequence, String key) {}
-
   private final Report report;
-  private final String partition;
-  private final boolean isCompacted;
+  private final PartitionHistory partition;
   private final NavigableMap<Long, RecordId> recordsByOffset = new TreeMap<>();
   private final Map<RecordId, Long> offsetsByRecord = new HashMap<>();
-  private final Set<RecordId> finalRecords = new HashSet<>();
-  private final Map<String, Long> lastFinalOffsetsByKey = new HashMap<>();
+  private final Set<RecordId> confirmedRecords = new HashSet<>();
 
-  private RecordCheck(Report report, String partition) {
+  /** Records that were retried after retention could delete their first copy. */
+  private final Set<RecordId> repeatableRecords = new HashSet<>();
+
+  private RecordCheck(Report report, PartitionHistory partition) {
     this.report = report;
     this.partition = partition;
-    isCompacted = partition.startsWith(Consumed.COMPACTED_PREFIX);
   }
 
   static void checkHistory(History history, Report report) {
-    var produced = history.groupEvents(Produced.class, Produced::partition);
-    var consumed = history.groupEvents(Consumed.class, Consumed::partition);
-    Stream.concat(produced.keySet().stream(), consumed.keySet().stream())
-        .distinct()
-        .forEach(partition ->
-            new RecordCheck(report, partition)
-                .checkPartition(
-                    produced.getOrDefault(partition, List.of()),
-                    consumed.getOrDefault(partition, List.of())));
+    long endMicros =
+        history.selectEvents(Completion.class).stream()
+            .mapToLong(Completion::timeMicros)
+            .findAny()
+            .orElse(Long.MAX_VALUE);
+    PartitionHistory.splitHistory(history)
+        .forEach(partition -> new RecordCheck(report, partition).checkPartition(endMicros));
     report.addRequiredCount(
         "acknowledged records",
         history.selectEvents(Produced.class).stream().filter(Produced::acknowledged).count());
   }
 
-  private void checkPartition(List<Produced> produced, List<Consumed> consumed) {
-    var sent = new HashSet<RecordId>();
-    var confirmed = new HashSet<RecordId>();
-    for (Produced record : produced) {
-      var id = new RecordId(record.producerId(), record.sequence(), record.key());
-      sent.add(id);
+  private void checkPartition(long endMicros) {
+    locateRecords();
+    checkProducerOrder();
+    var cleanup = new CleanupCheck(partition, offsetsByRecord, endMicros);
+    cleanup.checkRemovals(report);
+    Set<RecordId> finalRecords =
+        partition.listFinalRecords().stream().map(RecordId::new).collect(Collectors.toSet());
+    confirmedRecords.stream()
+        .filter(id -> !finalRecords.contains(id))
+        .forEach(id -> checkAbsentRecord(id, cleanup));
+    partition.consumed().stream()
+        .collect(Collectors.groupingBy(Consumed::reader))
+        .forEach((reader, records) -> checkReader(reader, records, cleanup));
+  }
+
+  private void locateRecords() {
+    var sentRecords = new HashSet<RecordId>();
+    for (Produced record : partition.produced()) {
+      var id = new RecordId(record);
+      sentRecords.add(id);
       if (record.acknowledged()) {
-        confirmed.add(id);
+        confirmedRecords.add(id);
+      }
+      if (partition.getTopic() == DataTopic.EXPIRING
+          && CleanupCheck.isOlderThan(record, DataTopic.RETENTION, record.endMicros())) {
+        repeatableRecords.add(id);
+        report.addCount("records answered after their retention", 1);
       }
       if (record.offset() >= 0) {
         addLocation(id, record.offset(), record);
       }
     }
-    for (Consumed record : consumed) {
-      var id = new RecordId(record.producerId(), record.sequence(), record.key());
-      if (!sent.contains(id)) {
+    for (Consumed record : partition.consumed()) {
+      var id = new RecordId(record);
+      if (!sentRecords.contains(id)) {
         report.addViolation("only sent records are read", record);
       }
       // A consumer gets only committed records, so a read confirms as an acknowledgement does.
-      confirmed.add(id);
+      confirmedRecords.add(id);
       addLocation(id, record.offset(), record);
-      if (record.reader().equals(Consumed.FINAL_READER)) {
-        finalRecords.add(id);
-        lastFinalOffsetsByKey.merge(record.key(), record.offset(), Math::max);
-      }
     }
-    confirmed.stream().filter(id -> !finalRecords.contains(id)).forEach(this::checkAbsentRecord);
-    checkProducerOrder();
-    consumed.stream().collect(Collectors.groupingBy(Consumed::reader)).forEach(this::checkReader);
   }
 
   private void addLocation(RecordId id, long offset, Event evidence) {
@@ -86,43 +95,59 @@ final class RecordCheck {
     if (otherRecord != null && !otherRecord.equals(id)) {
       report.addViolation("one record per offset", evidence, otherRecord);
     }
-    Long otherOffset = offsetsByRecord.putIfAbsent(id, offset);
-    if (otherOffset != null && otherOffset != offset) {
+    long otherOffset = offsetsByRecord.getOrDefault(id, offset);
+    if (otherOffset != offset && !repeatableRecords.contains(id)) {
       report.addViolation("one offset per record", evidence, "also at offset " + otherOffset);
     }
+    offsetsByRecord.put(id, Math.max(offset, otherOffset));
   }
 
-  private void checkAbsentRecord(RecordId id) {
+  private void checkAbsentRecord(RecordId id, CleanupCheck cleanup) {
     long offset = offsetsByRecord.getOrDefault(id, -1L);
-    if (isCompacted && lastFinalOffsetsByKey.getOrDefault(id.key(), -1L) > offset) {
-      report.addCount("records removed by compaction", 1);
-    } else {
-      report.addViolation("acknowledged record survives", partition + "@" + offset + " " + id);
-    }
+    cleanup
+        .findRemovalCause(id.key(), offset)
+        .ifPresentOrElse(
+            cause -> report.addCount("records removed by " + cause, 1),
+            () ->
+                report.addViolation(
+                    "acknowledged record survives",
+                    formatLocation(id, offset)));
   }
 
   private void checkProducerOrder() {
     var lastSequences = new HashMap<Integer, Long>();
     recordsByOffset.forEach((offset, id) -> {
-      Long lastSequence = lastSequences.put(id.producerId(), id.sequence());
-      if (lastSequence != null && lastSequence > id.sequence()) {
-        report.addViolation(
-            "producer order", partition + "@" + offset + " " + id, "after " + lastSequence);
+      if (!repeatableRecords.contains(id)) {
+        Long lastSequence = lastSequences.put(id.producerId(), id.sequence());
+        if (lastSequence != null && lastSequence > id.sequence()) {
+          report.addViolation(
+              "producer order", formatLocation(id, offset), "after " + lastSequence);
+        }
       }
     });
   }
 
-  private void checkReader(String reader, List<Consumed> records) {
+  private void checkReader(String reader, List<Consumed> records, CleanupCheck cleanup) {
     // A group repeats records after a rebalance, but must skip none.
     boolean isGroup = reader.startsWith(Consumed.GROUP_PREFIX);
     long nextOffset = 0;
     for (Consumed record : records) {
-      if ((record.offset() > nextOffset && !isCompacted)
+      if ((record.offset() > nextOffset && !isRemovable(nextOffset, record.offset(), cleanup))
           || (record.offset() < nextOffset && !isGroup)) {
         report.addViolation("reader order", record, "expected offset " + nextOffset);
       }
       nextOffset = Math.max(nextOffset, record.offset() + 1);
     }
     report.addCount("records read by " + reader, records.size());
+  }
+
+  private boolean isRemovable(long startOffset, long endOffset, CleanupCheck cleanup) {
+    return partition.getTopic() != DataTopic.PLAIN
+        && recordsByOffset.subMap(startOffset, endOffset).entrySet().stream()
+            .allMatch(entry -> cleanup.findRemovalCause(entry.getValue().key(), entry.getKey()).isPresent());
+  }
+
+  private String formatLocation(RecordId id, long offset) {
+    return partition.name() + "@" + offset + " " + id;
   }
 }

@@ -1,5 +1,6 @@
 package io.towline.testkit.check;
 
+import io.towline.testkit.history.Event.Action;
 import io.towline.testkit.history.Event.Completion;
 import io.towline.testkit.history.Event.Failure;
 import io.towline.testkit.history.Event.Fault;
@@ -32,6 +33,7 @@ public final class Report {
     history
         .selectEvents(Fault.class)
         .forEach(fault -> report.addCount("faults: " + fault.kind(), 1));
+    history.selectEvents(Action.class).forEach(action -> report.addCount(action.countName(), 1));
     TopicCheck.checkHistory(history, report);
     QuorumLogCheck.checkHistory(history, report);
     BrokerViewCheck.checkHistory(history, report);

@@ -134,16 +134,7 @@ final class FaultInjector {
   private void wipeDisk(Node node) throws IOException {
     stopNodes(List.of(node), Node::kill);
     runShell(node, random.nextBoolean() ? "rm -r data" : "rm -rf data witness");
-    ChildProcess.run(
-            node.getDistribution()
-                .createCommand(
-                    "format",
-                    "--config",
-                    node.getConfigFile().toString(),
-                    "--cluster-id",
-                    cluster.getClusterId()),
-            node.getDirectory())
-        .requireSuccess();
+    node.formatStorage();
     startNodes(List.of(node));
     waitForRecovery(node);
   }

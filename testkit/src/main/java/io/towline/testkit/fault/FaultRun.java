@@ -1,5 +1,6 @@
 package io.towline.testkit.fault;
 
+import java.util.Set;
 import io.towline.testkit.Cluster;
 import io.towline.testkit.ClusterBuilder;
 import io.towline.testkit.Distribution;
@@ -23,10 +24,21 @@ import java.util.concurrent.Executors;
  *
  * @param directory receives the nodes' files and {@code history.jsonl}
  * @param stockControllerCount how many of the controllers are stock 4.4.0
+ * @param variants what differs from a static plaintext quorum whose leadership only faults move
  * @param roundCount how often each kind of fault hits each role
  * @param seed determines the order and duration of the faults
  */
-public record FaultRun(Path directory, int stockControllerCount, int roundCount, long seed) {
+public record FaultRun(Path directory, int stockControllerCount, Set<Variant> variants, int roundCount, long seed) {
+  /** An optional feature of the cluster or of the load. */
+  public enum Variant {
+    /** The quorum has {@code kraft.version} 1. */
+    DYNAMIC_QUORUM,
+    /** The load transfers the leadership, and removes and adds the voters of a dynamic quorum. */
+    QUORUM_CHANGES,
+    /** Every listener requires TLS and SASL, and an authorizer checks each request. */
+    SECURITY
+  }
+
   private static final int CONTROLLER_COUNT = 5;
   private static final int BROKER_COUNT = 4;
 
@@ -37,7 +49,7 @@ public record FaultRun(Path directory, int stockControllerCount, int roundCount,
       cluster.getNodes().forEach(Node::start);
       cluster.waitUntilServing();
       try (var history = new HistoryWriter(historyFile);
-          var recorder = new Recorder(Target.describeCluster(cluster), history)) {
+          var recorder = new Recorder(Target.describeCluster(cluster), variants.contains(Variant.QUORUM_CHANGES), history)) {
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
           for (List<Node> nodes : List.of(cluster.getControllers(), cluster.getBrokers())) {
             var injector =
@@ -54,13 +66,21 @@ public record FaultRun(Path directory, int stockControllerCount, int roundCount,
   }
 
   private Cluster formatCluster() throws IOException {
-    // Frequent snapshots and compaction passes make restarts and catch-ups use them.
-    return new ClusterBuilder(directory)
+    var builder = new ClusterBuilder(directory);
+    if (variants.contains(Variant.DYNAMIC_QUORUM)) {
+      builder.enableDynamicQuorum();
+    }
+    if (variants.contains(Variant.SECURITY)) {
+      builder.enableSecurity();
+    }
+    // Frequent snapshots and cleanup passes make restarts and catch-ups use them.
+    return builder
         .addControllers(CONTROLLER_COUNT - stockControllerCount, Distribution.TOWLINE)
         .addControllers(stockControllerCount, Distribution.STOCK_4_4)
         .addBrokers(BROKER_COUNT, Distribution.TOWLINE)
         .setProperty("metadata.log.max.record.bytes.between.snapshots", "100000")
         .setProperty("log.cleaner.backoff.ms", "1000")
+        .setProperty("log.retention.check.interval.ms", "1000")
         .setProperty("offsets.topic.num.partitions", "4")
         .format();
   }

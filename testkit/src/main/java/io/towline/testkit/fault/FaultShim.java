@@ -41,7 +41,7 @@ public final class FaultShim {
   }
 
   /** Returns the file that blocks the syncs of {@code node} while it exists. */
-  static Path getStallFile(Node node) {
+  public static Path getStallFile(Node node) {
     return node.getDirectory().resolve("disk-stalled");
   }
 

@@ -1,5 +1,6 @@
 package io.towline.testkit.fault;
 
+import org.apache.kafka.common.utils.Utils;
 import io.towline.testkit.check.Report;
 import io.towline.testkit.history.History;
 import io.towline.testkit.history.HistoryWriter;
@@ -50,10 +51,16 @@ public final class HarnessCommand {
               defaultValue = "0",
               description = "How many of the five are stock.")
           int stockControllerCount,
+      @Option(
+              names = "--variants",
+              split = ",",
+              paramLabel = "VARIANT",
+              description = "Any of ${COMPLETION-CANDIDATES}.")
+          @Nullable Set<FaultRun.Variant> variants,
       @Option(names = "--seed", defaultValue = "1", description = "Seeds the faults.") long seed)
       throws Exception {
     return printReport(
-        new FaultRun(directory.toAbsolutePath(), stockControllerCount, roundCount, seed).execute());
+        new FaultRun(directory.toAbsolutePath(), stockControllerCount, Objects.requireNonNullElse(variants, Set.of()), roundCount, seed).execute());
   }
 
   @Command(
@@ -66,9 +73,20 @@ public final class HarnessCommand {
       @Option(names = "--brokers", required = true, split = ",", paramLabel = "ID=HOST:PORT")
           Map<Integer, InetSocketAddress> brokers,
       @Option(names = "--stock-controller-ids", split = ",", paramLabel = "ID")
-          @Nullable Set<Integer> stockIds)
+          @Nullable Set<Integer> stockIds,
+      @Option(
+              names = "--quorum-changes",
+              description = "Transfers the leadership, and removes and adds dynamic voters.")
+          boolean changesQuorum,
+      @Option(
+              names = "--command-config",
+              paramLabel = "FILE",
+              description = "A super user's client settings for SASL_SSL with PLAIN.")
+          @Nullable Path securityFile)
       throws Exception {
-    var target = new Target(controllers, brokers, Objects.requireNonNullElse(stockIds, Set.of()));
+    Map<String, String> securityProperties =
+        securityFile == null ? Map.of() : Utils.propsToStringMap(Utils.loadProps(securityFile.toString()));
+    var target = new Target(controllers, brokers, Objects.requireNonNullElse(stockIds, Set.of()), securityProperties);
     var stopRequest = new CompletableFuture<Boolean>();
     var completion = new CompletableFuture<Boolean>();
     Runtime.getRuntime()
@@ -78,7 +96,7 @@ public final class HarnessCommand {
               completion.join();
             }));
     try (var history = new HistoryWriter(historyFile);
-        var recorder = new Recorder(target, history)) {
+        var recorder = new Recorder(target, changesQuorum, history)) {
       System.out.println("Recording to " + historyFile);
       stopRequest.join();
       recorder.finishRecording();

@@ -20,6 +20,9 @@ public sealed interface Event {
   record Fault(String kind, List<Integer> nodeIds, long startMicros, long endMicros)
       implements Event {}
 
+  /** Something that a client did, which the report counts under {@code countName}. */
+  record Action(String countName, long timeMicros) implements Event {}
+
   /** An error that the cluster must never give to this client, or a failure to recover. */
   record Failure(String client, String error, long timeMicros) implements Event {}
 
@@ -89,23 +92,25 @@ public sealed interface Event {
       int producerId,
       long sequence,
       String key,
+      boolean isTombstone,
       boolean acknowledged,
       long offset,
-      long timeMicros)
+      long startMicros,
+      long endMicros)
       implements Event {}
+
+  /** The start offset that a partition's leader reported, once it is above 0. */
+  record LogStart(String partition, long offset, long timeMicros) implements Event {}
 
   /** A record that a consumer returned. A reader's events are in the order of its polls. */
   record Consumed(
-      String reader, String partition, long offset, int producerId, long sequence, String key)
+      String reader, String partition, long offset, int producerId, long sequence, String key, boolean isTombstone)
       implements Event {
     /** The reader that reads every partition from its start, after recovery. */
     public static final String FINAL_READER = "final";
 
     /** The start of the name of a reader that is a consumer group. It may read a record again. */
     public static final String GROUP_PREFIX = "group-";
-
-    /** The start of the name of a compacted topic. */
-    public static final String COMPACTED_PREFIX = "compacted";
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.towline.testkit.history;
 
+import io.towline.testkit.history.Event.Action;
 import io.towline.testkit.history.Event.Failure;
 import java.io.BufferedWriter;
 import java.io.IOException;
@@ -29,6 +30,10 @@ public final class HistoryWriter implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  public void appendAction(String countName) {
+    append(new Action(countName, getTimeMicros()));
   }
 
   public void appendFailure(String client, Object error) {

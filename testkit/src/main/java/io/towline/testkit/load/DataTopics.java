@@ -1,56 +1,65 @@
 package io.towline.testkit.load;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.towline.testkit.history.DataTopic;
 import io.towline.testkit.history.Event.Consumed;
 import io.towline.testkit.history.HistoryWriter;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
 
-/** The topics that hold records: a plain one and a compacted one. */
+/** The partitions, configs and record format of each {@link DataTopic}. */
 final class DataTopics {
   static final int REPLICATION_FACTOR = 3;
   static final int PARTITION_COUNT = 6;
-  static final String PLAIN = "events";
-  static final List<String> NAMES = List.of(PLAIN, Consumed.COMPACTED_PREFIX);
+  static final List<String> NAMES =
+      Stream.of(DataTopic.values()).map(DataTopic::getTopicName).toList();
   static final List<TopicPartition> PARTITIONS =
-      NAMES.stream()
-          .flatMap(name ->
-              IntStream.range(0, PARTITION_COUNT).mapToObj(i -> new TopicPartition(name, i)))
-          .toList();
+      Stream.of(DataTopic.values()).flatMap(topic -> listPartitions(topic).stream()).toList();
+
+  private static final String ID_HEADER = "id";
 
   private DataTopics() {}
 
-  /** Creates both topics. {@code min.insync.replicas} keeps the cluster's default. */
-  static void createTopics(Admin admin) throws ExecutionException, InterruptedException {
-    var compaction =
-        Map.of(
-            "cleanup.policy", "compact", "segment.ms", "3000", "min.cleanable.dirty.ratio", "0.01");
-    admin
-        .createTopics(
-            List.of(
-                new NewTopic(PLAIN, PARTITION_COUNT, (short) REPLICATION_FACTOR)
-                    .configs(Map.of("segment.ms", "20000")),
-                new NewTopic(Consumed.COMPACTED_PREFIX, PARTITION_COUNT, (short) REPLICATION_FACTOR)
-                    .configs(compaction)))
-        .all()
-        .get();
+  static List<TopicPartition> listPartitions(DataTopic topic) {
+    return IntStream.range(0, PARTITION_COUNT)
+        .mapToObj(index -> new TopicPartition(topic.getTopicName(), index))
+        .toList();
   }
 
-  static String formatValue(int producerId, long sequence) {
-    return producerId + " " + sequence + " " + "x".repeat(Client.drawSkewed(1000));
+  /** Creates every topic. {@code min.insync.replicas} keeps the cluster's default. */
+  static void createTopics(Admin admin) throws ExecutionException, InterruptedException {
+    List<NewTopic> topics =
+        Stream.of(DataTopic.values())
+            .map(topic ->
+                new NewTopic(topic.getTopicName(), PARTITION_COUNT, (short) REPLICATION_FACTOR)
+                    .configs(buildConfigs(topic)))
+            .toList();
+    admin.createTopics(topics).all().get();
+  }
+
+  /** Returns the header that identifies a record. A tombstone has no value that could do so. */
+  static Header createIdHeader(int producerId, long sequence) {
+    return new RecordHeader(ID_HEADER, (producerId + " " + sequence).getBytes(UTF_8));
   }
 
   /** Records the result of one poll. */
   static void recordPoll(
       String reader, ConsumerRecords<String, String> records, HistoryWriter history) {
     for (ConsumerRecord<String, String> record : records) {
-      String[] fields = record.value().split(" ", -1);
+      String[] fields =
+          new String(record.headers().lastHeader(ID_HEADER).value(), UTF_8).split(" ", -1);
       history.append(
           new Consumed(
               reader,
@@ -58,7 +67,22 @@ final class DataTopics {
               record.offset(),
               Integer.parseInt(fields[0]),
               Long.parseLong(fields[1]),
-              record.key()));
+              record.key(),
+              record.value() == null));
     }
+  }
+
+  private static Map<String, String> buildConfigs(DataTopic topic) {
+    if (topic == DataTopic.PLAIN) {
+      return Map.of("segment.ms", "20000");
+    }
+    var configs = new HashMap<String, String>();
+    configs.put("cleanup.policy", topic == DataTopic.EXPIRING ? "compact,delete" : "compact");
+    configs.put("segment.ms", "3000");
+    configs.put("min.cleanable.dirty.ratio", "0.01");
+    configs.put("delete.retention.ms", Long.toString(DataTopic.TOMBSTONE_RETENTION.toMillis()));
+    // Under the policy "compact", this must have no effect.
+    configs.put("retention.ms", Long.toString(DataTopic.RETENTION.toMillis()));
+    return configs;
   }
 }

@@ -1,5 +1,6 @@
 package io.towline.testkit.load;
 
+import io.towline.testkit.history.DataTopic;
 import io.towline.testkit.Waits;
 import io.towline.testkit.history.Event.Consumed;
 import io.towline.testkit.history.Event.RegisterWrite;
@@ -20,22 +21,24 @@ import org.apache.kafka.common.errors.RetriableException;
 final class GroupMember implements Client {
   private static final Duration INTERVAL = Duration.ofMillis(100);
 
-  /** Stock's consumer fails so if its network thread sees a leader change during a poll. */
+  /**
+   * Stock's {@code poll} checks that a position is valid and then advances it, without a lock. It
+   * fails so if another thread of the client learns of a new leader in between.
+   */
   private static final String POSITION_RACE_MESSAGE =
       "Cannot set a new position without a valid current position";
 
   private final HistoryWriter history;
   private final String groupId;
   private final Target target;
-  private final String protocol;
+  private final GroupProgress group;
   private KafkaConsumer<String, String> consumer;
 
-  /** Joins the group of {@code protocol}, which is {@code classic} or {@code consumer}. */
-  GroupMember(String protocol, Target target, HistoryWriter history) {
+  GroupMember(GroupProgress group, Target target, HistoryWriter history) {
     this.history = history;
-    groupId = Consumed.GROUP_PREFIX + protocol;
+    groupId = group.getGroupId();
     this.target = target;
-    this.protocol = protocol;
+    this.group = group;
     consumer = joinGroup();
   }
 
@@ -46,12 +49,12 @@ final class GroupMember implements Client {
                 "group.id",
                 groupId,
                 "group.protocol",
-                protocol,
+                group.getProtocol(),
                 "auto.offset.reset",
                 "earliest",
                 "max.poll.records",
                 "10000"));
-    member.subscribe(List.of(DataTopics.PLAIN));
+    member.subscribe(List.of(DataTopic.PLAIN.getTopicName()));
     return member;
   }
 
@@ -69,11 +72,13 @@ final class GroupMember implements Client {
         throw e;
       }
       // The failed poll may have dropped records, so resume from the committed offsets.
+      history.appendAction("restarts of a group member");
       consumer.close();
       consumer = joinGroup();
       return;
     }
     DataTopics.recordPoll(groupId, records, history);
+    group.addRecords(records);
     if (!records.isEmpty()) {
       commitOffsets(records.nextOffsets());
     }

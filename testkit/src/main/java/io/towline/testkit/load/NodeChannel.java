@@ -1,5 +1,6 @@
 package io.towline.testkit.load;
 
+import io.towline.testkit.WireCredentials;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.testkit.WireConnection;
@@ -17,9 +18,11 @@ import org.jspecify.annotations.Nullable;
 final class NodeChannel {
   private final InetSocketAddress address;
   private final Duration timeout;
+  private final Optional<WireCredentials> credentials;
   private @Nullable WireConnection connection;
 
-  NodeChannel(InetSocketAddress address, Duration timeout) {
+  NodeChannel(InetSocketAddress address, Duration timeout, Optional<WireCredentials> credentials) {
+    this.credentials = credentials;
     this.address = address;
     this.timeout = timeout;
   }
@@ -40,7 +43,7 @@ final class NodeChannel {
   boolean connect() {
     try {
       if (connection == null) {
-        connection = new WireConnection(address, timeout);
+        connection = new WireConnection(address, timeout, credentials);
       }
       return true;
     } catch (IOException _) {

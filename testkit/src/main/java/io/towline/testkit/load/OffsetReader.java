@@ -1,5 +1,6 @@
 package io.towline.testkit.load;
 
+import io.towline.testkit.history.DataTopic;
 import io.towline.testkit.Waits;
 import io.towline.testkit.history.Event.Consumed;
 import io.towline.testkit.history.Event.RegisterRead;
@@ -19,9 +20,9 @@ final class OffsetReader implements Client {
   private final String groupId;
   private final Admin admin;
 
-  OffsetReader(String protocol, Target target, HistoryWriter history) {
+  OffsetReader(String groupId, Target target, HistoryWriter history) {
     this.history = history;
-    groupId = Consumed.GROUP_PREFIX + protocol;
+    this.groupId = groupId;
     admin = target.createAdmin();
   }
 
@@ -46,8 +47,7 @@ final class OffsetReader implements Client {
     if (offsets.isEmpty()) {
       return false;
     }
-    for (int index = 0; index < DataTopics.PARTITION_COUNT; index++) {
-      var partition = new TopicPartition(DataTopics.PLAIN, index);
+    for (TopicPartition partition : DataTopics.listPartitions(DataTopic.PLAIN)) {
       OffsetAndMetadata offset = offsets.get().get(partition);
       String value = offset == null ? RegisterRead.UNSET : Long.toString(offset.offset());
       history.append(

@@ -37,10 +37,10 @@ final class QuorumObserver implements Client {
   private long fetchOffset;
   private int lastFetchedEpoch;
 
-  QuorumObserver(int nodeId, InetSocketAddress address, HistoryWriter history) {
+  QuorumObserver(int nodeId, Target target, HistoryWriter history) {
     this.history = history;
     this.nodeId = nodeId;
-    channel = new NodeChannel(address, Target.REQUEST_TIMEOUT);
+    channel = target.createChannel(nodeId, Target.REQUEST_TIMEOUT);
   }
 
   @Override

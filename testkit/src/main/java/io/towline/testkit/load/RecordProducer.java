@@ -1,5 +1,7 @@
 package io.towline.testkit.load;
 
+import java.util.List;
+import org.apache.kafka.common.header.Header;
 import io.towline.testkit.Waits;
 import io.towline.testkit.history.Event.Produced;
 import io.towline.testkit.history.HistoryWriter;
@@ -15,7 +17,9 @@ import org.apache.kafka.common.serialization.StringSerializer;
 /** An idempotent stock producer with {@code acks=all} that favors a few partitions and keys. */
 final class RecordProducer implements Client {
   private static final int KEY_COUNT = 2000;
-  private static final int MAX_RECORDS_PER_STEP = 16;
+  private static final int MAX_RECORDS_PER_STEP = 24;
+  private static final int MAX_VALUE_LENGTH = 1000;
+  private static final int RECORDS_PER_TOMBSTONE = 10;
   private static final Duration INTERVAL = Duration.ofMillis(20);
 
   private final HistoryWriter history;
@@ -49,15 +53,18 @@ final class RecordProducer implements Client {
   }
 
   private void sendRecord() {
-    String topic =
-        DataTopics.NAMES.get(ThreadLocalRandom.current().nextInt(DataTopics.NAMES.size()));
+    var random = ThreadLocalRandom.current();
+    String topic = DataTopics.NAMES.get(random.nextInt(DataTopics.NAMES.size()));
     var partition = new TopicPartition(topic, Client.drawSkewed(DataTopics.PARTITION_COUNT));
     String key = "key-" + Client.drawSkewed(KEY_COUNT);
     long sequence = nextSequence++;
-    String value = DataTopics.formatValue(producerId, sequence);
+    boolean isTombstone = random.nextInt(RECORDS_PER_TOMBSTONE) == 0;
+    String value = isTombstone ? null : "x".repeat(Client.drawSkewed(MAX_VALUE_LENGTH));
+    List<Header> headers = List.of(DataTopics.createIdHeader(producerId, sequence));
+    long startMicros = history.getTimeMicros();
     var _ =
         producer.send(
-            new ProducerRecord<>(topic, partition.partition(), key, value),
+            new ProducerRecord<>(topic, partition.partition(), key, value, headers),
             (metadata, error) -> {
               boolean acknowledged = error == null;
               history.append(
@@ -66,8 +73,10 @@ final class RecordProducer implements Client {
                       producerId,
                       sequence,
                       key,
+ isTombstone,
                       acknowledged,
                       acknowledged ? metadata.offset() : -1,
+ startMicros,
                       history.getTimeMicros()));
               if (!acknowledged && !(error instanceof RetriableException)) {
                 history.appendFailure("producer " + producerId + " of " + partition, error);

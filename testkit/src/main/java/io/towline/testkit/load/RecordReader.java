@@ -1,5 +1,8 @@
 package io.towline.testkit.load;
 
+import io.towline.testkit.history.DataTopic;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.clients.consumer.LogTruncationException;
 import io.towline.testkit.Waits;
 import io.towline.testkit.history.HistoryWriter;
 import java.time.Duration;
@@ -7,7 +10,10 @@ import java.util.Map;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 
-/** A stock consumer of every partition from offset 0. It fails if a log is truncated under it. */
+/**
+ * A stock consumer of every partition from offset 0. It fails if a log is truncated under it, or
+ * if a log that has no retention starts after its position.
+ */
 final class RecordReader implements Client {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(200);
 
@@ -26,7 +32,16 @@ final class RecordReader implements Client {
 
   @Override
   public void runStep() {
-    DataTopics.recordPoll(name, consumer.poll(POLL_TIMEOUT), history);
+    try {
+      DataTopics.recordPoll(name, consumer.poll(POLL_TIMEOUT), history);
+    } catch (OffsetOutOfRangeException e) {
+      if (e instanceof LogTruncationException
+          || !DataTopics.listPartitions(DataTopic.EXPIRING).containsAll(e.partitions())) {
+        throw e;
+      }
+      // If the position was past the end instead, the check sees records repeat.
+      consumer.seekToBeginning(e.partitions());
+    }
   }
 
   @Override
@@ -34,7 +49,8 @@ final class RecordReader implements Client {
     consumer.close();
   }
 
-  void readToEnd() {
+  /** Reads up to the current end offsets, and returns them. */
+  Map<TopicPartition, Long> readToEnd() {
     Map<TopicPartition, Long> endOffsets =
         Waits.retryUntilSuccess("end offsets", () -> consumer.endOffsets(DataTopics.PARTITIONS));
     Waits.waitUntil(
@@ -44,5 +60,6 @@ final class RecordReader implements Client {
           return endOffsets.entrySet().stream()
               .allMatch(end -> consumer.position(end.getKey()) >= end.getValue());
         });
+    return endOffsets;
   }
 }

@@ -1,5 +1,9 @@
 package io.towline.testkit.load;
 
+import java.util.Optional;
+import java.util.Objects;
+import io.towline.testkit.history.DataTopic;
+import org.apache.kafka.common.TopicPartition;
 import io.towline.testkit.Waits;
 import io.towline.testkit.history.Event.Completion;
 import io.towline.testkit.history.Event.Consumed;
@@ -20,24 +24,33 @@ public final class Recorder implements AutoCloseable {
   private static final int PRODUCER_COUNT = 3;
   private static final List<String> GROUP_PROTOCOLS = List.of("classic", "consumer");
   private static final int MEMBERS_PER_GROUP = 2;
-  private static final Duration FAILURE_BACKOFF = Duration.ofSeconds(1);
 
   private final Target target;
   private final HistoryWriter history;
   private final SequenceWriter sequenceWriter;
   private final Reassigner reassigner;
   private final RecordReader tailReader;
+  private final LogStartReader logStartReader;
+  private final Optional<QuorumChanger> quorumChanger;
+  private final List<GroupProgress> groups =
+      GROUP_PROTOCOLS.stream().map(GroupProgress::new).toList();
   private final List<SequenceReader> sequenceReaders = new ArrayList<>();
   private final List<OffsetReader> offsetReaders = new ArrayList<>();
 
   /** The clients that also take part in the final reads. The others close when they stop. */
   private final List<Client> finalClients = new ArrayList<>();
 
-  private final List<Thread> threads = new ArrayList<>();
-  private volatile boolean stopped;
+  private final ClientThreads loadThreads;
 
-  /** Creates the data topics and starts the load. */
-  public Recorder(Target target, HistoryWriter history)
+  /** The group members run on after the load, so that a group that is stuck is detected. */
+  private final ClientThreads memberThreads;
+
+  /**
+   * Creates the data topics and starts the load.
+   *
+   * @param changesQuorum whether the load includes leadership transfers and voter changes
+   */
+  public Recorder(Target target, boolean changesQuorum, HistoryWriter history)
       throws ExecutionException, InterruptedException {
     this.target = target;
     this.history = history;
@@ -49,16 +62,23 @@ public final class Recorder implements AutoCloseable {
     sequenceWriter = new SequenceWriter(target, history);
     reassigner = new Reassigner(target, history);
     tailReader = new RecordReader("tail", target, history);
-    target
-        .brokers()
-        .forEach((id, address) -> sequenceReaders.add(new SequenceReader(id, address, history)));
-    GROUP_PROTOCOLS.forEach(
-        protocol -> offsetReaders.add(new OffsetReader(protocol, target, history)));
-    finalClients.addAll(List.of(sequenceWriter, reassigner, tailReader));
+    logStartReader = new LogStartReader(target, history);
+    quorumChanger =
+        changesQuorum ? Optional.of(new QuorumChanger(target, history)) : Optional.empty();
+    target.brokers().keySet().forEach(id -> sequenceReaders.add(new SequenceReader(id, target, history)));
+    groups.forEach(group -> offsetReaders.add(new OffsetReader(group.getGroupId(), target, history)));
+    finalClients.addAll(List.of(sequenceWriter, reassigner, tailReader, logStartReader));
+    quorumChanger.ifPresent(finalClients::add);
     finalClients.addAll(sequenceReaders);
     finalClients.addAll(offsetReaders);
-    finalClients.forEach(this::startClient);
-    createLoadClients().forEach(this::startClient);
+    loadThreads = new ClientThreads(history);
+    finalClients.forEach(loadThreads::startSharedClient);
+    createLoadClients().forEach(loadThreads::startOwnedClient);
+    memberThreads = new ClientThreads(history);
+    for (GroupProgress group : groups) {
+      IntStream.range(0, MEMBERS_PER_GROUP)
+          .forEach(_ -> memberThreads.startOwnedClient(new GroupMember(group, target, history)));
+    }
   }
 
   /** Returns the topics that hold acknowledged records or committed offsets. */
@@ -68,17 +88,24 @@ public final class Recorder implements AutoCloseable {
 
   /** Stops the load and records the final reads. Every fault must have ended. */
   public void finishRecording() throws InterruptedException {
-    stopClients();
+    loadThreads.stopClients();
     try {
+      quorumChanger.ifPresent(QuorumChanger::restoreVoters);
       int lastIndex =
           Waits.retryUntilSuccess("a commit", () -> sequenceWriter.writeEntry().orElseThrow());
       sequenceReaders.forEach(reader -> reader.recordFinalView(lastIndex));
       reassigner.recordFinalReplicas();
+      Map<TopicPartition, Long> endOffsets = tailReader.readToEnd();
+      for (TopicPartition partition : DataTopics.listPartitions(DataTopic.PLAIN)) {
+        long endOffset = Objects.requireNonNull(endOffsets.get(partition));
+        groups.forEach(group -> group.waitUntilRead(partition, endOffset));
+      }
+      memberThreads.stopClients();
       offsetReaders.forEach(reader -> Waits.waitUntil("committed offsets", reader::recordOffsets));
-      tailReader.readToEnd();
       var finalReader = new RecordReader(Consumed.FINAL_READER, target, history);
       finalClients.add(finalReader);
       finalReader.readToEnd();
+      Waits.waitUntil("log start offsets", logStartReader::recordLogStarts);
       history.append(new Completion(history.getTimeMicros()));
     } catch (AssertionError e) {
       history.appendFailure("final reads", e + ", cause: " + e.getCause());
@@ -87,13 +114,8 @@ public final class Recorder implements AutoCloseable {
 
   @Override
   public void close() {
-    stopped = true;
-    threads.forEach(Thread::interrupt);
-    try {
-      stopClients();
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-    }
+    loadThreads.close();
+    memberThreads.close();
     finalClients.forEach(Client::close);
   }
 
@@ -104,45 +126,9 @@ public final class Recorder implements AutoCloseable {
         .forEach(id -> clients.add(new TopicClient(target, id, operationCount, history)));
     target
         .controllers()
-        .forEach((id, address) -> clients.add(new QuorumObserver(id, address, history)));
+.keySet().forEach(id -> clients.add(new QuorumObserver(id, target, history)));
     IntStream.range(0, PRODUCER_COUNT)
         .forEach(id -> clients.add(new RecordProducer(id, target, history)));
-    for (String protocol : GROUP_PROTOCOLS) {
-      IntStream.range(0, MEMBERS_PER_GROUP)
-          .forEach(_ -> clients.add(new GroupMember(protocol, target, history)));
-    }
     return clients;
-  }
-
-  private void startClient(Client client) {
-    boolean isClosedAtStop = !finalClients.contains(client);
-    threads.add(
-        Thread.ofPlatform()
-            .daemon()
-            .name(client.getClass().getSimpleName())
-            .start(() -> {
-              runSteps(client);
-              if (isClosedAtStop) {
-                client.close();
-              }
-            }));
-  }
-
-  private void runSteps(Client client) {
-    while (!stopped) {
-      try {
-        client.runStep();
-      } catch (Exception | AssertionError e) {
-        history.appendFailure(client.getClass().getSimpleName(), e + ", cause: " + e.getCause());
-        Waits.sleep(FAILURE_BACKOFF);
-      }
-    }
-  }
-
-  private void stopClients() throws InterruptedException {
-    stopped = true;
-    for (Thread thread : threads) {
-      thread.join();
-    }
   }
 }

@@ -24,10 +24,10 @@ final class SequenceReader implements Client {
   private final int brokerId;
   private final NodeChannel channel;
 
-  SequenceReader(int brokerId, InetSocketAddress address, HistoryWriter history) {
+  SequenceReader(int brokerId, Target target, HistoryWriter history) {
     this.history = history;
     this.brokerId = brokerId;
-    channel = new NodeChannel(address, Target.REQUEST_TIMEOUT);
+    channel = target.createChannel(brokerId, Target.REQUEST_TIMEOUT);
   }
 
   @Override

@@ -1,5 +1,8 @@
 package io.towline.testkit.load;
 
+import io.towline.testkit.Security;
+import io.towline.testkit.WireCredentials;
+import java.util.Objects;
 import io.towline.testkit.Cluster;
 import io.towline.testkit.Node;
 import java.net.InetSocketAddress;
@@ -13,11 +16,16 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.serialization.StringDeserializer;
 
-/** The plaintext addresses of a cluster's nodes, by node id. It has at least three brokers. */
+/**
+ * The addresses of a cluster's nodes, by node id. It has at least three brokers.
+ *
+ * @param securityProperties a super user's {@code SASL_SSL} settings for every listener, or none
+ */
 public record Target(
     Map<Integer, InetSocketAddress> controllers,
     Map<Integer, InetSocketAddress> brokers,
-    Set<Integer> stockControllerIds) {
+    Set<Integer> stockControllerIds,
+    Map<String, String> securityProperties) {
   /** A stock client gives up on a connection after this, and resends on another. */
   static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(3);
 
@@ -28,12 +36,19 @@ public record Target(
         cluster.getControllers().stream()
             .filter(node -> node.getDistribution().isStock())
             .map(Node::getId)
-            .collect(Collectors.toSet()));
+            .collect(Collectors.toSet()),
+        cluster.buildSecurityProperties(Security.NODE_USER));
+  }
+
+  NodeChannel createChannel(int nodeId, Duration timeout) {
+    InetSocketAddress address =
+        Objects.requireNonNull(brokers.getOrDefault(nodeId, controllers.get(nodeId)));
+    return new NodeChannel(address, timeout, WireCredentials.load(securityProperties));
   }
 
   /** Returns the settings that all stock clients share, followed by {@code overrides}. */
   Map<String, Object> buildClientProperties(Map<String, String> overrides) {
-    var properties = new HashMap<String, Object>();
+    var properties = new HashMap<String, Object>(securityProperties);
     properties.put(
         "bootstrap.servers",
         brokers.values().stream()

@@ -42,10 +42,7 @@ final class TopicClient implements Client {
     this.nodeId = nodeId;
     isBroker = target.brokers().containsKey(nodeId);
     channel =
-        new NodeChannel(
-            Objects.requireNonNull(
-                (isBroker ? target.brokers() : target.controllers()).get(nodeId)),
-            Duration.ofMillis(TIMEOUT_MS));
+target.createChannel(nodeId,            Duration.ofMillis(TIMEOUT_MS));
   }
 
   @Override

@@ -10,6 +10,7 @@ import static io.towline.testkit.history.Event.TopicAction.DELETE;
 import static io.towline.testkit.history.Event.TopicAction.GROW;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.testkit.history.Event.LogStart;
 import io.towline.testkit.history.Event;
 import io.towline.testkit.history.Event.Completion;
 import io.towline.testkit.history.Event.Consumed;
@@ -38,8 +39,10 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Each test appends events to a valid history. Controller 5 is stock; times are microseconds. */
 class ReportTest {
-  private static final String PLAIN = "events-0";
+  private static final String PLAIN = "plain-0";
   private static final String COMPACTED = "compacted-0";
+  private static final String EXPIRING = "expiring-0";
+  private static final long SECOND = 1_000_000;
   private static final String FINAL = Consumed.FINAL_READER;
   private static final FetchedBatch FIRST_BATCH = new FetchedBatch(0, 2, 1, 11);
   private static final List<Event> VALID_EVENTS =
@@ -55,7 +58,7 @@ class ReportTest {
           createConsumed(FINAL, PLAIN, 0, 0),
           new RegisterWrite("offset/0", "1", true, true, 0, 10),
           new RegisterRead("offset/0", "1", 20, 30),
-          new Completion(200));
+          new Completion(100 * SECOND));
 
   @Test
   void acceptsValidHistoryFromFile(@TempDir Path directory) throws IOException {
@@ -162,7 +165,7 @@ class ReportTest {
   @Test
   void rejectsLostRecord() {
     String rule = "acknowledged record survives";
-    var unacknowledged = new Produced(PLAIN, 0, 1, "key", false, -1, 0);
+    var unacknowledged = new Produced(PLAIN, 0, 1, "key", false, false, -1, 0, 0);
     assertValid(unacknowledged);
     assertViolation(rule, createProduced(PLAIN, 1, 1));
     assertViolation(
@@ -205,6 +208,55 @@ class ReportTest {
     assertValid(older, newer, createConsumed(FINAL, COMPACTED, 1, 1));
     assertViolation(
         "acknowledged record survives", older, newer, createConsumed(FINAL, COMPACTED, 0, 0));
+  }
+
+  @Test
+  void rejectsReaderThatSkipsLatestRecordOfItsKey() {
+    assertViolation(
+        "reader order",
+        createProduced(COMPACTED, 0, 0),
+        new Produced(COMPACTED, 0, 1, "other", false, true, 1, 0, 0),
+        createConsumed(FINAL, COMPACTED, 0, 0),
+        new Consumed(FINAL, COMPACTED, 1, 0, 1, "other", false),
+        new Consumed("tail", COMPACTED, 1, 0, 1, "other", false));
+  }
+
+  @Test
+  void allowsTombstoneToDisappearOnlyAfterItsRetention() {
+    Produced value = createProduced(COMPACTED, 0, 0);
+    assertValid(value, createTombstone(1, 0));
+    assertViolation("acknowledged record survives", value, createTombstone(1, 50 * SECOND));
+    assertViolation(
+        "acknowledged record survives", createTombstone(1, 0), createProduced(COMPACTED, 2, 2));
+  }
+
+  @Test
+  void rejectsValueThatOutlivesItsTombstone() {
+    assertViolation(
+        "deleted key stays deleted",
+        createProduced(COMPACTED, 0, 0),
+        createTombstone(1, 0),
+        createConsumed(FINAL, COMPACTED, 0, 0));
+  }
+
+  @Test
+  void allowsRetentionToRemoveOnlyExpiredRecordsBelowLogStart() {
+    Produced record = createProduced(EXPIRING, 0, 0);
+    var logStart = new LogStart(EXPIRING, 1, 30 * SECOND);
+    assertValid(record, logStart);
+    assertViolation(
+        "retention removes only expired records", record, new LogStart(EXPIRING, 1, 20 * SECOND));
+    assertViolation(
+        "acknowledged record survives", record, createProduced(EXPIRING, 1, 1), logStart);
+  }
+
+  @Test
+  void allowsSecondCopyOnlyOfRecordThatWasRetriedAfterItsRetention() {
+    Consumed first = createConsumed("tail", EXPIRING, 0, 0);
+    Consumed second = createConsumed(FINAL, EXPIRING, 0, 1);
+    assertValid(new Produced(EXPIRING, 0, 0, "key", false, true, 1, 0, 30 * SECOND), first, second);
+    assertThat(findViolations(VALID_EVENTS, createProduced(EXPIRING, 0, 1), first, second))
+        .contains("one offset per record");
   }
 
   @Test
@@ -254,11 +306,15 @@ class ReportTest {
   }
 
   private static Produced createProduced(String partition, long sequence, long offset) {
-    return new Produced(partition, 0, sequence, "key", true, offset, 0);
+    return new Produced(partition, 0, sequence, "key", false, true, offset, 0, 0);
+  }
+
+  private static Produced createTombstone(long offset, long timeMicros) {
+    return new Produced(COMPACTED, 0, offset, "key", true, true, offset, timeMicros, timeMicros);
   }
 
   private static Consumed createConsumed(
       String reader, String partition, long sequence, long offset) {
-    return new Consumed(reader, partition, offset, 0, sequence, "key");
+    return new Consumed(reader, partition, offset, 0, sequence, "key", false);
   }
 }

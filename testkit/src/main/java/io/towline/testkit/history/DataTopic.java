@@ -1,0 +1,28 @@
+package io.towline.testkit.history;
+
+import java.time.Duration;
+import java.util.Locale;
+
+/** The topics that hold records, by what the brokers may remove from them. */
+public enum DataTopic {
+  /** Keeps every record. */
+  PLAIN,
+  /** Drops superseded records, and tombstones after {@link #TOMBSTONE_RETENTION}. */
+  COMPACTED,
+  /** Is compacted, and also drops the segments that are older than {@link #RETENTION}. */
+  EXPIRING;
+
+  public static final Duration RETENTION = Duration.ofSeconds(30);
+
+  /** A replica that is offline for longer can miss a tombstone, so no fault may last as long. */
+  public static final Duration TOMBSTONE_RETENTION = Duration.ofSeconds(60);
+
+  /** Returns the topic of a partition that is named {@code TOPIC-INDEX}. */
+  public static DataTopic forPartition(String partition) {
+    return valueOf(partition.substring(0, partition.indexOf('-')).toUpperCase(Locale.ROOT));
+  }
+
+  public String getTopicName() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}
