@@ -1,12 +1,12 @@
 package io.towline.testkit;
 
-import java.util.Optional;
-import java.io.IOException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.topic.DeleteTopicsRequest;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -133,7 +133,8 @@ public final class AdminWorkload extends Workload {
         acknowledgedCount.incrementAndGet();
         return true;
       }
-      if (error == ErrorCode.UNKNOWN_TOPIC_OR_PARTITION && !controller.getDistribution().isStock()) {
+      if (error == ErrorCode.UNKNOWN_TOPIC_OR_PARTITION
+          && !controller.getDistribution().isStock()) {
         // The final check requires that the topic is gone.
         return true;
       }

@@ -1,15 +1,14 @@
 package io.towline.testkit;
 
-import java.util.Optional;
-import io.towline.protocol.ErrorCode;
-import io.towline.protocol.message.common.SaslHandshakeRequest;
-import io.towline.protocol.message.common.SaslAuthenticateRequest;
 import io.towline.protocol.Api;
+import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.protocol.ResponseHeader;
 import io.towline.protocol.WireReader;
 import io.towline.protocol.WireWriter;
+import io.towline.protocol.message.common.SaslAuthenticateRequest;
+import io.towline.protocol.message.common.SaslHandshakeRequest;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -17,6 +16,7 @@ import java.net.Socket;
 import java.net.SocketException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Optional;
 
 /** A blocking connection on which a test chooses every byte and version. */
 public final class WireConnection implements AutoCloseable {

@@ -3,9 +3,6 @@ package io.towline.controller.admin;
 import static io.towline.protocol.message.admin.IncrementalAlterConfigsRequest.SET;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.towline.protocol.message.admin.UpdateFeaturesRequest;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import io.towline.config.Config;
 import io.towline.controller.ControllerFixture;
 import io.towline.controller.operation.RequestHandler;
@@ -23,6 +20,7 @@ import io.towline.protocol.message.admin.AlterConfigsRequest;
 import io.towline.protocol.message.admin.DeleteAclsRequest;
 import io.towline.protocol.message.admin.DeleteAclsResponse;
 import io.towline.protocol.message.admin.IncrementalAlterConfigsRequest;
+import io.towline.protocol.message.admin.UpdateFeaturesRequest;
 import io.towline.protocol.metadata.ClearElrRecord;
 import io.towline.protocol.metadata.ConfigRecord;
 import io.towline.protocol.metadata.DelegationTokenRecordBuilder;
@@ -32,6 +30,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the comparison with stock cannot show: record order, time, and deliberate differences. */
 class AdminHandlersTest {
@@ -83,7 +83,10 @@ class AdminHandlersTest {
   void featureUpdateIsWrittenUnlessValidateOnly(boolean validateOnly) {
     var update =
         new UpdateFeaturesRequest.Update(
-            "eligible.leader.replicas.version", (short) 0, false, UpdateFeaturesRequest.SAFE_DOWNGRADE);
+            "eligible.leader.replicas.version",
+            (short) 0,
+            false,
+            UpdateFeaturesRequest.SAFE_DOWNGRADE);
 
     var response =
         call(

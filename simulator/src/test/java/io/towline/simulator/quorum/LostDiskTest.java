@@ -4,7 +4,6 @@ import static io.towline.simulator.quorum.Implementation.STOCK_4_4;
 import static io.towline.simulator.quorum.Implementation.TOWLINE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.towline.raft.core.wire.MetadataPartition;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.quorum.EndQuorumEpochResponse;
 import io.towline.protocol.message.quorum.FetchSnapshotResponse;
@@ -12,6 +11,7 @@ import io.towline.protocol.message.quorum.VoteRequest;
 import io.towline.protocol.message.quorum.VoteResponse;
 import io.towline.raft.core.model.RecoveryPhase;
 import io.towline.raft.core.model.RoleName;
+import io.towline.raft.core.wire.MetadataPartition;
 import io.towline.simulator.disk.MemoryDisk;
 import io.towline.simulator.engine.SimulatedNetwork;
 import java.util.ArrayList;

@@ -216,16 +216,12 @@ class ControllerDifferentialTest {
     assertThat(snapshots).isNotEmpty();
     CanonicalText text = CanonicalText.createExact();
     var logReplay = new StockReplay();
-    List<RecordBatch> log = new ArrayList<>();
-    for (Path segment : node.listMetadataFiles(".log")) {
-      log.addAll(readBatches(segment));
-    }
-    for (RecordBatch batch : log) {
+    for (RecordBatch batch : MetadataFiles.readLog(node)) {
       logReplay.replay(List.of(batch));
       Path snapshot = snapshots.remove(batch.endOffset());
       if (snapshot != null) {
         var snapshotReplay = new StockReplay();
-        snapshotReplay.replay(readBatches(snapshot));
+        snapshotReplay.replay(MetadataFiles.readBatches(snapshot));
         List<String> written =
             text.printEach(
                 RecordFraming.readBatches(ByteBuffer.wrap(Files.readAllBytes(snapshot))));
@@ -252,10 +248,6 @@ class ControllerDifferentialTest {
     towline.restart(Distribution.STOCK_4_4);
     towline.waitUntilPublished();
     assertThat(node.findStockFaults()).isEmpty();
-  }
-
-  private static List<RecordBatch> readBatches(Path file) throws IOException {
-    return ControllerUnderTest.splitWrittenBatches(ByteBuffer.wrap(Files.readAllBytes(file)));
   }
 
   private static String describeDifference(List<String> expected, List<String> actual) {

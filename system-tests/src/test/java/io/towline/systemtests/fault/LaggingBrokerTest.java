@@ -1,37 +1,44 @@
 package io.towline.systemtests.fault;
 
+import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.admin.AlterClientQuotasRequest;
+import io.towline.protocol.message.admin.DescribeClientQuotasRequest;
 import io.towline.protocol.metadata.QuotaEntityPart;
+import io.towline.systemtests.differential.MetadataFiles;
 import io.towline.testkit.Cluster;
 import io.towline.testkit.ClusterBuilder;
 import io.towline.testkit.Distribution;
 import io.towline.testkit.Node;
+import io.towline.testkit.Waits;
 import io.towline.testkit.WireConnection;
 import io.towline.testkit.fault.ProxyNetwork;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.QuorumInfo;
 import org.apache.kafka.common.quota.ClientQuotaEntity;
-import org.apache.kafka.common.quota.ClientQuotaFilter;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * Restarts a broker far behind the metadata log, and kills the leader during its snapshot download.
- * The records are client quotas; {@code -DlagRecordCount} sets their number.
+ * It misses {@link MetadataChanges} and as many quota records as {@code -DlagRecordCount} sets.
  */
 @NeedsCompiler
 class LaggingBrokerTest {
@@ -59,14 +66,22 @@ class LaggingBrokerTest {
         new ClusterBuilder(directory)
             .addControllers(3, Distribution.TOWLINE)
             .addBrokers(1, distribution)
+            .addBrokers(2, Distribution.TOWLINE)
+            .setProperty(
+                "authorizer.class.name", "org.apache.kafka.metadata.authorizer.StandardAuthorizer")
+            .setProperty("super.users", "User:ANONYMOUS")
             .setProperty("metadata.max.retention.bytes", "-1");
     try (Cluster cluster = builder.format();
         var network = new ProxyNetwork(cluster)) {
       cluster.getNodes().forEach(Node::start);
       cluster.waitUntilServing();
       Node broker = cluster.getBrokers().getFirst();
+      var changes = new MetadataChanges(cluster);
+      changes.createInitialState();
       broker.terminate();
       long stopOffset = describeLeader(cluster).highWatermark();
+      cluster.getNode(103).terminate();
+      changes.changeState();
       buildLag(cluster);
       assertThat(describeLeader(cluster).highWatermark())
           .isGreaterThan(stopOffset + LAG_RECORD_COUNT);
@@ -78,6 +93,9 @@ class LaggingBrokerTest {
       var slowLinks = new ProxyNetwork.Impairment(links, Optional.of(LINK_DELAY));
       network.addImpairment(slowLinks);
       Node leader = cluster.getNode(describeLeader(cluster).leaderId());
+      // The broker's own snapshots show all the metadata that it holds in memory.
+      Files.writeString(
+          broker.getConfigFile(), "metadata.log.max.snapshot.interval.ms=2000", APPEND);
       broker.start();
       cluster.waitUntil("the first chunk", () -> measurePartialSnapshot(broker) > 0);
       var heldLinks = new ProxyNetwork.Impairment(links, Optional.empty());
@@ -98,7 +116,8 @@ class LaggingBrokerTest {
       cluster.waitUntilServing();
 
       cluster.waitUntil(
-          "the leader's metadata on the broker", () -> readQuotas(cluster).equals(expectedQuotas));
+          "the acknowledged quotas on the broker", () -> readQuotas(broker).equals(expectedQuotas));
+      compareMetadata(cluster, broker, stopOffset);
       assertThat(Node.parseOffset(cluster.findLeader().listMetadataFiles(".log").getFirst()))
           .as("start of the leader's log, which the broker could have replayed")
           .isZero();
@@ -107,6 +126,53 @@ class LaggingBrokerTest {
           .isGreaterThan(stopOffset + LAG_RECORD_COUNT / 2);
       assertThat(cluster.findStockFaults()).isEmpty();
     }
+  }
+
+  /** Compares a snapshot of the broker's state with stock's replay of the leader's whole log. */
+  private static void compareMetadata(Cluster cluster, Node broker, long stopOffset)
+      throws Exception {
+    QuorumInfo quorum = describeLeader(cluster);
+    Node leader = cluster.getNode(quorum.leaderId());
+    Path snapshot =
+        Waits.retryUntilSuccess(
+            "a snapshot after offset " + quorum.highWatermark(),
+            () ->
+                broker.listMetadataFiles(".checkpoint").stream()
+                    .filter(file -> Node.parseOffset(file) > quorum.highWatermark())
+                    .findFirst()
+                    .orElseThrow());
+    broker.kill();
+    List<String> brokerState = MetadataFiles.loadSnapshot(snapshot);
+    assertThat(leader.listMetadataFiles(".checkpoint"))
+        .as("snapshots that the broker could have downloaded")
+        .noneMatch(file -> Node.parseOffset(file) == Node.parseOffset(snapshot));
+    cluster.waitUntilCaughtUp();
+    assertThat(
+            listDifferences(
+                brokerState, MetadataFiles.replayLog(leader, Node.parseOffset(snapshot))))
+        .isEmpty();
+    assertThat(listDifferences(brokerState, MetadataFiles.replayLog(leader, stopOffset)))
+        .as("differences that the comparison finds if the broker does not catch up")
+        .map(line -> line.substring(0, line.indexOf('(')))
+        .contains(
+            "TopicRecord",
+            "PartitionRecord",
+            "ConfigRecord",
+            "AccessControlEntryRecord",
+            "ClientQuotaRecord",
+            "UserScramCredentialRecord",
+            "RegisterBrokerRecord",
+            "FeatureLevelRecord",
+            "ProducerIdsRecord");
+  }
+
+  /** Returns the lines that only one of the states has. */
+  private static List<String> listDifferences(List<String> first, List<String> second) {
+    Set<String> common = new HashSet<>(first);
+    common.retainAll(new HashSet<>(second));
+    return Stream.concat(first.stream(), second.stream())
+        .filter(line -> !common.contains(line))
+        .toList();
   }
 
   private void buildLag(Cluster cluster) {
@@ -154,25 +220,23 @@ class LaggingBrokerTest {
     }
   }
 
-  /** Asks the controllers, since the cluster's own client needs the broker. */
+  /** Asks the controllers, since the cluster's own client may wait for the lagging broker. */
   private static QuorumInfo describeLeader(Cluster cluster) throws Exception {
     try (var admin = cluster.createControllerAdmin(cluster.getBootstrapControllers())) {
       return admin.describeMetadataQuorum().quorumInfo().get();
     }
   }
 
-  private static Map<String, Double> readQuotas(Cluster cluster) throws Exception {
-    return cluster
-        .getAdmin()
-        .describeClientQuotas(ClientQuotaFilter.all())
-        .entities()
-        .get()
-        .entrySet()
-        .stream()
-        .collect(
-            Collectors.toMap(
-                entry -> entry.getKey().entries().get(ClientQuotaEntity.CLIENT_ID),
-                entry -> entry.getValue().get(QUOTA_KEY)));
+  private static Map<String, Double> readQuotas(Node broker) throws IOException {
+    try (var connection = new WireConnection(broker)) {
+      var response = connection.send(new DescribeClientQuotasRequest(List.of(), false), 1);
+      return Objects.requireNonNull(response.entries()).stream()
+          .filter(entry -> entry.values().getFirst().key().equals(QUOTA_KEY))
+          .collect(
+              Collectors.toMap(
+                  entry -> entry.entity().getFirst().entityName(),
+                  entry -> entry.values().getFirst().value()));
+    }
   }
 
   private static long measurePartialSnapshot(Node broker) throws IOException {

@@ -2,13 +2,12 @@ package io.towline.systemtests.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Set;
-import java.util.EnumSet;
-import org.junit.jupiter.api.Test;
 import io.towline.testkit.check.Report;
 import io.towline.testkit.fault.FaultRun;
 import java.nio.file.Path;
-import java.util.List;
+import java.util.EnumSet;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -23,12 +22,14 @@ class RandomFaultTest {
   @ValueSource(ints = {0, 2})
   void keepsEveryGuaranteeUnderRandomFaults(int stockControllerCount) throws Exception {
     verifyReport(
-        new FaultRun(directory, stockControllerCount, Set.of(), 1, 1 + stockControllerCount).execute());
+        new FaultRun(directory, stockControllerCount, Set.of(), 1, 1 + stockControllerCount)
+            .execute());
   }
 
   @Test
   void keepsEveryGuaranteeOverTlsWhileVotersChange() throws Exception {
-    Report report = new FaultRun(directory, 0, EnumSet.allOf(FaultRun.Variant.class), 1, 2).execute();
+    Report report =
+        new FaultRun(directory, 0, EnumSet.allOf(FaultRun.Variant.class), 1, 2).execute();
     verifyReport(report);
     requireCounts(report, "leadership transfers", "voter removals", "voter additions");
   }

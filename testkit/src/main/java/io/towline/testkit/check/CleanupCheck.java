@@ -32,8 +32,7 @@ final class CleanupCheck {
    * @param offsetsByRecord the offsets that an acknowledgement or a read has shown
    * @param endMicros when the final reads ended
    */
-  CleanupCheck(
-      PartitionHistory partition, Map<RecordId, Long> offsetsByRecord, long endMicros) {
+  CleanupCheck(PartitionHistory partition, Map<RecordId, Long> offsetsByRecord, long endMicros) {
     this.offsetsByRecord = offsetsByRecord;
     topic = partition.getTopic();
     produced = partition.produced();

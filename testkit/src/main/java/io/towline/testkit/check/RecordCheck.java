@@ -108,10 +108,7 @@ final class RecordCheck {
         .findRemovalCause(id.key(), offset)
         .ifPresentOrElse(
             cause -> report.addCount("records removed by " + cause, 1),
-            () ->
-                report.addViolation(
-                    "acknowledged record survives",
-                    formatLocation(id, offset)));
+            () -> report.addViolation("acknowledged record survives", formatLocation(id, offset)));
   }
 
   private void checkProducerOrder() {
@@ -144,7 +141,8 @@ final class RecordCheck {
   private boolean isRemovable(long startOffset, long endOffset, CleanupCheck cleanup) {
     return partition.getTopic() != DataTopic.PLAIN
         && recordsByOffset.subMap(startOffset, endOffset).entrySet().stream()
-            .allMatch(entry -> cleanup.findRemovalCause(entry.getValue().key(), entry.getKey()).isPresent());
+            .allMatch(entry ->
+                cleanup.findRemovalCause(entry.getValue().key(), entry.getKey()).isPresent());
   }
 
   private String formatLocation(RecordId id, long offset) {

@@ -1,6 +1,5 @@
 package io.towline.testkit.fault;
 
-import java.util.Set;
 import io.towline.testkit.Cluster;
 import io.towline.testkit.ClusterBuilder;
 import io.towline.testkit.Distribution;
@@ -14,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -28,7 +28,8 @@ import java.util.concurrent.Executors;
  * @param roundCount how often each kind of fault hits each role
  * @param seed determines the order and duration of the faults
  */
-public record FaultRun(Path directory, int stockControllerCount, Set<Variant> variants, int roundCount, long seed) {
+public record FaultRun(
+    Path directory, int stockControllerCount, Set<Variant> variants, int roundCount, long seed) {
   /** An optional feature of the cluster or of the load. */
   public enum Variant {
     /** The quorum has {@code kraft.version} 1. */
@@ -49,7 +50,11 @@ public record FaultRun(Path directory, int stockControllerCount, Set<Variant> va
       cluster.getNodes().forEach(Node::start);
       cluster.waitUntilServing();
       try (var history = new HistoryWriter(historyFile);
-          var recorder = new Recorder(Target.describeCluster(cluster), variants.contains(Variant.QUORUM_CHANGES), history)) {
+          var recorder =
+              new Recorder(
+                  Target.describeCluster(cluster),
+                  variants.contains(Variant.QUORUM_CHANGES),
+                  history)) {
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
           for (List<Node> nodes : List.of(cluster.getControllers(), cluster.getBrokers())) {
             var injector =

@@ -1,6 +1,5 @@
 package io.towline.testkit.fault;
 
-import org.apache.kafka.common.utils.Utils;
 import io.towline.testkit.check.Report;
 import io.towline.testkit.history.History;
 import io.towline.testkit.history.HistoryWriter;
@@ -14,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -60,7 +60,13 @@ public final class HarnessCommand {
       @Option(names = "--seed", defaultValue = "1", description = "Seeds the faults.") long seed)
       throws Exception {
     return printReport(
-        new FaultRun(directory.toAbsolutePath(), stockControllerCount, Objects.requireNonNullElse(variants, Set.of()), roundCount, seed).execute());
+        new FaultRun(
+                directory.toAbsolutePath(),
+                stockControllerCount,
+                Objects.requireNonNullElse(variants, Set.of()),
+                roundCount,
+                seed)
+            .execute());
   }
 
   @Command(
@@ -85,8 +91,15 @@ public final class HarnessCommand {
           @Nullable Path securityFile)
       throws Exception {
     Map<String, String> securityProperties =
-        securityFile == null ? Map.of() : Utils.propsToStringMap(Utils.loadProps(securityFile.toString()));
-    var target = new Target(controllers, brokers, Objects.requireNonNullElse(stockIds, Set.of()), securityProperties);
+        securityFile == null
+            ? Map.of()
+            : Utils.propsToStringMap(Utils.loadProps(securityFile.toString()));
+    var target =
+        new Target(
+            controllers,
+            brokers,
+            Objects.requireNonNullElse(stockIds, Set.of()),
+            securityProperties);
     var stopRequest = new CompletableFuture<Boolean>();
     var completion = new CompletableFuture<Boolean>();
     Runtime.getRuntime()

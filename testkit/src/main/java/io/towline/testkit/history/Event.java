@@ -104,7 +104,13 @@ public sealed interface Event {
 
   /** A record that a consumer returned. A reader's events are in the order of its polls. */
   record Consumed(
-      String reader, String partition, long offset, int producerId, long sequence, String key, boolean isTombstone)
+      String reader,
+      String partition,
+      long offset,
+      int producerId,
+      long sequence,
+      String key,
+      boolean isTombstone)
       implements Event {
     /** The reader that reads every partition from its start, after recovery. */
     public static final String FINAL_READER = "final";

@@ -1,8 +1,7 @@
 package io.towline.testkit.load;
 
-import io.towline.testkit.history.DataTopic;
 import io.towline.testkit.Waits;
-import io.towline.testkit.history.Event.Consumed;
+import io.towline.testkit.history.DataTopic;
 import io.towline.testkit.history.Event.RegisterWrite;
 import io.towline.testkit.history.HistoryWriter;
 import java.time.Duration;

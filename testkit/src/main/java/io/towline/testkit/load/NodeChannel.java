@@ -1,9 +1,9 @@
 package io.towline.testkit.load;
 
-import io.towline.testkit.WireCredentials;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.testkit.WireConnection;
+import io.towline.testkit.WireCredentials;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;

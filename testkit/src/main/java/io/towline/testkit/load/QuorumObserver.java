@@ -11,7 +11,6 @@ import io.towline.testkit.Waits;
 import io.towline.testkit.history.Event.FetchedBatch;
 import io.towline.testkit.history.Event.QuorumFetch;
 import io.towline.testkit.history.HistoryWriter;
-import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

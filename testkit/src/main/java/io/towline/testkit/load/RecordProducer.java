@@ -1,17 +1,17 @@
 package io.towline.testkit.load;
 
-import java.util.List;
-import org.apache.kafka.common.header.Header;
 import io.towline.testkit.Waits;
 import io.towline.testkit.history.Event.Produced;
 import io.towline.testkit.history.HistoryWriter;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.serialization.StringSerializer;
 
 /** An idempotent stock producer with {@code acks=all} that favors a few partitions and keys. */
@@ -73,10 +73,10 @@ final class RecordProducer implements Client {
                       producerId,
                       sequence,
                       key,
- isTombstone,
+                      isTombstone,
                       acknowledged,
                       acknowledged ? metadata.offset() : -1,
- startMicros,
+                      startMicros,
                       history.getTimeMicros()));
               if (!acknowledged && !(error instanceof RetriableException)) {
                 history.appendFailure("producer " + producerId + " of " + partition, error);

@@ -1,18 +1,18 @@
 package io.towline.testkit.load;
 
-import io.towline.testkit.history.DataTopic;
-import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
-import org.apache.kafka.clients.consumer.LogTruncationException;
 import io.towline.testkit.Waits;
+import io.towline.testkit.history.DataTopic;
 import io.towline.testkit.history.HistoryWriter;
 import java.time.Duration;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.LogTruncationException;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
 
 /**
- * A stock consumer of every partition from offset 0. It fails if a log is truncated under it, or
- * if a log that has no retention starts after its position.
+ * A stock consumer of every partition from offset 0. It fails if a log is truncated under it, or if
+ * a log that has no retention starts after its position.
  */
 final class RecordReader implements Client {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(200);

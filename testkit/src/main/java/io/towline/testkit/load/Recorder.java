@@ -1,23 +1,22 @@
 package io.towline.testkit.load;
 
-import java.util.Optional;
-import java.util.Objects;
-import io.towline.testkit.history.DataTopic;
-import org.apache.kafka.common.TopicPartition;
 import io.towline.testkit.Waits;
+import io.towline.testkit.history.DataTopic;
 import io.towline.testkit.history.Event.Completion;
 import io.towline.testkit.history.Event.Consumed;
 import io.towline.testkit.history.Event.Setup;
 import io.towline.testkit.history.HistoryWriter;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.TopicPartition;
 
 /** Runs every kind of client against a new cluster, and then reads the cluster's final state. */
 public final class Recorder implements AutoCloseable {
@@ -65,8 +64,12 @@ public final class Recorder implements AutoCloseable {
     logStartReader = new LogStartReader(target, history);
     quorumChanger =
         changesQuorum ? Optional.of(new QuorumChanger(target, history)) : Optional.empty();
-    target.brokers().keySet().forEach(id -> sequenceReaders.add(new SequenceReader(id, target, history)));
-    groups.forEach(group -> offsetReaders.add(new OffsetReader(group.getGroupId(), target, history)));
+    target
+        .brokers()
+        .keySet()
+        .forEach(id -> sequenceReaders.add(new SequenceReader(id, target, history)));
+    groups.forEach(
+        group -> offsetReaders.add(new OffsetReader(group.getGroupId(), target, history)));
     finalClients.addAll(List.of(sequenceWriter, reassigner, tailReader, logStartReader));
     quorumChanger.ifPresent(finalClients::add);
     finalClients.addAll(sequenceReaders);
@@ -126,7 +129,8 @@ public final class Recorder implements AutoCloseable {
         .forEach(id -> clients.add(new TopicClient(target, id, operationCount, history)));
     target
         .controllers()
-.keySet().forEach(id -> clients.add(new QuorumObserver(id, target, history)));
+        .keySet()
+        .forEach(id -> clients.add(new QuorumObserver(id, target, history)));
     IntStream.range(0, PRODUCER_COUNT)
         .forEach(id -> clients.add(new RecordProducer(id, target, history)));
     return clients;

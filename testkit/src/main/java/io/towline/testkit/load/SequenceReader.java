@@ -6,7 +6,6 @@ import io.towline.protocol.message.admin.DescribeClientQuotasResponse;
 import io.towline.testkit.Waits;
 import io.towline.testkit.history.Event.SequenceView;
 import io.towline.testkit.history.HistoryWriter;
-import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;

@@ -1,15 +1,15 @@
 package io.towline.testkit.load;
 
-import io.towline.testkit.Security;
-import io.towline.testkit.WireCredentials;
-import java.util.Objects;
 import io.towline.testkit.Cluster;
 import io.towline.testkit.Node;
+import io.towline.testkit.Security;
+import io.towline.testkit.WireCredentials;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;

@@ -11,7 +11,6 @@ import io.towline.testkit.history.Event.TopicOperation;
 import io.towline.testkit.history.HistoryWriter;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -41,8 +40,7 @@ final class TopicClient implements Client {
     this.sharedOperationCount = sharedOperationCount;
     this.nodeId = nodeId;
     isBroker = target.brokers().containsKey(nodeId);
-    channel =
-target.createChannel(nodeId,            Duration.ofMillis(TIMEOUT_MS));
+    channel = target.createChannel(nodeId, Duration.ofMillis(TIMEOUT_MS));
   }
 
   @Override

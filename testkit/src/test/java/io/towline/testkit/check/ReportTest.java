@@ -10,12 +10,12 @@ import static io.towline.testkit.history.Event.TopicAction.DELETE;
 import static io.towline.testkit.history.Event.TopicAction.GROW;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.towline.testkit.history.Event.LogStart;
 import io.towline.testkit.history.Event;
 import io.towline.testkit.history.Event.Completion;
 import io.towline.testkit.history.Event.Consumed;
 import io.towline.testkit.history.Event.Failure;
 import io.towline.testkit.history.Event.FetchedBatch;
+import io.towline.testkit.history.Event.LogStart;
 import io.towline.testkit.history.Event.Outcome;
 import io.towline.testkit.history.Event.Produced;
 import io.towline.testkit.history.Event.QuorumFetch;
