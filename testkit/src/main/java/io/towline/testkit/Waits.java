@@ -6,7 +6,10 @@ import java.util.concurrent.Callable;
 
 /** Polling for conditions that other processes bring about. */
 public final class Waits {
-  /** Bounds a hang. It is not a speed requirement, so it allows for a slow, loaded machine. */
+  /**
+   * The timeout of every wait. It is not a speed requirement, so it allows for a slow, loaded
+   * machine.
+   */
   public static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);

@@ -3,7 +3,6 @@ package io.towline.systemtests.fault;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.channels.FileChannel;
 import io.towline.metadata.feature.MetadataVersion;
 import io.towline.metadata.log.RecordFraming;
 import io.towline.protocol.Uuid;
@@ -17,6 +16,7 @@ import io.towline.testkit.Distribution;
 import io.towline.testkit.Node;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -40,8 +40,8 @@ class FailedReplayTest {
               .appendValue(0, removalOfUnknownTopic)
               .build(last.endOffset(), last.leaderEpoch());
       try (FileChannel file = FileChannel.open(segment, APPEND)) {
- file.write(batch);
-}
+        file.write(batch);
+      }
 
       controller.start();
 

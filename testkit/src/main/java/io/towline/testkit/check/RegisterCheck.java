@@ -21,12 +21,21 @@ final class RegisterCheck {
         .forEach((register, reads) -> {
           List<RegisterWrite> writes = writesByRegister.getOrDefault(register, List.of());
           reads.forEach(read -> checkRead(read, writes, report));
-          String kind = register.replaceFirst("/.*", "");
+          String kind = getKind(register);
           report.addCount(kind + " reads", reads.size());
           report.addCount(
               kind + " writes", writes.stream().filter(RegisterWrite::acknowledged).count());
         });
+    writesByRegister.keySet().stream()
+        .map(RegisterCheck::getKind)
+        .distinct()
+        .filter(kind -> report.getCount(kind + " reads") == 0)
+        .forEach(kind -> report.addViolation("coverage", "The history has no " + kind + " reads"));
     report.addRequiredCount("register reads", history.selectEvents(RegisterRead.class).size());
+  }
+
+  private static String getKind(String register) {
+    return register.replaceFirst("/.*", "");
   }
 
   private static void checkRead(RegisterRead read, List<RegisterWrite> writes, Report report) {

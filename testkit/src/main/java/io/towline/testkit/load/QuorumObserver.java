@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Fetches the metadata log from one controller, whenever that controller claims to lead. With one
  * observer for each controller, a new leader serves again what its predecessors had committed, and
- * a deposed leader keeps an audience.
+ * a deposed leader still receives fetches.
  */
 final class QuorumObserver implements Client {
   private static final int FIRST_REPLICA_ID = 9000;

@@ -26,7 +26,7 @@ public record Target(
     Map<Integer, InetSocketAddress> brokers,
     Set<Integer> stockControllerIds,
     Map<String, String> securityProperties) {
-  /** A stock client gives up on a connection after this, and resends on another. */
+  /** A stock client closes a connection after this timeout, and resends on another. */
   static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(3);
 
   public static Target describeCluster(Cluster cluster) {

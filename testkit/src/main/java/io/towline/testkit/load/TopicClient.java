@@ -60,6 +60,10 @@ final class TopicClient implements Client {
         sendRequest(topic, action, partitionCount, validateOnly)
             .map(ErrorCode::forCode)
             .orElse(ErrorCode.NETWORK_EXCEPTION);
+    if (error == ErrorCode.INVALID_REPLICATION_FACTOR && !isBroker) {
+      // The correct answer while every broker is fenced, which the history does not show.
+      return;
+    }
     Outcome outcome = classifyError(error);
     if (outcome != Outcome.UNKNOWN) {
       sharedOperationCount.incrementAndGet();
@@ -114,7 +118,7 @@ final class TopicClient implements Client {
       case TOPIC_ALREADY_EXISTS -> Outcome.TOPIC_EXISTS;
       case UNKNOWN_TOPIC_OR_PARTITION -> Outcome.NO_SUCH_TOPIC;
       case INVALID_PARTITIONS -> Outcome.TOO_FEW_PARTITIONS;
-      // The correct answer while every broker is fenced, which the history does not show.
+      // The broker may have resent a request that had succeeded.
       case INVALID_REPLICATION_FACTOR -> Outcome.UNKNOWN;
       default -> {
         if (!error.isRetriable()) {

@@ -75,6 +75,7 @@ class ReportTest {
   void rejectsEmptyHistoryAndFatalErrors() {
     assertThat(Report.checkHistory(new History(VALID_EVENTS.subList(0, 1))).getViolatedRules())
         .containsExactly("coverage", "recovery");
+    assertViolation("coverage", new RegisterWrite("replicas/0", "[1]", true, true, 0, 10));
     assertViolation("no fatal error", new Failure("producer", "OutOfOrderSequence", 1));
   }
 
