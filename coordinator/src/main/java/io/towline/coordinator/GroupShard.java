@@ -171,13 +171,14 @@ public final class GroupShard {
               ? ErrorCode.GROUP_ID_NOT_FOUND
               : ErrorCode.ILLEGAL_GENERATION);
     }
-    // A member's commit is never refused; the next measurement counts it.
-    if (request.generationIdOrMemberEpoch() < 0) {
+    long addedBytes = offsets.estimateAddedBytes(request);
+    boolean isFromMember = request.generationIdOrMemberEpoch() >= 0;
+    if (!isFromMember) {
       context
           .getMemory()
           .reserve(
               0,
-              offsets.estimateAddedBytes(request)
+              addedBytes
                   + (groups.containsKey(request.groupId())
                       ? 0
                       : estimateGroupBytes(request.groupId())));
@@ -191,6 +192,10 @@ public final class GroupShard {
           .partitions()
           .forEach(
               partition -> check.validatePartition(topic.topicId(), partition.partitionIndex()));
+    }
+    if (isFromMember) {
+      // Only after the checks above, so that a former member learns that it must join again.
+      context.getMemory().reserveGrowth(addedBytes);
     }
     return offsets.commit(request);
   }

@@ -11,6 +11,7 @@ import io.towline.protocol.message.group.JoinGroupResponse;
 import io.towline.protocol.message.group.OffsetCommitRequest;
 import io.towline.protocol.message.group.SyncGroupRequest;
 import io.towline.protocol.message.group.SyncGroupResponse;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -59,6 +60,18 @@ class GroupMemoryTest {
     }
     assertThat(join(GROUP, memberId, 5000).resultNow().generationId()).isEqualTo(2);
     assertThat(sync(memberId, 2, 5000).resultNow().assignment()).hasSize(5000);
+  }
+
+  @Test
+  void refusesAMembersNewOffsetsAtTwiceTheLimitButOverwritesItsOldOnes() {
+    String memberId = join(GROUP, "", 0).resultNow().memberId();
+    assertThat(sync(memberId, 1, 0)).isCompleted();
+    String metadata = "m".repeat(4_000);
+    int fittingCount = 2 * LIMIT_BYTES / (2 * metadata.length() + 500);
+    assertThat(commit(GROUP, memberId, 1, fittingCount, metadata)).isCompleted();
+    assertRefused(commit(GROUP, memberId, 1, fittingCount + 2, metadata));
+    assertThat(commit(GROUP, memberId, 1, fittingCount, metadata))
+        .isCompletedWithValue(Collections.nCopies(fittingCount, ErrorCode.NONE));
   }
 
   @Test
@@ -111,14 +124,22 @@ class GroupMemoryTest {
   }
 
   private CompletableFuture<List<ErrorCode>> commit(String groupId) {
+    return commit(groupId, "", -1, 1, "");
+  }
+
+  private CompletableFuture<List<ErrorCode>> commit(
+      String groupId, String memberId, int generation, int partitionCount, String metadata) {
     var topic =
         new OffsetCommitRequest.Topic(
             CoordinatorHarness.TOPIC,
             CoordinatorHarness.TOPIC_ID,
-            List.of(new OffsetCommitRequest.Partition(0, 7, -1, null)));
+            IntStream.range(0, partitionCount)
+                .mapToObj(index -> new OffsetCommitRequest.Partition(index, 7, -1, metadata))
+                .toList());
     return harness.run(shard ->
         shard.commitOffsets(
-            new OffsetCommitRequest(groupId, -1, "", null, -1, List.of(topic)), (short) 9));
+            new OffsetCommitRequest(groupId, generation, memberId, null, -1, List.of(topic)),
+            (short) 9));
   }
 
   private CompletableFuture<JoinGroupResponse> join(

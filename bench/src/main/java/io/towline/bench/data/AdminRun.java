@@ -55,21 +55,20 @@ final class AdminRun implements AutoCloseable {
   private final Workload workload;
   private final Cluster cluster;
   private final Admin admin;
-  private final KafkaProducer<byte[], byte[]> producer;
+  private final Map<String, Object> properties;
   private final List<WireConnection> connections = new ArrayList<>();
   private final Map<String, List<Double>> samplesMs = new LinkedHashMap<>();
 
   AdminRun(Workload workload, Cluster cluster) throws IOException {
     this.workload = workload;
     this.cluster = cluster;
-    var properties = new HashMap<String, Object>(workload.getSection("client.set."));
+    properties = new HashMap<>(workload.getSection("client.set."));
     properties.put("bootstrap.servers", cluster.getBootstrapServers());
     properties.put("retry.backoff.ms", workload.getInt("retry.backoff.ms"));
     // A simulated broker's address belongs to a broker with another id.
     properties.put("metadata.cluster.check.enable", false);
     admin = Admin.create(properties);
-    producer =
-        new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer());
+
     for (Node broker : cluster.getBrokers()) {
       connections.add(new WireConnection(broker));
     }
@@ -97,7 +96,7 @@ final class AdminRun implements AutoCloseable {
   @Override
   public void close() throws IOException {
     admin.close(Duration.ZERO);
-    producer.close(Duration.ZERO);
+
     for (WireConnection connection : connections) {
       connection.close();
     }
@@ -235,23 +234,29 @@ final class AdminRun implements AutoCloseable {
 
   private void createUntilWritable(String prefix, String topic, int partitionCount)
       throws Exception {
-    long startNanos = System.nanoTime();
-    admin
-        .createTopics(
-            List.of(
-                new NewTopic(topic, partitionCount, (short) workload.getInt("replication.factor"))))
-        .all()
-        .get();
-    addSample(prefix + ".create", startNanos);
-    waitForMetadata(topic, partitionCount);
-    addSample(prefix + ".create.until.visible", startNanos);
-    for (Future<?> acknowledgement :
-        IntStream.range(0, partitionCount)
-            .mapToObj(index -> producer.send(new ProducerRecord<>(topic, index, null, new byte[1])))
-            .toList()) {
-      acknowledgement.get();
+    // A shared producer would keep asking for the deleted topics, and back off.
+    try (var producer =
+        new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer())) {
+      long startNanos = System.nanoTime();
+      admin
+          .createTopics(
+              List.of(
+                  new NewTopic(
+                      topic, partitionCount, (short) workload.getInt("replication.factor"))))
+          .all()
+          .get();
+      addSample(prefix + ".create", startNanos);
+      waitForMetadata(topic, partitionCount);
+      addSample(prefix + ".create.until.visible", startNanos);
+      for (Future<?> acknowledgement :
+          IntStream.range(0, partitionCount)
+              .mapToObj(
+                  index -> producer.send(new ProducerRecord<>(topic, index, null, new byte[1])))
+              .toList()) {
+        acknowledgement.get();
+      }
+      addSample(prefix + ".create.until.written", startNanos);
     }
-    addSample(prefix + ".create.until.written", startNanos);
   }
 
   private void deleteUntilAbsent(String prefix, List<String> topics) throws Exception {

@@ -1,7 +1,9 @@
 package io.towline.broker.fetch;
 
 import io.towline.broker.partition.ReadBounds;
+import io.towline.broker.partition.Replica;
 import io.towline.broker.partition.Replicas;
+import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.acl.AclOperation;
 import io.towline.protocol.message.fetch.FetchRequest;
@@ -11,10 +13,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import java.util.random.RandomGenerator;
 
 /** Serves Fetch to consumers and followers, and keeps their sessions. Thread-safe. */
 public final class FetchHandler {
+  /** The protocol's replica id for a reader of any replica, up to its end. Repairs use it. */
+  public static final int ANY_REPLICA_READER_ID = -2;
+
   private static final int INITIAL_EPOCH = 0;
   private static final int FINAL_EPOCH = -1;
   private static final long MAX_IDLE_MS = 120_000;
@@ -54,7 +60,12 @@ public final class FetchHandler {
     if (request.getSenderId() >= 0
         && !fetcher.caller().authorizeCluster(AclOperation.CLUSTER_ACTION)) {
       var denial = ReadBounds.ofError(ErrorCode.TOPIC_AUTHORIZATION_FAILED);
-      reader.respond(FetchSession.NO_SESSION_ID, planRefusals(request, denial), request, fetcher);
+      respondAtOnce(request, fetcher, (key, position) -> ReadPlan.ofRefusal(key, position, denial));
+      return;
+    }
+    if (request.getSenderId() == ANY_REPLICA_READER_ID
+        && fetcher.caller().isAllowedOnCluster(AclOperation.CLUSTER_ACTION)) {
+      respondAtOnce(request, fetcher, this::planReadInAnyRole);
       return;
     }
     FetchSession session = sessions.get(request.sessionId());
@@ -96,15 +107,28 @@ public final class FetchHandler {
     return sessions.size();
   }
 
-  private static List<ReadPlan> planRefusals(FetchRequest request, ReadBounds refusal) {
+  private void respondAtOnce(
+      FetchRequest request,
+      Fetcher fetcher,
+      BiFunction<SessionEntry.Key, FetchRequest.Partition, ReadPlan> planner) {
     var plans = new ArrayList<ReadPlan>();
     for (FetchRequest.Topic topic : request.topics()) {
       for (FetchRequest.Partition position : topic.partitions()) {
         var key = new SessionEntry.Key(topic.topic(), topic.topicId(), position.partition());
-        plans.add(ReadPlan.ofRefusal(key, position, refusal));
+        plans.add(planner.apply(key, position));
       }
     }
-    return plans;
+    reader.respond(FetchSession.NO_SESSION_ID, plans, request, fetcher);
+  }
+
+  private ReadPlan planReadInAnyRole(SessionEntry.Key key, FetchRequest.Partition position) {
+    try {
+      Replica replica =
+          replicas.require(replicas.findTopic(key.topic(), key.topicId()), key.index());
+      return new ReadPlan(key, replica, position, replica.getLogBounds(), true, true, null);
+    } catch (ApiException e) {
+      return ReadPlan.ofRefusal(key, position, ReadBounds.ofError(e.error()));
+    }
   }
 
   private FetchSession createSession(FetchRequest request, Fetcher fetcher) {

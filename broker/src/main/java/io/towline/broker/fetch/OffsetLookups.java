@@ -12,7 +12,6 @@ import io.towline.protocol.message.data.ListOffsetsResponse;
 import io.towline.protocol.message.data.OffsetForLeaderEpochRequest;
 import io.towline.protocol.message.data.OffsetForLeaderEpochResponse;
 import io.towline.storage.EpochCache;
-import io.towline.storage.log.CorruptLogException;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.TimestampedOffset;
 import java.io.IOException;
@@ -70,16 +69,12 @@ public final class OffsetLookups {
           if (lookupCounts.getOrDefault(List.of(topic.name(), lookup.partitionIndex()), 0L) > 1) {
             throw new ApiException(ErrorCode.INVALID_REQUEST);
           }
-          try {
-            LeaderView leader = replica.getLeaderView(lookup.currentLeaderEpoch());
-            TimestampedOffset candidate =
-                findOffset(leader, lookup.timestamp(), version, request.replicaId() >= 0);
-            replica.confirmRead(leader.log(), leader.leaderEpoch());
-            found = candidate;
-          } catch (CorruptLogException e) {
-            replica.handleCorruption(e);
-            throw e;
-          }
+          LeaderView leader = replica.getLeaderView(lookup.currentLeaderEpoch());
+          TimestampedOffset candidate =
+              findOffset(leader, lookup.timestamp(), version, request.replicaId() >= 0);
+          replica.confirmRead(leader.log(), leader.leaderEpoch());
+          found = candidate;
+
         } catch (ApiException e) {
           error = e.error();
         } catch (IOException e) {

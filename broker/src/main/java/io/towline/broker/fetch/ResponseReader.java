@@ -114,7 +114,8 @@ public final class ResponseReader {
               plan.position().fetchOffset(),
               e.toString());
           if (e instanceof CorruptLogException corruption) {
-            requireNonNull(plan.replica()).handleCorruption(corruption);
+            requireNonNull(plan.replica())
+                .handleCorruption(plan.position().fetchOffset(), corruption);
           }
           addPartition(plan, ReadBounds.ofError(ErrorCode.KAFKA_STORAGE_ERROR), Records.EMPTY);
         }

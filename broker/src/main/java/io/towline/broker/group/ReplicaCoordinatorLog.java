@@ -10,7 +10,6 @@ import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.MalformedInputException;
 import io.towline.protocol.record.RecordBatch;
-import io.towline.storage.log.CorruptLogException;
 import io.towline.storage.log.PartitionLog;
 import java.io.IOException;
 import java.util.concurrent.ExecutorService;
@@ -48,9 +47,7 @@ record ReplicaCoordinatorLog(
       log.forEachBatch(log.getStartOffset(), batch -> records.addBatch(RecordBatch.wrap(batch)));
     } catch (IOException | MalformedInputException e) {
       LOG.error("Cannot load the groups of {}: {}", replica, e.toString());
-      if (e instanceof CorruptLogException corruption) {
-        replica.handleCorruption(corruption);
-      }
+
       scheduler.schedule(() -> load(callback), RETRY_DELAY_MS);
       return;
     }

@@ -15,6 +15,8 @@ import io.towline.broker.partition.Replicas;
 import io.towline.broker.partition.Scheduler;
 import io.towline.broker.produce.ProduceHandler;
 import io.towline.broker.replication.FetchLimits;
+import io.towline.broker.replication.PeerCopy;
+import io.towline.broker.replication.Peers;
 import io.towline.broker.replication.ReplicaFetchers;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
@@ -46,11 +48,13 @@ public final class DataPlane {
   private final FetchHandler fetchHandler;
   private final ResponseMemory responseMemory;
   private final ReplicaRoles roles;
+  private final Peers peers;
   private volatile Runnable directoryFailureListener = () -> {};
 
   public DataPlane(Config config, LogDirectories directories, Environment environment) {
     this.config = config;
     this.directories = directories;
+    peers = environment.peers();
     configs = new DynamicConfigs(config);
     broker =
         new LocalBroker(
@@ -86,6 +90,7 @@ public final class DataPlane {
     for (DataDirectory directory : directories.getOnline()) {
       LogStore store = requireNonNull(directory.store());
       store.saveBrokerEpoch(brokerEpoch);
+      store.setCopyFinder(log -> PeerCopy.findCopies(broker, peers, log));
       store.setFailureHandler(
           cause -> broker.getScheduler().execute(() -> failDirectory(directory, cause)));
     }

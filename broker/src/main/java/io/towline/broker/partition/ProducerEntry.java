@@ -4,6 +4,8 @@ import io.towline.protocol.EmptyArrays;
 import io.towline.protocol.WireReader;
 import io.towline.protocol.WireWriter;
 import io.towline.protocol.record.RecordBatch;
+import io.towline.storage.log.EmptyBatches;
+import io.towline.storage.log.SequenceRun;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -90,7 +92,18 @@ final class ProducerEntry {
         : null;
   }
 
+  /** Describes this entry to compaction, which keeps what another replica needs to rebuild it. */
+  SequenceRun getSequenceRun() {
+    return new SequenceRun(
+        epoch, nextSequence, writtenCount, batches.length == 0 ? Long.MAX_VALUE : batches[OFFSET]);
+  }
+
   void add(RecordBatch batch, long highWatermark, long wallClockMs) {
+    if (batch.baseSequence() != nextSequence) {
+      // findDuplicate relies on the cached batches' being consecutive.
+      batches = EmptyArrays.LONGS;
+      writtenCount = 0;
+    }
     int start = 0;
     while (batches.length - start >= MIN_BATCH_COUNT * STRIDE
         && (batches[start + STRIDE + OFFSET] < highWatermark
@@ -106,7 +119,8 @@ final class ProducerEntry {
     batches[index] = packSequences(batch);
     batches[index + OFFSET] = batch.baseOffset();
     batches[index + TIMESTAMP] = batch.maxTimestamp();
-    long earlierCount = batch.baseSequence() == nextSequence ? writtenCount : 0;
+    long earlierCount =
+        Math.clamp(EmptyBatches.getPrecedingSequenceCount(batch), writtenCount, MAX_WRITTEN_COUNT);
     writtenCount = (int) Math.min(MAX_WRITTEN_COUNT, earlierCount + batch.lastOffsetDelta() + 1);
     nextSequence = (batch.lastSequence() + 1) & Integer.MAX_VALUE;
     updateTimeMs = wallClockMs;

@@ -7,12 +7,16 @@ import io.towline.protocol.WireWriter;
 import io.towline.protocol.message.data.DescribeProducersResponse;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.log.PartitionLog;
+import io.towline.storage.log.SequenceRun;
 import io.towline.storage.log.StateSnapshot;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The idempotent producers of one partition, as its log implies them. Not thread-safe. */
@@ -114,6 +118,13 @@ final class ProducerStates {
     if (entries.values().removeIf(entry -> entry.getUpdateTimeMs() < wallClockMs)) {
       entries.trim();
     }
+  }
+
+  Map<Long, SequenceRun> getSequenceRuns() {
+    return entries.long2ObjectEntrySet().stream()
+        .collect(
+            Collectors.toMap(
+                Long2ObjectMap.Entry::getLongKey, entry -> entry.getValue().getSequenceRun()));
   }
 
   List<DescribeProducersResponse.Producer> describe() {

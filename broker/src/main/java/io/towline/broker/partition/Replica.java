@@ -128,10 +128,11 @@ public final class Replica {
    * Confirms a read that ran outside the lock. Since {@code epoch} began, {@code source} may have
    * been truncated and rewritten, deleted, or replaced by a copy in another directory.
    *
+   * @param epoch {@link #ANY_EPOCH} if the reader verifies the epoch of each batch itself
    * @throws ApiException unless this replica still leads in {@code epoch} on {@code source}
    */
   public void confirmRead(PartitionLog source, int epoch) {
-    if (!isLeader() || leaderEpoch != epoch || !source.equals(getLog())) {
+    if ((epoch != ANY_EPOCH && (!isLeader() || leaderEpoch != epoch)) || !source.equals(getLog())) {
       throw new ApiException(ErrorCode.NOT_LEADER_OR_FOLLOWER);
     }
   }
@@ -259,6 +260,20 @@ public final class Replica {
       return ReadBounds.ofError(ErrorCode.UNKNOWN_LEADER_EPOCH);
     }
     return log.getReadBounds(position, leaderEpoch, followerId >= 0);
+  }
+
+  /** Returns the bounds of the whole log, committed or not, in any role. */
+  public synchronized ReadBounds getLogBounds() {
+    PartitionLog current = getLog();
+    return closeError != ErrorCode.NONE
+        ? ReadBounds.ofError(closeError)
+        : new ReadBounds(
+            ErrorCode.NONE,
+            current.getStartOffset(),
+            current.getHighWatermark(),
+            current.getEndOffset(),
+            ANY_EPOCH,
+            FetchResponse.DivergingEpoch.NONE);
   }
 
   /**
@@ -389,12 +404,16 @@ public final class Replica {
   }
 
   /**
-   * Gives up the log directory if another in-sync replica can serve the records that a read found
-   * corrupt. The only copy stays as it is, since a repair would also drop the records after them.
+   * Handles {@code corruption} at {@code offset}, which a fetch has requested. The store repairs
+   * committed records from another replica, but no other may have an uncommitted one. The directory
+   * then goes offline, so that an in-sync follower takes over without that record.
    */
-  public void handleCorruption(CorruptLogException corruption) {
+  public void handleCorruption(long offset, CorruptLogException corruption) {
     Partition state = broker.getImage().getPartition(id.topicId(), id.index());
-    if (state != null && state.isr().length > 1) {
+    if (isLeader()
+        && offset >= getLog().getHighWatermark()
+        && state != null
+        && state.isr().length > 1) {
       getStore().failForRepair(corruption);
     }
   }

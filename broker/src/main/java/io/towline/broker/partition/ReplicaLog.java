@@ -111,6 +111,11 @@ public final class ReplicaLog {
 
   void attach(Replica lock, Runnable durabilityListener) {
     log.setDurabilityListener(durabilityListener);
+    log.setSequenceRunSupplier(() -> {
+      synchronized (lock) {
+        return producers.getSequenceRuns();
+      }
+    });
     log.setStateSupplier(() -> {
       synchronized (lock) {
         return new StateSnapshot(log.getEndOffset(), producers.encode());

@@ -46,7 +46,7 @@ final class LeaderFetcher {
   private static final int TIMEOUT_MS = 30_000;
 
   /** Earlier versions lack topic ids. */
-  private static final VersionRange VERSIONS = VersionRange.atLeast(13);
+  static final VersionRange VERSIONS = VersionRange.atLeast(13);
 
   /**
    * One followed partition. It is in the session, waits to be listed in a request, or is delayed.

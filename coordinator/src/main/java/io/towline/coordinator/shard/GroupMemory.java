@@ -66,13 +66,24 @@ public final class GroupMemory {
 
   /**
    * Accounts for state that changes size from {@code currentBytes} to {@code requestedBytes}, or
-   * throws. Existing state may grow up to twice the limit, so that groups can still rebalance after
-   * new state has reached it. A change that adds nothing always succeeds.
+   * throws. A change that adds nothing always succeeds.
    *
    * @param currentBytes 0 for new state
    */
   public void reserve(long currentBytes, long requestedBytes) {
-    long addedBytes = requestedBytes - currentBytes;
+    addBytes(requestedBytes - currentBytes, currentBytes > 0);
+  }
+
+  /** Accounts for {@code addedBytes} that an existing member needs, or throws. */
+  public void reserveGrowth(long addedBytes) {
+    addBytes(addedBytes, true);
+  }
+
+  /**
+   * Existing state may grow up to twice the limit, so that groups can still rebalance and commit
+   * after new state has reached it.
+   */
+  private void addBytes(long addedBytes, boolean isExistingState) {
     if (addedBytes <= 0) {
       return;
     }
@@ -81,7 +92,7 @@ public final class GroupMemory {
       nextMeasurementMs = clockMs.getAsLong() + MEASUREMENT_INTERVAL_MS;
       hasLoggedRefusal = false;
     }
-    if (usedBytes + addedBytes - (currentBytes > 0 ? limitBytes : 0) > limitBytes) {
+    if (usedBytes + addedBytes - (isExistingState ? limitBytes : 0) > limitBytes) {
       String message =
           "Cannot add %d bytes to %d bytes of group state: towline.group.memory.bytes=%d"
               .formatted(addedBytes, usedBytes, limitBytes);

@@ -4,12 +4,15 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.towline.broker.fetch.FetchHandler;
 import io.towline.metadata.ConfigResource;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.data.AlterReplicaLogDirsRequest;
 import io.towline.protocol.message.data.AlterReplicaLogDirsResponse;
 import io.towline.protocol.message.data.DescribeLogDirsRequest;
 import io.towline.protocol.message.data.DescribeLogDirsResponse;
+import io.towline.protocol.message.fetch.FetchRequest;
+import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.metadata.ConfigRecord;
 import io.towline.protocol.metadata.RemoveTopicRecord;
 import java.io.IOException;
@@ -59,24 +62,39 @@ class LogDirectoriesTest {
   }
 
   @Test
-  void refetchesALogInWhichAReadFindsAFlippedBit() throws IOException {
+  void staysOnlineAfterDamageInCommittedRecordsWhichAFollowerCanSupply() throws IOException {
     cluster.write("x".repeat(200_000));
-    cluster.write("b");
-    first.getReplica(0).getStore().checkpoint();
-    first.disk.killProcess();
-    first.disk.flipBit(
-        first.paths.getFirst().resolve("shipments-0/00000000000000000000.log"), 8_000);
-    cluster.start(1);
-    cluster.elect(1, 1, 2, 3);
+    restartFirstWithAFlippedBit();
     assertThat(cluster.consume(1, 0).errorCode()).isEqualTo(ErrorCode.KAFKA_STORAGE_ERROR.code());
+    assertThat(first.getPlane().getStatus().offlineDirectoryCount()).isZero();
+
+    FetchRequest request =
+        Batches.buildFetch(cluster.getTopicId(), Batches.createPosition(0, 0))
+            .setReplicaId(FetchHandler.ANY_REPLICA_READER_ID)
+            .build();
+    FetchResponse response =
+        cluster.awaitResponse(cluster.getBroker(2).fetch(request, ScriptedBroker.CALLER));
+    assertThat(Batches.readValues(response.responses().getFirst().partitions().getFirst()))
+        .containsExactly("x".repeat(200_000));
+  }
+
+  @Test
+  void givesUpADirectoryWhoseOnlyCopyOfAnUncommittedBatchIsDamaged() throws IOException {
+    first.isIsolated = true;
+    assertThat(cluster.awaitError(first.produce(1, Batches.createBatch("x".repeat(200_000)))))
+        .isEqualTo(ErrorCode.NONE);
+    first.isIsolated = false;
+    restartFirstWithAFlippedBit();
+    cluster.run(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
     assertThat(first.getPlane().getStatus().offlineDirectoryCount()).isEqualTo(1);
 
     first.losePower();
     cluster.elect(2, 2, 3);
+    cluster.write("b");
     cluster.start(1);
     assertThat(first.getDirectories().getPreviousBrokerEpoch()).isEqualTo(-1);
     cluster.run(ScriptedCluster.FETCH_TIMEOUT_MS);
-    assertThat(first.readLog()).containsExactly("x".repeat(200_000), "b");
+    assertThat(first.readLog()).containsExactly("b");
   }
 
   @Test
@@ -161,5 +179,14 @@ class LogDirectoriesTest {
     AlterReplicaLogDirsResponse response =
         first.getPlane().createLogDirsHandler().alter(request, ScriptedBroker.CALLER);
     assertThat(response.results().getFirst().partitions().getFirst().errorCode()).isZero();
+  }
+
+  private void restartFirstWithAFlippedBit() throws IOException {
+    first.getReplica(0).getStore().checkpoint();
+    first.disk.killProcess();
+    first.disk.flipBit(
+        first.paths.getFirst().resolve("shipments-0/00000000000000000000.log"), 8_000);
+    cluster.start(1);
+    cluster.elect(1, 1, 2, 3);
   }
 }

@@ -5,6 +5,7 @@ import static io.towline.simulator.dataplane.Batches.createIdempotentBatch;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.broker.partition.Replica;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.data.ProduceResponse;
 import io.towline.protocol.record.Compression;
@@ -12,8 +13,11 @@ import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordBatchBuilder;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ProduceTest {
   private final ScriptedCluster cluster;
@@ -81,6 +85,47 @@ class ProduceTest {
     assertThat(produce(createIdempotentBatch(0, 1, "never written")))
         .isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
     assertThat(first.readLog()).hasSize(10);
+  }
+
+  @ParameterizedTest(name = "after it had {0} batches")
+  @ValueSource(ints = {0, 3})
+  void replicaThatFetchedACompactedLogRecognizesEveryRetry(int replicatedCount) throws IOException {
+    cluster.setTopicConfig("cleanup.policy", "compact");
+    int batchCount = 20;
+    for (int sequence = 0; sequence < batchCount; sequence++) {
+      if (sequence == replicatedCount) {
+        cluster.getBroker(3).isIsolated = true;
+        cluster.elect(1, 1, 2);
+        cluster.run(2 * ScriptedCluster.MAX_LAG_MS);
+      }
+      cluster.write(createKeyedBatch(sequence));
+    }
+    Replica leader = cluster.getBroker(1).getReplica(0);
+    leader.getLog().roll();
+    leader.getStore().compact(Batches.TIMESTAMP + Duration.ofDays(30).toMillis());
+    cluster.getBroker(3).isIsolated = false;
+    cluster.run(2 * ScriptedCluster.MAX_LAG_MS);
+    cluster.elect(3, 1, 2, 3);
+
+    ScriptedBroker third = cluster.getBroker(3);
+    assertThat(third.readLog()).doesNotContain("value-4");
+    for (int sequence = 0; sequence < batchCount - 5; sequence++) {
+      assertThat(cluster.awaitError(third.produce(-1, createKeyedBatch(sequence))))
+          .isEqualTo(ErrorCode.DUPLICATE_SEQUENCE_NUMBER);
+    }
+    for (int sequence = batchCount - 5; sequence <= batchCount; sequence++) {
+      assertThat(cluster.write(createKeyedBatch(sequence))).isEqualTo(sequence);
+    }
+  }
+
+  @Test
+  void takesNoSequenceInAGapForWrittenUnlessCompactionSaysSo() {
+    cluster.write(createKeyedBatch(0));
+    cluster.getBroker(1).getReplica(0).expireProducers(Long.MAX_VALUE);
+    cluster.write(createKeyedBatch(2));
+    cluster.elect(2, 1, 2, 3);
+    assertThat(cluster.awaitError(cluster.getBroker(2).produce(-1, createKeyedBatch(1))))
+        .isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
   }
 
   @Test
@@ -211,5 +256,16 @@ class ProduceTest {
 
   private ErrorCode produce(ByteBuffer batch) {
     return cluster.awaitError(first.produce(-1, batch));
+  }
+
+  /** Batch 8 has a key of its own, and all others share one. */
+  private static ByteBuffer createKeyedBatch(int sequence) {
+    return new RecordBatchBuilder()
+        .setProducer(7, (short) 0, sequence)
+        .append(
+            Batches.TIMESTAMP,
+            StandardCharsets.UTF_8.encode(sequence == 8 ? "own" : "shared"),
+            StandardCharsets.UTF_8.encode("value-" + sequence))
+        .build(0, -1);
   }
 }

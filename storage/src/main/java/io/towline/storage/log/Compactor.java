@@ -1,16 +1,13 @@
 package io.towline.storage.log;
 
 import io.towline.protocol.MalformedInputException;
-import io.towline.protocol.WireWriter;
 import io.towline.protocol.record.RecordBatch;
-import io.towline.storage.disk.Disk;
-import io.towline.storage.disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,11 +17,10 @@ import org.slf4j.LoggerFactory;
  */
 final class Compactor {
   private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
-  private static final String OUTPUT_SUFFIX = ".log.cleaned";
 
   private final PartitionLog log;
   private final LogPolicy policy;
-  private final Disk disk;
+
   private final long nowMs;
   private final long bufferBytes;
   private final BooleanSupplier isCanceled;
@@ -39,7 +35,6 @@ final class Compactor {
     this.bufferBytes = bufferBytes;
     this.isCanceled = isCanceled;
     policy = log.getPolicy();
-    disk = log.files.disk;
   }
 
   /** Runs the pass if one is due, and returns whether it completed. */
@@ -50,7 +45,8 @@ final class Compactor {
     // This moves the recovery point past the cleanable range, so no replay starts inside it.
     log.flushSegments();
     boolean removesTombstones = haveTombstonesExpired();
-    var filter = new RecordFilter(removesTombstones ? progress.tombstoneOffset() : 0, nowMs);
+    var filter =
+        new RecordFilter(removesTombstones ? progress.tombstoneOffset() : 0, log.getSequenceRuns());
     try {
       long cleanOffset = readKeys(filter);
       cleanable.removeIf(segment -> segment.baseOffset >= cleanOffset);
@@ -141,85 +137,27 @@ final class Compactor {
   }
 
   private boolean rewriteRun(List<Segment> run, RecordFilter filter) throws IOException {
-    var output = new Segment(log.directory, run.getFirst().baseOffset);
-    Path outputPath = output.getSibling(OUTPUT_SUFFIX);
+    long baseOffset = run.getFirst().baseOffset;
     long endOffset = run.getLast().endOffset;
-    // Holding this lock keeps the directory from being purged or reused.
-    log.compactionLock.lock();
-    try {
-      if (log.isDetached()) {
-        return false;
-      }
-      try {
-        try (DiskFile file = disk.openForWrite(outputPath)) {
-          copyBatches(
-              new BatchCursor(log, output.baseOffset, endOffset), endOffset, filter, output, file);
-          file.truncate(output.sizeBytes);
-          file.sync();
-        }
-        return output.endOffset == endOffset && swapSegments(run, output, outputPath);
-      } finally {
-        disk.delete(outputPath);
-      }
-    } finally {
-      log.compactionLock.unlock();
-    }
+    filter.findLastEmptyBatches(new BatchCursor(log, baseOffset, endOffset), isCanceled);
+    var batches = new BatchCursor(log, baseOffset, endOffset);
+    return new SegmentRewrite(log, run, truncationCount)
+        .apply(() -> readKeptBatch(batches, endOffset, filter));
   }
 
-  private void copyBatches(
-      BatchCursor batches, long endOffset, RecordFilter filter, Segment output, DiskFile file)
-      throws IOException {
-    var buffer = new WireWriter();
+  private @Nullable ByteBuffer readKeptBatch(
+      BatchCursor batches, long endOffset, RecordFilter filter) throws IOException {
     for (ByteBuffer bytes = batches.next();
         bytes != null && !isCanceled.getAsBoolean();
         bytes = batches.next()) {
+      RecordBatch batch = RecordBatch.wrap(bytes);
       // The last header stays, so that the segment still ends where the next one begins.
-      ByteBuffer kept =
-          filter.filterBatch(RecordBatch.wrap(bytes), Batches.getEndOffset(bytes, 0) == endOffset);
+      ByteBuffer kept = filter.filterBatch(batch, batch.endOffset() == endOffset);
       if (kept != null) {
-        output.addBatch(kept, 0);
-        buffer.writeRaw(kept);
-      }
-      if (buffer.sizeBytes() >= Log.SCAN_BYTES) {
-        file.write(buffer.toBuffer(), output.sizeBytes - buffer.sizeBytes());
-        buffer.reset();
+        return kept;
       }
     }
-    file.write(buffer.toBuffer(), output.sizeBytes - buffer.sizeBytes());
-    output.writtenBytes = output.sizeBytes;
-    output.fileBytes = output.sizeBytes;
-  }
-
-  private boolean swapSegments(List<Segment> run, Segment output, Path outputPath)
-      throws IOException {
-    log.writeLock.lock();
-    try {
-      // The output lacks the records below the start offset, so their deletion must be durable.
-      log.beforeWrite(true);
-      IndexFile.delete(disk, run.getFirst());
-      log.fileLock.writeLock().lock();
-      try {
-        synchronized (log) {
-          if (truncationCount != log.segments.truncationCount
-              || !log.segments.containsSealed(run)) {
-            return false;
-          }
-          log.segments.replace(run, output);
-        }
-        log.files.evict(output.path);
-        disk.rename(outputPath, output.path);
-      } finally {
-        log.fileLock.writeLock().unlock();
-      }
-      // Merged segments that a crash leaves behind overlap the output, so the loader drops them.
-      disk.syncDirectory(log.directory);
-      for (Segment merged : run.subList(1, run.size())) {
-        log.writer.delete(merged);
-      }
-      return true;
-    } finally {
-      log.writeLock.unlock();
-    }
+    return null;
   }
 
   private boolean saveProgress(long cleanOffset, boolean removedTombstones, boolean keptTombstone) {

@@ -316,6 +316,9 @@ public sealed class Log implements Closeable permits PartitionLog {
   /** Called inside the monitor after records were removed from either end. */
   void onRemoval(boolean isRestart) {}
 
+  /** Called when the bytes of {@code segment} at {@code offset} are invalid or unreadable. */
+  void onReadFailure(Segment segment, long offset, IOException failure) {}
+
   /** Called before files change; {@code removes} tells whether they will lose bytes. */
   void beforeWrite(boolean removes) throws IOException {}
 
@@ -424,9 +427,14 @@ public sealed class Log implements Closeable permits PartitionLog {
     }
     try (FileCache.Lease lease = files.openForRead(segment.path)) {
       var scanner = new SegmentScanner(lease.file, segment.path, floor, limit, SEEK_WINDOW_BYTES);
-      scanner.seek(offset);
-      ByteBuffer batches =
-          scanner.read(maxOffset, maxBytes, minOneBatch, expectedEpochs, segmentEndOffset);
+      ByteBuffer batches;
+      try {
+        scanner.seek(offset);
+        batches = scanner.read(maxOffset, maxBytes, minOneBatch, expectedEpochs, segmentEndOffset);
+      } catch (IOException e) {
+        onReadFailure(segment, offset, e);
+        throw e;
+      }
       synchronized (this) {
         if (truncationCount == segments.truncationCount) {
           segment.addReadHint(scanner.getBoundary());

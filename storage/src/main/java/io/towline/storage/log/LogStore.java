@@ -20,6 +20,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,8 +29,8 @@ import org.slf4j.LoggerFactory;
  * Thread-safe. The caller holds the directory's lock.
  *
  * <p>After {@link #start}, threads do the background work. A simulation instead calls {@link
- * #commit}, {@link #writeBehind}, {@link #checkpoint}, {@link #applyRetention} and {@link
- * #compact}.
+ * #commit}, {@link #writeBehind}, {@link #checkpoint}, {@link #applyRetention}, {@link #compact}
+ * and {@link #repair}.
  */
 public final class LogStore implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(LogStore.class);
@@ -44,6 +45,7 @@ public final class LogStore implements Closeable {
 
   final StoreConfig config;
   final WriteAheadLog wal;
+  final RepairQueue repairs = new RepairQueue(this::signalRepairer);
   private final Path directory;
   private final FileCache files;
   private final Volume volume;
@@ -74,8 +76,10 @@ public final class LogStore implements Closeable {
   private final Worker cacheWriter = createWorker("write", Worker.NO_INTERVAL, this::writeBehind);
   private final Worker maintainer =
       createWorker("checkpoint", MAINTENANCE_INTERVAL_MS, this::runMaintenance);
+  private final Worker repairer = createWorker("repair", MAINTENANCE_INTERVAL_MS, this::repair);
   private final List<Worker> flushers = new ArrayList<>();
-  private final List<Worker> workers = new ArrayList<>(List.of(committer, cacheWriter, maintainer));
+  private final List<Worker> workers =
+      new ArrayList<>(List.of(committer, cacheWriter, maintainer, repairer));
   private final AtomicInteger flushCount = new AtomicInteger();
   private final CompletableFuture<IOException> failure = new CompletableFuture<>();
   private volatile boolean isClosing;
@@ -162,6 +166,11 @@ public final class LogStore implements Closeable {
     var _ = failure.thenAccept(handler);
   }
 
+  /** Sets where {@link #repair} finds the other replicas of a log. */
+  public void setCopyFinder(Function<PartitionLog, List<RemoteCopy>> finder) {
+    repairs.copyFinder = finder;
+  }
+
   public Path getDirectory() {
     return directory;
   }
@@ -238,8 +247,9 @@ public final class LogStore implements Closeable {
   }
 
   /**
-   * Fails the store because a read found {@code corruption}. The next recovery then scans that
-   * segment, reports the damage, and cuts the log there so that the rest is fetched again.
+   * Fails the store because a read found {@code corruption} that {@link #repair} cannot remove. The
+   * next recovery then scans that segment, reports the damage, and cuts the log there so that the
+   * rest is fetched again.
    */
   public void failForRepair(CorruptLogException corruption) {
     try {
@@ -321,10 +331,15 @@ public final class LogStore implements Closeable {
           markCheckpointStale();
         }
       } catch (CorruptLogException e) {
-        // Failing here would fail every restart too, since recovery trusts the segment's index.
+        // The failed read has queued a repair, after which a later pass continues.
         LOG.error("Cannot compact {}: {}", log.directory, e.getMessage());
       }
     }
+  }
+
+  /** Tries once to repair each segment in which a read has failed. */
+  public void repair() throws IOException {
+    repairs.attemptRepairs(() -> isClosing);
   }
 
   /** Shuts down cleanly: syncs everything and records {@code lastBrokerEpoch}. */
@@ -370,6 +385,10 @@ public final class LogStore implements Closeable {
     if (!isCheckpointStale) {
       isCheckpointStale = true;
     }
+  }
+
+  private void signalRepairer() {
+    repairer.signal();
   }
 
   private void commitWriteAheadLog() throws IOException {

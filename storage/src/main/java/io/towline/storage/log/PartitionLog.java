@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -46,6 +47,7 @@ public final class PartitionLog extends Log {
   private volatile long highWatermark;
   private volatile Runnable durabilityListener = () -> {};
   private volatile @Nullable Supplier<StateSnapshot> stateSupplier;
+  private volatile Supplier<Map<Long, SequenceRun>> sequenceRunSupplier = Map::of;
 
   /** Null during recovery and after deletion, when changes are not recorded. */
   private volatile @Nullable LogStore store;
@@ -53,8 +55,11 @@ public final class PartitionLog extends Log {
   /** Stays set after deletion, which a flush that is still running must make durable first. */
   private volatile @Nullable WriteAheadLog wal;
 
-  /** Held while compaction has a file in the directory. Taken before {@code writeLock}. */
-  final Lock compactionLock = new ReentrantLock();
+  /**
+   * Held while a {@link SegmentRewrite} has a file in the directory. Taken before {@code
+   * writeLock}.
+   */
+  final Lock rewriteLock = new ReentrantLock();
 
   // Guarded by the monitor.
   CompactionProgress compaction = CompactionProgress.NONE;
@@ -135,9 +140,20 @@ public final class PartitionLog extends Log {
     }
   }
 
+  /**
+   * Sets the source of the known producers, by id. Compaction calls it without the store's locks.
+   */
+  public void setSequenceRunSupplier(Supplier<Map<Long, SequenceRun>> supplier) {
+    sequenceRunSupplier = supplier;
+  }
+
   /** Returns the saved snapshot that matches the recovered log, until a supplier is set. */
   public synchronized Optional<StateSnapshot> getRecoveredState() {
     return Optional.ofNullable(recoveredState);
+  }
+
+  Map<Long, SequenceRun> getSequenceRuns() {
+    return sequenceRunSupplier.get();
   }
 
   /** Restores what the checkpoint holds about the replayed log, whose segments are now durable. */
@@ -173,7 +189,7 @@ public final class PartitionLog extends Log {
 
   /** Removes the directory of a detached log. Its deletion must be durable already. */
   void purge() throws IOException {
-    compactionLock.lock();
+    rewriteLock.lock();
     writeLock.lock();
     try {
       if (!isPurged) {
@@ -190,7 +206,7 @@ public final class PartitionLog extends Log {
       }
     } finally {
       writeLock.unlock();
-      compactionLock.unlock();
+      rewriteLock.unlock();
     }
   }
 
@@ -338,6 +354,14 @@ public final class PartitionLog extends Log {
                 >= (isCheckpointing ? IndexFile.MIN_UNINDEXED_BYTES : BYPASS_UNINDEXED_BYTES);
     return segments.collectWrite(
         segment, savesIndex ? IndexFile.encode(segment, getEpochs()) : null);
+  }
+
+  @Override
+  void onReadFailure(Segment segment, long offset, IOException failure) {
+    LogStore owner = store;
+    if (owner != null) {
+      owner.repairs.add(this, segment, offset, failure);
+    }
   }
 
   @Override

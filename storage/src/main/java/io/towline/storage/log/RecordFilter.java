@@ -6,8 +6,10 @@ import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordCursor;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
+import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.concurrent.TimeUnit;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Learns the latest offset of each key, then decides which records a compaction pass keeps. */
@@ -15,23 +17,20 @@ final class RecordFilter {
   /** The heap that a key takes beyond its bytes. */
   private static final int KEY_OVERHEAD_BYTES = 96;
 
-  /** How long replicas remember an idempotent producer: stock's producer.id.expiration.ms. */
-  private static final long PRODUCER_EXPIRATION_MS = TimeUnit.DAYS.toMillis(1);
-
-  /** Well above the default delivery timeouts: 2 minutes in Java, 5 in librdkafka. */
-  private static final long RETRY_WINDOW_MS = TimeUnit.MINUTES.toMillis(15);
-
   private final Object2LongOpenHashMap<ByteBuffer> latestOffsets = new Object2LongOpenHashMap<>();
-  private final Long2LongOpenHashMap lastBatchOffsets = new Long2LongOpenHashMap();
+
+  /** By producer id, the offset of the last batch in the current segments that keeps no record. */
+  private final Long2LongOpenHashMap lastEmptyOffsets = new Long2LongOpenHashMap();
+
   private final long expiredTombstoneOffset;
-  private final long nowMs;
+  private final Map<Long, SequenceRun> sequenceRuns;
   private long sizeBytes;
   private boolean hasKeptTombstone;
 
   /** Creates a filter that also removes the tombstones below {@code expiredTombstoneOffset}. */
-  RecordFilter(long expiredTombstoneOffset, long nowMs) {
+  RecordFilter(long expiredTombstoneOffset, Map<Long, SequenceRun> sequenceRuns) {
     this.expiredTombstoneOffset = expiredTombstoneOffset;
-    this.nowMs = nowMs;
+    this.sequenceRuns = sequenceRuns;
   }
 
   long getSizeBytes() {
@@ -44,7 +43,7 @@ final class RecordFilter {
 
   /** Learns the keys of a batch. Batches must be added in offset order. */
   void addBatch(RecordBatch batch) {
-    lastBatchOffsets.put(batch.producerId(), batch.baseOffset());
+
     if (batch.isControl()) {
       return;
     }
@@ -59,6 +58,22 @@ final class RecordFilter {
         sizeBytes += key.remaining() + KEY_OVERHEAD_BYTES;
       }
       latestOffsets.put(key, record.offset());
+    }
+  }
+
+  /** Prepares {@link #filterBatch} for {@code batches}, which will form one segment. */
+  void findLastEmptyBatches(BatchCursor batches, BooleanSupplier isCanceled) throws IOException {
+    lastEmptyOffsets.clear();
+    if (sequenceRuns.isEmpty()) {
+      return;
+    }
+    for (ByteBuffer bytes = batches.next();
+        bytes != null && !isCanceled.getAsBoolean();
+        bytes = batches.next()) {
+      RecordBatch batch = RecordBatch.wrap(bytes);
+      if (sequenceRuns.containsKey(batch.producerId()) && !keepsAnyRecord(batch)) {
+        lastEmptyOffsets.put(batch.producerId(), batch.baseOffset());
+      }
     }
   }
 
@@ -93,8 +108,8 @@ final class RecordFilter {
         maxTimestamp = Math.max(maxTimestamp, record.timestamp());
       }
     }
-    if (keptCount == 0 && !keepsHeader && !isNeededForIdempotence(batch)) {
-      return null;
+    if (keptCount == 0) {
+      return filterHeader(batch, keepsHeader);
     }
     if (keptCount == batch.recordCount()) {
       return batch.toBuffer();
@@ -103,11 +118,17 @@ final class RecordFilter {
         .putInt(RecordBatch.LENGTH_INDEX, kept.limit() - RecordBatch.PREFIX_BYTES)
         .putInt(RecordBatch.RECORD_COUNT_INDEX, keptCount);
     RecordBatch result = RecordBatch.wrap(kept);
-    result.setMaxTimestamp(
-        keptCount == 0 ? batch.maxTimestamp() : maxTimestamp, batch.isLogAppendTime());
-    return result
-        .recompress(keptCount == 0 ? Compression.NONE : batch.compression(), Integer.MAX_VALUE)
-        .toBuffer();
+    result.setMaxTimestamp(maxTimestamp, batch.isLogAppendTime());
+    return result.recompress(batch.compression(), Integer.MAX_VALUE).toBuffer();
+  }
+
+  private boolean keepsAnyRecord(RecordBatch batch) {
+    for (RecordCursor record = batch.openCursor(); record.next(); ) {
+      if (shouldKeep(record)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean shouldKeep(RecordCursor record) {
@@ -124,12 +145,20 @@ final class RecordFilter {
   }
 
   /**
-   * Returns whether a new replica may need this header to learn the producer's sequence, or to
-   * recognize a retry.
+   * A replica that reads this log must recognize every retry of a producer that is still known. It
+   * needs the headers whose offsets are cached, and in each segment the last empty one, which
+   * accounts for those before it.
    */
-  private boolean isNeededForIdempotence(RecordBatch batch) {
-    boolean isLast = lastBatchOffsets.getOrDefault(batch.producerId(), -1L) <= batch.baseOffset();
-    return batch.producerId() != RecordBatch.NO_PRODUCER_ID
-        && nowMs - batch.maxTimestamp() < (isLast ? PRODUCER_EXPIRATION_MS : RETRY_WINDOW_MS);
+  private @Nullable ByteBuffer filterHeader(RecordBatch batch, boolean keepsHeader) {
+    SequenceRun run = sequenceRuns.get(batch.producerId());
+    int precedingCount = run == null ? -1 : run.countSequencesBefore(batch);
+    boolean isNeeded =
+        run != null
+            && precedingCount >= 0
+            && (batch.baseOffset() >= run.firstCachedOffset()
+                || batch.baseOffset() == lastEmptyOffsets.getOrDefault(batch.producerId(), -1L));
+    return keepsHeader || isNeeded
+        ? EmptyBatches.removeRecords(batch, Math.max(0, precedingCount))
+        : null;
   }
 }

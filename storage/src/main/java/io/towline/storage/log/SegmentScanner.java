@@ -73,14 +73,22 @@ final class SegmentScanner {
    * Moves to the batch that holds {@code targetOffset}, or the first after it, which must exist.
    */
   void seek(long targetOffset) throws IOException {
+    int previousPosition = position;
     while (true) {
       if (!hasHeader()) {
         throw createCorruptionError();
       }
       if (Batches.getEndOffset(window, position - windowPosition) > targetOffset) {
-        return;
+        break;
       }
+      previousPosition = position;
       advance();
+    }
+    // A damaged length or last offset in the previous header looks like a gap left by compaction.
+    if (previousPosition < position
+        && Batches.getBaseOffset(window, position - windowPosition) > targetOffset
+        && !Batches.hasValidChecksum(file.read(previousPosition, position - previousPosition), 0)) {
+      throw createCorruptionError();
     }
   }
 
@@ -108,7 +116,9 @@ final class SegmentScanner {
       index += Batches.getSize(bytes, index);
       advance();
     }
-    if (index == 0 && end > 0) {
+    // A last offset that was raised past maxOffset would also give empty results forever.
+    if (index == 0
+        && (end > 0 || (Batches.isComplete(bytes, 0) && !Batches.hasValidChecksum(bytes, 0)))) {
       throw createCorruptionError();
     }
     return bytes.slice(0, index);

@@ -1,6 +1,7 @@
 package io.towline.storage.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.towline.protocol.record.Compression;
 import io.towline.protocol.record.RecordBatch;
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -80,32 +82,37 @@ class CompactorTest {
   }
 
   @Test
-  void keepsTheLastHeaderOfEachProducer() throws IOException {
+  void keepsTheCachedHeadersOfAKnownProducerAndTheLastEmptyOneAtAnyAge() throws IOException {
     createLog(1 << 20, 0, Long.MAX_VALUE);
-    TestLogs.append(log, new RecordBatchBuilder().setProducer(8, (short) 0, 0), 0, "a=1");
-    TestLogs.append(log, new RecordBatchBuilder().setProducer(8, (short) 0, 1), 0, "a=2", "a=3");
-    TestLogs.append(log, 0, "a=4");
-    sealSegments();
-    store.compact(Duration.ofHours(1).toMillis());
-    assertThat(TestLogs.readBatches(log))
-        .hasSize(2)
-        .first()
-        .extracting(RecordBatch::recordCount, RecordBatch::lastSequence)
-        .containsExactly(0, 2);
-  }
-
-  @Test
-  void keepsEveryHeaderThatAProducerMayStillRetry() throws IOException {
-    createLog(1 << 20, 0, Long.MAX_VALUE);
-    for (int sequence = 0; sequence < 3; sequence++) {
+    for (int sequence = 0; sequence < 6; sequence++) {
       TestLogs.append(log, new RecordBatchBuilder().setProducer(8, (short) 0, sequence), 0, "a=1");
     }
+    for (int sequence = 0; sequence < 4; sequence++) {
+      TestLogs.append(
+          log,
+          new RecordBatchBuilder().setProducer(9, (short) 0, sequence),
+          0,
+          sequence < 3 ? "a=1" : "b=1");
+    }
+    TestLogs.append(log, new RecordBatchBuilder().setProducer(10, (short) 0, 0), 0, "a=1");
+    TestLogs.append(log, 0, "a=2");
+    log.setSequenceRunSupplier(() ->
+        Map.of(8L, new SequenceRun((short) 0, 6, 6, 4), 9L, new SequenceRun((short) 0, 4, 4, 9)));
     sealSegments();
-    store.compact(0);
+    store.compact(Duration.ofDays(30).toMillis());
+
     assertThat(TestLogs.readBatches(log))
-        .extracting(RecordBatch::lastSequence)
-        .containsExactly(0, 1, 2);
-    assertThat(TestLogs.readRecords(log)).containsExactly("2:a=1");
+        .extracting(
+            RecordBatch::producerId,
+            RecordBatch::baseSequence,
+            EmptyBatches::getPrecedingSequenceCount)
+        .containsExactly(
+            tuple(8L, 4, 4L),
+            tuple(8L, 5, 5L),
+            tuple(9L, 2, 2L),
+            tuple(9L, 3, 0L),
+            tuple(-1L, -1, 0L));
+    assertThat(TestLogs.readRecords(log)).containsExactly("9:b=1", "11:a=2");
   }
 
   @Test

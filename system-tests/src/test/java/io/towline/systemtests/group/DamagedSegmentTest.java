@@ -7,7 +7,6 @@ import io.towline.testkit.Node;
 import io.towline.testkit.Waits;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import org.apache.kafka.common.ElectionType;
@@ -22,7 +21,7 @@ class DamagedSegmentTest {
   @TempDir Path directory;
 
   @Test
-  void servesEveryRecordAndRepairsALeaderWhoseIndexedSegmentIsDamaged() throws Exception {
+  void servesEveryRecordAndRepairsARunningLeaderWhoseIndexedSegmentIsDamaged() throws Exception {
     try (Cluster cluster = GroupFixture.describeCluster(directory).start()) {
       var group = GroupFixture.create(cluster, "damaged");
       // Only a segment of some size gets an index file, which replaces the scan at start-up.
@@ -51,10 +50,8 @@ class DamagedSegmentTest {
         Waits.waitUntil("every record", () -> consumer.values.containsAll(expected));
         assertThat(expected.containsAll(consumer.values)).isTrue();
       }
-      // The broker has no other directory, so it exits for its supervisor to restart it.
-      assertThat(leader.waitForExit()).contains("has an invalid batch");
-      leader.start();
-      cluster.waitUntil("the repair", () -> Arrays.equals(Files.readAllBytes(segment), original));
+      assertThat(segment).hasBinaryContent(original);
+      assertThat(describePartition(group).leader().id()).isEqualTo(leader.getId());
       waitUntilInSync(group);
     }
   }

@@ -1,0 +1,102 @@
+package io.towline.storage.log;
+
+import io.towline.protocol.WireWriter;
+import io.towline.storage.disk.Disk;
+import io.towline.storage.disk.DiskFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replaces a run of sealed, synced segments with one new segment that spans the same offsets. The
+ * new file takes effect with one rename.
+ *
+ * @param truncationCount the log's count when {@code run} was selected
+ */
+record SegmentRewrite(PartitionLog log, List<Segment> run, long truncationCount) {
+  private static final String OUTPUT_SUFFIX = ".log.cleaned";
+
+  /** The content of the new segment. */
+  interface Content {
+    /** Returns the next batch, or null after the last. */
+    @Nullable ByteBuffer readNextBatch() throws IOException;
+  }
+
+  /** Returns false, and changes nothing, if {@code content} ends early or the run left the log. */
+  boolean apply(Content content) throws IOException {
+    Disk disk = log.files.disk;
+    var output = new Segment(log.directory, run.getFirst().baseOffset);
+    Path outputPath = output.getSibling(OUTPUT_SUFFIX);
+    // Holding this lock keeps the directory from being purged or reused.
+    log.rewriteLock.lock();
+    try {
+      if (log.isDetached()) {
+        return false;
+      }
+      try {
+        try (DiskFile file = disk.openForWrite(outputPath)) {
+          writeBatches(content, output, file);
+          file.truncate(output.sizeBytes);
+          file.sync();
+        }
+        return output.endOffset == run.getLast().endOffset && swapSegments(output, outputPath);
+      } finally {
+        disk.delete(outputPath);
+      }
+    } finally {
+      log.rewriteLock.unlock();
+    }
+  }
+
+  private static void writeBatches(Content content, Segment output, DiskFile file)
+      throws IOException {
+    var buffer = new WireWriter();
+    for (ByteBuffer batch = content.readNextBatch();
+        batch != null;
+        batch = content.readNextBatch()) {
+      output.addBatch(batch, 0);
+      buffer.writeRaw(batch);
+      if (buffer.sizeBytes() >= Log.SCAN_BYTES) {
+        file.write(buffer.toBuffer(), output.sizeBytes - buffer.sizeBytes());
+        buffer.reset();
+      }
+    }
+    file.write(buffer.toBuffer(), output.sizeBytes - buffer.sizeBytes());
+    output.writtenBytes = output.sizeBytes;
+    output.fileBytes = output.sizeBytes;
+  }
+
+  private boolean swapSegments(Segment output, Path outputPath) throws IOException {
+    Disk disk = log.files.disk;
+    log.writeLock.lock();
+    try {
+      // The output lacks the records below the start offset, so their deletion must be durable.
+      log.beforeWrite(true);
+      IndexFile.delete(disk, run.getFirst());
+      log.fileLock.writeLock().lock();
+      try {
+        synchronized (log) {
+          if (truncationCount != log.segments.truncationCount
+              || !log.segments.containsSealed(run)) {
+            return false;
+          }
+          log.segments.replace(run, output);
+        }
+        log.files.evict(output.path);
+        disk.rename(outputPath, output.path);
+      } finally {
+        log.fileLock.writeLock().unlock();
+      }
+      // Merged segments that a crash leaves behind overlap the output, so the loader drops them.
+      disk.syncDirectory(log.directory);
+      for (Segment merged : run.subList(1, run.size())) {
+        log.writer.delete(merged);
+      }
+      return true;
+    } finally {
+      log.writeLock.unlock();
+    }
+  }
+}
