@@ -41,7 +41,7 @@ public record Broker(
         record.fenced(),
         record.inControlledShutdown(),
         record.isMigratingZkBroker(),
-        record.logDirs().stream().sorted().toList(),
+        sortDirectories(record.logDirs()),
         record.cordonedLogDirs(),
         offset);
   }
@@ -99,8 +99,13 @@ public record Broker(
         change.fenced() == 0 ? isFenced : change.fenced() == BrokerRegistrationChangeRecord.FENCE,
         isInControlledShutdown || change.inControlledShutdown() != 0,
         isMigratingZkBroker,
-        change.logDirs().isEmpty() ? logDirs : change.logDirs().stream().sorted().toList(),
+        change.logDirs().isEmpty() ? logDirs : sortDirectories(change.logDirs()),
         change.cordonedLogDirs() == null ? cordonedLogDirs : change.cordonedLogDirs(),
         registrationOffset);
+  }
+
+  private static List<Uuid> sortDirectories(List<Uuid> directoryIds) {
+    // A list of one or two elements from List.of has no array, which saves a load for each replica.
+    return List.of(directoryIds.stream().sorted().toArray(Uuid[]::new));
   }
 }

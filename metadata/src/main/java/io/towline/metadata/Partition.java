@@ -162,6 +162,13 @@ public record Partition(
           ? Collections.nCopies(replicas.length, DirectoryIds.MIGRATING)
           : directories;
     }
+    if (replicas.length == 3) {
+      // For the usual replica count, this spares the copy that List.of makes of an array.
+      return List.of(
+          cluster.internDirectory(replicas[0], directories.get(0)),
+          cluster.internDirectory(replicas[1], directories.get(1)),
+          cluster.internDirectory(replicas[2], directories.get(2)));
+    }
     var interned = new Uuid[replicas.length];
     for (int index = 0; index < interned.length; index++) {
       interned[index] = cluster.internDirectory(replicas[index], directories.get(index));

@@ -117,8 +117,9 @@ public final class WireWriter {
   }
 
   public void writeUuid(Uuid value) {
-    writeLong(value.high());
-    writeLong(value.low());
+    int start = advance(2 * Long.BYTES);
+    BigEndian.LONG.set(bytes, start, value.high());
+    BigEndian.LONG.set(bytes, start + Long.BYTES, value.low());
   }
 
   public void writeUnsignedVarint(int value) {
@@ -185,8 +186,9 @@ public final class WireWriter {
 
   public void writeInts(int[] values, boolean compact) {
     writeLength(values.length, compact);
-    for (int value : values) {
-      writeInt(value);
+    int start = advance(Math.multiplyExact(values.length, Integer.BYTES));
+    for (int index = 0; index < values.length; index++) {
+      setInt(start + index * Integer.BYTES, values[index]);
     }
   }
 
@@ -230,11 +232,13 @@ public final class WireWriter {
       throw new IllegalStateException("A tagged field cannot contain records");
     }
     int size = position - start;
-    int extraBytes = measureUnsigned(size) - 1;
-    if (extraBytes > 0) {
-      advance(extraBytes);
-      System.arraycopy(bytes, start, bytes, start + extraBytes, size);
+    if (size <= Byte.MAX_VALUE) {
+      bytes[start - 1] = (byte) size;
+      return;
     }
+    int extraBytes = measureUnsigned(size) - 1;
+    advance(extraBytes);
+    System.arraycopy(bytes, start, bytes, start + extraBytes, size);
     putUnsignedVarlong(start - 1, size);
   }
 
@@ -275,9 +279,14 @@ public final class WireWriter {
   private int advance(int length) {
     int start = position;
     if (length > bytes.length - start) {
-      bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(start, length), 2 * bytes.length));
+      growArray(length);
     }
     position = start + length;
     return start;
+  }
+
+  /** Separate from {@link #advance}, which must stay small enough for every compiler to inline. */
+  private void growArray(int addedBytes) {
+    bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(position, addedBytes), 2 * bytes.length));
   }
 }

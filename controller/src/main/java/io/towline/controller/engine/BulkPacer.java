@@ -17,22 +17,26 @@ final class BulkPacer {
   /** Bulk work proceeds at least this often, even if the brokers never catch up. */
   static final long MAX_PAUSE_MS = 2_000;
 
+  private static final int COMMIT_SAMPLE_COUNT = 8;
+
   /** An admitted operation, which had {@code backlogBytes} ahead of its last byte. */
   private record Admission(long timeMs, long endBytes, long backlogBytes) {}
 
   private final long targetDelayMs;
   private final ArrayDeque<Admission> undeliveredAdmissions = new ArrayDeque<>();
   private long windowBytes = MIN_WINDOW_BYTES;
-  private long minCommitMs = Long.MAX_VALUE;
+  private long minCommitMs = Integer.MAX_VALUE;
+  private double meanCommitMs;
   private long lastAdmissionMs = Long.MIN_VALUE;
 
   BulkPacer(long targetDelayMs) {
     this.targetDelayMs = targetDelayMs;
   }
 
-  /** Notes a batch's commit latency. Its minimum is the part of a delay that is not queueing. */
+  /** Notes a batch's commit latency. */
   void recordCommit(long latencyMs) {
     minCommitMs = Math.min(minCommitMs, latencyMs);
+    meanCommitMs += ((double) latencyMs - meanCommitMs) / COMMIT_SAMPLE_COUNT;
   }
 
   /**
@@ -64,7 +68,9 @@ final class BulkPacer {
   }
 
   private void adjustWindow(long drainedBytes, long durationMs) {
-    long budgetMs = targetDelayMs + Math.min(minCommitMs, durationMs);
+    // A batch waits for the voters' next Fetch, so up to two round trips are not queueing.
+    long transitMs = Math.max(minCommitMs, Math.min((long) meanCommitMs, 2 * minCommitMs));
+    long budgetMs = targetDelayMs + Math.min(transitMs, durationMs);
     windowBytes =
         Math.max(MIN_WINDOW_BYTES, (windowBytes + drainedBytes * budgetMs / durationMs) / 2);
   }

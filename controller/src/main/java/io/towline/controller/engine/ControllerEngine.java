@@ -47,7 +47,7 @@ public final class ControllerEngine {
 
   private static final String NOT_CONTROLLER_MESSAGE = "This node is not the active controller.";
 
-  private record QueuedOperation(Operation operation, long arrivalMs) {}
+  private record QueuedOperation(Operation operation, Consumer<ChangeSet> step, long arrivalMs) {}
 
   private final ReplicatedLog log;
   private final PendingImageListener pendingImages;
@@ -158,7 +158,7 @@ public final class ControllerEngine {
       failWithTimeout(
           operation, "The controller already has %d queued requests.".formatted(queue.size()));
     } else {
-      queue.add(new QueuedOperation(operation, arrivalMs));
+      queue.add(new QueuedOperation(operation, operation::execute, arrivalMs));
     }
   }
 
@@ -171,7 +171,7 @@ public final class ControllerEngine {
    * Queues {@code task}; {@code endListener} runs when its last step has committed, or one fails.
    */
   public void submit(Task task, Runnable endListener) {
-    submit(new TaskOperation(task, this, endListener), lastPollMs);
+    submit(new TaskOperation(task, endListener), lastPollMs);
   }
 
   /** Handles the commit of a data batch of {@code epoch} that ends at {@code endOffset}. */
@@ -311,7 +311,7 @@ public final class ControllerEngine {
     statistics.startedCount.increment();
     ChangeSet changes = active.beginChanges(time, random);
     try {
-      operation.execute(changes);
+      queued.step().accept(changes);
     } catch (ApiException e) {
       refuseOperation(active, operation, e);
       return;
@@ -330,11 +330,16 @@ public final class ControllerEngine {
         refuseOperation(active, operation, e);
         return;
       }
-    } else if (!changes.needsConfirmation()) {
-      operation.complete(active.getEpoch());
-      return;
     }
-    active.addWaiter(new WritePipeline.Waiter(operation, null));
+    Consumer<ChangeSet> nextStep = changes.getNextStep();
+    if (nextStep != null) {
+      getQueue(operation.getPriority())
+          .add(new QueuedOperation(operation, nextStep, time.monotonicMs()));
+    } else if (changes.getRecordCount() > 0 || changes.needsConfirmation()) {
+      active.addWaiter(new WritePipeline.Waiter(operation, null));
+    } else {
+      operation.complete(active.getEpoch());
+    }
   }
 
   /** A refusal depends on state like any other answer, so a deposed leader must not give it. */

@@ -4,21 +4,8 @@ import io.towline.controller.operation.ChangeSet;
 import io.towline.controller.operation.Priority;
 import io.towline.protocol.ErrorCode;
 
-/**
- * One step of a {@link Task}, which submits the next step behind whatever has arrived meanwhile.
- */
-final class TaskOperation implements Operation {
-  private final Task task;
-  private final ControllerEngine engine;
-  private final Runnable endListener;
-  private boolean hasNextStep;
-
-  TaskOperation(Task task, ControllerEngine engine, Runnable endListener) {
-    this.task = task;
-    this.engine = engine;
-    this.endListener = endListener;
-  }
-
+/** The steps of a {@link Task}. {@code endListener} runs when they end, however they do. */
+record TaskOperation(Task task, Runnable endListener) implements Operation {
   @Override
   public Priority getPriority() {
     return task.priority();
@@ -33,17 +20,14 @@ final class TaskOperation implements Operation {
   public void execute(ChangeSet changes) {
     changes.allowSplit();
     changes.skipConfirmation();
-    hasNextStep = task.step().test(changes);
-    if (hasNextStep) {
-      engine.submit(task, endListener);
+    if (task.step().test(changes)) {
+      changes.continueWith(this::execute);
     }
   }
 
   @Override
   public void complete(int epoch) {
-    if (!hasNextStep) {
-      endListener.run();
-    }
+    endListener.run();
   }
 
   @Override

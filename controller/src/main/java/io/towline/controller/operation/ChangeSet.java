@@ -7,7 +7,9 @@ import io.towline.protocol.metadata.MetadataRecord;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The records of one operation, and the state that they lead to. Each record passes the strict
@@ -24,6 +26,7 @@ public final class ChangeSet {
   private final List<MetadataRecord> records = new ArrayList<>();
   private boolean isAtomic = true;
   private boolean needsConfirmation = true;
+  private @Nullable Consumer<ChangeSet> nextStep;
 
   public ChangeSet(
       MetadataImage pendingImage,
@@ -78,6 +81,18 @@ public final class ChangeSet {
    */
   public void skipConfirmation() {
     needsConfirmation = false;
+  }
+
+  /**
+   * Queues {@code step} as the continuation of this operation, behind whatever has arrived
+   * meanwhile. The operation completes when its last step has committed.
+   */
+  public void continueWith(Consumer<ChangeSet> step) {
+    nextStep = step;
+  }
+
+  public @Nullable Consumer<ChangeSet> getNextStep() {
+    return nextStep;
   }
 
   public List<MetadataRecord> getRecords() {

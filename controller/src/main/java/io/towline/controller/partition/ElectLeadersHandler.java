@@ -16,15 +16,23 @@ import io.towline.protocol.message.topic.ElectLeadersRequest;
 import io.towline.protocol.message.topic.ElectLeadersResponse;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the preferred or unclean elections that an operator asks for. */
 public final class ElectLeadersHandler
     implements RequestHandler<ElectLeadersRequest, ElectLeadersResponse> {
+  private static final byte PREFERRED_TYPE = 0;
+  private static final byte UNCLEAN_TYPE = 1;
+
+  /** A partition to elect for, and the list of the response that receives its result. */
+  private record Target(
+      String topicName, int index, List<ElectLeadersResponse.Partition> results) {}
+
   private final ElectionRules rules;
 
   public ElectLeadersHandler(ElectionRules rules) {
@@ -38,6 +46,9 @@ public final class ElectLeadersHandler
 
   @Override
   public Priority getPriority(ElectLeadersRequest request) {
+    if (request.electionType() == UNCLEAN_TYPE) {
+      return Priority.FAILOVER;
+    }
     if (request.topicPartitions() == null) {
       return Priority.BULK;
     }
@@ -59,39 +70,51 @@ public final class ElectLeadersHandler
     context.requireClusterAccess(AclOperation.ALTER);
     Election election =
         switch (request.electionType()) {
-          case 0 -> Election.PREFERRED;
-          case 1 -> Election.UNCLEAN;
+          case PREFERRED_TYPE -> Election.PREFERRED;
+          case UNCLEAN_TYPE -> Election.UNCLEAN;
           default ->
               throw new ApiException(
                   ErrorCode.INVALID_REQUEST,
                   "Unknown election type %d; expected 0 or 1.".formatted(request.electionType()));
         };
-    changes.allowSplit();
     List<ElectLeadersRequest.Topic> selection =
         request.topicPartitions() == null
             ? selectAll(changes.getImage(), election)
             : request.topicPartitions();
-    return createResponse(
-        selection,
-        ErrorCode.NONE,
-        (topicName, index) -> {
-          try {
-            electLeader(
-                changes, Lookups.requirePartition(changes.getImage(), topicName, index), election);
-            return new ElectLeadersResponse.Partition(index, ErrorCode.NONE.code(), null);
-          } catch (ApiException e) {
-            return new ElectLeadersResponse.Partition(index, e.error().code(), e.getMessage());
-          }
-        });
+    var targets = new ArrayList<Target>();
+    ElectLeadersResponse response = beginResponse(selection, ErrorCode.NONE, targets::add);
+    runStep(changes, targets.iterator(), election);
+    return response;
   }
 
   @Override
   public ElectLeadersResponse createErrorResponse(
       ElectLeadersRequest request, ErrorCode error, @Nullable String message) {
-    return createResponse(
+    return beginResponse(
         Objects.requireNonNullElse(request.topicPartitions(), List.of()),
         error,
-        (_, index) -> new ElectLeadersResponse.Partition(index, error.code(), message));
+        target -> addResult(target, error, message));
+  }
+
+  private void runStep(ChangeSet changes, Iterator<Target> targets, Election election) {
+    changes.allowSplit();
+    for (int count = 0;
+        count < LeaderElections.MAX_PARTITIONS_PER_STEP && targets.hasNext();
+        count++) {
+      Target target = targets.next();
+      try {
+        electLeader(
+            changes,
+            Lookups.requirePartition(changes.getImage(), target.topicName(), target.index()),
+            election);
+        addResult(target, ErrorCode.NONE, null);
+      } catch (ApiException e) {
+        addResult(target, e.error(), e.getMessage());
+      }
+    }
+    if (targets.hasNext()) {
+      changes.continueWith(nextChanges -> runStep(nextChanges, targets, election));
+    }
   }
 
   private void electLeader(ChangeSet changes, PartitionEntry entry, Election election) {
@@ -129,18 +152,21 @@ public final class ElectLeadersHandler
         .toList();
   }
 
-  private static ElectLeadersResponse createResponse(
-      List<ElectLeadersRequest.Topic> selection,
-      ErrorCode error,
-      BiFunction<String, Integer, ElectLeadersResponse.Partition> resultFunction) {
-    var topics = new ArrayList<ElectLeadersResponse.Topic>();
+  /** Returns a response without results, and passes each of its partitions to {@code visitor}. */
+  private static ElectLeadersResponse beginResponse(
+      List<ElectLeadersRequest.Topic> selection, ErrorCode error, Consumer<Target> visitor) {
+    var topics = new ArrayList<ElectLeadersResponse.Topic>(selection.size());
     for (ElectLeadersRequest.Topic topic : selection) {
-      var results = new ArrayList<ElectLeadersResponse.Partition>();
+      var results = new ArrayList<ElectLeadersResponse.Partition>(topic.partitions().length);
       for (int index : topic.partitions()) {
-        results.add(resultFunction.apply(topic.topic(), index));
+        visitor.accept(new Target(topic.topic(), index, results));
       }
       topics.add(new ElectLeadersResponse.Topic(topic.topic(), results));
     }
     return new ElectLeadersResponse(0, error.code(), topics);
+  }
+
+  private static void addResult(Target target, ErrorCode error, @Nullable String message) {
+    target.results().add(new ElectLeadersResponse.Partition(target.index(), error.code(), message));
   }
 }

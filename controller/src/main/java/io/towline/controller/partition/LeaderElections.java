@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The partition changes that follow from a change of a broker's state, and the periodic ones. */
 public final class LeaderElections {
-  private static final int MAX_PARTITIONS_PER_STEP = 1_000;
+  static final int MAX_PARTITIONS_PER_STEP = 1_000;
 
   private final ElectionRules rules;
 

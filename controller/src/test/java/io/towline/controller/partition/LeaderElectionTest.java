@@ -135,6 +135,48 @@ class LeaderElectionTest {
         createController(
             MetadataVersion.LATEST,
             Map.of(PartitionSettings.IMBALANCE_CHECK_INTERVAL_SECONDS.name(), "1"));
+    createImbalancedTopic();
+    controller.runFor(1_000);
+    assertThat(controller.getImage().countPartitions(PartitionCondition.NOT_ON_PREFERRED_LEADER))
+        .isZero();
+    assertThat(controller.takeBatches()).allMatch(batch -> batch.size() <= 1_000);
+  }
+
+  @Test
+  void electionOfAllPartitionsLetsSmallChangesPassAndAnswersAfterItsLastStep() {
+    createImbalancedTopic();
+    var election = controller.submit(new ElectLeadersRequest((byte) 0, null, 0));
+    controller.poll();
+    var creation = controller.submit(ControllerFixture.buildCreation("c", 1, 3));
+    controller.poll();
+    controller.commitBatch();
+    controller.commitBatch();
+    assertThat(creation).isDone();
+    assertThat(election).isNotDone();
+
+    assertThat(
+            controller
+                .awaitResponse(election)
+                .replicaElectionResults()
+                .getFirst()
+                .partitionResult())
+        .hasSize(2_500)
+        .allMatch(result -> result.errorCode() == ErrorCode.NONE.code());
+    assertThat(controller.getImage().countPartitions(PartitionCondition.NOT_ON_PREFERRED_LEADER))
+        .isZero();
+  }
+
+  @Test
+  void electionFailsWhenLeadershipEndsBetweenItsSteps() {
+    createImbalancedTopic();
+    var election = controller.submit(new ElectLeadersRequest((byte) 0, null, 0));
+    controller.poll();
+    controller.loseLeadership();
+    assertThat(election.join().errorCode()).isEqualTo(ErrorCode.NOT_CONTROLLER.code());
+  }
+
+  /** Creates 2,500 partitions that their second replica leads. */
+  private void createImbalancedTopic() {
     controller.call(ControllerFixture.buildCreation("b", 2_500, 3));
     Topic topic = controller.getTopic("b");
     controller.commitRecords(
@@ -147,10 +189,6 @@ class LeaderElectionTest {
                     .build())
             .toArray(MetadataRecord[]::new));
     controller.takeBatches();
-    controller.runFor(1_000);
-    assertThat(controller.getImage().countPartitions(PartitionCondition.NOT_ON_PREFERRED_LEADER))
-        .isZero();
-    assertThat(controller.takeBatches()).allMatch(batch -> batch.size() <= 1_000);
   }
 
   @Test

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HashTrie<K, V> extends AbstractMap<K, V> {
   private static final int BITS = 5;
+  private static final HashTrie<?, ?> EMPTY = new HashTrie<>(null, 0);
 
   private sealed interface Node<K, V> {}
 
@@ -51,8 +52,9 @@ public final class HashTrie<K, V> extends AbstractMap<K, V> {
     this.size = size;
   }
 
+  @SuppressWarnings("unchecked") // It has no entry of any type.
   public static <K, V> HashTrie<K, V> createEmpty() {
-    return new HashTrie<>(null, 0);
+    return (HashTrie<K, V>) EMPTY;
   }
 
   @Override

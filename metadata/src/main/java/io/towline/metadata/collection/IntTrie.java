@@ -81,6 +81,7 @@ public final class IntTrie<V> implements Iterable<V> {
   private static final int BITS = 5;
   private static final int WIDTH = 1 << BITS;
   private static final @Nullable Object[] NO_SLOTS = {};
+  private static final IntTrie<?> EMPTY = new IntTrie<>(null, 0, NO_SLOTS, 0);
 
   private final @Nullable Owner owner;
   private final int shift;
@@ -97,8 +98,9 @@ public final class IntTrie<V> implements Iterable<V> {
     this.size = size;
   }
 
+  @SuppressWarnings("unchecked") // It has no value of any type.
   public static <V> IntTrie<V> createEmpty() {
-    return new IntTrie<>(null, 0, NO_SLOTS, 0);
+    return (IntTrie<V>) EMPTY;
   }
 
   public int size() {

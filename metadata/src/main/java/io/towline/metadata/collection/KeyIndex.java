@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * when the keys are read, or when they are the majority. Both take constant amortized time.
  *
  * <p>Versions share the array, of which each reads its own prefix. An element is written once, so a
- * version that finds another key after its prefix continues in a copy.
+ * version that finds an entry after its prefix continues in a copy.
  */
 public final class KeyIndex {
   public static final KeyIndex EMPTY = new KeyIndex(null, new long[0], 0, 0);
@@ -29,6 +29,9 @@ public final class KeyIndex {
   private int entryCount;
   private int size;
 
+  /** Whether no other version can append to {@code entries}, which spares an atomic operation. */
+  private boolean ownsRemainder;
+
   private KeyIndex(@Nullable Owner owner, long[] entries, int entryCount, int size) {
     this.owner = owner;
     this.entries = entries;
@@ -43,11 +46,11 @@ public final class KeyIndex {
   /** Returns an index with {@code key}, which must not be a member yet. */
   public KeyIndex add(Owner editor, long key) {
     KeyIndex index = makeEditable(editor);
-    if (!claimNextEntry(key + 1)) {
+    if (entryCount == entries.length || !(index.ownsRemainder || claimRemainder(key + 1))) {
       index.entries = copyWithSpareCapacity(entries, entryCount);
-      index.entries[entryCount] = key + 1;
     }
-    index.entryCount++;
+    index.ownsRemainder = true;
+    index.entries[index.entryCount++] = key + 1;
     index.size++;
     return index;
   }
@@ -90,12 +93,8 @@ public final class KeyIndex {
   }
 
   /** Atomic, because builders on two threads may continue from versions that share the array. */
-  private boolean claimNextEntry(long entry) {
-    if (entryCount == entries.length) {
-      return false;
-    }
-    long previous = (long) ENTRY.compareAndExchange(entries, entryCount, FREE, entry);
-    return previous == FREE || previous == entry;
+  private boolean claimRemainder(long entry) {
+    return ENTRY.compareAndSet(entries, entryCount, FREE, entry);
   }
 
   private static long[] copyWithSpareCapacity(long[] source, int count) {

@@ -1,6 +1,7 @@
 package io.towline.protocol.differential;
 
 import io.towline.protocol.Codec;
+import io.towline.protocol.WireWriter;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -62,9 +63,15 @@ public final class CodecBenchmark {
         index ->
             stockConstructor.newInstance(
                 new ByteBufferAccessor(encoded.get(index).slice()), version));
+    // The network layer and the log reuse a writer. Stock allocates a buffer for each message.
+    var writer = new WireWriter();
     printComparison(
         label + " encode",
-        index -> codec.encode(values.get(index), version),
+        index -> {
+          writer.reset();
+          codec.write(writer, values.get(index), version);
+          return writer.toBuffer();
+        },
         index -> MessageUtil.toByteBufferAccessor(stockValues.get(index), version));
   }
 

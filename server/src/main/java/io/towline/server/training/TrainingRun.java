@@ -66,7 +66,8 @@ final class TrainingRun implements AutoCloseable {
   }
 
   void execute() throws IOException, InterruptedException {
-    layout.formatNodes(Uuid.generate(new SecureRandom()), OVERRIDES);
+    Uuid clusterId = Uuid.generate(new SecureRandom());
+    layout.formatNodes(clusterId, OVERRIDES);
     for (int nodeId : layout.getNodeIds()) {
       startNode(nodeId);
     }
@@ -78,6 +79,8 @@ final class TrainingRun implements AutoCloseable {
       int changeIndex = index;
       Retry.runUntilSuccess(TIMEOUT, () -> changeTopic(changeIndex));
     }
+    new BulkChanges(quorum.getClient(), quorum.describeQuorum().leader().address(), clusterId)
+        .execute();
     restartNode(quorum.describeQuorum().leader().id());
     restartNode(layout.getBrokerIds().getFirst());
     Retry.runUntilSuccess(TIMEOUT, () -> changeTopic(0));
