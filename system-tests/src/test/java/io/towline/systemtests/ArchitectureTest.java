@@ -48,6 +48,7 @@ class ArchitectureTest {
     "metadata, protocol config",
     "raft, protocol config storage network",
     "node, protocol config storage network raft metadata",
+    "coordinator, protocol config metadata",
     "controller, protocol config storage network raft metadata node",
     "broker, protocol config storage network raft metadata node coordinator"
   })

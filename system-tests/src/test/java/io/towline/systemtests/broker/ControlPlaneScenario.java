@@ -1,5 +1,7 @@
 package io.towline.systemtests.broker;
-
+import static io.towline.metadata.ConfigResource.TOPIC;
+import static io.towline.metadata.ConfigResource.BROKER;
+import static io.towline.metadata.ConfigResource.BROKER_LOGGER;
 import io.towline.protocol.ApiKey;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.admin.AlterConfigsRequest;
@@ -34,9 +36,6 @@ import java.util.stream.Stream;
 /** Valid and invalid requests for the APIs that a broker answers from metadata or forwards. */
 record ControlPlaneScenario(Transcript transcript, Uuid ordersId) {
   private static final Uuid UNKNOWN_ID = new Uuid(7, 7);
-  private static final byte TOPIC = 2;
-  private static final byte BROKER = 4;
-  private static final byte LOGGER = 8;
 
   void run() throws IOException {
     recordApiVersions();
@@ -157,7 +156,7 @@ record ControlPlaneScenario(Transcript transcript, Uuid ordersId) {
             new Change(BROKER, "x", "max.connections", "5000"),
             new Change(BROKER, "", "log.retention.ms", "soon"),
             new Change(BROKER, "", "listener.name.broker.ssl.keystore.location", "/nonexistent"),
-            new Change(LOGGER, "101", "no.such.logger", "INFO"),
+            new Change(BROKER_LOGGER, "101", "no.such.logger", "INFO"),
             new Change((byte) 3, "x", "key", "1"));
     for (Change change : changes) {
       var resource =

@@ -1,7 +1,6 @@
 package io.towline.systemtests.broker;
-
+import io.towline.systemtests.MessageText;
 import static org.assertj.core.api.Assertions.assertThat;
-
 import io.towline.protocol.Api;
 import io.towline.protocol.Records;
 import io.towline.protocol.Request;
@@ -42,6 +41,7 @@ final class Transcript {
   private final Node broker;
   private final Map<String, String> replies = new LinkedHashMap<>();
   private final Map<Uuid, String> topicNames = new HashMap<>();
+private final MessageText text = new MessageText(id -> id.equals(Uuid.ZERO) ? "zero" : topicNames.getOrDefault(id, "other"), LOCAL_FIELDS);
 
   Transcript(Node broker) {
     this.broker = broker;
@@ -77,7 +77,7 @@ final class Transcript {
   void recordVersion(int version, String label, Request<?> request) throws IOException {
     String reply;
     try {
-      reply = render(send(request, version));
+      reply = text.print(send(request, version));
     } catch (EOFException | SocketException _) {
       reply = "connection closed";
     }
@@ -85,40 +85,13 @@ final class Transcript {
   }
 
   void recordValue(String label, Object value) {
-    assertThat(replies.put(label, render(value))).as("an earlier entry '%s'", label).isNull();
+    assertThat(replies.put(label, text.print(value))).as("an earlier entry '%s'", label).isNull();
   }
 
   /** Sends {@code request} without recording the reply. */
   <R extends Response> R send(Request<R> request, int version) throws IOException {
     try (var connection = new WireConnection(broker)) {
       return connection.send(request, version);
-    }
-  }
-
-  private String render(Object value) {
-    return switch (value) {
-      case null -> "null";
-      case Uuid id -> id.equals(Uuid.ZERO) ? "zero" : topicNames.getOrDefault(id, "other");
-      case Records records ->
-          Integer.toHexString(records.toBuffer().hashCode()) + "/" + records.sizeBytes();
-      case int[] numbers -> Arrays.toString(numbers);
-      case byte[] bytes -> HexFormat.of().formatHex(bytes);
-      // Stock lists most things in hash order.
-      case List<?> items -> items.stream().map(this::render).sorted().toList().toString();
-      case Record record ->
-          Arrays.stream(record.getClass().getRecordComponents())
-              .filter(field -> !LOCAL_FIELDS.contains(field.getName()))
-              .map(field -> field.getName() + "=" + render(readField(record, field)))
-              .collect(Collectors.joining(" ", "{", "}"));
-      default -> value.toString();
-    };
-  }
-
-  private static Object readField(Record record, RecordComponent field) {
-    try {
-      return field.getAccessor().invoke(record);
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError(field.toString(), e);
     }
   }
 }

@@ -1,5 +1,5 @@
 package io.towline.systemtests.differential;
-
+import io.towline.systemtests.MessageText;
 import io.towline.metadata.BrokerIds;
 import io.towline.protocol.Response;
 import io.towline.protocol.Uuid;
@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Prints a message or record so that equal meaning gives equal text: lists of structures are
  * sorted, topic ids become names, and values that differ between stock's own runs are left out.
  */
-final class CanonicalText {
+final class CanonicalText extends MessageText {
   /** Free text, times, log offsets and random values. */
   private static final Set<String> VARYING_FIELDS =
       Set.of(
@@ -37,13 +37,9 @@ final class CanonicalText {
           "maxTimestampMs",
           "expiryTimestampMs");
 
-  private final Function<Uuid, String> idPrinter;
-  private final Set<String> omittedFields;
-
   private CanonicalText(Function<Uuid, String> idPrinter, Set<String> omittedFields) {
-    this.idPrinter = idPrinter;
-    this.omittedFields = omittedFields;
-  }
+super(idPrinter, omittedFields);
+}
 
   /** Returns a printer for comparisons between two controllers. */
   static CanonicalText createMasking(Map<Uuid, String> topicNames) {
@@ -60,63 +56,32 @@ final class CanonicalText {
     return new CanonicalText(Uuid::toString, Set.of());
   }
 
-  List<String> printEach(List<?> values) {
-    return values.stream().map(this::print).sorted().toList();
-  }
+@Override
+public String print(@Nullable Object value) {
+return switch (value) {
+case ElectLeadersResponse response when response.errorCode() == 0 ->
+// Stock also lists every topic that needed no election, without partitions.
+print(response.replicaElectionResults().stream().filter(topic -> !topic.partitionResult().isEmpty()).toList());
+// Beside a top-level error, a response only repeats parts of its request.
+case Record record when record instanceof Response && findErrorCode(record) != 0 -> "%s(errorCode=%d)".formatted(record.getClass().getSimpleName(), findErrorCode(record));
+case null, default -> super.print(value);
+};
+}
 
-  String print(@Nullable Object value) {
-    return switch (value) {
-      case Uuid id -> idPrinter.apply(id);
-      case int[] numbers -> Arrays.toString(numbers);
-      case byte[] bytes -> HexFormat.of().formatHex(bytes);
-      case List<?> list -> printEach(list).toString();
-      case ElectLeadersResponse response when response.errorCode() == 0 ->
-          // Stock also lists every topic that needed no election, without partitions.
-          print(
-              response.replicaElectionResults().stream()
-                  .filter(topic -> !topic.partitionResult().isEmpty())
-                  .toList());
-      case Record record -> printRecord(record);
-      case null, default -> String.valueOf(value);
-    };
-  }
+@Override
+protected String printField(Record record, String name, @Nullable Object value) {
+// Stock writes the ELR in hash order, and keeps members that a reassignment has removed.
+if (record instanceof PartitionRecord partition && name.equals("eligibleLeaderReplicas")) {
+int[] elr = value == null ? BrokerIds.NONE : (int[]) value;
+return print(IntStream.of(elr).filter(id -> BrokerIds.contains(partition.replicas(), id)).sorted().toArray());
+}
+// These directories are parallel to the replicas, so their order matters.
+return record instanceof PartitionRecord && value instanceof List<?> directories
+? directories.stream().map(this::print).toList().toString() : print(value);
+}
 
-  private String printRecord(Record record) {
-    List<RecordComponent> components = List.of(record.getClass().getRecordComponents());
-    // Beside a top-level error, a response only repeats parts of its request.
-    List<RecordComponent> error =
-        components.stream()
-            .filter(component ->
-                record instanceof Response
-                    && component.getName().equals("errorCode")
-                    && !printComponent(record, component).equals("0"))
-            .toList();
-    return (error.isEmpty() ? components : error)
-        .stream()
-            .filter(component -> !omittedFields.contains(component.getName()))
-            .map(component -> component.getName() + "=" + printComponent(record, component))
-            .collect(Collectors.joining(", ", record.getClass().getSimpleName() + "(", ")"));
-  }
-
-  private String printComponent(Record record, RecordComponent component) {
-    try {
-      Object value = component.getAccessor().invoke(record);
-      // Stock writes the ELR in hash order, and keeps members that a reassignment has removed.
-      if (record instanceof PartitionRecord partition
-          && component.getName().equals("eligibleLeaderReplicas")) {
-        int[] elr = value == null ? BrokerIds.NONE : (int[]) value;
-        return print(
-            IntStream.of(elr)
-                .filter(id -> BrokerIds.contains(partition.replicas(), id))
-                .sorted()
-                .toArray());
-      }
-      // These directories are parallel to the replicas, so their order matters.
-      return record instanceof PartitionRecord && value instanceof List<?> directories
-          ? directories.stream().map(this::print).toList().toString()
-          : print(value);
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError("Cannot read " + component, e);
-    }
-  }
+private static short findErrorCode(Record response) {
+return Arrays.stream(response.getClass().getRecordComponents()).filter(field -> field.getName().equals("errorCode"))
+.map(field -> (Short) readField(response, field)).findFirst().orElse((short) 0);
+}
 }

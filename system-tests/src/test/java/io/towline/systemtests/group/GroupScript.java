@@ -1,5 +1,6 @@
 package io.towline.systemtests.group;
-
+import io.towline.systemtests.MessageText;
+import java.util.Set;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.protocol.Uuid;
@@ -257,26 +258,9 @@ final class GroupScript {
 
   private <R extends Response> R send(Request<R> request, int version) throws IOException {
     R response = connection.send(request, version);
-    transcript.add("%d v%d %s".formatted(transcript.size(), version, format(response)));
+    var text = new MessageText(id -> id.equals(topicId) ? TOPIC : id.toString(), Set.of("errorMessage"));
+// A member id ends in a random suffix.
+transcript.add("%d v%d %s".formatted(transcript.size(), version, text.print(response).replaceAll("-[\\w-]{22,}", "-ID")));
     return response;
-  }
-
-  private String format(Object value) {
-    return switch (value) {
-      case Uuid id -> id.equals(topicId) ? TOPIC : id.toString();
-      case int[] numbers -> Arrays.toString(numbers);
-      case byte[] bytes -> HexFormat.of().formatHex(bytes);
-      // Clients look entries up by key, so their order is free.
-      case List<?> list -> list.stream().map(this::format).sorted().toList().toString();
-      case Record record ->
-          Arrays.stream(record.getClass().getRecordComponents())
-              .filter(component -> !component.getName().equals("errorMessage"))
-              .map(component ->
-                  component.getName()
-                      + "="
-                      + format(ReflectionSupport.invokeMethod(component.getAccessor(), record)))
-              .collect(Collectors.joining(" ", record.getClass().getSimpleName() + "(", ")"));
-      case null, default -> String.valueOf(value).replaceAll("-[\\w-]{22,}", "-ID");
-    };
   }
 }
