@@ -254,12 +254,7 @@ public final class ControllerFixture {
         .setListeners(
             List.of(
                 new BrokerRegistrationRequest.Listener("PLAINTEXT", "localhost", 9092, (short) 0)))
-        .setFeatures(
-            Feature.getSupportedRanges().stream()
-                .map(range ->
-                    new BrokerRegistrationRequest.Feature(
-                        range.name(), range.minSupportedVersion(), range.maxSupportedVersion()))
-                .toList());
+        .setFeatures(Feature.listForBrokerRegistration());
   }
 
   public static Uuid getDirectoryId(int brokerId, int index) {

@@ -11,24 +11,7 @@ public interface Authorizer {
   String CLUSTER_NAME = "kafka-cluster";
 
   /** Used when {@code authorizer.class.name} is empty. */
-  Authorizer DISABLED =
-      new Authorizer() {
-        @Override
-        public boolean isAllowed(
-            Principal principal,
-            InetAddress address,
-            AclOperation operation,
-            ResourceType type,
-            String name) {
-          return true;
-        }
-
-        @Override
-        public boolean isAllowedOnAny(
-            Principal principal, InetAddress address, AclOperation operation, ResourceType type) {
-          return true;
-        }
-      };
+  Authorizer DISABLED = (_, _, _, _, _) -> true;
 
   boolean isAllowed(
       Principal principal,
@@ -37,7 +20,12 @@ public interface Authorizer {
       ResourceType type,
       String name);
 
-  /** Whether {@code operation} is allowed on at least one resource of {@code type}. */
-  boolean isAllowedOnAny(
-      Principal principal, InetAddress address, AclOperation operation, ResourceType type);
+  /**
+   * Whether {@code operation} is allowed on at least one resource of {@code type}. The default asks
+   * for the wildcard name only.
+   */
+  default boolean isAllowedOnAny(
+      Principal principal, InetAddress address, AclOperation operation, ResourceType type) {
+    return isAllowed(principal, address, operation, type, "*");
+  }
 }

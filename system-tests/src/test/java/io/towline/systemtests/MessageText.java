@@ -29,7 +29,8 @@ public class MessageText {
   public String print(@Nullable Object value) {
     return switch (value) {
       case Uuid id -> idPrinter.apply(id);
-      case Records records -> Integer.toHexString(records.toBuffer().hashCode()) + "/" + records.sizeBytes();
+      case Records records ->
+          Integer.toHexString(records.toBuffer().hashCode()) + "/" + records.sizeBytes();
       case int[] numbers -> Arrays.toString(numbers);
       case byte[] bytes -> HexFormat.of().formatHex(bytes);
       case List<?> list -> printEach(list).toString();
@@ -45,7 +46,8 @@ public class MessageText {
   private String printRecord(Record record) {
     return Arrays.stream(record.getClass().getRecordComponents())
         .filter(field -> !omittedFields.contains(field.getName()))
-        .map(field -> field.getName() + "=" + printField(record, field.getName(), readField(record, field)))
+        .map(field ->
+            field.getName() + "=" + printField(record, field.getName(), readField(record, field)))
         .collect(Collectors.joining(", ", record.getClass().getSimpleName() + "(", ")"));
   }
 

@@ -100,12 +100,7 @@ public final class ControllerThreadBenchmark {
   }
 
   private void startBroker(int brokerId) {
-    var features =
-        Arrays.stream(Feature.values())
-            .map(feature ->
-                new BrokerRegistrationRequest.Feature(
-                    feature.featureName(), feature.minLevel(), feature.maxLevel()))
-            .toList();
+    var features = Feature.listForBrokerRegistration();
     controller.execute(
         new BrokerRegistrationRequest(
             brokerId,

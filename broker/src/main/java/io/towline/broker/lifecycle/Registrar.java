@@ -14,7 +14,6 @@ import io.towline.protocol.Uuid;
 import io.towline.protocol.message.cluster.BrokerRegistrationRequest;
 import io.towline.protocol.message.cluster.BrokerRegistrationResponse;
 import java.security.SecureRandom;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -110,11 +109,7 @@ public final class Registrar {
                     endpoint.port(),
                     endpoint.protocol().id()))
             .toList(),
-        Arrays.stream(Feature.values())
-            .map(feature ->
-                new BrokerRegistrationRequest.Feature(
-                    feature.featureName(), feature.minLevel(), feature.maxLevel()))
-            .toList(),
+        Feature.listForBrokerRegistration(),
         config.find(LifecycleSettings.RACK).orElse(null),
         false,
         directoryIds.stream().sorted().toList(),

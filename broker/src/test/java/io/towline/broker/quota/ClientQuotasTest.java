@@ -5,32 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.towline.network.Authorizer;
 import io.towline.network.Caller;
 import io.towline.protocol.Principal;
-import io.towline.protocol.acl.AclOperation;
-import io.towline.protocol.acl.ResourceType;
 import io.towline.protocol.message.data.OffsetForLeaderEpochRequest;
 import java.net.InetAddress;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ClientQuotasTest {
-  private static final Authorizer DENY_ALL =
-      new Authorizer() {
-        @Override
-        public boolean isAllowed(
-            Principal principal,
-            InetAddress address,
-            AclOperation operation,
-            ResourceType type,
-            String name) {
-          return false;
-        }
-
-        @Override
-        public boolean isAllowedOnAny(
-            Principal principal, InetAddress address, AclOperation operation, ResourceType type) {
-          return false;
-        }
-      };
+  private static final Authorizer DENY_ALL = (_, _, _, _, _) -> false;
 
   @Test
   void exemptsAReplicaIdOnlyForACallerWithClusterAction() {

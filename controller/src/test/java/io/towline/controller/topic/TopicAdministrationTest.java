@@ -8,12 +8,8 @@ import io.towline.metadata.ConfigResource;
 import io.towline.metadata.QuotaEntity;
 import io.towline.metadata.config.ConfigSource;
 import io.towline.metadata.feature.MetadataVersion;
-import io.towline.network.Authorizer;
 import io.towline.protocol.ErrorCode;
-import io.towline.protocol.Principal;
 import io.towline.protocol.Uuid;
-import io.towline.protocol.acl.AclOperation;
-import io.towline.protocol.acl.ResourceType;
 import io.towline.protocol.message.cluster.UnregisterBrokerRequest;
 import io.towline.protocol.message.topic.CreatePartitionsRequest;
 import io.towline.protocol.message.topic.CreateTopicsRequest;
@@ -22,7 +18,6 @@ import io.towline.protocol.message.topic.DeleteTopicsRequest;
 import io.towline.protocol.message.topic.DeleteTopicsResponse;
 import io.towline.protocol.metadata.ClientQuotaRecord;
 import io.towline.protocol.metadata.QuotaEntityPart;
-import java.net.InetAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -84,24 +79,7 @@ class TopicAdministrationTest {
   }
 
   private void allowOnly(Set<String> grants) {
-    controller.setAuthorizer(
-        new Authorizer() {
-          @Override
-          public boolean isAllowed(
-              Principal principal,
-              InetAddress address,
-              AclOperation operation,
-              ResourceType type,
-              String name) {
-            return grants.contains(operation + " " + name);
-          }
-
-          @Override
-          public boolean isAllowedOnAny(
-              Principal principal, InetAddress address, AclOperation operation, ResourceType type) {
-            return false;
-          }
-        });
+    controller.setAuthorizer((_, _, operation, _, name) -> grants.contains(operation + " " + name));
   }
 
   @Test

@@ -139,9 +139,7 @@ public final class ConsumerGroup implements Group {
   public long estimateBytes() {
     long sizeBytes = (long) heldPartitions.size() * GroupMemory.PARTITION_BYTES;
     for (ConsumerMember member : members.values()) {
-      sizeBytes +=
-          ConsumerHeartbeats.estimateBytes(member.description)
-              + GroupMemory.estimateBytes(member.id);
+      sizeBytes += member.estimateBytes();
     }
     return sizeBytes;
   }
@@ -150,10 +148,7 @@ public final class ConsumerGroup implements Group {
   public long estimateMemberBytes(String memberId, @Nullable String instanceId) {
     ConsumerMember member =
         instanceId == null ? members.get(memberId) : findStaticMember(instanceId);
-    return member == null
-        ? 0
-        : ConsumerHeartbeats.estimateBytes(member.description)
-            + GroupMemory.estimateBytes(member.id);
+    return member == null ? 0 : member.estimateBytes();
   }
 
   @Override

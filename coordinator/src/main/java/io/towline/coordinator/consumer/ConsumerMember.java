@@ -1,6 +1,7 @@
 package io.towline.coordinator.consumer;
 
 import io.towline.coordinator.record.MemberValue;
+import io.towline.coordinator.shard.GroupMemory;
 import io.towline.coordinator.shard.Timers;
 import io.towline.metadata.MetadataView;
 import io.towline.metadata.Topic;
@@ -81,5 +82,9 @@ final class ConsumerMember {
       }
     }
     return new ConsumerGroupDescribeResponse.Assignment(topics);
+  }
+
+  long estimateBytes() {
+    return ConsumerHeartbeats.estimateBytes(description) + GroupMemory.estimateBytes(id);
   }
 }

@@ -9,8 +9,6 @@ import io.towline.network.RequestSender;
 import io.towline.network.sasl.CredentialStore;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Principal;
-import io.towline.protocol.acl.AclOperation;
-import io.towline.protocol.acl.ResourceType;
 import io.towline.protocol.message.client.DescribeClusterRequestBuilder;
 import io.towline.protocol.message.common.EnvelopeRequest;
 import io.towline.protocol.message.common.EnvelopeRequestBuilder;
@@ -101,24 +99,7 @@ final class EnvelopeTest {
 
   @Test
   void needsClusterActionForTheConnectionItself() {
-    var onlyAlice =
-        new Authorizer() {
-          @Override
-          public boolean isAllowed(
-              Principal principal,
-              InetAddress address,
-              AclOperation operation,
-              ResourceType type,
-              String name) {
-            return principal.name().equals("alice");
-          }
-
-          @Override
-          public boolean isAllowedOnAny(
-              Principal principal, InetAddress address, AclOperation operation, ResourceType type) {
-            return false;
-          }
-        };
+    Authorizer onlyAlice = (principal, _, _, _, _) -> principal.name().equals("alice");
     try (var node = new TestNode(Map.of(), CredentialStore.EMPTY, onlyAlice)) {
       node.collectExchanges(CreateTopicsRequest.class);
       node.server.serveEnvelopes();

@@ -10,7 +10,6 @@ import io.towline.protocol.message.cluster.BrokerHeartbeatRequest;
 import io.towline.protocol.message.cluster.BrokerRegistrationRequest;
 import io.towline.simulator.quorum.QuorumCluster;
 import io.towline.simulator.quorum.ReplicaHost;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
@@ -47,11 +46,7 @@ final class BrokerMembership {
                     host.getNode().getMachine().getHostName(),
                     9092,
                     SecurityProtocol.PLAINTEXT.id())),
-            Arrays.stream(Feature.values())
-                .map(feature ->
-                    new BrokerRegistrationRequest.Feature(
-                        feature.featureName(), feature.minLevel(), feature.maxLevel()))
-                .toList(),
+            Feature.listForBrokerRegistration(),
             null,
             false,
             List.of(directoryId),

@@ -8,21 +8,17 @@ import static io.towline.simulator.dataplane.ScriptedBroker.CALLER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.broker.fetch.OffsetLookups;
-import io.towline.network.Authorizer;
 import io.towline.network.Caller;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Principal;
 import io.towline.protocol.Records;
 import io.towline.protocol.Uuid;
-import io.towline.protocol.acl.AclOperation;
-import io.towline.protocol.acl.ResourceType;
 import io.towline.protocol.message.data.ListOffsetsRequest;
 import io.towline.protocol.message.data.ListOffsetsResponse;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchRequestBuilder;
 import io.towline.protocol.message.fetch.FetchResponse;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -112,11 +108,11 @@ class FetchTest {
 
     assertThat(cluster.awaitResponse(first.fetch(next.build(), CALLER)).errorCode())
         .isEqualTo(ErrorCode.INVALID_FETCH_SESSION_EPOCH.code());
-    var stranger =
+    var otherCaller =
         new Caller(new Principal("User", "other", false), CALLER.address(), CALLER.authorizer());
     assertThat(
             cluster
-                .awaitResponse(first.fetch(next.setSessionEpoch(2).build(), stranger))
+                .awaitResponse(first.fetch(next.setSessionEpoch(2).build(), otherCaller))
                 .errorCode())
         .isEqualTo(ErrorCode.FETCH_SESSION_ID_NOT_FOUND.code());
   }
@@ -173,7 +169,7 @@ class FetchTest {
   @Test
   void deniedCallerNeitherReadsNorPosesAsAFollower() {
     cluster.write("secret");
-    var denied = new Caller(CALLER.principal(), CALLER.address(), new DenyingAuthorizer());
+    var denied = new Caller(CALLER.principal(), CALLER.address(), (_, _, _, _, _) -> false);
     for (int replicaId : new int[] {-1, 2}) {
       FetchResponse.Partition result =
           getPartitions(
@@ -217,23 +213,5 @@ class FetchTest {
 
   private List<FetchResponse.Partition> getPartitions(CompletableFuture<FetchResponse> response) {
     return cluster.awaitResponse(response).responses().getFirst().partitions();
-  }
-
-  private static final class DenyingAuthorizer implements Authorizer {
-    @Override
-    public boolean isAllowed(
-        Principal principal,
-        InetAddress address,
-        AclOperation operation,
-        ResourceType type,
-        String name) {
-      return false;
-    }
-
-    @Override
-    public boolean isAllowedOnAny(
-        Principal principal, InetAddress address, AclOperation operation, ResourceType type) {
-      return false;
-    }
   }
 }

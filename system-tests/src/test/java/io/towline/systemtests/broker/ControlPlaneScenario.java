@@ -1,7 +1,9 @@
 package io.towline.systemtests.broker;
-import static io.towline.metadata.ConfigResource.TOPIC;
+
 import static io.towline.metadata.ConfigResource.BROKER;
 import static io.towline.metadata.ConfigResource.BROKER_LOGGER;
+import static io.towline.metadata.ConfigResource.TOPIC;
+
 import io.towline.protocol.ApiKey;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.admin.AlterConfigsRequest;

@@ -1,25 +1,21 @@
 package io.towline.systemtests.broker;
-import io.towline.systemtests.MessageText;
+
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.towline.protocol.Api;
-import io.towline.protocol.Records;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.protocol.Uuid;
+import io.towline.systemtests.MessageText;
 import io.towline.testkit.Node;
 import io.towline.testkit.WireConnection;
 import java.io.EOFException;
 import java.io.IOException;
-import java.lang.reflect.RecordComponent;
 import java.net.SocketException;
-import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 
 /**
  * One broker's replies to a series of requests, as text without the values that are local to it.
@@ -41,7 +37,9 @@ final class Transcript {
   private final Node broker;
   private final Map<String, String> replies = new LinkedHashMap<>();
   private final Map<Uuid, String> topicNames = new HashMap<>();
-private final MessageText text = new MessageText(id -> id.equals(Uuid.ZERO) ? "zero" : topicNames.getOrDefault(id, "other"), LOCAL_FIELDS);
+  private final MessageText text =
+      new MessageText(
+          id -> id.equals(Uuid.ZERO) ? "zero" : topicNames.getOrDefault(id, "other"), LOCAL_FIELDS);
 
   Transcript(Node broker) {
     this.broker = broker;

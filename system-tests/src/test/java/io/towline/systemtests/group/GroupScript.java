@@ -1,6 +1,5 @@
 package io.towline.systemtests.group;
-import io.towline.systemtests.MessageText;
-import java.util.Set;
+
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.protocol.Uuid;
@@ -19,16 +18,15 @@ import io.towline.protocol.message.group.OffsetDeleteRequest;
 import io.towline.protocol.message.group.OffsetFetchRequest;
 import io.towline.protocol.message.group.OffsetFetchRequestBuilder;
 import io.towline.protocol.message.group.SyncGroupRequest;
+import io.towline.systemtests.MessageText;
 import io.towline.testkit.WireConnection;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
-import org.junit.platform.commons.support.ReflectionSupport;
 
 /** A fixed sequence of group requests. Its transcript omits free text and generated ids. */
 final class GroupScript {
@@ -258,9 +256,15 @@ final class GroupScript {
 
   private <R extends Response> R send(Request<R> request, int version) throws IOException {
     R response = connection.send(request, version);
-    var text = new MessageText(id -> id.equals(topicId) ? TOPIC : id.toString(), Set.of("errorMessage"));
-// A member id ends in a random suffix.
-transcript.add("%d v%d %s".formatted(transcript.size(), version, text.print(response).replaceAll("-[\\w-]{22,}", "-ID")));
+    var text =
+        new MessageText(id -> id.equals(topicId) ? TOPIC : id.toString(), Set.of("errorMessage"));
+    // A member id ends in a random suffix.
+    transcript.add(
+        "%d v%d %s"
+            .formatted(
+                transcript.size(),
+                version,
+                text.print(response).replaceAll("-[\\w-]{22,}", "-ID")));
     return response;
   }
 }
