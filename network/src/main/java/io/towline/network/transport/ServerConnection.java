@@ -52,6 +52,9 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
   /** Idleness is sampled this often per timeout, which saves a clock read per request. */
   private static final int IDLE_SAMPLE_COUNT = 4;
 
+  private static final ThreadLocal<EpollTcpInfo> TCP_INFO =
+      ThreadLocal.withInitial(EpollTcpInfo::new);
+
   private final EpollSocketChannel channel;
   private final Listener listener;
   private final FrameReader input;
@@ -188,7 +191,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
   @Override
   public long getUnacknowledgedBytes() {
     try {
-      EpollTcpInfo info = channel.tcpInfo();
+      EpollTcpInfo info = channel.tcpInfo(TCP_INFO.get());
       return info.unacked() * info.sndMss();
     } catch (ChannelException e) {
       LOG.debug("No TCP state for {}: it has closed", channel, e);

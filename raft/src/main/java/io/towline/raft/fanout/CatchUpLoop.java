@@ -2,6 +2,7 @@ package io.towline.raft.fanout;
 
 import io.netty.channel.EventLoop;
 import io.towline.network.Exchange;
+import io.towline.network.Futures;
 import io.towline.raft.MonotonicClock;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -65,8 +66,7 @@ final class CatchUpLoop {
       int maxBytes = Math.clamp(roundBytes / queue.size(), MIN_REPLY_BYTES, MAX_REPLY_BYTES);
       Entry entry = queue.remove();
       try {
-        // The connection is on this thread, so its next request cannot be counted before this.
-        budget.addTransfer(entry.session, entry.transfer.send(maxBytes), MonotonicClock.getMs());
+        sendReply(entry, maxBytes);
       } catch (IOException e) {
         LOG.warn(
             "Cannot read the metadata log or a snapshot for {}", entry.exchange.clientAddress(), e);
@@ -76,6 +76,16 @@ final class CatchUpLoop {
     if (!queue.isEmpty() && !isRetryScheduled) {
       isRetryScheduled = true;
       var _ = eventLoop.schedule(this::retry, SendBudget.RETRY_MS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private void sendReply(Entry entry, int maxBytes) throws IOException {
+    EventLoop writer = entry.exchange.eventLoop();
+    budget.addTransfer(entry.session, entry.transfer.send(maxBytes), MonotonicClock.getMs());
+    // A connection moves here only after its first reply, which its previous thread writes.
+    if (!writer.inEventLoop()) {
+      entry.session.isReplyQueued = true;
+      Futures.tryExecute(writer, () -> entry.session.isReplyQueued = false);
     }
   }
 

@@ -30,6 +30,9 @@ final class ObserverSession {
   /** When the last Fetch was answered; {@link #NEVER} while it is pending. */
   volatile long answeredMs = NEVER;
 
+  /** Whether a reply waits for another thread to write it, so that TCP knows nothing of it yet. */
+  volatile boolean isReplyQueued;
+
   /** Whether a reply holds an off-heap buffer because its socket has not taken it. */
   volatile boolean isWritePending;
 

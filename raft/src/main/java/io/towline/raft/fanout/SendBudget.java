@@ -102,6 +102,7 @@ final class SendBudget {
   private static boolean isFinished(Transfer transfer, long nowMs) {
     return transfer.session.requestCount.get() != transfer.requestCount
         || nowMs >= transfer.deadlineMs
-        || transfer.session.connection.getUnacknowledgedBytes() <= DELAYED_ACK_BYTES;
+        || (!transfer.session.isReplyQueued
+            && transfer.session.connection.getUnacknowledgedBytes() <= DELAYED_ACK_BYTES);
   }
 }

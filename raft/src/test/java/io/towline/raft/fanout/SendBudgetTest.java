@@ -54,6 +54,16 @@ class SendBudgetTest {
   }
 
   @Test
+  void replyCountsBeforeItHasReachedTheSocket() {
+    connection.unacknowledgedBytes = 0;
+    session.isReplyQueued = true;
+    budget.addTransfer(session, 100_000, 0);
+    assertThat(budget.hasCapacity(10)).isFalse();
+    session.isReplyQueued = false;
+    assertThat(budget.hasCapacity(10)).isTrue();
+  }
+
+  @Test
   void nextRequestProvesDelivery() {
     budget.addTransfer(session, 100_000, 0);
     session.requestCount.incrementAndGet();
