@@ -55,6 +55,21 @@ the new epoch, its vote, and the leader. It now writes epoch and vote together, 
 the stored vote already holds every promise. File syncs on a voter until the first commit fell from 6 to 4, and directory
 syncs from 3 to 1. The gain on real machines has not been measured.
 
+## Rival candidates
+
+On separate machines two followers once became candidates within 5 ms. A candidate's votes leave only after its write, and
+until then the others grant a rival's pre-vote too. The table above missed it, because its syncs take 0.5 ms. With 10 ms syncs:
+
+| Runs of 50 with one candidate; median gap | Killed, 0.2 ms | Killed, 3 ms | Silent, 0.2 ms | Silent, 3 ms |
+|---|---|---|---|---|
+| Before | 48; 70 ms | 46; 83 ms | 43; 608 ms | 48; 615 ms |
+| A won pre-vote waits up to 50 ms for all answers | 50; 73 ms | 50; 88 ms | 50; 608 ms | 49; 614 ms |
+| Also asking again after a denial that the rival's own request overtook | 50; 73 ms | 50; 88 ms | 50; 608 ms | 50; 614 ms |
+
+No run needed a second epoch even before, so the change costs a few milliseconds of the median to remove a rare split vote,
+which costs 50 to 350 ms. Denying a second pre-vote would differ from stock's replies, and would stall a voter with a longer log
+behind one that cannot win.
+
 ## Wrong guess
 
 The voters elected in 4 ms, yet the observer's gap was 100 ms. It noticed the reset at the same instant as they did, asked

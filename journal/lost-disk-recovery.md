@@ -63,6 +63,10 @@ two brokers ignore a leader of an older epoch, as stock's do. A recovering voter
 costs one election in that rare case. Letting an observer return to an older epoch would also cover a lost witness, but
 not stock brokers, and would end the rule that a node's epoch never decreases; we did not build it.
 
+That left the case of a lost witness. Now a voter adopts the epoch of an observer that keeps asking for it. Adopting at the
+first request, as textbook Raft does, would let one stray Fetch depose a leader, where stock changes nothing. The observer's
+log must be a prefix of the voter's: otherwise a quorum that was formatted again would reach the brokers of its predecessor.
+
 ## A reformatted majority
 
 In 0.1.0 an empty disk proved nothing, because a voter that starts late looks the same. Two reformatted voters of three

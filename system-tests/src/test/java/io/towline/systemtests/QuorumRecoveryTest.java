@@ -40,6 +40,8 @@ class QuorumRecoveryTest {
       cluster.waitUntilCaughtUp();
       assertThat(recover(best, "--execute").output()).containsIgnoringCase("lock");
       lagging.kill();
+      assertThat(recover(lagging, "--compare", broker.getDataDirectory().toString()).output())
+          .contains(broker.getDataDirectory() + " is locked by another process");
       createTopic(cluster, "before");
       stopQuorumAfterCatchUp(cluster, best);
       Map<Path, String> files = readFiles(lagging);

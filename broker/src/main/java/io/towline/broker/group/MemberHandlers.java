@@ -4,6 +4,7 @@ import static io.towline.broker.group.GroupRequests.describeClient;
 import static io.towline.broker.group.GroupRequests.respond;
 import static io.towline.protocol.acl.AclOperation.READ;
 
+import io.towline.coordinator.GroupShard;
 import io.towline.coordinator.shard.Client;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.feature.Feature;
@@ -11,6 +12,7 @@ import io.towline.network.ApiRegistry;
 import io.towline.network.Exchange;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Response;
 import io.towline.protocol.acl.AclOperation;
 import io.towline.protocol.acl.ResourceType;
 import io.towline.protocol.message.group.ConsumerGroupHeartbeatRequest;
@@ -26,6 +28,8 @@ import io.towline.protocol.message.group.SyncGroupRequest;
 import io.towline.protocol.message.group.SyncGroupResponse;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Serves the requests with which members join, stay in and leave a group. */
@@ -44,14 +48,11 @@ record MemberHandlers(GroupRequests requests, Supplier<MetadataImage> images) {
   private void handleJoin(Exchange<JoinGroupRequest, JoinGroupResponse> exchange) {
     JoinGroupRequest request = exchange.request();
     Client client = describeClient(exchange);
-    respond(
+    serveDeferred(
         exchange,
-        requests.runDeferred(
-            exchange,
-            READ,
-            request.groupId(),
-            shard -> shard.join(request, client),
-            refused -> JoinGroupResponse.ofError(refused.error(), request.memberId())));
+        request.groupId(),
+        shard -> shard.join(request, client),
+        refused -> JoinGroupResponse.ofError(refused.error(), request.memberId()));
   }
 
   private void handleSync(Exchange<SyncGroupRequest, SyncGroupResponse> exchange) {
@@ -63,31 +64,25 @@ record MemberHandlers(GroupRequests requests, Supplier<MetadataImage> images) {
     }
     // Clients treat a loading coordinator here as a fatal error, so they are told to rejoin
     // instead.
-    respond(
+    serveDeferred(
         exchange,
-        requests.runDeferred(
-            exchange,
-            READ,
-            request.groupId(),
-            shard -> shard.sync(request),
-            refused ->
-                SyncGroupResponse.ofError(
-                    isLoading(refused) ? ErrorCode.REBALANCE_IN_PROGRESS : refused.error())));
+        request.groupId(),
+        shard -> shard.sync(request),
+        refused ->
+            SyncGroupResponse.ofError(
+                isLoading(refused) ? ErrorCode.REBALANCE_IN_PROGRESS : refused.error()));
   }
 
   private void handleHeartbeat(Exchange<HeartbeatRequest, HeartbeatResponse> exchange) {
     HeartbeatRequest request = exchange.request();
     // No session can expire while the group loads.
-    respond(
+    serve(
         exchange,
-        requests
-            .run(
-                exchange,
-                READ,
-                request.groupId(),
-                shard -> shard.handleHeartbeat(request),
-                refused -> isLoading(refused) ? ErrorCode.NONE : refused.error())
-            .thenApply(error -> new HeartbeatResponse(0, error.code())));
+        request.groupId(),
+        shard -> new HeartbeatResponse(0, shard.handleHeartbeat(request).code()),
+        refused ->
+            new HeartbeatResponse(
+                0, (isLoading(refused) ? ErrorCode.NONE : refused.error()).code()));
   }
 
   private void handleLeave(Exchange<LeaveGroupRequest, LeaveGroupResponse> exchange) {
@@ -97,19 +92,15 @@ record MemberHandlers(GroupRequests requests, Supplier<MetadataImage> images) {
         isBatched
             ? request.members()
             : List.of(new LeaveGroupRequest.Member(request.memberId(), null, null));
-    respond(
+    serve(
         exchange,
-        requests.run(
-            exchange,
-            READ,
-            request.groupId(),
-            shard -> {
-              List<LeaveGroupResponse.Member> results =
-                  shard.leaveGroup(request.groupId(), members);
-              return new LeaveGroupResponse(
-                  0, isBatched ? ErrorCode.NONE.code() : results.getFirst().errorCode(), results);
-            },
-            refused -> new LeaveGroupResponse(0, refused.error().code(), List.of())));
+        request.groupId(),
+        shard -> {
+          List<LeaveGroupResponse.Member> results = shard.leaveGroup(request.groupId(), members);
+          return new LeaveGroupResponse(
+              0, isBatched ? ErrorCode.NONE.code() : results.getFirst().errorCode(), results);
+        },
+        refused -> new LeaveGroupResponse(0, refused.error().code(), List.of()));
   }
 
   private void handleConsumerHeartbeat(
@@ -129,17 +120,30 @@ record MemberHandlers(GroupRequests requests, Supplier<MetadataImage> images) {
             .allMatch(topic ->
                 exchange.caller().authorize(AclOperation.DESCRIBE, ResourceType.TOPIC, topic));
     Client client = describeClient(exchange);
-    respond(
+    serve(
         exchange,
-        requests.run(
-            exchange,
-            READ,
-            request.groupId(),
-            shard ->
-                maySubscribe
-                    ? shard.handleHeartbeat(request, client)
-                    : createRefusal(new ApiException(ErrorCode.TOPIC_AUTHORIZATION_FAILED)),
-            MemberHandlers::createRefusal));
+        request.groupId(),
+        shard ->
+            maySubscribe
+                ? shard.handleHeartbeat(request, client)
+                : createRefusal(new ApiException(ErrorCode.TOPIC_AUTHORIZATION_FAILED)),
+        MemberHandlers::createRefusal);
+  }
+
+  private <R extends Response> void serve(
+      Exchange<?, R> exchange,
+      String groupId,
+      Function<GroupShard, R> action,
+      Function<ApiException, R> refusal) {
+    respond(exchange, requests.run(exchange, READ, groupId, action, refusal));
+  }
+
+  private <R extends Response> void serveDeferred(
+      Exchange<?, R> exchange,
+      String groupId,
+      Function<GroupShard, CompletableFuture<R>> action,
+      Function<ApiException, R> refusal) {
+    respond(exchange, requests.runDeferred(exchange, READ, groupId, action, refusal));
   }
 
   private static ConsumerGroupHeartbeatResponse createRefusal(ApiException refused) {

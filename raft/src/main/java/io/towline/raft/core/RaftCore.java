@@ -1,6 +1,5 @@
 package io.towline.raft.core;
 
-import io.towline.protocol.Response;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.quorum.AddRaftVoterRequest;
 import io.towline.protocol.message.quorum.BeginQuorumEpochRequest;
@@ -19,22 +18,14 @@ import io.towline.raft.core.election.VoteHandler;
 import io.towline.raft.core.fetch.FetchServer;
 import io.towline.raft.core.fetch.Fetcher;
 import io.towline.raft.core.fetch.LeaderDiscovery;
-import io.towline.raft.core.io.DiskResult;
 import io.towline.raft.core.io.InboundRequest;
 import io.towline.raft.core.io.ObserverRegistry;
-import io.towline.raft.core.io.OutboundRequest;
-import io.towline.raft.core.io.QuorumReplica;
 import io.towline.raft.core.io.RaftEffects;
 import io.towline.raft.core.io.StoredState;
-import io.towline.raft.core.log.CommitDelivery;
-import io.towline.raft.core.log.DiskMaintenance;
-import io.towline.raft.core.log.ReplicaLog;
 import io.towline.raft.core.model.ElectionState;
 import io.towline.raft.core.model.QuorumView;
 import io.towline.raft.core.model.RaftConfig;
-import io.towline.raft.core.model.SnapshotFile;
 import io.towline.raft.core.recovery.Recovery;
-import io.towline.raft.core.runtime.DiskQueue;
 import io.towline.raft.core.runtime.Outbox;
 import io.towline.raft.core.runtime.ReplicaClock;
 import io.towline.raft.core.state.Follower;
@@ -53,15 +44,12 @@ import org.jspecify.annotations.Nullable;
  * One voter or observer of the metadata quorum. It dispatches each input to the handler of its
  * topic, and polls those handlers in a fixed order.
  */
-public final class RaftCore implements QuorumReplica {
+public final class RaftCore extends AbstractReplica {
   /** See {@link EpochHandler#TRANSFER_LEADER_ID}. */
   public static final int TRANSFER_LEADER_ID = EpochHandler.TRANSFER_LEADER_ID;
 
   private final RaftEffects effects;
-  private final ReplicaContext context;
   private final Replica replica;
-  private final CommitDelivery delivery;
-  private final DiskMaintenance maintenance;
   private final Recovery recovery;
   private final Leadership leadership;
   private final Resignation resignation;
@@ -87,14 +75,13 @@ public final class RaftCore implements QuorumReplica {
       long seed,
       long monotonicMs,
       long wallClockMs) {
+    super(
+        ReplicaContext.create(
+            config, stored, effects, seed, new ReplicaClock(monotonicMs, wallClockMs)),
+        listener,
+        config.canVote());
     this.effects = effects;
-    var clock = new ReplicaClock(monotonicMs, wallClockMs);
-    context = ReplicaContext.create(config, stored, effects, seed, clock);
-    DiskQueue disk = context.disk();
-    ReplicaLog log = context.log();
     replica = new Replica(context, stored.election());
-    delivery = new CommitDelivery(log, disk, listener);
-    maintenance = new DiskMaintenance(log, disk, clock, context.random(), config.canVote());
     recovery = new Recovery(context, replica, stored);
     leadership = new Leadership(context, replica);
     resignation = new Resignation(context, replica, leadership);
@@ -171,22 +158,6 @@ public final class RaftCore implements QuorumReplica {
   }
 
   @Override
-  public void handleResponse(OutboundRequest request, Response response) {
-    context.outbox().handleResponse(request, response);
-  }
-
-  @Override
-  public void handleFailure(OutboundRequest request, OutboundRequest.Failure failure) {
-    context.outbox().handleFailure(request, failure);
-  }
-
-  @Override
-  public void handleDiskResult(DiskResult result) {
-    context.log().advanceStartOffset(result.logStartOffset());
-    context.disk().handleResult(result);
-  }
-
-  @Override
   public void append(int epoch, ByteBuffer batch) {
     leadership.append(epoch, batch);
   }
@@ -196,17 +167,6 @@ public final class RaftCore implements QuorumReplica {
     if (replica.getRole() instanceof Leader leader && epoch == replica.getEpoch()) {
       leadership.beginHandover(leader, -1, "requested by the state machine");
     }
-  }
-
-  @Override
-  public void handleSnapshotCreated(SnapshotFile snapshot) {
-    context.log().addSnapshot(snapshot);
-    maintenance.scheduleRetention();
-  }
-
-  @Override
-  public void setDeliveryPaused(boolean isPaused) {
-    delivery.setPaused(isPaused);
   }
 
   @Override

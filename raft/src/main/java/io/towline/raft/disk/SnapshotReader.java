@@ -1,11 +1,8 @@
 package io.towline.raft.disk;
 
 import io.towline.protocol.MalformedInputException;
-import io.towline.protocol.control.ControlRecord;
-import io.towline.protocol.control.ControlRecords;
-import io.towline.protocol.control.SnapshotFooterRecord;
-import io.towline.protocol.control.SnapshotHeaderRecord;
 import io.towline.protocol.record.RecordBatch;
+import io.towline.raft.core.log.SnapshotFraming;
 import io.towline.storage.disk.Disk;
 import io.towline.storage.disk.DiskFile;
 import java.io.IOException;
@@ -25,21 +22,21 @@ public final class SnapshotReader {
       throws IOException {
     try (DiskFile file = disk.openForRead(path)) {
       long sizeBytes = file.getSize();
-      RecordBatch batch = readBatch(file, 0, sizeBytes);
-      requireControlRecord(batch, SnapshotHeaderRecord.class);
+      RecordBatch batch = readFirstBatch(file);
       consumer.accept(batch);
       for (long position = batch.sizeBytes(); position < sizeBytes; position += batch.sizeBytes()) {
         batch = readBatch(file, position, sizeBytes);
         consumer.accept(batch);
       }
-      // Without this check, a file cut at a batch boundary would load as a smaller cluster.
-      requireControlRecord(batch, SnapshotFooterRecord.class);
+      SnapshotFraming.requireFooter(batch);
     }
   }
 
   /** Returns the first batch of {@code file}, which holds the header and any voter set. */
   static RecordBatch readFirstBatch(DiskFile file) throws IOException {
-    return readBatch(file, 0, file.getSize());
+    RecordBatch batch = readBatch(file, 0, file.getSize());
+    SnapshotFraming.requireHeader(batch);
+    return batch;
   }
 
   private static RecordBatch readBatch(DiskFile file, long position, long fileSizeBytes)
@@ -53,13 +50,5 @@ public final class SnapshotReader {
         RecordBatch.wrap(file.read(position, (int) Math.min(remainingBytes, sizeBytes)));
     batch.ensureValid();
     return batch;
-  }
-
-  private static void requireControlRecord(RecordBatch batch, Class<? extends ControlRecord> type) {
-    if (!batch.isControl()
-        || ControlRecords.readBatch(batch).stream().noneMatch(type::isInstance)) {
-      throw new MalformedInputException(
-          "Expected a %s, found %s".formatted(type.getSimpleName(), batch));
-    }
   }
 }

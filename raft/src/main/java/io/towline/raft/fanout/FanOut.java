@@ -174,7 +174,8 @@ public final class FanOut {
     FetchCall call =
         FetchCall.parse(exchange.request(), exchange.version(), exchange.listenerName());
     QuorumView current = view;
-    if (FetchPolicy.isVoter(current, call.replicaKey())) {
+    if (FetchPolicy.isVoter(current, call.replicaKey())
+        || fetchPolicy.isStrandedObserver(current, call)) {
       handOverToVoterPath(exchange);
       return;
     }

@@ -51,6 +51,40 @@ class ReplicationTest {
     assertThat(leader.getView().epoch()).isEqualTo(2);
   }
 
+  @ParameterizedTest
+  @CsvSource({"-1", "3"})
+  void keepsItsEpochWhenAResponseNamesTheLastPossibleOne(int leaderId) {
+    ScriptedReplica follower = startFollower();
+
+    follower.answerFetch(partition ->
+        partition
+            .setErrorCode(ErrorCode.FENCED_LEADER_EPOCH.code())
+            .setCurrentLeader(new FetchResponse.CurrentLeader(leaderId, Integer.MAX_VALUE)));
+
+    assertThat(follower.getView().epoch()).isOne();
+  }
+
+  /** The last observer is from another history, such as a quorum that was formatted again. */
+  @ParameterizedTest
+  @CsvSource({"1, 1, 2", "100, 1, 9", "100, 7, 2"})
+  void adoptsEpochOnlyOfPersistentObserverOfItsOwnHistory(
+      int fetchCount, int lastEpoch, int expectedEpoch) {
+    ScriptedReplica leader = startLeader(false);
+    FetchRequest request =
+        new QuorumRequests(createConfig(1, false))
+            .buildFetch(OBSERVER, 9, new LogPosition(2, lastEpoch), -1);
+
+    for (int index = 0; index < 100 && leader.getView().epoch() == 2; index++) {
+      leader.acknowledge(SECOND, 3);
+      if (index < fetchCount) {
+        leader.call(request);
+      }
+      leader.runFor(100);
+    }
+
+    assertThat(leader.getView().epoch()).isEqualTo(expectedEpoch);
+  }
+
   /** KAFKA-12619. */
   @Test
   void doesNotCommitEarlierEpochBeforeItsOwnRecord() {

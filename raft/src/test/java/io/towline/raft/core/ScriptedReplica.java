@@ -138,6 +138,11 @@ public final class ScriptedReplica implements RaftEffects, RaftListener {
     }
   }
 
+  public void runFor(int durationMs) {
+    long endMs = nowMs + durationMs;
+    waitUntil(() -> nowMs >= endMs);
+  }
+
   /** Passes a request to the core. The returned list receives the response. */
   public List<Response> submit(Request<?> request, short version) {
     var responses = new ArrayList<Response>();

@@ -102,7 +102,10 @@ public final class RecoverCommand implements Callable<Integer> {
     var copies = new ArrayList<RecoveryPlan.Copy>();
     copies.add(readCopy(directoryConfig.metadataDirectory(), directoryConfig, config));
     for (Path directory : otherDirectories) {
-      copies.add(readCopy(directory, directoryConfig, config));
+      // A running broker has records that are only in memory, and a running controller gains more.
+      try (Closeable _ = LocalDisk.INSTANCE.lockDirectoryForRead(directory)) {
+        copies.add(readCopy(directory, directoryConfig, config));
+      }
     }
     var plan = new RecoveryPlan(copies);
     VoterSet dynamicVoters = selectVoters(copies.getFirst().summary().voterHistory(), config);

@@ -57,7 +57,7 @@ final class RecoveryPlan {
     out.println(
         "Records that only other nodes hold are lost. Add each surviving controller and broker with --compare.");
     out.println(
-        "Stop a broker with SIGTERM before you compare it; until then its newest records are only in memory.");
+        "Stop a broker with SIGTERM before you compare it; a killed one lacks its newest records.");
   }
 
   private void printLosses(Copy kept, PrintStream out) {

@@ -1,7 +1,6 @@
 package io.towline.simulator.stock;
 
 import io.towline.protocol.ErrorCode;
-import io.towline.protocol.Response;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.quorum.BeginQuorumEpochRequest;
 import io.towline.protocol.message.quorum.DescribeQuorumRequest;
@@ -11,17 +10,12 @@ import io.towline.protocol.message.quorum.UpdateRaftVoterRequest;
 import io.towline.protocol.message.quorum.UpdateRaftVoterResponseBuilder;
 import io.towline.protocol.message.quorum.VoteRequest;
 import io.towline.raft.RaftListener;
-import io.towline.raft.core.io.DiskResult;
+import io.towline.raft.core.AbstractReplica;
 import io.towline.raft.core.io.InboundRequest;
-import io.towline.raft.core.io.OutboundRequest;
-import io.towline.raft.core.io.QuorumReplica;
 import io.towline.raft.core.io.RaftEffects;
 import io.towline.raft.core.io.StoredState;
-import io.towline.raft.core.log.CommitDelivery;
-import io.towline.raft.core.log.DiskMaintenance;
 import io.towline.raft.core.model.RaftConfig;
 import io.towline.raft.core.model.RoleName;
-import io.towline.raft.core.model.SnapshotFile;
 import io.towline.raft.core.runtime.Outbox;
 import io.towline.raft.core.runtime.ReplicaClock;
 import io.towline.raft.core.state.ReplicaContext;
@@ -31,12 +25,9 @@ import java.nio.ByteBuffer;
  * A stock voter of a static quorum, or a stock observer of any quorum. It shares Towline's log and
  * its classification of Fetch requests, which the fixtures pin to stock's.
  */
-public final class StockReplica implements QuorumReplica {
+public final class StockReplica extends AbstractReplica {
   private final RaftEffects effects;
-  private final ReplicaContext context;
   private final StockState state;
-  private final CommitDelivery delivery;
-  private final DiskMaintenance maintenance;
   private final StockLeader leader;
   private final StockElections elections;
   private final StockFetcher fetcher;
@@ -51,14 +42,12 @@ public final class StockReplica implements QuorumReplica {
       boolean isRelease4,
       long seed,
       long monotonicMs) {
+    super(
+        ReplicaContext.create(config, stored, effects, seed, new ReplicaClock(monotonicMs, 0)),
+        listener,
+        /* hasWitness= */ false);
     this.effects = effects;
-    context =
-        ReplicaContext.create(config, stored, effects, seed, new ReplicaClock(monotonicMs, 0));
     state = new StockState(context, stored.election(), isRelease4);
-    delivery = new CommitDelivery(context.log(), context.disk(), listener);
-    maintenance =
-        new DiskMaintenance(
-            context.log(), context.disk(), context.clock(), context.random(), false);
     leader = new StockLeader(state);
     elections = new StockElections(state, leader::beginEpoch);
     fetcher = new StockFetcher(state, delivery);
@@ -119,22 +108,6 @@ public final class StockReplica implements QuorumReplica {
   }
 
   @Override
-  public void handleResponse(OutboundRequest request, Response response) {
-    context.outbox().handleResponse(request, response);
-  }
-
-  @Override
-  public void handleFailure(OutboundRequest request, OutboundRequest.Failure failure) {
-    context.outbox().handleFailure(request, failure);
-  }
-
-  @Override
-  public void handleDiskResult(DiskResult result) {
-    context.log().advanceStartOffset(result.logStartOffset());
-    context.disk().handleResult(result);
-  }
-
-  @Override
   public void append(int epoch, ByteBuffer batch) {
     if (state.role == RoleName.LEADER && epoch == state.getEpoch()) {
       context.log().appendAsLeader(epoch, batch);
@@ -146,17 +119,6 @@ public final class StockReplica implements QuorumReplica {
     if (state.role == RoleName.LEADER && epoch == state.getEpoch()) {
       leader.resign();
     }
-  }
-
-  @Override
-  public void handleSnapshotCreated(SnapshotFile snapshot) {
-    context.log().addSnapshot(snapshot);
-    maintenance.scheduleRetention();
-  }
-
-  @Override
-  public void setDeliveryPaused(boolean isPaused) {
-    delivery.setPaused(isPaused);
   }
 
   @Override

@@ -9,11 +9,15 @@ import io.towline.raft.disk.MetadataPaths;
 import io.towline.simulator.disk.MemoryDisk;
 import io.towline.storage.disk.DiskFile;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Damaged files, failed writes and crashes between file operations, with the real file formats. */
 class DamagedDiskTest {
@@ -59,6 +63,28 @@ class DamagedDiskTest {
     IntStream.rangeClosed(3, 5).forEach(id -> quorum.cluster.getNode(id).start());
 
     LostDiskTest.assertNoElectionUntilRestart(quorum, leader);
+  }
+
+  /** The leader checks only its latest snapshot, and only at start-up. */
+  @ParameterizedTest
+  @ValueSource(strings = {"header", "data", "footer"})
+  void damagedDownloadIsNotInstalled(String damagedPart) throws IOException {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(3).withFetchMaxBytes(100));
+    QuorumNode leader = quorum.getLeader();
+    QuorumNode follower = quorum.cluster.getNode(3);
+    quorum.converge();
+    quorum.writeSnapshot(leader);
+    damageSnapshot(leader.getMachine().getDisk(), damagedPart);
+
+    follower.reformat(true);
+    follower.start();
+    quorum.runFor(3000);
+
+    assertThat(follower.getView().log().snapshots()).isEmpty();
+    assertThat(follower.getHost().getDeliveredOffset()).isZero();
+    quorum.commit();
+    quorum.writeSnapshot(leader);
+    quorum.converge();
   }
 
   @Test
@@ -183,6 +209,22 @@ class DamagedDiskTest {
         .isEqualTo(RecoveryPhase.VERIFYING);
     quorum.converge();
     return hasCrashed;
+  }
+
+  /** Flips a bit of the data, or moves the header or the footer so that all checksums hold. */
+  private static void damageSnapshot(MemoryDisk disk, String part) throws IOException {
+    Path path = findLastFile(disk, ".checkpoint");
+    var batches = new ArrayList<>(RecordBatch.split(ByteBuffer.wrap(disk.readAll(path))));
+    if (part.equals("data")) {
+      disk.flipBit(
+          path, (long) (batches.getFirst().sizeBytes() + RecordBatch.HEADER_BYTES) * Byte.SIZE);
+      return;
+    }
+    int index = part.equals("header") ? 0 : batches.size() - 2;
+    Collections.swap(batches, index, index + 1);
+    try (DiskFile file = disk.openForWrite(path)) {
+      file.write(batches.stream().map(RecordBatch::toBuffer).toList(), 0);
+    }
   }
 
   private static void damageLastFile(QuorumNode node, String suffix, boolean isBitFlip) {

@@ -7,6 +7,7 @@ import io.towline.simulator.fault.FaultKind;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -18,7 +19,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class FailoverGapTest {
   private static final int SEED_COUNT = 50;
 
-  private record Sample(long gapMs, int epochCount) {}
+  private record Sample(long gapMs, int epochCount, long candidateCount) {}
 
   @ParameterizedTest
   @CsvSource({"KILL, 10", "CLEAN_SHUTDOWN, 5", "POWER_LOSS, 3"})
@@ -31,18 +32,42 @@ class FailoverGapTest {
     assertThat(towline).allMatch(sample -> sample.epochCount == 1);
   }
 
+  /** Votes leave only after the candidate's write, and a rival can win pre-votes meanwhile. */
+  @ParameterizedTest
+  @CsvSource({"KILL, 200", "KILL, 3000", "POWER_LOSS, 200", "POWER_LOSS, 3000"})
+  void slowDisksDoNotProduceRivalCandidates(FaultKind fault, int roundTripUs) {
+    List<Sample> samples =
+        measureGaps(seed -> {
+          ScriptedQuorum quorum = startQuorum(Implementation.TOWLINE, seed);
+          quorum.network.setLatencyUs(roundTripUs / 2);
+          quorum.cluster.getNodes().forEach(node -> node.getMachine().setDiskLatencyUs(10_000));
+          return measureOnce(quorum, fault);
+        });
+    System.out.printf(
+        "%s, round trip %d us, slow disks: %s%n", fault, roundTripUs, describe(samples));
+
+    assertThat(samples).allMatch(sample -> sample.candidateCount == 1);
+  }
+
   private static List<Sample> measureGaps(Implementation implementation, FaultKind fault) {
+    return measureGaps(seed -> measureOnce(startQuorum(implementation, seed), fault));
+  }
+
+  private static List<Sample> measureGaps(IntFunction<Sample> measureSeed) {
     return IntStream.range(0, SEED_COUNT)
-        .mapToObj(seed -> measureOnce(implementation, fault, seed))
+        .mapToObj(measureSeed)
         .sorted(Comparator.comparingLong(Sample::gapMs))
         .toList();
   }
 
-  private static Sample measureOnce(Implementation implementation, FaultKind fault, long seed) {
+  private static ScriptedQuorum startQuorum(Implementation implementation, long seed) {
     ClusterSpec spec =
         ClusterSpec.create(Collections.nCopies(5, implementation))
             .withObservers(List.of(implementation));
-    var quorum = new ScriptedQuorum(spec, seed);
+    return new ScriptedQuorum(spec, seed);
+  }
+
+  private static Sample measureOnce(ScriptedQuorum quorum, FaultKind fault) {
     quorum.runFor(10);
     Workload workload = Workload.start(quorum.cluster, 1, 0);
     quorum.runFor(100);
@@ -50,6 +75,7 @@ class FailoverGapTest {
     QuorumNode observer = quorum.cluster.getNode(6);
     int epoch = quorum.getEpoch();
     long startMs = quorum.getNowMs();
+    List<String> trace = quorum.startTrace();
     switch (fault) {
       case KILL -> leader.kill();
       case POWER_LOSS -> leader.losePower();
@@ -61,7 +87,8 @@ class FailoverGapTest {
     long gapMs = quorum.getNowMs() - startMs;
     workload.stop();
     quorum.runFor(2000);
-    return new Sample(gapMs, quorum.getEpoch() - epoch);
+    long candidateCount = trace.stream().filter(line -> line.contains(": CANDIDATE")).count();
+    return new Sample(gapMs, quorum.getEpoch() - epoch, candidateCount);
   }
 
   private static long getMedianMs(List<Sample> samples) {
@@ -69,11 +96,12 @@ class FailoverGapTest {
   }
 
   private static String describe(List<Sample> samples) {
-    return "median %d ms, worst %d ms, %d of %d in one epoch"
+    return "median %d ms, worst %d ms, %d of %d in one epoch, %d with one candidate"
         .formatted(
             getMedianMs(samples),
             samples.getLast().gapMs,
             samples.stream().filter(sample -> sample.epochCount == 1).count(),
-            samples.size());
+            samples.size(),
+            samples.stream().filter(sample -> sample.candidateCount == 1).count());
   }
 }

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A voter with an empty or old disk catches up before it votes or acknowledges. */
@@ -158,24 +159,7 @@ class LostDiskTest {
     QuorumNode voter = quorum.cluster.getNode(2);
     quorum.commit();
     int epoch = quorum.getEpoch();
-    quorum.network.setLossProbability(message ->
-        message.sourceId() == 2 && (message.destinationId() == 1 || message.destinationId() == 3)
-            ? 1
-            : 0);
-    quorum.call(
-        voter,
-        new VoteRequest(
-            null,
-            -1,
-            List.of(
-                new VoteRequest.Topic(
-                    "__cluster_metadata",
-                    List.of(
-                        new VoteRequest.Partition(
-                            0, epoch + 1, 3, Uuid.ZERO, Uuid.ZERO, 0, 0, false))))),
-        VoteResponse.class);
-    assertThat(voter.getView().election().epoch()).isEqualTo(epoch + 1);
-
+    raiseEpochOfOneVoter(quorum, voter);
     voter.reformat(false);
     assertThat(quorum.getEpoch()).isEqualTo(epoch);
     quorum.network.setLossProbability(_ -> 0);
@@ -183,6 +167,29 @@ class LostDiskTest {
     quorum.converge();
 
     assertThat(quorum.getEpoch()).isGreaterThan(epoch);
+  }
+
+  @ParameterizedTest
+  @EnumSource(Implementation.class)
+  void quorumPassesAnEpochThatOnlyAnObserverKnows(Implementation implementation) {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(3).withObservers(List.of(implementation)));
+    QuorumNode voter = quorum.getFollowers().getFirst();
+    QuorumNode observer = quorum.cluster.getNode(4);
+    quorum.converge();
+    int epoch = quorum.getEpoch();
+    raiseEpochOfOneVoter(quorum, voter);
+    quorum.isolate(voter, observer);
+    quorum.waitUntil(() -> observer.getView().epoch() > epoch);
+    voter.deleteWitness();
+    voter.reformat(true);
+    quorum.runFor(3000);
+    assertThat(quorum.getLeader().getView().epoch()).isEqualTo(epoch);
+
+    quorum.network.heal();
+    voter.start();
+    quorum.runFor(10_000);
+
+    quorum.converge();
   }
 
   /** Two recovering voters must not count each other's old state. */
@@ -352,5 +359,19 @@ class LostDiskTest {
   private static boolean isBindingVote(SimulatedNetwork.Message message) {
     return message.body() instanceof VoteRequest vote
         && !vote.topics().getFirst().partitions().getFirst().preVote();
+  }
+
+  private static void raiseEpochOfOneVoter(ScriptedQuorum quorum, QuorumNode voter) {
+    int epoch = quorum.getEpoch() + 1;
+    quorum.network.setLossProbability(message ->
+        message.sourceId() == voter.getId() && List.of(1, 2, 3).contains(message.destinationId())
+            ? 1
+            : 0);
+    var vote =
+        new VoteRequest.Partition(
+            0, epoch, quorum.getLeader().getId(), Uuid.ZERO, Uuid.ZERO, 0, 0, false);
+    var topic = new VoteRequest.Topic(MetadataPartition.TOPIC_NAME, List.of(vote));
+    quorum.call(voter, new VoteRequest(null, -1, List.of(topic)), VoteResponse.class);
+    assertThat(voter.getView().epoch()).isEqualTo(epoch);
   }
 }

@@ -21,6 +21,8 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class LocalDisk implements Disk {
   public static final LocalDisk INSTANCE = new LocalDisk();
 
+  private static final String LOCK_FILE_NAME = ".lock";
+
   /** The JDK copies a heap buffer through a per-thread direct buffer of the transfer's size. */
   private static final int MAX_TRANSFER_BYTES = 1 << 20;
 
@@ -88,12 +90,25 @@ public final class LocalDisk implements Disk {
 
   @Override
   public Closeable lockDirectory(Path directory) throws IOException {
+    return lockDirectory(directory, false);
+  }
+
+  /**
+   * Keeps a node from running on {@code directory}, and throws if one does. It changes no file, so
+   * the directory may be a read-only copy.
+   */
+  public Closeable lockDirectoryForRead(Path directory) throws IOException {
+    // A running node always has the file.
+    return exists(directory.resolve(LOCK_FILE_NAME)) ? lockDirectory(directory, true) : () -> {};
+  }
+
+  private Closeable lockDirectory(Path directory, boolean isShared) throws IOException {
     Path realPath = directory.toRealPath();
     if (!lockedDirectories.add(realPath)) {
       throw new IOException("%s is already locked by this process".formatted(directory));
     }
     try {
-      FileChannel channel = acquireLock(realPath);
+      FileChannel channel = acquireLock(realPath, isShared);
       return () -> {
         channel.close();
         lockedDirectories.remove(realPath);
@@ -104,9 +119,10 @@ public final class LocalDisk implements Disk {
     }
   }
 
-  private static FileChannel acquireLock(Path directory) throws IOException {
-    var channel = FileChannel.open(directory.resolve(".lock"), WRITE, CREATE);
-    if (channel.tryLock() == null) {
+  private static FileChannel acquireLock(Path directory, boolean isShared) throws IOException {
+    Path path = directory.resolve(LOCK_FILE_NAME);
+    var channel = isShared ? FileChannel.open(path, READ) : FileChannel.open(path, WRITE, CREATE);
+    if (channel.tryLock(0, Long.MAX_VALUE, isShared) == null) {
       channel.close();
       throw new IOException(
           "%s is locked by another process. Stop that node or choose another directory."

@@ -18,6 +18,7 @@ import io.towline.raft.core.wire.LeaderHint;
 import io.towline.raft.core.wire.MetadataPartition;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,6 +26,9 @@ import org.slf4j.LoggerFactory;
 public final class Campaign {
   private static final Logger LOG = LoggerFactory.getLogger(Campaign.class);
   private static final int WARNING_INTERVAL_MS = 10_000;
+
+  /** How long a won round of pre-votes waits for the remaining answers. */
+  private static final int RIVAL_WAIT_MS = 50;
 
   private final ReplicaContext context;
   private final Replica replica;
@@ -34,6 +38,11 @@ public final class Campaign {
   private final Map<Integer, String> failures = new TreeMap<>();
 
   private long nextWarningMs = WARNING_INTERVAL_MS;
+
+  /** The last round of pre-votes that was won, and the end of its wait for rivals. */
+  private @Nullable VoteTally wonTally;
+
+  private long rivalDeadlineMs;
 
   public Campaign(ReplicaContext context, Replica replica, Leadership leadership) {
     this.context = context;
@@ -75,7 +84,7 @@ public final class Campaign {
   }
 
   private void pollRound(VoteTally tally, boolean isPreVote) {
-    if (tally.isWon() && replica.canCampaign()) {
+    if (tally.isWon() && replica.canCampaign() && !(isPreVote && isAwaitingRival(tally))) {
       if (isPreVote) {
         replica.becomeCandidate("pre-votes from " + tally.getGrantingIds());
       } else if (!context.outbox().isWithholding()) {
@@ -95,6 +104,22 @@ public final class Campaign {
         }
       }
     }
+  }
+
+  /**
+   * Returns whether a won round must wait, because a voter that has not answered may have won a
+   * round too. Its answer either reports its candidacy, or shows that it has seen this round.
+   */
+  private boolean isAwaitingRival(VoteTally tally) {
+    if (!tally.equals(wonTally)) {
+      wonTally = tally;
+      rivalDeadlineMs = context.clock().getNowMs() + RIVAL_WAIT_MS;
+    }
+    return tally.getVoterSet().voters().stream()
+            .map(Voter::nodeId)
+            .anyMatch(id -> id != replica.getElection().leaderId() && !tally.hasAnswer(id))
+        && !replica.getTimer().hasExpired()
+        && !context.clock().hasExpired(rivalDeadlineMs);
   }
 
   private void requestVote(VoteTally tally, Voter voter, Endpoint endpoint, boolean isPreVote) {

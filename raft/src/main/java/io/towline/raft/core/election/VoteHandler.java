@@ -170,6 +170,8 @@ public final class VoteHandler {
             && (logComparison > 0 || hadDenied || candidateId < context.config().localId())) {
           replica.abandonRound();
           timer.deferElection(replica.getRank());
+        } else if (!hadDenied) {
+          tally.removeDenial(candidateId);
         }
       }
       case Role.Unattached _, Follower _, Role.Resigned _ -> {

@@ -39,6 +39,21 @@ public final class FetchPolicy {
     return view.voterSet().contains(key);
   }
 
+  /**
+   * Returns whether an observer is in a later epoch than a working leader, although its log is a
+   * prefix of this one. The consensus core must see such a request.
+   */
+  public boolean isStrandedObserver(QuorumView view, FetchCall call) {
+    return call.epoch() > view.epoch()
+        && view.isLeaderAvailable()
+        && view.recoveryPhase() == RecoveryPhase.CURRENT
+        && call.replicaKey().nodeId() >= 0
+        && !isVoter(view, call.replicaKey())
+        && RequestChecks.checkAddress(config, call.clusterId(), call.isMetadataPartition())
+            == ErrorCode.NONE
+        && findDivergence(view.log(), call.position()) == null;
+  }
+
   /** Returns the end of the records that {@code key} may read: observers get committed ones. */
   public long getReadLimit(QuorumView view, ReplicaKey key) {
     return config.isStrict() || isVoter(view, key) ? view.log().endOffset() : view.highWatermark();
@@ -136,12 +151,20 @@ public final class FetchPolicy {
           ? assembleResponse(view, call, ErrorCode.NONE, Records.EMPTY, null, latest.id())
           : assembleResponse(view, call, ErrorCode.NONE, Records.EMPTY, latest.id(), null);
     }
+    LogPosition divergence = findDivergence(log, position);
+    return divergence == null
+        ? null
+        : assembleResponse(view, call, ErrorCode.NONE, Records.EMPTY, divergence, null);
+  }
+
+  /** Returns where the epoch of {@code position} ends in {@code log}, or null if they agree. */
+  private static @Nullable LogPosition findDivergence(LogView log, LogPosition position) {
     if (position.endOffset() == 0) {
       return null;
     }
     LogPosition epochEnd = log.findEpochEnd(position.epoch());
     return epochEnd.epoch() != position.epoch() || epochEnd.endOffset() < position.endOffset()
-        ? assembleResponse(view, call, ErrorCode.NONE, Records.EMPTY, epochEnd, null)
+        ? epochEnd
         : null;
   }
 

@@ -33,6 +33,7 @@ public final class FetchServer {
   private final ObserverRegistry observers;
   private final FetchPolicy fetchPolicy;
   private final ResponseReader reader;
+  private final ObserverEpochMonitor epochMonitor;
   private final List<ParkedFetch> parked = new ArrayList<>();
 
   /** By node id, for senders whose Fetch version does not carry their high watermark. */
@@ -44,6 +45,7 @@ public final class FetchServer {
     this.observers = observers;
     fetchPolicy = new FetchPolicy(context.config());
     reader = new ResponseReader(context);
+    epochMonitor = new ObserverEpochMonitor(context, replica);
   }
 
   /** Records the sender's progress. {@link #poll} answers, after the high watermark has moved. */
@@ -68,6 +70,9 @@ public final class FetchServer {
       context.outbox().respond(inbound, reply.response());
     } else {
       parked.add(new ParkedFetch(inbound, call, context.clock().getNowMs() + waitMs));
+    }
+    if (fetchPolicy.isStrandedObserver(view, call)) {
+      epochMonitor.recordRequest(call);
     }
   }
 

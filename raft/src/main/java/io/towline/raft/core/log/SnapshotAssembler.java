@@ -16,6 +16,7 @@ public final class SnapshotAssembler {
   private ByteBuffer partialBatch = ByteBuffer.allocate(0);
 
   private long position;
+  private boolean hasHeader;
 
   public SnapshotAssembler(LogPosition id) {
     this.id = id;
@@ -37,14 +38,20 @@ public final class SnapshotAssembler {
   /**
    * Returns the batches that {@code chunk} completes.
    *
-   * @throws MalformedInputException if a batch is corrupt, or the last chunk ends inside one
+   * @throws MalformedInputException if a batch is corrupt, the header is missing, or the last chunk
+   *     does not end with the footer
    */
   public ByteBuffer addChunk(ByteBuffer chunk, boolean isLast) {
     position += chunk.remaining();
     ByteBuffer data = partialBatch.position() == 0 ? chunk.slice() : extendPartialBatch(chunk);
     int sizeBytes = 0;
-    for (RecordBatch batch : RecordBatch.split(data)) {
+    List<RecordBatch> batches = RecordBatch.split(data);
+    for (RecordBatch batch : batches) {
       batch.ensureValid();
+      if (!hasHeader) {
+        SnapshotFraming.requireHeader(batch);
+        hasHeader = true;
+      }
       sizeBytes += batch.sizeBytes();
       if (batch.isControl()) {
         controlBatches.add(batch.toBuffer());
@@ -54,6 +61,9 @@ public final class SnapshotAssembler {
     if (isLast && restBytes > 0) {
       throw new MalformedInputException(
           "Snapshot %s ends with %d bytes of an incomplete batch".formatted(id, restBytes));
+    }
+    if (isLast) {
+      SnapshotFraming.requireFooter(batches.getLast());
     }
     // The returned batches share the buffer, so the rest moves to a new one.
     if (sizeBytes > 0 || partialBatch.position() == 0) {

@@ -18,6 +18,7 @@ import io.towline.raft.core.model.Witness;
 import io.towline.raft.core.runtime.RequestTracker;
 import io.towline.raft.core.wire.LeaderHint;
 import io.towline.raft.core.wire.QuorumRequests;
+import io.towline.raft.core.wire.RequestChecks;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -179,6 +180,14 @@ public final class Replica {
     int leaderId = hint.leaderId();
     boolean isNewEpoch = hint.epoch() > election.epoch();
     if (hint.epoch() < election.epoch() || (leaderId < 0 && !isNewEpoch)) {
+      return;
+    }
+    // An observer or a recovering voter starts from epoch 0, and must reach any quorum's epoch.
+    if (config.canVote()
+        && !recoveryPhase.isRecovering()
+        && RequestChecks.isEpochExcessive(election.epoch(), hint.epoch())) {
+      LOG.error(
+          "Ignoring epoch {} of a peer: it is too far above epoch {}", hint.epoch(), getEpoch());
       return;
     }
     if (!isNewEpoch && election.leaderId() >= 0 && election.leaderId() != leaderId) {

@@ -11,6 +11,9 @@ public final class VoteTally {
   private final Set<Integer> grantingIds = new HashSet<>();
   private final Set<Integer> denyingIds = new HashSet<>();
 
+  /** The voters whose answer in flight, if it is a denial, predates their own round. */
+  private final Set<Integer> outdatedIds = new HashSet<>();
+
   /** Starts a round with the local node's own vote, which counts only if it is a voter. */
   VoteTally(VoterSet voterSet, ReplicaKey localKey) {
     this.voterSet = voterSet;
@@ -34,16 +37,22 @@ public final class VoteTally {
   }
 
   public void recordAnswer(int voterId, boolean isGranted) {
-    (isGranted ? grantingIds : denyingIds).add(voterId);
+    if (isGranted) {
+      grantingIds.add(voterId);
+    } else if (!outdatedIds.remove(voterId)) {
+      denyingIds.add(voterId);
+    }
   }
 
   public boolean hasDenial(int voterId) {
     return denyingIds.contains(voterId);
   }
 
-  /** Forgets a denial, so that the voter is asked again. */
+  /** Forgets a denial, even one that is still in flight, so that the voter is asked again. */
   public void removeDenial(int voterId) {
-    denyingIds.remove(voterId);
+    if (!denyingIds.remove(voterId)) {
+      outdatedIds.add(voterId);
+    }
   }
 
   public boolean isWon() {

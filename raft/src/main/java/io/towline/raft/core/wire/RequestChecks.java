@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The checks that several quorum APIs share. Each returns {@link ErrorCode#NONE} on success. */
 public final class RequestChecks {
-  /** A request may name any epoch up to this one, however far behind the receiver is. */
+  /** A message may name any epoch up to this one, however far behind the receiver is. */
   private static final int MAX_UNCHECKED_EPOCH = 1 << 30;
 
   private static final int MAX_EPOCH_INCREASE = 10_000;
@@ -46,11 +46,14 @@ public final class RequestChecks {
     if (requestEpoch < localEpoch) {
       return ErrorCode.FENCED_LEADER_EPOCH;
     }
-    // An adopted epoch is durable and spreads, so the largest one would end all elections
-    // permanently.
-    boolean exhaustsEpochs =
-        requestEpoch > MAX_UNCHECKED_EPOCH && requestEpoch - localEpoch > MAX_EPOCH_INCREASE;
-    return senderId < 0 || exhaustsEpochs ? ErrorCode.INVALID_REQUEST : ErrorCode.NONE;
+    return senderId < 0 || isEpochExcessive(localEpoch, requestEpoch)
+        ? ErrorCode.INVALID_REQUEST
+        : ErrorCode.NONE;
+  }
+
+  /** An adopted epoch is durable and spreads, so the largest one would prevent all elections. */
+  public static boolean isEpochExcessive(int localEpoch, int epoch) {
+    return epoch > MAX_UNCHECKED_EPOCH && epoch - localEpoch > MAX_EPOCH_INCREASE;
   }
 
   /** Checks that the request is meant for this node and this disk. */
