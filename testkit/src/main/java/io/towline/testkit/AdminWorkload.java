@@ -138,7 +138,10 @@ public final class AdminWorkload extends Workload {
         // The final check requires that the topic is gone.
         return true;
       }
-      if (!error.isRetriable()) {
+      // Stock answers so while it starts and its authorizer has no ACLs yet.
+      boolean isStockStarting =
+          error == ErrorCode.UNKNOWN_SERVER_ERROR && controller.getDistribution().isStock();
+      if (!error.isRetriable() && !isStockStarting) {
         throw new AssertionError(controller + " answered the deletion of " + topic + ": " + error);
       }
     }
