@@ -2,7 +2,13 @@ package io.towline.bench.data;
 
 import static java.util.Objects.requireNonNull;
 
+import io.towline.protocol.Api;
+import io.towline.protocol.Request;
+import io.towline.protocol.Response;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.WireWriter;
+import io.towline.protocol.message.admin.DescribeConfigsRequest;
+import io.towline.protocol.message.client.DescribeTopicPartitionsRequest;
 import io.towline.protocol.message.client.MetadataRequest;
 import io.towline.testkit.Cluster;
 import io.towline.testkit.Node;
@@ -37,6 +43,7 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 /** Times the metadata path through real brokers, as stock's Admin client and producer see it. */
 final class AdminRun implements AutoCloseable {
   private static final int METADATA_VERSION = 12;
+  private static final int DESCRIBE_CONFIGS_VERSION = 4;
   private static final int MOVES_PER_REQUEST = 1_000;
 
   /**
@@ -75,7 +82,7 @@ final class AdminRun implements AutoCloseable {
   }
 
   /** Returns the median of each figure, in milliseconds. A wrong answer throws. */
-  Map<String, Double> run() throws Exception {
+  Map<String, Double> measureFigures() throws Exception {
     runSmallChanges("warmup");
     samplesMs.clear();
     for (int round = 0; round < workload.getInt("admin.large.topic.count"); round++) {
@@ -109,11 +116,12 @@ final class AdminRun implements AutoCloseable {
       var change =
           new AlterConfigOp(new ConfigEntry("retention.ms", "1000000"), AlterConfigOp.OpType.SET);
       createUntilWritable("small", topic, 1);
-      measure(
+      measureStep(
           "small.alter.config",
           () -> admin.incrementalAlterConfigs(Map.of(resource, List.of(change))).all().get());
-      measure("small.describe.config", () -> admin.describeConfigs(List.of(resource)).all().get());
-      measure(
+      measureStep(
+          "small.describe.config", () -> admin.describeConfigs(List.of(resource)).all().get());
+      measureStep(
           "small.describe.topic", () -> admin.describeTopics(List.of(topic)).allTopicNames().get());
       deleteUntilAbsent("small", List.of(topic));
     }
@@ -156,10 +164,11 @@ final class AdminRun implements AutoCloseable {
         IntStream.range(0, partitionCount)
             .boxed()
             .collect(Collectors.toMap(index -> index, index -> simulated.selectReplicas(index, 3)));
-    measure(
+    measureStep(
         "cluster.create.until.visible",
         () -> {
-          for (List<String> group : split(names, MAX_CREATED_PARTITIONS / partitionCount)) {
+          for (List<String> group :
+              splitIntoGroups(names, MAX_CREATED_PARTITIONS / partitionCount)) {
             admin
                 .createTopics(group.stream().map(name -> new NewTopic(name, assignment)).toList())
                 .all()
@@ -169,21 +178,28 @@ final class AdminRun implements AutoCloseable {
         });
     List<ConfigResource> resources =
         names.stream().map(name -> new ConfigResource(ConfigResource.Type.TOPIC, name)).toList();
+    var page =
+        new DescribeTopicPartitionsRequest(
+            names.stream().sorted().map(DescribeTopicPartitionsRequest.Topic::new).toList(),
+            Integer.MAX_VALUE,
+            null);
+    var configs =
+        new DescribeConfigsRequest(
+            names.stream()
+                .map(name ->
+                    new DescribeConfigsRequest.Resource(ConfigResource.Type.TOPIC.id(), name, null))
+                .toList(),
+            false,
+            false);
     for (int round = 0; round < workload.getInt("admin.read.count"); round++) {
-      measure(
-          "cluster.metadata.response",
-          () ->
-              requireCount(
-                  names.size(),
-                  connections
-                      .getFirst()
-                      .send(new MetadataRequest(null, false, false, false), METADATA_VERSION)
-                      .topics()
-                      .size()));
-      measure(
+      measureResponse(
+          "cluster.metadata", new MetadataRequest(null, false, false, false), METADATA_VERSION);
+      measureResponse("cluster.describe.topics.page", page, 0);
+      measureResponse("cluster.describe.configs", configs, DESCRIBE_CONFIGS_VERSION);
+      measureStep(
           "cluster.list.topics",
           () -> requireCount(names.size(), admin.listTopics().names().get().size()));
-      measure(
+      measureStep(
           "cluster.describe.topics",
           () ->
               requireCount(
@@ -191,7 +207,7 @@ final class AdminRun implements AutoCloseable {
                   admin.describeTopics(names).allTopicNames().get().values().stream()
                       .mapToInt(topic -> topic.partitions().size())
                       .sum()));
-      measure(
+      measureStep(
           "cluster.describe.configs",
           () -> requireCount(names.size(), admin.describeConfigs(resources).all().get().size()));
     }
@@ -201,11 +217,11 @@ final class AdminRun implements AutoCloseable {
                 name -> assignment.keySet().stream().map(index -> new TopicPartition(name, index)))
             .limit(workload.getInt("admin.simulated.move.count"))
             .toList();
-    measure(
+    measureStep(
         "cluster.reassign",
         () -> {
           var responses = new ArrayList<KafkaFuture<Void>>();
-          for (List<TopicPartition> group : split(moved, MOVES_PER_REQUEST)) {
+          for (List<TopicPartition> group : splitIntoGroups(moved, MOVES_PER_REQUEST)) {
             responses.add(
                 admin
                     .alterPartitionReassignments(
@@ -224,7 +240,7 @@ final class AdminRun implements AutoCloseable {
             response.get();
           }
         });
-    measure(
+    measureStep(
         "cluster.list.reassignments",
         () ->
             requireCount(
@@ -290,7 +306,7 @@ final class AdminRun implements AutoCloseable {
     }
   }
 
-  private static <T> List<List<T>> split(List<T> items, int groupSize) {
+  private static <T> List<List<T>> splitIntoGroups(List<T> items, int groupSize) {
     return items.stream().gather(Gatherers.windowFixed(groupSize)).toList();
   }
 
@@ -301,10 +317,24 @@ final class AdminRun implements AutoCloseable {
     }
   }
 
-  private void measure(String name, Step step) throws Exception {
+  private void measureStep(String name, Step step) throws Exception {
     long startNanos = System.nanoTime();
     step.run();
     addSample(name, startNanos);
+  }
+
+  /** Times {@code request} until its last byte arrives. The client takes longer to decode it. */
+  private <R extends Response> void measureResponse(String name, Request<R> request, int version)
+      throws Exception {
+    var writer = new WireWriter();
+    Api.forRequest(request).writeRequest(writer, (short) version, 0, "bench", request);
+    WireConnection connection = connections.getFirst();
+    measureStep(
+        name + ".response",
+        () -> {
+          connection.writeFrame(writer.toBuffer());
+          connection.readFrame();
+        });
   }
 
   private void addSample(String name, long startNanos) {

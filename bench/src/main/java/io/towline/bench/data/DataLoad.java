@@ -57,7 +57,7 @@ public final class DataLoad {
       throws Exception {
     try (var brokers = new BrokerProcesses(workload, system, directory);
         var run = new AdminRun(workload, brokers.getCluster())) {
-      return run.run();
+      return run.measureFigures();
     }
   }
 

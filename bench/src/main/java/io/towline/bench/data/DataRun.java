@@ -124,7 +124,7 @@ final class DataRun {
     int brokerId = routes.getLeader(load.context.tracker().getPartition(0)).id();
     measureWindow(workload.getInt("step.warmup.seconds"));
     processes.stop(brokerId, fault.equals("kill"));
-    routes.await(partition ->
+    routes.waitForPartitions(partition ->
         partition.leaderId() >= 0
             && Arrays.stream(partition.isrNodes()).noneMatch(id -> id == brokerId));
 
@@ -134,7 +134,7 @@ final class DataRun {
         getMillis(measureWindow(workload.getInt("step.seconds")).produce, 100));
     long startNanos = System.nanoTime();
     processes.start(brokerId);
-    routes.awaitInSync();
+    routes.waitUntilInSync();
     reportFigure(fault + ".restart.until.in.sync.ms", (System.nanoTime() - startNanos) / 1e6);
   }
 

@@ -77,7 +77,7 @@ final class Load implements AutoCloseable {
             .all()
             .get();
       }
-      context.routes().awaitInSync();
+      context.routes().waitUntilInSync();
       // A stock leader that refuses a producer's first batch as it starts accepts the second ahead
       // of it.
       Routes routes = context.routes();

@@ -137,16 +137,17 @@ final class Routes {
   }
 
   /** Waits until every partition has a leader and all its replicas in sync. */
-  void awaitInSync() throws InterruptedException {
-    await(partition ->
+  void waitUntilInSync() throws InterruptedException {
+    waitForPartitions(partition ->
         partition.leaderId() >= 0
             && partition.isrNodes().length == partition.replicaNodes().length);
   }
 
   /** Waits until one broker's metadata shows {@code condition} for every partition. */
-  void await(Predicate<MetadataResponse.Partition> condition) throws InterruptedException {
+  void waitForPartitions(Predicate<MetadataResponse.Partition> condition)
+      throws InterruptedException {
     long deadlineNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(10);
-    while (!refresh(topicNames)
+    while (!refreshMetadata(topicNames)
         .thenApply(response ->
             response.topics().stream()
                     .flatMap(topic -> topic.partitions().stream())
@@ -169,14 +170,14 @@ final class Routes {
       List<String> names = staleTopics.stream().map(topicNames::get).toList();
       staleTopics.clear();
       var _ =
-          refresh(names)
+          refreshMetadata(names)
               .whenComplete((_, _) -> {
                 var _ = eventLoop.schedule(this::refreshStale, backoffMs, TimeUnit.MILLISECONDS);
               });
     }
   }
 
-  private CompletableFuture<MetadataResponse> refresh(List<String> names) {
+  private CompletableFuture<MetadataResponse> refreshMetadata(List<String> names) {
     var request =
         new MetadataRequest(
             names.stream().map(name -> new MetadataRequest.Topic(Uuid.ZERO, name)).toList(),

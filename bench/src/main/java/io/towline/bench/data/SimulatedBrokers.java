@@ -1,6 +1,8 @@
 package io.towline.bench.data;
 
 import io.towline.metadata.feature.Feature;
+import io.towline.network.Futures;
+import io.towline.network.SecurityProtocol;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.cluster.BrokerHeartbeatRequest;
@@ -29,7 +31,6 @@ final class SimulatedBrokers implements AutoCloseable {
   private static final int FIRST_ID = 1001;
   private static final int REGISTRATION_VERSION = 4;
   private static final int HEARTBEAT_VERSION = 1;
-  private static final short PLAINTEXT = 0;
 
   private final WireConnection controller;
   private final Map<Integer, Long> epochs = new TreeMap<>();
@@ -41,7 +42,9 @@ final class SimulatedBrokers implements AutoCloseable {
       register(cluster, FIRST_ID + index);
     }
     sendHeartbeats();
-    var _ = timer.scheduleWithFixedDelay(this::sendHeartbeats, 1, 1, TimeUnit.SECONDS);
+    var _ =
+        timer.scheduleWithFixedDelay(
+            () -> Futures.runOrHalt(this::sendHeartbeats), 1, 1, TimeUnit.SECONDS);
   }
 
   /** Returns {@code replicaCount} distinct ids, starting at the broker with {@code firstIndex}. */
@@ -68,7 +71,7 @@ final class SimulatedBrokers implements AutoCloseable {
                 Uuid.generate(random),
                 List.of(
                     new BrokerRegistrationRequest.Listener(
-                        "BROKER", PortBlock.HOST, port, PLAINTEXT)),
+                        "BROKER", PortBlock.HOST, port, SecurityProtocol.PLAINTEXT.id())),
                 Arrays.stream(Feature.values())
                     .map(feature ->
                         new BrokerRegistrationRequest.Feature(

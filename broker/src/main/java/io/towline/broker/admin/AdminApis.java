@@ -3,6 +3,7 @@ package io.towline.broker.admin;
 import io.towline.broker.lifecycle.MetadataApplier;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
+import io.towline.metadata.ConfigResource;
 import io.towline.metadata.MetadataImage;
 import io.towline.network.ApiRegistry;
 import io.towline.network.Envelopes;
@@ -31,6 +32,7 @@ import io.towline.protocol.message.client.DescribeTopicPartitionsRequest;
 import io.towline.protocol.message.client.MetadataRequest;
 import io.towline.raft.RaftNode;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -99,10 +101,10 @@ public final class AdminApis implements AutoCloseable {
     registry.register(
         DescribeClusterRequest.class,
         new DescribeClusterHandler(brokerId, clusterId, images)::handle);
-    var topicPartitions = new TopicPartitionsHandler(config, images);
+
     registry.register(
         DescribeTopicPartitionsRequest.class,
-        exchange -> background.respond(exchange, () -> topicPartitions.describe(exchange)));
+        new TopicPartitionsHandler(config, images, background)::handle);
     localAdmin.registerBrokerApis(registry);
     registerCheckedApis(registry);
     for (ApiKey key : ApiKey.values()) {
@@ -135,7 +137,16 @@ public final class AdminApis implements AutoCloseable {
         exchange -> background.execute(exchange, () -> configs.handleReplacement(exchange)));
     registry.register(
         IncrementalAlterConfigsRequest.class,
-        exchange -> background.execute(exchange, () -> configs.handleIncremental(exchange)));
+        exchange -> {
+          // Only the check of a broker's keys may block.
+          List<IncrementalAlterConfigsRequest.Resource> resources = exchange.request().resources();
+          if (resources.size() == 1
+              && resources.getFirst().resourceType() == ConfigResource.TOPIC) {
+            configs.handleIncremental(exchange);
+          } else {
+            background.execute(exchange, () -> configs.handleIncremental(exchange));
+          }
+        });
     short error = ErrorCode.DELEGATION_TOKEN_REQUEST_NOT_ALLOWED.code();
     registerTokenApi(
         registry,

@@ -14,6 +14,9 @@ import org.slf4j.LoggerFactory;
 
 /** Builds and encodes large responses away from the event loops, which serve produce requests. */
 final class BackgroundResponder implements AutoCloseable {
+  /** A response with at most this many topics or partitions is built on its event loop. */
+  static final int MAX_INLINE_ENTRY_COUNT = 2_000;
+
   private static final Logger LOG = LoggerFactory.getLogger(BackgroundResponder.class);
   private static final int THREAD_COUNT = 2;
 

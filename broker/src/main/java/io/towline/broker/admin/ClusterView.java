@@ -11,16 +11,33 @@ import io.towline.protocol.ErrorCode;
 import io.towline.protocol.acl.AclOperation;
 import io.towline.protocol.acl.ResourceType;
 import io.towline.protocol.metadata.RegisteredEndpoint;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
-/** One image as the clients of one listener see it. */
-record ClusterView(MetadataImage image, String listenerName) {
+/** One image as the clients of one listener see it, for one response. Not thread-safe. */
+final class ClusterView {
   /** The value of an {@code authorizedOperations} field that was not requested. */
   static final int OPERATIONS_OMITTED = Integer.MIN_VALUE;
+
+  private final MetadataImage image;
+  private final String listenerName;
+
+  /** Caches {@link #findListeningBroker}, which a large response calls for every replica. */
+  private final Int2ObjectOpenHashMap<Broker> listeningBrokers = new Int2ObjectOpenHashMap<>();
+
+  ClusterView(MetadataImage image, String listenerName) {
+    this.image = image;
+    this.listenerName = listenerName;
+  }
+
+  MetadataImage getImage() {
+    return image;
+  }
 
   static ErrorCode getMissingTopicError(String topicName) {
     return TopicNames.isValid(topicName)
@@ -68,19 +85,18 @@ record ClusterView(MetadataImage image, String listenerName) {
 
   /** Returns the leader if it has this listener, or -1. */
   int getLeaderId(Partition partition) {
-    Broker leader = partition.hasLeader() ? image.getBroker(partition.leader()) : null;
-    return leader == null || leader.getEndpoint(listenerName) == null
-        ? Partition.NO_LEADER
-        : leader.id();
+    return partition.hasLeader() && findListeningBroker(partition.leader()) != null
+        ? partition.leader()
+        : Partition.NO_LEADER;
   }
 
   int[] getOfflineReplicas(Partition partition) {
     int[] offline = EmptyArrays.INTS;
     for (int index = 0; index < partition.replicas().length; index++) {
       int brokerId = partition.replicas()[index];
-      Broker broker = image.getBroker(brokerId);
+      Broker broker = findListeningBroker(brokerId);
       if (broker == null
-          || !isLive(broker)
+          || broker.isFenced()
           || !broker.isDirectoryOnline(partition.directories().get(index))) {
         offline = Arrays.copyOf(offline, offline.length + 1);
         offline[offline.length - 1] = brokerId;
@@ -90,11 +106,21 @@ record ClusterView(MetadataImage image, String listenerName) {
   }
 
   boolean isLive(int brokerId) {
-    Broker broker = image.getBroker(brokerId);
-    return broker != null && isLive(broker);
+    Broker broker = findListeningBroker(brokerId);
+    return broker != null && !broker.isFenced();
   }
 
-  private boolean isLive(Broker broker) {
-    return !broker.isFenced() && broker.getEndpoint(listenerName) != null;
+  /** Returns the registration of {@code brokerId} if it has this listener. */
+  private @Nullable Broker findListeningBroker(int brokerId) {
+    Broker cached = listeningBrokers.get(brokerId);
+    if (cached != null) {
+      return cached;
+    }
+    Broker broker = image.getBroker(brokerId);
+    if (broker == null || broker.getEndpoint(listenerName) == null) {
+      return null;
+    }
+    listeningBrokers.put(brokerId, broker);
+    return broker;
   }
 }

@@ -43,11 +43,19 @@ final class Forwarder implements AutoCloseable {
   private static final Set<ApiKey> READ_ONLY_APIS =
       EnumSet.of(ApiKey.DESCRIBE_QUORUM, ApiKey.LIST_PARTITION_REASSIGNMENTS);
 
+  /**
+   * After these, no request of the client depends on this broker's having opened or closed its
+   * replicas.
+   */
+  private static final Set<ApiKey> REPLICA_INDEPENDENT_APIS =
+      EnumSet.of(ApiKey.DELETE_TOPICS, ApiKey.ALTER_PARTITION_REASSIGNMENTS);
+
   /** The connection's forwarded request. It has at most one at a time. */
   private static final AttributeKey<CompletableFuture<?>> PENDING_ENVELOPE =
       AttributeKey.valueOf(Forwarder.class, "pendingEnvelope");
 
   private final ControllerChannel channel;
+  private final MetadataApplier applier;
   private final ReadBarrier barrier;
 
   /** Null until a controller has answered. */
@@ -55,7 +63,8 @@ final class Forwarder implements AutoCloseable {
 
   Forwarder(ControllerChannel channel, MetadataApplier applier) {
     this.channel = channel;
-    barrier = new ReadBarrier(channel, applier);
+    this.applier = applier;
+    barrier = new ReadBarrier(channel);
   }
 
   /** Learns the active controller's API versions, which differ between releases. */
@@ -126,10 +135,7 @@ final class Forwarder implements AutoCloseable {
     cancelOnDisconnect(exchange.connection(), envelope);
     envelope
         .thenApply(response -> readBody(response, Api.forKey(exchange.api()), exchange.version()))
-        .thenCompose(body ->
-            READ_ONLY_APIS.contains(exchange.api())
-                ? CompletableFuture.completedFuture(body)
-                : barrier.waitForCommitted().thenApply(_ -> body))
+        .thenCompose(body -> waitUntilVisible(exchange.api()).thenApply(_ -> body))
         .thenAccept(responder)
         .exceptionally(failure -> {
           // The outcome is unknown, which a closed connection tells every client, for every API.
@@ -143,6 +149,16 @@ final class Forwarder implements AutoCloseable {
           exchange.closeConnection();
           return null;
         });
+  }
+
+  private CompletableFuture<Void> waitUntilVisible(ApiKey api) {
+    if (READ_ONLY_APIS.contains(api)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return barrier.waitForCommitted(
+        REPLICA_INDEPENDENT_APIS.contains(api)
+            ? applier.getReceivedImage()
+            : applier.getAppliedImage());
   }
 
   /** A change that its client has given up on must not be sent again, long after later ones. */

@@ -29,9 +29,6 @@ final class MetadataHandler {
   private static final int FIRST_VERSION_WITH_LISTENER_ERROR = 6;
   private static final int FIRST_VERSION_WITH_TOPIC_IDS = 12;
 
-  /** A larger response is built off the event loop, where it would delay produce requests. */
-  private static final int MAX_INLINE_PARTITIONS = 2000;
-
   private final int brokerId;
   private final String clusterId;
   private final boolean createsTopics;
@@ -58,7 +55,8 @@ final class MetadataHandler {
     List<MetadataRequest.Topic> requested = exchange.request().topics();
     List<MetadataRequest.Topic> selection =
         requested != null && requested.isEmpty() && exchange.version() == 0 ? null : requested;
-    if (estimatePartitionCount(view.image(), selection) <= MAX_INLINE_PARTITIONS) {
+    if (estimatePartitionCount(view.getImage(), selection)
+        <= BackgroundResponder.MAX_INLINE_ENTRY_COUNT) {
       exchange.sendResponse(createResponse(exchange, view, selection));
       return;
     }
@@ -127,7 +125,7 @@ final class MetadataHandler {
       @Nullable List<MetadataRequest.Topic> selection) {
     var topics = new ArrayList<MetadataResponse.Topic>();
     if (selection == null) {
-      for (Topic topic : view.image().getTopics()) {
+      for (Topic topic : view.getImage().getTopics()) {
         if (exchange.caller().isAllowed(AclOperation.DESCRIBE, ResourceType.TOPIC, topic.name())) {
           topics.add(describeTopic(exchange, view, topic));
         }
@@ -157,7 +155,7 @@ final class MetadataHandler {
 
   private static MetadataResponse.Topic describeById(
       Exchange<MetadataRequest, MetadataResponse> exchange, ClusterView view, Uuid id) {
-    Topic topic = view.image().getTopic(id);
+    Topic topic = view.getImage().getTopic(id);
     if (topic == null) {
       return createError(ErrorCode.UNKNOWN_TOPIC_ID, null, id);
     }
@@ -175,7 +173,7 @@ final class MetadataHandler {
     if (!caller.authorize(AclOperation.DESCRIBE, ResourceType.TOPIC, name)) {
       return createError(ErrorCode.TOPIC_AUTHORIZATION_FAILED, name, Uuid.ZERO);
     }
-    Topic topic = view.image().getTopic(name);
+    Topic topic = view.getImage().getTopic(name);
     if (topic != null) {
       return describeTopic(exchange, view, topic);
     }
@@ -233,7 +231,7 @@ final class MetadataHandler {
             : ErrorCode.NONE;
     if (leaderId == Partition.NO_LEADER) {
       boolean lacksListener =
-          partition.hasLeader() && view.image().getBroker(partition.leader()) != null;
+          partition.hasLeader() && view.getImage().getBroker(partition.leader()) != null;
       error =
           lacksListener && version >= FIRST_VERSION_WITH_LISTENER_ERROR
               ? ErrorCode.LISTENER_NOT_FOUND

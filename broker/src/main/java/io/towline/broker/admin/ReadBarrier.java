@@ -2,7 +2,7 @@ package io.towline.broker.admin;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.towline.broker.lifecycle.MetadataApplier;
+import io.towline.broker.lifecycle.WatchedImage;
 import io.towline.node.ControllerChannel;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.quorum.DescribeQuorumRequest;
@@ -14,9 +14,9 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Waits until this broker has applied everything that is committed now. A response to a change does
- * not carry its offset, so the leader's high watermark stands in for it. Callers that arrive during
- * one query share the next.
+ * Waits until this broker has everything that is committed now. A response to a change does not
+ * carry its offset, so the leader's high watermark stands in for it. Callers that arrive during one
+ * query share the next.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Each outcome completes the callers' future.
 final class ReadBarrier {
@@ -30,18 +30,26 @@ final class ReadBarrier {
                   MetadataPartition.TOPIC_NAME, List.of(new DescribeQuorumRequest.Partition(0)))));
 
   private final ControllerChannel channel;
-  private final MetadataApplier applier;
-  private boolean isQueryInFlight;
-  private @Nullable CompletableFuture<Void> nextRound;
 
-  ReadBarrier(ControllerChannel channel, MetadataApplier applier) {
+  private boolean isQueryInFlight;
+  private @Nullable CompletableFuture<Long> nextRound;
+
+  ReadBarrier(ControllerChannel channel) {
     this.channel = channel;
-    this.applier = applier;
   }
 
   /** Returns a future that never fails. */
-  synchronized CompletableFuture<Void> waitForCommitted() {
-    CompletableFuture<Void> round = nextRound == null ? new CompletableFuture<>() : nextRound;
+  CompletableFuture<Void> waitForCommitted(WatchedImage watched) {
+    return queryHighWatermark()
+        .thenCompose(highWatermark ->
+            watched
+                .waitUntil(image -> image.endOffset() >= highWatermark)
+                .completeOnTimeout(null, TIMEOUT_MS, MILLISECONDS));
+  }
+
+  /** Returns -1 if the query fails. */
+  private synchronized CompletableFuture<Long> queryHighWatermark() {
+    CompletableFuture<Long> round = nextRound == null ? new CompletableFuture<>() : nextRound;
     nextRound = round;
     if (!isQueryInFlight) {
       startNextRound();
@@ -50,7 +58,7 @@ final class ReadBarrier {
   }
 
   private synchronized void startNextRound() {
-    CompletableFuture<Void> round = nextRound;
+    CompletableFuture<Long> round = nextRound;
     nextRound = null;
     isQueryInFlight = round != null;
     if (round == null) {
@@ -73,10 +81,7 @@ final class ReadBarrier {
                   : findPartition(response)
                       .map(DescribeQuorumResponse.Partition::highWatermark)
                       .orElse(-1L);
-          applier
-              .waitUntil(image -> image.endOffset() >= highWatermark)
-              .completeOnTimeout(null, TIMEOUT_MS, MILLISECONDS)
-              .thenRun(() -> round.complete(null));
+          round.complete(highWatermark);
         });
   }
 

@@ -1,7 +1,5 @@
 package io.towline.broker.admin;
 
-import static java.util.Objects.requireNonNull;
-
 import io.towline.config.Config;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Partition;
@@ -17,11 +15,10 @@ import io.towline.protocol.message.client.DescribeTopicPartitionsRequest;
 import io.towline.protocol.message.client.DescribeTopicPartitionsResponse;
 import io.towline.protocol.message.client.PartitionCursor;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeSet;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,13 +26,30 @@ import org.jspecify.annotations.Nullable;
 final class TopicPartitionsHandler {
   private final int maxPagePartitions;
   private final Supplier<MetadataImage> images;
+  private final BackgroundResponder background;
 
-  TopicPartitionsHandler(Config config, Supplier<MetadataImage> images) {
+  TopicPartitionsHandler(
+      Config config, Supplier<MetadataImage> images, BackgroundResponder background) {
     this.images = images;
+    this.background = background;
     maxPagePartitions = config.get(AdminSettings.MAX_PAGE_PARTITIONS);
   }
 
-  DescribeTopicPartitionsResponse describe(Exchange<DescribeTopicPartitionsRequest, ?> exchange) {
+  void handle(Exchange<DescribeTopicPartitionsRequest, DescribeTopicPartitionsResponse> exchange) {
+    int topicCount = exchange.request().topics().size();
+    // An empty list selects all topics.
+    if (topicCount > 0
+        && topicCount <= BackgroundResponder.MAX_INLINE_ENTRY_COUNT
+        && Math.min(maxPagePartitions, exchange.request().responsePartitionLimit())
+            <= BackgroundResponder.MAX_INLINE_ENTRY_COUNT) {
+      exchange.sendResponse(describe(exchange));
+    } else {
+      background.respond(exchange, () -> describe(exchange));
+    }
+  }
+
+  private DescribeTopicPartitionsResponse describe(
+      Exchange<DescribeTopicPartitionsRequest, ?> exchange) {
     DescribeTopicPartitionsRequest request = exchange.request();
     List<String> requestedNames =
         request.topics().stream().map(DescribeTopicPartitionsRequest.Topic::name).toList();
@@ -53,30 +67,39 @@ final class TopicPartitionsHandler {
     PartitionCursor start = cursor == null ? new PartitionCursor("", 0) : cursor;
     var view = new ClusterView(images.get(), exchange.listenerName());
     Caller caller = exchange.caller();
-    var names = new TreeSet<>(requestedNames);
+    var allowedNames = new ArrayList<String>();
+    var deniedNames = new ArrayList<String>();
     if (requestedNames.isEmpty()) {
-      view.image().getTopics().forEach(topic -> names.add(topic.name()));
+      for (Topic topic : view.getImage().getTopics()) {
+        if (topic.name().compareTo(start.topicName()) >= 0
+            && caller.isAllowed(AclOperation.DESCRIBE, ResourceType.TOPIC, topic.name())) {
+          allowedNames.add(topic.name());
+        }
+      }
     }
-    Map<Boolean, List<String>> namesByPermission =
-        names.tailSet(start.topicName()).stream()
-            .collect(
-                Collectors.partitioningBy(name ->
-                    requestedNames.isEmpty()
-                        ? caller.isAllowed(AclOperation.DESCRIBE, ResourceType.TOPIC, name)
-                        : caller.authorize(AclOperation.DESCRIBE, ResourceType.TOPIC, name)));
+    for (String name : new LinkedHashSet<>(requestedNames)) {
+      if (name.compareTo(start.topicName()) >= 0) {
+        (caller.authorize(AclOperation.DESCRIBE, ResourceType.TOPIC, name)
+                ? allowedNames
+                : deniedNames)
+            .add(name);
+      }
+    }
+    // Clients repeat their names for every page. Those are usually in order, which sorts in one
+    // pass.
+    Collections.sort(allowedNames);
+    Collections.sort(deniedNames);
     var topics = new ArrayList<DescribeTopicPartitionsResponse.Topic>();
     PartitionCursor next =
         fillPage(
             topics,
             view,
             caller,
-            requireNonNull(namesByPermission.get(true)),
+            allowedNames,
             start,
             Math.clamp(request.responsePartitionLimit(), 1, maxPagePartitions));
-    if (!requestedNames.isEmpty()) {
-      requireNonNull(namesByPermission.get(false))
-          .forEach(name -> topics.add(createError(ErrorCode.TOPIC_AUTHORIZATION_FAILED, name)));
-    }
+    deniedNames.forEach(
+        name -> topics.add(createError(ErrorCode.TOPIC_AUTHORIZATION_FAILED, name)));
     return new DescribeTopicPartitionsResponse(0, topics, next);
   }
 
@@ -93,7 +116,7 @@ final class TopicPartitionsHandler {
       if (remaining == 0) {
         return new PartitionCursor(name, 0);
       }
-      Topic topic = view.image().getTopic(name);
+      Topic topic = view.getImage().getTopic(name);
       int operations = caller.getAuthorizedOperations(ResourceType.TOPIC, name);
       if (topic == null) {
         page.add(

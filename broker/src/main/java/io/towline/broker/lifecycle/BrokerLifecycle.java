@@ -167,6 +167,7 @@ public final class BrokerLifecycle implements AutoCloseable {
       }
       // With the last changes applied, waiting requests are answered with their new leaders.
       applier
+          .getAppliedImage()
           .waitUntil(this::isFenced)
           .completeOnTimeout(null, FINAL_METADATA_TIMEOUT_MS, MILLISECONDS)
           .join();
@@ -177,7 +178,7 @@ public final class BrokerLifecycle implements AutoCloseable {
   }
 
   private void waitUntil(Predicate<MetadataImage> condition) throws BrokerStartException {
-    CompletableFuture.anyOf(applier.waitUntil(condition), closing).join();
+    CompletableFuture.anyOf(applier.getAppliedImage().waitUntil(condition), closing).join();
     checkOpen();
   }
 
@@ -229,7 +230,7 @@ public final class BrokerLifecycle implements AutoCloseable {
   private final class Report implements Heartbeats.Report {
     @Override
     public long getMetadataOffset() {
-      return applier.getAppliedImage().endOffset() - 1;
+      return applier.getAppliedImage().get().endOffset() - 1;
     }
 
     @Override
@@ -239,7 +240,7 @@ public final class BrokerLifecycle implements AutoCloseable {
 
     @Override
     public @Nullable List<Uuid> findCordonedDirectoryIds() {
-      MetadataImage image = applier.getAppliedImage();
+      MetadataImage image = applier.getAppliedImage().get();
       if (!image.metadataVersion().supportsCordonedDirectories()) {
         return null;
       }

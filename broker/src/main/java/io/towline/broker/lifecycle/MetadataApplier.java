@@ -4,9 +4,6 @@ import io.towline.metadata.MetadataChanges;
 import io.towline.metadata.MetadataImage;
 import io.towline.node.follower.MetadataListener;
 import io.towline.node.follower.MetadataUpdate;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -18,18 +15,18 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MetadataApplier implements MetadataListener, AutoCloseable {
   private final Semaphore updates = new Semaphore(0);
-  private final List<Waiter> waiters = new ArrayList<>();
+  private final WatchedImage received = new WatchedImage();
+  private final WatchedImage applied = new WatchedImage();
   private volatile MetadataUpdate latest = MetadataUpdate.NONE;
-  private volatile MetadataImage applied = MetadataImage.EMPTY;
+
   private volatile boolean isClosed;
   private volatile @Nullable Thread thread;
-
-  private record Waiter(Predicate<MetadataImage> condition, CompletableFuture<Void> future) {}
 
   @Override
   public void handleUpdate(MetadataUpdate update) {
     latest = update;
     updates.release();
+    received.set(update.image());
   }
 
   /**
@@ -49,23 +46,14 @@ public final class MetadataApplier implements MetadataListener, AutoCloseable {
             .start(() -> run(isStartImage, apply, afterApply));
   }
 
-  /** Returns the image that the broker's replicas reflect. */
-  public MetadataImage getAppliedImage() {
-    return applied;
+  /** Returns the image that Metadata and Describe responses show, which the replicas may lag. */
+  public WatchedImage getReceivedImage() {
+    return received;
   }
 
-  /** Completes once the applied image satisfies {@code condition}. The caller may abandon it. */
-  public CompletableFuture<Void> waitUntil(Predicate<MetadataImage> condition) {
-    var future = new CompletableFuture<Void>();
-    synchronized (waiters) {
-      if (condition.test(applied)) {
-        future.complete(null);
-      } else {
-        waiters.removeIf(waiter -> waiter.future().isDone());
-        waiters.add(new Waiter(condition, future));
-      }
-    }
-    return future;
+  /** Returns the image that the broker's replicas reflect. */
+  public WatchedImage getAppliedImage() {
+    return applied;
   }
 
   /** Waits for the change in progress. An interrupt would close the files that it is using. */
@@ -93,26 +81,14 @@ public final class MetadataApplier implements MetadataListener, AutoCloseable {
       MetadataUpdate update = latest;
       hasStarted = hasStarted || (update.isCaughtUp() && isStartImage.test(update.image()));
       if (hasStarted) {
-        var changes = new MetadataChanges(applied, update.image());
+        var changes = new MetadataChanges(applied.get(), update.image());
         apply.accept(update.image());
-        publishImage(update.image());
+        applied.set(update.image());
         afterApply.accept(changes);
       }
       if (isClosed) {
         return; // The permit from close() may have been drained.
       }
-    }
-  }
-
-  private void publishImage(MetadataImage image) {
-    List<Waiter> satisfied;
-    synchronized (waiters) {
-      applied = image;
-      satisfied = waiters.stream().filter(waiter -> waiter.condition().test(image)).toList();
-    }
-    satisfied.forEach(waiter -> waiter.future().complete(null));
-    synchronized (waiters) {
-      waiters.removeIf(waiter -> waiter.future().isDone());
     }
   }
 }

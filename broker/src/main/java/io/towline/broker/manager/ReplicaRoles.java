@@ -37,6 +37,7 @@ import org.slf4j.LoggerFactory;
 /** Creates, updates and removes this broker's replicas as the metadata changes. Thread-safe. */
 final class ReplicaRoles {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaRoles.class);
+  private static final int MAX_CACHED_POLICY_COUNT = 1_000;
 
   private final LocalBroker broker;
   private final Replicas replicas;
@@ -137,12 +138,13 @@ final class ReplicaRoles {
   }
 
   private void applyConfigs(Set<ConfigResource> changed) {
-    if (changed.isEmpty()) {
-      return;
+    boolean changesDefaults =
+        changed.contains(ConfigResource.CLUSTER_DEFAULT)
+            || changed.contains(ConfigResource.ofBroker(broker.getId()));
+    if (changesDefaults || policies.size() > MAX_CACHED_POLICY_COUNT) {
+      policies.clear();
     }
-    policies.clear();
-    if (changed.contains(ConfigResource.CLUSTER_DEFAULT)
-        || changed.contains(ConfigResource.ofBroker(broker.getId()))) {
+    if (changesDefaults) {
       applyRates();
       replicas.getAll().forEach(replica -> replica.setPolicy(getPolicy(replica.getTopic())));
       return;

@@ -69,7 +69,7 @@ final class HeartbeatsTest {
         assertThat(answerHeartbeat(FENCED).currentMetadataOffset()).isEqualTo(-1);
       }
       mayFinish.complete(null);
-      applier.waitUntil(image -> image.endOffset() == 50).join();
+      applier.getAppliedImage().waitUntil(image -> image.endOffset() == 50).join();
       answerHeartbeat(FENCED); // This one may have been sent before.
       assertThat(answerHeartbeat(FENCED).currentMetadataOffset()).isEqualTo(49);
     }
@@ -92,7 +92,7 @@ final class HeartbeatsTest {
             new Heartbeats.Report() {
               @Override
               public long getMetadataOffset() {
-                return applier.getAppliedImage().endOffset() - 1;
+                return applier.getAppliedImage().get().endOffset() - 1;
               }
 
               @Override

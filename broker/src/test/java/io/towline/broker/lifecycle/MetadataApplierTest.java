@@ -21,7 +21,7 @@ final class MetadataApplierTest {
       applier.handleUpdate(new MetadataUpdate(MetadataImage.EMPTY.withEndOffset(5), 0, true));
       applier.handleUpdate(new MetadataUpdate(MetadataImage.EMPTY.withEndOffset(10), 0, false));
       applier.handleUpdate(new MetadataUpdate(MetadataImage.EMPTY.withEndOffset(20), 0, true));
-      applier.waitUntil(image -> image.endOffset() > 0).join();
+      applier.getAppliedImage().waitUntil(image -> image.endOffset() > 0).join();
     }
     assertThat(appliedOffsets).containsOnly(20L);
   }

@@ -77,7 +77,11 @@ final class FrameReader {
   }
 
   private void growFrame(int requiredBytes) {
-    int capacity = (int) Math.min(frameSize, (long) GROWTH_FACTOR * requiredBytes);
+    // Counting down from the final size keeps all copies together below a third of it.
+    int capacity = frameSize;
+    while (capacity > (long) GROWTH_FACTOR * requiredBytes) {
+      capacity = Math.ceilDiv(capacity, GROWTH_FACTOR);
+    }
     if (requiredBytes < frameSize && capacity > MemoryBudget.EXEMPT_BYTES) {
       budget.reserve(capacity - reservedBytes);
       reservedBytes = capacity;

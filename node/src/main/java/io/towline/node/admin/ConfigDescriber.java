@@ -46,10 +46,12 @@ final class ConfigDescriber {
 
   DescribeConfigsResponse describe(
       DescribeConfigsRequest request, Caller caller, MetadataImage image) {
+    // Most topics have the same overrides, and so the same entries.
+    var entriesByOverrides = new HashMap<Map<String, String>, List<Entry>>();
     return new DescribeConfigsResponse(
         0,
         request.resources().stream()
-            .map(resource -> describeResource(request, resource, caller, image))
+            .map(resource -> describeResource(request, resource, caller, image, entriesByOverrides))
             .toList());
   }
 
@@ -57,17 +59,22 @@ final class ConfigDescriber {
       DescribeConfigsRequest request,
       DescribeConfigsRequest.Resource requested,
       Caller caller,
-      MetadataImage image) {
+      MetadataImage image,
+      Map<Map<String, String>, List<Entry>> entriesByOverrides) {
     var resource = new ConfigResource(requested.resourceType(), requested.resourceName());
     List<String> keys = requested.configurationKeys();
     try {
       ConfigAccess.authorize(caller, AclOperation.DESCRIBE_CONFIGS, resource);
-      boolean isNode = resource.type() == ConfigResource.BROKER;
+      validateResource(resource, image);
+      List<Entry> all =
+          resource.type() == ConfigResource.TOPIC
+              ? entriesByOverrides.computeIfAbsent(
+                  image.configs().get(resource), _ -> createEntries(request, resource, image))
+              : createEntries(request, resource, image);
       List<Entry> entries =
-          getEntries(resource, image).stream()
-              .filter(entry -> keys == null || keys.isEmpty() || keys.contains(entry.name()))
-              .map(entry -> toResponseEntry(entry, isNode, request))
-              .toList();
+          keys == null || keys.isEmpty()
+              ? all
+              : all.stream().filter(entry -> keys.contains(entry.name())).toList();
       return new Result(ErrorCode.NONE.code(), "", resource.type(), resource.name(), entries);
     } catch (ApiException e) {
       return new Result(
@@ -75,20 +82,29 @@ final class ConfigDescriber {
     }
   }
 
-  private List<ConfigEntry> getEntries(ConfigResource resource, MetadataImage image) {
+  private static void validateResource(ConfigResource resource, MetadataImage image) {
     if (resource.type() == ConfigResource.TOPIC) {
       // Here an empty topic name is an invalid topic, not an invalid request.
       TopicNames.validate(resource.name());
     }
     ConfigAccess.validateName(resource);
+    if (resource.type() == ConfigResource.TOPIC && image.getTopic(resource.name()) == null) {
+      throw new ApiException(ErrorCode.UNKNOWN_TOPIC_OR_PARTITION);
+    }
+  }
+
+  private List<Entry> createEntries(
+      DescribeConfigsRequest request, ConfigResource resource, MetadataImage image) {
+    boolean isNode = resource.type() == ConfigResource.BROKER;
+    return getEntries(resource, image).stream()
+        .map(entry -> toResponseEntry(entry, isNode, request))
+        .toList();
+  }
+
+  private List<ConfigEntry> getEntries(ConfigResource resource, MetadataImage image) {
     Map<String, String> overrides = image.configs().get(resource);
     return switch (resource.type()) {
-      case ConfigResource.TOPIC -> {
-        if (image.getTopic(resource.name()) == null) {
-          throw new ApiException(ErrorCode.UNKNOWN_TOPIC_OR_PARTITION);
-        }
-        yield effectiveConfigs.describe(image, TopicConfigs.KEYS, overrides);
-      }
+      case ConfigResource.TOPIC -> effectiveConfigs.describe(image, TopicConfigs.KEYS, overrides);
       case ConfigResource.GROUP -> effectiveConfigs.describe(image, GroupConfigs.KEYS, overrides);
       case ConfigResource.CLIENT_METRICS ->
           effectiveConfigs.describe(image, ClientMetricsConfigs.KEYS, overrides);

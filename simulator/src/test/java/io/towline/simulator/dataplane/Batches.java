@@ -35,6 +35,13 @@ final class Batches {
     return builder.build(0, -1);
   }
 
+  static ByteBuffer createKeyedBatch(String key, int sequence, String value) {
+    return new RecordBatchBuilder()
+        .setProducer(7, (short) 0, sequence)
+        .append(TIMESTAMP, StandardCharsets.UTF_8.encode(key), StandardCharsets.UTF_8.encode(value))
+        .build(0, -1);
+  }
+
   static List<String> readValues(ByteBuffer batches) {
     var values = new ArrayList<String>();
     for (RecordBatch batch : RecordBatch.split(batches)) {

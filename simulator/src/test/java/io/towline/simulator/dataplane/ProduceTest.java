@@ -13,7 +13,6 @@ import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordBatchBuilder;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -260,12 +259,7 @@ class ProduceTest {
 
   /** Batch 8 has a key of its own, and all others share one. */
   private static ByteBuffer createKeyedBatch(int sequence) {
-    return new RecordBatchBuilder()
-        .setProducer(7, (short) 0, sequence)
-        .append(
-            Batches.TIMESTAMP,
-            StandardCharsets.UTF_8.encode(sequence == 8 ? "own" : "shared"),
-            StandardCharsets.UTF_8.encode("value-" + sequence))
-        .build(0, -1);
+    return Batches.createKeyedBatch(
+        sequence == 8 ? "own" : "shared", sequence, "value-" + sequence);
   }
 }

@@ -8,6 +8,7 @@ import static io.towline.simulator.dataplane.ScriptedCluster.MAX_LAG_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.broker.manager.ReplicaAdmin;
+import io.towline.broker.partition.Replica;
 import io.towline.metadata.ConfigResource;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.data.DeleteRecordsRequest;
@@ -140,6 +141,34 @@ class ReplicationTest {
 
     first.isDiskStalled = false;
     assertThat(cluster.awaitError(pending)).isEqualTo(ErrorCode.NONE);
+  }
+
+  @Test
+  void formerLeaderTruncatesAlthoughCompactionHasRemovedTheStartOfTheNextEpoch()
+      throws IOException {
+    cluster.setTopicConfig("cleanup.policy", "compact");
+    cluster.write(Batches.createKeyedBatch("first", 0, "a"));
+    ScriptedBroker former = cluster.getBroker(1);
+    former.isIsolated = true;
+    assertThat(
+            cluster.awaitError(
+                former.produce(1, Batches.createKeyedBatch("lost", 1, "uncommitted"))))
+        .isEqualTo(ErrorCode.NONE);
+    cluster.elect(2, 2, 3);
+    for (int sequence = 1; sequence <= 10; sequence++) {
+      cluster.write(Batches.createKeyedBatch("shared", sequence, "b" + sequence));
+    }
+    Replica leader = cluster.getBroker(2).getReplica(0);
+    leader.getLog().roll();
+    leader.getStore().compact(Batches.TIMESTAMP);
+    leader.getStore().checkpoint();
+    // After a restart the leader knows its epochs only from the batches that are left.
+    cluster.getBroker(2).losePower();
+    cluster.start(2);
+    cluster.elect(2, 2, 3);
+    former.isIsolated = false;
+    cluster.run(2 * ScriptedCluster.MAX_LAG_MS);
+    assertThat(former.readLog()).containsExactly("a", "b10");
   }
 
   @Test

@@ -151,8 +151,13 @@ final class Compactor {
         bytes != null && !isCanceled.getAsBoolean();
         bytes = batches.next()) {
       RecordBatch batch = RecordBatch.wrap(bytes);
-      // The last header stays, so that the segment still ends where the next one begins.
-      ByteBuffer kept = filter.filterBatch(batch, batch.endOffset() == endOffset);
+      // The last header stays, so that the segment still ends where the next one begins. So does
+      // the first
+      // of each epoch: a replica that took the gap for the previous epoch would miss a follower's
+      // divergence.
+      boolean startsEpoch =
+          log.getEpochs().getEpochAt(batch.baseOffset() - 1) != batch.leaderEpoch();
+      ByteBuffer kept = filter.filterBatch(batch, startsEpoch || batch.endOffset() == endOffset);
       if (kept != null) {
         return kept;
       }

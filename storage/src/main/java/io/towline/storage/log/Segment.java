@@ -3,7 +3,6 @@ package io.towline.storage.log;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,8 +54,9 @@ final class Segment {
     this.baseOffset = baseOffset;
     endOffset = baseOffset;
     index = new SegmentIndex(baseOffset);
-    String digits = String.format(Locale.ROOT, "%0" + OFFSET_DIGIT_COUNT + "d", baseOffset);
-    path = directory.resolve(digits + SUFFIX);
+    // String.format would take a third of the time that a new replica costs.
+    String digits = Long.toUnsignedString(baseOffset);
+    path = directory.resolve("0".repeat(OFFSET_DIGIT_COUNT - digits.length()) + digits + SUFFIX);
   }
 
   /** Returns the path of the file with this segment's base offset and {@code suffix}. */

@@ -107,6 +107,7 @@ class CompactorTest {
             RecordBatch::baseSequence,
             EmptyBatches::getPrecedingSequenceCount)
         .containsExactly(
+            tuple(8L, 0, 0L),
             tuple(8L, 4, 4L),
             tuple(8L, 5, 5L),
             tuple(9L, 2, 2L),
