@@ -28,5 +28,8 @@ public interface Connection {
    */
   long getUnacknowledgedBytes();
 
+  /** Returns TCP's smoothed round-trip time, or 0 once closed. It costs a system call. */
+  long getRoundTripMicros();
+
   void close();
 }

@@ -47,6 +47,11 @@ class BrokerExitDetectorTest {
     }
 
     @Override
+    public long getRoundTripMicros() {
+      return 0;
+    }
+
+    @Override
     public long getUnacknowledgedBytes() {
       return 0;
     }

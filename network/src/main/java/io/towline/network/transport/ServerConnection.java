@@ -33,6 +33,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -190,13 +191,12 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
 
   @Override
   public long getUnacknowledgedBytes() {
-    try {
-      EpollTcpInfo info = channel.tcpInfo(TCP_INFO.get());
-      return info.unacked() * info.sndMss();
-    } catch (ChannelException e) {
-      LOG.debug("No TCP state for {}: it has closed", channel, e);
-      return 0;
-    }
+    return readTcpState(info -> info.unacked() * info.sndMss());
+  }
+
+  @Override
+  public long getRoundTripMicros() {
+    return readTcpState(EpollTcpInfo::rtt);
   }
 
   @Override
@@ -260,6 +260,15 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
       eventLoop().execute(() -> runOnEventLoop(task));
     } catch (RejectedExecutionException e) {
       LOG.debug("Dropped a task for {}: the event loop has stopped", channel, e);
+    }
+  }
+
+  private long readTcpState(ToLongFunction<EpollTcpInfo> reader) {
+    try {
+      return reader.applyAsLong(channel.tcpInfo(TCP_INFO.get()));
+    } catch (ChannelException e) {
+      LOG.debug("No TCP state for {}: it has closed", channel, e);
+      return 0;
     }
   }
 

@@ -36,6 +36,9 @@ final class ObserverSession {
   /** Whether a reply holds an off-heap buffer because its socket has not taken it. */
   volatile boolean isWritePending;
 
+  /** The lowest sample, which is the one with the least queueing in it. */
+  volatile long minRoundTripMicros = Long.MAX_VALUE;
+
   /** When the observer last received records from the tail. Only its fan-out thread uses it. */
   long servedNanos = Long.MIN_VALUE;
 

@@ -23,6 +23,8 @@ final class ObserverSessions {
   /** An unread reply holds its buffer. Observers give up on a request after 2 s by default. */
   static final long STALL_TIMEOUT_MS = 30_000;
 
+  private static final int REQUESTS_PER_ROUND_TRIP_SAMPLE = 256;
+
   private final int loopCount;
   private final AtomicInteger nextLoopIndex = new AtomicInteger();
   private final List<ObserverSession> sessions = new CopyOnWriteArrayList<>();
@@ -37,7 +39,10 @@ final class ObserverSessions {
     if (session == null) {
       session = createSession(connection);
     }
-    session.requestCount.incrementAndGet();
+    if (session.requestCount.getAndIncrement() % REQUESTS_PER_ROUND_TRIP_SAMPLE == 0) {
+      session.minRoundTripMicros =
+          Math.min(session.minRoundTripMicros, connection.getRoundTripMicros());
+    }
     session.answeredMs = ObserverSession.NEVER;
     return session;
   }

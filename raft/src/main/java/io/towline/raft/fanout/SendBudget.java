@@ -9,8 +9,11 @@ import java.util.ArrayDeque;
  * <p>The limit on the reply rate leaves the processors to commits when those are frequent. The
  * limit on bytes in flight keeps the queue at the leader's link short for voters. A reply stops
  * counting when TCP has delivered it, not when the observer has processed it, so slow brokers do
- * not look like a slow link. On a link that is fast enough, the limit rises to what the thread
- * sends in {@value #QUEUE_DELAY_MS} ms. See journal/observer-fan-out.md.
+ * not look like a slow link.
+ *
+ * <p>Bytes in flight beyond bandwidth times round trip only queue. So nearby observers get a part
+ * of the configured limit, or what the thread sends in {@value #QUEUE_DELAY_MS} ms if the link is
+ * fast enough for that to be more. See journal/observer-fan-out.md.
  */
 final class SendBudget {
   /** How soon a thread that found the budget exhausted should look again. */
@@ -32,6 +35,14 @@ final class SendBudget {
 
   private static final long QUEUE_DELAY_MS = 8;
 
+  /** From this round trip on the whole limit applies, and below it a proportional part. */
+  private static final double FULL_LIMIT_ROUND_TRIP_MICROS = 12_000;
+
+  private static final double MIN_LIMIT_FRACTION = 0.25;
+
+  /** The number of replies over which the observers' fractions of the limit are averaged. */
+  private static final int FRACTION_SAMPLE_COUNT = 8;
+
   /** The time constant of the moving average of the send rate. */
   private static final double RATE_AVERAGING_MS = 200;
 
@@ -44,6 +55,7 @@ final class SendBudget {
   private final ArrayDeque<Transfer> transfers = new ArrayDeque<>();
   private final double replyIntervalMs;
   private long inFlightBytes;
+  private double limitFraction = 1;
   private double bytesPerMs;
   private long rateUpdateMs;
   private double nextReplyMs = Double.NEGATIVE_INFINITY;
@@ -58,7 +70,9 @@ final class SendBudget {
     if (nextReplyMs > (double) nowMs) {
       return false;
     }
-    long allowedBytes = Math.max(limitBytes, estimateSentBytes(QUEUE_DELAY_MS, nowMs));
+    long allowedBytes =
+        Math.max(
+            (long) ((double) limitBytes * limitFraction), estimateSentBytes(QUEUE_DELAY_MS, nowMs));
     for (int count = transfers.size(); count > 0 && inFlightBytes >= allowedBytes; count--) {
       Transfer transfer = transfers.removeFirst();
       if (isFinished(transfer, nowMs)) {
@@ -78,6 +92,12 @@ final class SendBudget {
 
   /** Counts a reply that is about to be sent. */
   void addTransfer(ObserverSession session, int sizeBytes, long nowMs) {
+    double fraction =
+        Math.clamp(
+            (double) session.minRoundTripMicros / FULL_LIMIT_ROUND_TRIP_MICROS,
+            MIN_LIMIT_FRACTION,
+            1);
+    limitFraction += (fraction - limitFraction) / FRACTION_SAMPLE_COUNT;
     boolean isLarge = sizeBytes >= MIN_LARGE_REPLY_BYTES;
     nextReplyMs =
         Math.max(nextReplyMs, (double) (nowMs - MAX_CREDIT_MS))

@@ -7,6 +7,8 @@ import io.netty.util.AttributeMap;
 import io.netty.util.DefaultAttributeMap;
 import io.towline.network.Connection;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SendBudgetTest {
   /** A connection whose TCP state the test sets. */
@@ -21,6 +23,11 @@ class SendBudgetTest {
     @Override
     public AttributeMap attributes() {
       return new DefaultAttributeMap();
+    }
+
+    @Override
+    public long getRoundTripMicros() {
+      return 0;
     }
 
     @Override
@@ -61,6 +68,18 @@ class SendBudgetTest {
     assertThat(budget.hasCapacity(10)).isFalse();
     session.isReplyQueued = false;
     assertThat(budget.hasCapacity(10)).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, 3", "6000, 6", "30000, 10"})
+  void limitFollowsRoundTrip(long roundTripMicros, int expectedReplyCount) {
+    session.minRoundTripMicros = roundTripMicros;
+    sendSmallReplies(0);
+    int replyCount = 0;
+    for (; budget.hasCapacity(1000); replyCount++) {
+      budget.addTransfer(session, 10_000, 1000);
+    }
+    assertThat(replyCount).isEqualTo(expectedReplyCount);
   }
 
   @Test
