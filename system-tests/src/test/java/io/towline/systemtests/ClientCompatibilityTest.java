@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.systemtests.group.ClientProgram;
+import io.towline.testkit.AdminOperations;
 import io.towline.testkit.ChildProcess;
 import io.towline.testkit.PortBlock;
 import io.towline.testkit.Waits;
@@ -19,8 +20,6 @@ import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.AlterConfigOp;
-import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -99,9 +98,7 @@ class ClientCompatibilityTest {
         .allSatisfy(partition -> assertThat(partition.isr()).hasSize(3));
 
     var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic.name());
-    var operation =
-        new AlterConfigOp(new ConfigEntry("retention.ms", "60000"), AlterConfigOp.OpType.SET);
-    admin.incrementalAlterConfigs(Map.of(resource, List.of(operation))).all().get();
+    AdminOperations.setConfig(admin, resource, "retention.ms", "60000");
     Waits.waitUntil(
         "retention.ms=60000", () -> readConfig(resource, "retention.ms").equals("60000"));
     assertThat(readConfig(resource, "min.insync.replicas")).isEqualTo("2");
@@ -195,7 +192,7 @@ class ClientCompatibilityTest {
   }
 
   private static List<TopicPartitionInfo> describePartitions(String topic) throws Exception {
-    return admin.describeTopics(List.of(topic)).allTopicNames().get().get(topic).partitions();
+    return AdminOperations.describePartitions(admin, topic);
   }
 
   private static String readConfig(ConfigResource resource, String key) throws Exception {

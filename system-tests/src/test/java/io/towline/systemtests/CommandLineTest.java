@@ -8,9 +8,7 @@ import io.towline.testkit.Distribution;
 import io.towline.testkit.PortBlock;
 import io.towline.testkit.ProducerWorkload;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -60,7 +58,7 @@ class CommandLineTest {
     try (var cluster =
         new ClusterBuilder(directory).addControllers(1, Distribution.TOWLINE).format()) {
       Path file = cluster.getNode(1).getConfigFile();
-      Files.writeString(file, key + "=" + value + "\n", StandardOpenOption.APPEND);
+      cluster.getNode(1).setProperty(key, value);
       var result =
           ChildProcess.run(
               Distribution.TOWLINE.createCommand("server", file.toString()), directory);

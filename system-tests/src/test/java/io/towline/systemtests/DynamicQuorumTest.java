@@ -93,16 +93,7 @@ class DynamicQuorumTest {
                 "controller.quorum.voters=.*",
                 "controller.quorum.auto.join.enable=true\ncontroller.quorum.bootstrap.servers="
                     + cluster.getBootstrapControllers()));
-    ChildProcess.run(
-            Distribution.TOWLINE.createCommand(
-                "format",
-                "--config",
-                node.getConfigFile().toString(),
-                "--cluster-id",
-                cluster.getClusterId(),
-                "--no-initial-controllers"),
-            directory)
-        .requireSuccess();
+    node.formatStorage("--no-initial-controllers");
   }
 
   private static Map<Integer, Uuid> readDirectoryIds(Cluster cluster) {

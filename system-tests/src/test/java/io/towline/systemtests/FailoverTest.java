@@ -2,6 +2,7 @@ package io.towline.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.testkit.AdminOperations;
 import io.towline.testkit.AdminWorkload;
 import io.towline.testkit.Cluster;
 import io.towline.testkit.ClusterBuilder;
@@ -100,14 +101,7 @@ class FailoverTest {
     cluster.waitUntil(
         "3 in-sync replicas of every partition",
         () ->
-            cluster
-                .getAdmin()
-                .describeTopics(List.of(TOPIC.name()))
-                .allTopicNames()
-                .get()
-                .get(TOPIC.name())
-                .partitions()
-                .stream()
+            AdminOperations.describePartitions(cluster.getAdmin(), TOPIC.name()).stream()
                 .allMatch(partition -> partition.isr().size() == 3));
   }
 }

@@ -9,10 +9,6 @@ import io.towline.testkit.Distribution;
 import io.towline.testkit.Node;
 import io.towline.testkit.Waits;
 import java.io.IOException;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -43,8 +39,8 @@ class MonitoringTest {
             .enableSecurity()
             .start()) {
       String metrics =
-          fetch(cluster.getNode(1), "/metrics").body()
-              + fetch(cluster.getNode(101), "/metrics").body();
+          cluster.getNode(1).fetchHttp("/metrics").body()
+              + cluster.getNode(101).fetchHttp("/metrics").body();
       Path files = Distribution.getRepositoryRoot().resolve("server/src/dist/monitoring");
       List<String> usedNames =
           Pattern.compile("towline_\\w+")
@@ -59,9 +55,9 @@ class MonitoringTest {
           .hasSizeGreaterThan(10)
           .allSatisfy(name -> assertThat(metrics).containsPattern("(?m)^" + name + "[ {]"));
       assertThat(metrics).contains("towline_active_brokers 1.0");
-      assertThat(fetch(cluster.getNode(1), "/status.json").body())
+      assertThat(cluster.getNode(1).fetchHttp("/status.json").body())
           .contains("\"leaderId\":1", "\"id\":101");
-      assertThat(fetch(cluster.getNode(1), "/").body()).contains("<title>Towline</title>");
+      assertThat(cluster.getNode(1).fetchHttp("/").body()).contains("<title>Towline</title>");
     }
   }
 
@@ -73,19 +69,20 @@ class MonitoringTest {
       Node first = cluster.getNode(1);
       first.start();
       assertThat(
-              Waits.retryUntilSuccess("the node serves HTTP", () -> fetch(first, "/live"))
+              Waits.retryUntilSuccess("the node serves HTTP", () -> first.fetchHttp("/live"))
                   .statusCode())
           .isEqualTo(200);
-      assertThat(fetch(first, "/ready").statusCode()).isEqualTo(503);
+      assertThat(first.fetchHttp("/ready").statusCode()).isEqualTo(503);
 
       cluster.getNode(2).start();
       cluster.getNode(3).start();
-      cluster.waitUntil("the node is ready", () -> fetch(first, "/ready").statusCode() == 200);
+      cluster.waitUntil("the node is ready", () -> first.fetchHttp("/ready").statusCode() == 200);
 
       cluster.getNode(2).kill();
       cluster.getNode(3).kill();
-      cluster.waitUntil("the node is not ready", () -> fetch(first, "/ready").statusCode() == 503);
-      assertThat(fetch(first, "/live").statusCode()).isEqualTo(200);
+      cluster.waitUntil(
+          "the node is not ready", () -> first.fetchHttp("/ready").statusCode() == 503);
+      assertThat(first.fetchHttp("/live").statusCode()).isEqualTo(200);
     }
   }
 
@@ -167,15 +164,6 @@ class MonitoringTest {
       return JMXConnectorFactory.connect(new JMXServiceURL(machine.startLocalManagementAgent()));
     } finally {
       machine.detach();
-    }
-  }
-
-  private static HttpResponse<String> fetch(Node node, String path)
-      throws IOException, InterruptedException {
-    try (HttpClient client = HttpClient.newHttpClient()) {
-      return client.send(
-          HttpRequest.newBuilder(URI.create("http://" + node.getHttpAddress() + path)).build(),
-          HttpResponse.BodyHandlers.ofString());
     }
   }
 }

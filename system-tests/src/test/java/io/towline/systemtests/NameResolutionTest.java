@@ -7,13 +7,8 @@ import io.towline.testkit.ClusterBuilder;
 import io.towline.testkit.Distribution;
 import io.towline.testkit.Node;
 import java.io.IOException;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -36,8 +31,8 @@ class NameResolutionTest {
               .map(node -> node.getId() + "@" + getNamedAddress(node))
               .collect(Collectors.joining(","));
       for (Node node : nodes) {
-        setProperty(node, "controller.quorum.voters", voters);
-        setProperty(node, "advertised.listeners", "CONTROLLER://" + getNamedAddress(node));
+        node.setProperty("controller.quorum.voters", voters);
+        node.setProperty("advertised.listeners", "CONTROLLER://" + getNamedAddress(node));
         node.setCommandEditor(command ->
             command
                 .environment()
@@ -59,7 +54,7 @@ class NameResolutionTest {
       cluster.waitUntil(
           "the remaining node is not ready", () -> getReadiness(nodes.getFirst()) != READY);
       Files.writeString(hostsFile, "127.0.0.1 voter-1.test\n127.0.0.2 voter-2.test\n");
-      setProperty(moved, "listeners", "CONTROLLER://127.0.0.2:" + moved.getPort());
+      moved.setProperty("listeners", "CONTROLLER://127.0.0.2:" + moved.getPort());
       moved.start();
       cluster.waitUntil(
           "the quorum forms again",
@@ -72,16 +67,7 @@ class NameResolutionTest {
     return "voter-%d.test:%d".formatted(node.getId(), node.getPort());
   }
 
-  /** The last line for a key takes effect. */
-  private static void setProperty(Node node, String key, String value) throws IOException {
-    Files.writeString(node.getConfigFile(), key + "=" + value + "\n", StandardOpenOption.APPEND);
-  }
-
   private static int getReadiness(Node node) throws IOException, InterruptedException {
-    try (HttpClient client = HttpClient.newHttpClient()) {
-      var request =
-          HttpRequest.newBuilder(URI.create("http://" + node.getHttpAddress() + "/ready")).build();
-      return client.send(request, HttpResponse.BodyHandlers.discarding()).statusCode();
-    }
+    return node.fetchHttp("/ready").statusCode();
   }
 }

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /** A process whose output goes to a file. It ends at {@link #close}, or when this JVM exits. */
 public final class ChildProcess implements AutoCloseable {
@@ -58,6 +59,11 @@ public final class ChildProcess implements AutoCloseable {
     }
   }
 
+  public static boolean isOnPath(String program) {
+    return Stream.of(System.getenv("PATH").split(":"))
+        .anyMatch(directory -> Files.isExecutable(Path.of(directory, program)));
+  }
+
   public boolean isAlive() {
     return process.isAlive();
   }
@@ -68,8 +74,12 @@ public final class ChildProcess implements AutoCloseable {
 
   /** Sends the signal with {@code name}, such as {@code STOP}, and returns at once. */
   public void sendSignal(String name) {
+    sendSignal(process.pid(), name);
+  }
+
+  public static void sendSignal(long pid, String name) {
     try {
-      new ProcessBuilder("sh", "-c", "kill -s \"$0\" \"$1\"", name, Long.toString(process.pid()))
+      new ProcessBuilder("sh", "-c", "kill -s \"$0\" \"$1\"", name, Long.toString(pid))
           .start()
           .onExit()
           .join();

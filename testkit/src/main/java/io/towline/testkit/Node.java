@@ -3,8 +3,13 @@ package io.towline.testkit;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -73,6 +78,20 @@ public final class Node {
     return directory.resolve("node.properties");
   }
 
+  /** Sets a key for later starts. The last line for a key takes effect. */
+  public void setProperty(String key, String value) throws IOException {
+    Files.writeString(getConfigFile(), key + "=" + value + "\n", StandardOpenOption.APPEND);
+  }
+
+  /** Sends a GET request for {@code path} to the node's HTTP listener. */
+  public HttpResponse<String> fetchHttp(String path) throws IOException, InterruptedException {
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      return client.send(
+          HttpRequest.newBuilder(URI.create("http://" + getHttpAddress() + path)).build(),
+          HttpResponse.BodyHandlers.ofString());
+    }
+  }
+
   public Path getDataDirectory() {
     return directory.resolve("data");
   }
@@ -103,9 +122,12 @@ public final class Node {
     return getProcess().getPid();
   }
 
-  /** Formats the data directory with the arguments of the cluster's creation. */
-  public void formatStorage() {
-    ChildProcess.run(distribution.createFormatCommand(formatArguments), directory).requireSuccess();
+  /**
+   * Formats the data directories with the arguments of the cluster's creation, and {@code flags}.
+   */
+  public void formatStorage(String... flags) {
+    List<String> arguments = Stream.concat(formatArguments.stream(), Stream.of(flags)).toList();
+    ChildProcess.run(distribution.createFormatCommand(arguments), directory).requireSuccess();
   }
 
   public void start() {

@@ -1,7 +1,6 @@
 package io.towline.testkit;
 
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -18,21 +17,16 @@ public final class Security {
 
   private static final String PASSWORD = "test-password";
 
-  private final Path keyStore;
+  private final SelfSignedKeyStore keyStore;
 
   /** Generates one self-signed certificate, which every party presents and trusts. */
   Security(Path directory) {
-    keyStore = directory.resolve("keystore.p12");
-    var keytool =
-        new ProcessBuilder(Path.of(System.getProperty("java.home"), "bin", "keytool").toString());
-    keytool.command().addAll(List.of("-keystore", keyStore.toString(), "-storepass", PASSWORD));
-    keytool.command().addAll(List.of("-genkeypair", "-keyalg", "EC", "-dname", "CN=node"));
-    keytool.command().addAll(List.of("-ext", "SAN=ip:" + PortBlock.HOST + ",dns:localhost"));
-    ChildProcess.run(keytool, directory).requireSuccess();
+    keyStore = new SelfSignedKeyStore(directory);
+    keyStore.generateFile();
   }
 
   Map<String, String> buildNodeProperties() {
-    var properties = buildStoreProperties();
+    var properties = keyStore.buildProperties();
     for (String listener : List.of("controller", "broker")) {
       String prefix = "listener.name." + listener + ".";
       properties.put(prefix + "ssl.client.auth", "required");
@@ -53,20 +47,10 @@ public final class Security {
   }
 
   Map<String, String> buildClientProperties(String user) {
-    var properties = buildStoreProperties();
+    var properties = keyStore.buildProperties();
     properties.put("security.protocol", "SASL_SSL");
     properties.put("sasl.mechanism", "PLAIN");
     properties.put("sasl.jaas.config", formatLogin(user) + ";");
-    return properties;
-  }
-
-  private Map<String, String> buildStoreProperties() {
-    var properties = new HashMap<String, String>();
-    for (String prefix : List.of("ssl.keystore.", "ssl.truststore.")) {
-      properties.put(prefix + "type", "PKCS12");
-      properties.put(prefix + "location", keyStore.toString());
-      properties.put(prefix + "password", PASSWORD);
-    }
     return properties;
   }
 

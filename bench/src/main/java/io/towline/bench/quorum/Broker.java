@@ -140,7 +140,7 @@ final class Broker {
             .setRack(simulation.workload.getRack(id))
             .setLogDirs(List.of(logDirectoryId))
             .setPreviousBrokerEpoch(cleanShutdownEpoch);
-    // Controllers never connect to a broker's listener.
+    // Nothing listens there, so only the lease can fence a simulated broker.
     request
         .listeners()
         .add(

@@ -50,7 +50,8 @@ final class BurstPhase {
             .toList());
     figures.putSamples("leader_cpu_s", samples.stream().map(Sample::leaderCpuSeconds).toList());
     figures.putSamples(
-        "sent_mib", samples.stream().map(sample -> sample.receivedBytes() / 1048576.0).toList());
+        "sent_mib",
+        samples.stream().map(sample -> Figures.toMebibytes(sample.receivedBytes())).toList());
     figures.putSamples(
         "generator_busiest_thread_cpu_ms",
         samples.stream().map(sample -> Figures.toMillis(sample.busiestLoopCpuNanos())).toList());

@@ -71,10 +71,11 @@ final class CatchUpPhase {
         observers.stream().mapToLong(observer -> observer.snapshotBytes.sum()).sum();
     figures.put(prefix + "caught_up_ms", Figures.toMillis(caughtUpNanos - startNanos));
     figures.put(prefix + "used_snapshot", snapshotBytes > 0);
-    figures.put(prefix + "snapshot_mib", snapshotBytes / 1048576.0);
+    figures.put(prefix + "snapshot_mib", Figures.toMebibytes(snapshotBytes));
     figures.put(
         prefix + "log_mib",
-        observers.stream().mapToLong(observer -> observer.logBytes.sum()).sum() / 1048576.0);
+        Figures.toMebibytes(
+            observers.stream().mapToLong(observer -> observer.logBytes.sum()).sum()));
     long endNanos = Math.max(caughtUpNanos, startNanos + MIN_PROBE_WINDOW_NANOS);
     Simulation.sleepUntil(endNanos);
     probes.stop();

@@ -13,6 +13,10 @@ final class Figures {
     return nanos / 1e6;
   }
 
+  static double toMebibytes(long sizeBytes) {
+    return (double) sizeBytes / (1 << 20);
+  }
+
   void put(String name, Object value) {
     values.put(name, value);
   }
@@ -39,7 +43,7 @@ final class Figures {
     put(name + "_max_ms", isEmpty ? Double.NaN : micros.getMaxValue() / 1e3);
   }
 
-  /** Adds the commit and propagation latency of settled changes. */
+  /** Adds the commit and propagation latency of completed changes. */
   void putLatencies(String prefix, List<Change> changes) {
     var commitMicros = new Histogram(3);
     var propagationMicros = new Histogram(3);

@@ -1,5 +1,6 @@
 package io.towline.bench.quorum;
 
+import io.towline.testkit.SelfSignedKeyStore;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -17,8 +18,8 @@ record NodeFiles(Workload workload, Path outputDirectory) {
     return outputDirectory.resolve("node-" + id + suffix);
   }
 
-  TlsKeyStore getKeyStore() {
-    return new TlsKeyStore(outputDirectory.resolve("keystore.p12"));
+  SelfSignedKeyStore getKeyStore() {
+    return new SelfSignedKeyStore(outputDirectory);
   }
 
   InetSocketAddress getListenerAddress(int id) {
@@ -58,7 +59,7 @@ record NodeFiles(Workload workload, Path outputDirectory) {
             .collect(Collectors.joining(",")));
     config.put("log.dirs", getPath(id, "-data").toString());
     if (usesTls) {
-      config.putAll(getKeyStore().getServerProperties());
+      config.putAll(getKeyStore().buildProperties());
     }
     config.putAll(workload.getSection("server.config."));
     config.putAll(workload.getSection(workload.getSystem(id) + ".set."));

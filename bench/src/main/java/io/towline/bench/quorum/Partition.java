@@ -15,7 +15,7 @@ final class Partition {
   int partitionEpoch;
   boolean reassigning;
 
-  /** The only unsettled change of this partition, or null. */
+  /** The only incomplete change of this partition, or null. */
   @Nullable Change pendingChange;
 
   Partition(String topicName, Uuid topicId, int index) {

@@ -40,7 +40,7 @@ final class ProbeLoad {
             task -> Thread.ofPlatform().name("probe-scheduler").daemon().start(task));
   }
 
-  /** Ends the schedule and waits until every probe has settled. */
+  /** Ends the schedule and waits until every probe is complete. */
   void stop() {
     stopped = true;
     scheduler.join();

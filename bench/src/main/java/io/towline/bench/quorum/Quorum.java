@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.handler.ssl.SslContext;
 import io.towline.bench.harness.ProcessUsage;
+import io.towline.testkit.ChildProcess;
 import io.towline.testkit.Distribution;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -56,7 +57,11 @@ final class Quorum {
     for (int id = 1; !attached && id <= workload.getInt("voter.count"); id++) {
       voterAddresses.put(id, files.getListenerAddress(id));
     }
-    tlsContext = workload.getBoolean("tls") ? files.getKeyStore().generate() : null;
+    if (workload.getBoolean("tls")) {
+      files.getKeyStore().generateFile();
+    }
+    tlsContext =
+        workload.getBoolean("tls") ? TlsTransport.createContext(files.getKeyStore()) : null;
   }
 
   Set<Integer> getVoterIds() {
@@ -117,9 +122,9 @@ final class Quorum {
 
   /** Suspends a node for {@code failover.pause.ms}, and returns once it runs again. */
   void pauseNode(int id) {
-    sendSignal(id, "STOP");
+    ChildProcess.sendSignal(getPid(id), "STOP");
     Simulation.sleepMillis(workload.getInt("failover.pause.ms"));
-    sendSignal(id, "CONT");
+    ChildProcess.sendSignal(getPid(id), "CONT");
   }
 
   synchronized long getPid(int id) {
@@ -142,21 +147,7 @@ final class Quorum {
   }
 
   double getResidentMebibytes(int id) {
-    return ProcessUsage.getResidentBytes(getPid(id)) / 1048576.0;
-  }
-
-  private void sendSignal(int id, String signalName) {
-    try {
-      var process =
-          new ProcessBuilder("bash", "-c", "kill -" + signalName + " " + getPid(id))
-              .inheritIO()
-              .start();
-      if (process.onExit().join().exitValue() != 0) {
-        throw new IllegalStateException("Cannot send SIG" + signalName + " to node " + id);
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return Figures.toMebibytes(ProcessUsage.getResidentBytes(getPid(id)));
   }
 
   private synchronized void close() {

@@ -2,12 +2,18 @@ package io.towline.bench.quorum;
 
 import static java.util.Objects.requireNonNull;
 
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import io.towline.testkit.SelfSignedKeyStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
+import java.security.GeneralSecurityException;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.TrustManagerFactory;
 
 /**
  * A TLS client that decrypts many records per system call, directly into the caller's buffer. One
@@ -32,6 +38,22 @@ final class TlsTransport extends Transport {
     int recordBytes = engine.getSession().getPacketBufferSize() + OVERHEAD_BYTES;
     incompleteRecord = ByteBuffer.allocate(recordBytes);
     unsentRecord = ByteBuffer.allocateDirect(recordBytes).flip();
+  }
+
+  /** Returns a client context that trusts {@code keyStore}. */
+  static SslContext createContext(SelfSignedKeyStore keyStore) throws IOException {
+    try {
+      var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+      trust.init(keyStore.loadFile());
+      // BoringSSL decrypts several times faster than the JDK's provider.
+      return SslContextBuilder.forClient()
+          .sslProvider(SslProvider.OPENSSL)
+          .endpointIdentificationAlgorithm(null)
+          .trustManager(trust)
+          .build();
+    } catch (GeneralSecurityException e) {
+      throw new IOException("Cannot load " + keyStore, e);
+    }
   }
 
   @Override

@@ -10,6 +10,7 @@ import io.towline.protocol.message.client.MetadataRequest;
 import io.towline.protocol.message.common.ApiVersionsRequest;
 import io.towline.protocol.message.topic.CreateTopicsRequest;
 import io.towline.protocol.message.topic.DeleteTopicsRequestBuilder;
+import io.towline.testkit.AdminOperations;
 import io.towline.testkit.Cluster;
 import io.towline.testkit.ClusterBuilder;
 import io.towline.testkit.Distribution;
@@ -89,14 +90,7 @@ final class ControlPlaneTest {
       cluster.waitUntil(
           "leaders on the other broker",
           () ->
-              cluster
-                  .getAdmin()
-                  .describeTopics(List.of("orders"))
-                  .allTopicNames()
-                  .get()
-                  .get("orders")
-                  .partitions()
-                  .stream()
+              AdminOperations.describePartitions(cluster.getAdmin(), "orders").stream()
                   .allMatch(partition ->
                       partition.leader().id() == cluster.getBrokers().getLast().getId()));
     }
@@ -144,16 +138,7 @@ final class ControlPlaneTest {
           cluster.waitUntil(
               "a full ISR",
               () ->
-                  admin
-                          .describeTopics(List.of("orders"))
-                          .allTopicNames()
-                          .get()
-                          .get("orders")
-                          .partitions()
-                          .getFirst()
-                          .isr()
-                          .size()
-                      == 3);
+                  AdminOperations.describePartitions(admin, "orders").getFirst().isr().size() == 3);
         }
       }
     }

@@ -1,8 +1,9 @@
 package io.towline.systemtests.broker;
 
+import static io.towline.testkit.AdminOperations.setConfig;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.towline.testkit.ChildProcess;
+import io.towline.testkit.AdminOperations;
 import io.towline.testkit.Cluster;
 import io.towline.testkit.ClusterBuilder;
 import io.towline.testkit.Distribution;
@@ -10,15 +11,11 @@ import io.towline.testkit.Node;
 import io.towline.testkit.ProducerWorkload;
 import io.towline.testkit.Security;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.AlterConfigOp;
-import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -62,7 +59,7 @@ class ReplicaPlacementTest {
       Node third = cluster.getNode(103);
       Path secondDirectory = third.getDirectory().resolve("second");
       third.terminate();
-      addLogDirectory(cluster, third, secondDirectory);
+      addLogDirectory(third, secondDirectory);
       third.start();
       cluster.waitUntilServing();
       producer.waitForProgress(RECORDS_PER_STEP);
@@ -110,7 +107,7 @@ class ReplicaPlacementTest {
       Utils.delete(secondDirectory.toFile());
       cluster.waitUntil(
           "the broker's removal from the ISR", () -> describePartition(admin).isr().size() == 1);
-      formatNewDirectories(cluster, third);
+      third.formatStorage("--ignore-formatted");
       third.start();
       cluster.waitUntil("the replica's return", () -> describePartition(admin).isr().size() == 2);
       producer.waitForProgress(RECORDS_PER_STEP);
@@ -141,45 +138,13 @@ class ReplicaPlacementTest {
     }
   }
 
-  private static void addLogDirectory(Cluster cluster, Node node, Path added) throws IOException {
-    Files.writeString(
-        node.getConfigFile(),
-        "%nlog.dirs=%s,%s%n".formatted(node.getDataDirectory(), added),
-        StandardOpenOption.APPEND);
-    formatNewDirectories(cluster, node);
-  }
-
-  private static void formatNewDirectories(Cluster cluster, Node node) {
-    ProcessBuilder format =
-        Distribution.TOWLINE.createCommand(
-            "format",
-            "--config",
-            node.getConfigFile().toString(),
-            "--cluster-id",
-            cluster.getClusterId(),
-            "--ignore-formatted");
-    ChildProcess.run(format, node.getDirectory()).requireSuccess();
-  }
-
-  private static void setConfig(Admin admin, ConfigResource resource, String key, String value)
-      throws Exception {
-    admin
-        .incrementalAlterConfigs(
-            Map.of(
-                resource,
-                List.of(new AlterConfigOp(new ConfigEntry(key, value), AlterConfigOp.OpType.SET))))
-        .all()
-        .get();
+  private static void addLogDirectory(Node node, Path added) throws IOException {
+    node.setProperty("log.dirs", node.getDataDirectory() + "," + added);
+    node.formatStorage("--ignore-formatted");
   }
 
   private static TopicPartitionInfo describePartition(Admin admin) throws Exception {
-    return admin
-        .describeTopics(List.of(TOPIC))
-        .allTopicNames()
-        .get()
-        .get(TOPIC)
-        .partitions()
-        .getFirst();
+    return AdminOperations.describePartitions(admin, TOPIC).getFirst();
   }
 
   private static long getStartOffset(Admin admin) throws Exception {

@@ -1,6 +1,5 @@
 package io.towline.systemtests.fault;
 
-import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.protocol.ErrorCode;
@@ -17,7 +16,6 @@ import io.towline.testkit.WireConnection;
 import io.towline.testkit.fault.ProxyNetwork;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -94,8 +92,7 @@ class LaggingBrokerTest {
       network.addImpairment(slowLinks);
       Node leader = cluster.getNode(describeLeader(cluster).leaderId());
       // The broker's own snapshots show all the metadata that it holds in memory.
-      Files.writeString(
-          broker.getConfigFile(), "metadata.log.max.snapshot.interval.ms=2000", APPEND);
+      broker.setProperty("metadata.log.max.snapshot.interval.ms", "2000");
       broker.start();
       cluster.waitUntil("the first chunk", () -> measurePartialSnapshot(broker) > 0);
       var heldLinks = new ProxyNetwork.Impairment(links, Optional.empty());

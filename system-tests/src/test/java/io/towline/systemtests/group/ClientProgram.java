@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.towline.protocol.record.Compression;
+import io.towline.testkit.ChildProcess;
 import io.towline.testkit.Distribution;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 
@@ -39,9 +39,7 @@ public enum ClientProgram {
     boolean isInstalled =
         switch (this) {
           case JAVA_4_4, JAVA_4_4_KIP_848, JAVA_3_9 -> true;
-          case KCAT ->
-              Arrays.stream(System.getenv("PATH").split(":"))
-                  .anyMatch(directory -> Files.isExecutable(Path.of(directory, "kcat")));
+          case KCAT -> ChildProcess.isOnPath("kcat");
           case LIBRDKAFKA, LIBRDKAFKA_KIP_848, KAFKA_PYTHON -> Files.isExecutable(PYTHON);
           case KAFKAJS -> Files.exists(INSTALL_DIRECTORY.resolve("node_modules/kafkajs"));
         };

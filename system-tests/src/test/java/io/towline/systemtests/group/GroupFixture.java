@@ -1,5 +1,6 @@
 package io.towline.systemtests.group;
 
+import io.towline.testkit.AdminOperations;
 import io.towline.testkit.Cluster;
 import io.towline.testkit.ClusterBuilder;
 import io.towline.testkit.Distribution;
@@ -91,13 +92,7 @@ record GroupFixture(Cluster cluster, String name) {
   }
 
   List<TopicPartitionInfo> describePartitions(String topic) throws Exception {
-    return cluster
-        .getAdmin()
-        .describeTopics(List.of(topic))
-        .allTopicNames()
-        .get()
-        .get(topic)
-        .partitions();
+    return AdminOperations.describePartitions(cluster.getAdmin(), topic);
   }
 
   Node findCoordinator() throws Exception {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.towline.testkit.AdminOperations;
 import io.towline.testkit.ChildProcess;
 import io.towline.testkit.Cluster;
 import io.towline.testkit.ClusterBuilder;
@@ -26,8 +27,6 @@ import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.AlterConfigOp;
-import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.ListConfigResourcesOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.ScramCredentialInfo;
@@ -347,13 +346,6 @@ final class SecuredClusterTest {
   private static void setConfig(Cluster cluster, Node broker, String key, String value)
       throws Exception {
     var resource = new ConfigResource(ConfigResource.Type.BROKER, Integer.toString(broker.getId()));
-    cluster
-        .getAdmin()
-        .incrementalAlterConfigs(
-            Map.of(
-                resource,
-                List.of(new AlterConfigOp(new ConfigEntry(key, value), AlterConfigOp.OpType.SET))))
-        .all()
-        .get();
+    AdminOperations.setConfig(cluster.getAdmin(), resource, key, value);
   }
 }

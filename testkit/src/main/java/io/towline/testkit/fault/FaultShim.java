@@ -3,10 +3,8 @@ package io.towline.testkit.fault;
 import io.towline.testkit.ChildProcess;
 import io.towline.testkit.Distribution;
 import io.towline.testkit.Node;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
-import java.util.stream.Stream;
 
 /** The preloaded library, {@code fault-shim.c}, that reroutes connections and stalls disk syncs. */
 public final class FaultShim {
@@ -31,8 +29,7 @@ public final class FaultShim {
   }
 
   public static boolean isCompilerInstalled() {
-    return Stream.of(System.getenv("PATH").split(":"))
-        .anyMatch(directory -> Files.isExecutable(Path.of(directory, "cc")));
+    return ChildProcess.isOnPath("cc");
   }
 
   /** Returns the loopback address to which the connections of {@code source} are rerouted. */

@@ -1,0 +1,29 @@
+package io.towline.testkit;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.common.TopicPartitionInfo;
+import org.apache.kafka.common.config.ConfigResource;
+
+/** Blocking calls of stock's admin client for one topic or one key. */
+public final class AdminOperations {
+  private AdminOperations() {}
+
+  public static List<TopicPartitionInfo> describePartitions(Admin admin, String topic)
+      throws ExecutionException, InterruptedException {
+    return requireNonNull(admin.describeTopics(List.of(topic)).allTopicNames().get().get(topic))
+        .partitions();
+  }
+
+  public static void setConfig(Admin admin, ConfigResource resource, String key, String value)
+      throws ExecutionException, InterruptedException {
+    var operation = new AlterConfigOp(new ConfigEntry(key, value), AlterConfigOp.OpType.SET);
+    admin.incrementalAlterConfigs(Map.of(resource, List.of(operation))).all().get();
+  }
+}
