@@ -95,3 +95,7 @@ About 1 in 10,000 crash sequences reported damage after a power loss, and we bla
 detector was right. A process had been killed between a truncation and its sync. The next one saw the short file, appended,
 and lost power: the new sectors had reached the disk, the truncation had not, and removed batches followed new ones. The
 first write after opening a log now syncs the file first.
+
+The simulator had no check against false reports of damage, since a needless recovery breaks no promise. It can make a
+quorum wait for an operator, though, so it has one now. That check failed at 1 seed in 40,000: a snapshot replaced a longer,
+diverged log, and a power loss undid the unsynced update of the witness, which then contradicted the next batch's epoch.

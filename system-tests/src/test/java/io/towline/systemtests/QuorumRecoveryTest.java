@@ -87,7 +87,6 @@ class QuorumRecoveryTest {
       createTopic(cluster, "before");
       stopQuorumAfterCatchUp(cluster, survivor);
 
-      recover(survivor, "--execute").requireSuccess();
       for (Node lost : List.of(cluster.getNode(2), cluster.getNode(3))) {
         Files.move(lost.getDataDirectory(), lost.getDirectory().resolve("lost"));
         run(
@@ -98,7 +97,17 @@ class QuorumRecoveryTest {
                 cluster.getClusterId())
             .requireSuccess();
       }
-      cluster.getNodes().forEach(Node::start);
+      Node reformatted = cluster.getNode(2);
+      assertThat(recover(reformatted, "--execute").output()).contains("node 2 has no records");
+      cluster.getControllers().forEach(Node::start);
+      Waits.waitUntil(
+          "the quorum waits for an operator",
+          () -> reformatted.readLog().contains("committed ones may be lost"));
+
+      survivor.kill();
+      recover(survivor, "--execute").requireSuccess();
+      survivor.start();
+      cluster.getNode(101).start();
 
       assertKeepsTopics(cluster);
       cluster.waitUntilCaughtUp();

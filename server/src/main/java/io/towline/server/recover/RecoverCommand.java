@@ -73,7 +73,7 @@ public final class RecoverCommand implements Callable<Integer> {
 
   @Option(
       names = "--accept-loss",
-      description = "Execute even if a compared directory has a later log.")
+      description = "Execute even if this log is empty or a compared directory has a later one.")
   private boolean isLossAccepted;
 
   @Override
@@ -124,6 +124,12 @@ public final class RecoverCommand implements Callable<Integer> {
       throw new ConfigException(
           "Nothing was changed: node %d has a later log. Recover from that one, or add --accept-loss."
               .formatted(better.identity().nodeId()));
+    }
+    // A reformatted voter is the one that logs the advice to run this command.
+    if (copies.getFirst().getEndOffset() == 0 && !isLossAccepted) {
+      throw new ConfigException(
+          "Nothing was changed: node %d has no records, so keeping its log would erase all metadata. Recover from the controller with the latest log, or add --accept-loss."
+              .formatted(config.localId()));
     }
     ForcedRecovery.apply(
         LocalDisk.INSTANCE,

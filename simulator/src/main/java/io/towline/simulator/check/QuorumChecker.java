@@ -2,14 +2,19 @@ package io.towline.simulator.check;
 
 import io.towline.protocol.record.RecordBatch;
 import io.towline.raft.LogPosition;
+import io.towline.raft.core.io.StoredState;
+import io.towline.raft.core.io.WitnessCheck;
 import io.towline.raft.core.model.LogView;
 import io.towline.raft.core.model.QuorumView;
 import io.towline.raft.core.model.RoleName;
+import io.towline.raft.core.model.Witness;
 import io.towline.simulator.engine.Scheduler;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Checks durability and leadership against what the disks have synced and the replicas publish. */
@@ -23,6 +28,8 @@ public final class QuorumChecker {
 
   /** The highest log end of each epoch that each node's disk has ever synced. */
   private final Map<NodeEpoch, Long> syncedOffsets = new HashMap<>();
+
+  private final Set<Integer> faultedDiskIds = new HashSet<>();
 
   private LogPosition commitPoint = LogPosition.ORIGIN;
   private int latestLeaderEpoch;
@@ -70,7 +77,18 @@ public final class QuorumChecker {
     }
   }
 
+  /** Checks that crashes alone never look like damage, which can make a quorum need an operator. */
+  public void checkStoredState(int nodeId, StoredState stored) {
+    if (!faultedDiskIds.contains(nodeId)
+        && WitnessCheck.getRecoveryStatus(stored) == Witness.Status.DAMAGED) {
+      throw new IllegalStateException(
+          "Recovery: node %d has had no disk fault, but %s"
+              .formatted(nodeId, WitnessCheck.findRecoveryReason(stored)));
+    }
+  }
+
   public void recordDiskLoss(int nodeId) {
+    faultedDiskIds.add(nodeId);
     grantedIds.keySet().removeIf(key -> key.nodeId == nodeId);
   }
 

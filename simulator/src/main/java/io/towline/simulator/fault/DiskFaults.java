@@ -135,7 +135,7 @@ final class DiskFaults {
           injectWhileRunning(node, host.getStore()::loseNextSync, LOST_WRITE_WINDOW_MS);
       case BIT_FLIP -> node.changeDisk("flip a bit", _ -> damageFile(disk, true));
       case TRUNCATED_FILE -> node.changeDisk("truncate a file", _ -> damageFile(disk, false));
-      case WIPED_DISK -> node.reformat(random.nextBoolean());
+      case WIPED_DISK -> wipeDisk(node);
       case RESTORED_DISK -> node.restore(requireNonNull(saved).backup);
       case LOST_WITNESS -> node.deleteWitness();
       default -> throw new IllegalArgumentException("kind=" + kind + " is not a disk fault");
@@ -185,7 +185,16 @@ final class DiskFaults {
     return true;
   }
 
-  /** Replaces the disks of a majority. A survivor's records are the evidence of the loss. */
+  private void wipeDisk(QuorumNode node) {
+    if (random.nextBoolean()) {
+      node.deleteWitness();
+    }
+    node.reformat(random.nextBoolean());
+  }
+
+  /**
+   * Replaces or damages the disks of a majority. A survivor's records are the evidence of the loss.
+   */
   private boolean wipeMajority() {
     ClusterSpec spec = cluster.getSpec();
     var voters = new ArrayList<>(cluster.getNodes().subList(0, spec.voters().size()));
@@ -199,10 +208,11 @@ final class DiskFaults {
     }
     for (QuorumNode node : voters.subList(0, voters.size() / 2 + 1)) {
       damaged.add(node);
-      if (random.nextInt(4) > 0) {
-        node.deleteWitness();
+      if (random.nextInt(4) == 0) {
+        node.changeDisk("damage a file", disk -> damageFile(disk, random.nextBoolean()));
+      } else {
+        wipeDisk(node);
       }
-      node.reformat(random.nextBoolean());
       restarter.accept(node);
     }
     hasWipedMajority = true;

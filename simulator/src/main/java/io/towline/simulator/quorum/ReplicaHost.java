@@ -69,6 +69,9 @@ public final class ReplicaHost implements RaftEffects, ReplicatedLog {
     Machine machine = node.getMachine();
     directory = MetadataDirectory.open(machine.getDisk(), cluster.createDirectoryConfig(), config);
     StoredState stored = directory.storedState();
+    if (node.getImplementation() == Implementation.TOWLINE) {
+      cluster.getChecker().checkStoredState(node.getId(), stored);
+    }
     store = new AuditedStore(directory, stored.log().end(), cluster.getChecker(), machine);
     diskWorker = new DiskWorker(store, stored, config.canVote());
     server = new QuorumServer(cluster, node, this::submit);

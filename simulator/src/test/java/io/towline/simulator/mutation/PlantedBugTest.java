@@ -5,6 +5,7 @@ import io.towline.raft.core.election.Leadership;
 import io.towline.raft.core.election.VoteHandler;
 import io.towline.raft.core.fetch.FetchPolicy;
 import io.towline.raft.core.fetch.Fetcher;
+import io.towline.raft.core.model.Witness;
 import io.towline.raft.core.recovery.Recovery;
 import io.towline.raft.core.state.Leader;
 import io.towline.raft.core.state.Replica;
@@ -87,6 +88,10 @@ class PlantedBugTest {
               "vote on an empty disk",
               "Durable|One leader|Cannot truncate",
               new Mutation(Recovery.class, "WitnessCheck.findRecoveryReason(stored)", "null")),
+          new PlantedBug(
+              "elect with a reformatted majority",
+              "Durable: .* lacks the committed",
+              new Mutation(Witness.class, "this == DAMAGED || this == EMPTY", "this == DAMAGED")),
           new PlantedBug(
               "drop one append and accept the next",
               "Durable: append",

@@ -102,6 +102,34 @@ class DamagedDiskTest {
     quorum.converge();
   }
 
+  @Test
+  void powerLossAfterSnapshotReplacedLongerLogIsNotDamage() {
+    for (int seed = 0; seed < 10; seed++) {
+      var quorum = new ScriptedQuorum(ClusterSpec.create(3), seed);
+      QuorumNode deposed = quorum.getLeader();
+      quorum.converge();
+      quorum.isolate(deposed);
+      IntStream.range(0, 20).forEach(_ -> quorum.append(deposed));
+      int epoch = quorum.getEpoch();
+      quorum.waitUntil(() -> quorum.cluster.getChecker().getLatestLeaderEpoch() > epoch);
+      for (int count = 0; count < 2; count++) {
+        quorum.commit();
+        quorum.writeSnapshot(quorum.getLeader());
+      }
+      // The periodic sync of the witness follows this append, and is then not due for a while.
+      quorum.append(deposed);
+      quorum.network.heal();
+      quorum.waitUntil(() -> !deposed.getView().log().snapshots().isEmpty());
+      quorum.converge();
+      quorum.runFor(5);
+
+      deposed.losePower();
+      deposed.start();
+
+      assertThat(deposed.getView().recoveryPhase()).isEqualTo(RecoveryPhase.VERIFYING);
+    }
+  }
+
   /** Can Applications Recover from fsync Failures? (2020). */
   @Test
   void failedSyncIsNeverAcknowledgedEvenAfterRestart() {

@@ -256,7 +256,7 @@ final class RecoveryAttempt {
         ? "waiting for a leader whose log reaches "
             + floor
             + "; if a majority of the voters is recovering, run towline quorum recover"
-        : "waiting for a leader, because the quorum has a history up to %s but this node and voters %s have no records, so committed ones may be lost; if their disks cannot come back, run towline quorum recover"
+        : "waiting for a leader, because the quorum has a history up to %s but this node and voters %s have no records, so committed ones may be lost; if their disks cannot come back, run towline quorum recover on the voter with the latest log"
             .formatted(floor, survey.listMissing(survey::hasRecords));
   }
 
