@@ -38,7 +38,6 @@ final class InstantController implements ReplicatedLog {
   static final String CLUSTER_ID = "dG93bGluZS1iZW5jaG1hcms";
   private static final int NODE_ID = 100_000;
   private static final int EPOCH = 1;
-  private static final Instants TIME = new Instants(0, 0);
   private static final RequestContext CONTEXT =
       new RequestContext(
           new Caller(Principal.ANONYMOUS, InetAddress.getLoopbackAddress(), Authorizer.DISABLED),
@@ -50,6 +49,7 @@ final class InstantController implements ReplicatedLog {
   private final ControllerCore core;
   private final ArrayDeque<Long> uncommittedEndOffsets = new ArrayDeque<>();
   private MetadataImage image = MetadataImage.EMPTY;
+  private Instants time = new Instants(0, 0);
   private long recordCount;
   private long sizeBytes;
   private long longestPollNanos;
@@ -68,7 +68,7 @@ final class InstantController implements ReplicatedLog {
         new Config("benchmark", settings)
             .withOverrides(Map.of(NodeSettings.NODE_ID.name(), Integer.toString(NODE_ID)));
     core = new ControllerCore(config, CLUSTER_ID, quorum, new SplittableRandom(1));
-    core.handleLeaderChange(NODE_ID, EPOCH, image, TIME);
+    core.handleLeaderChange(NODE_ID, EPOCH, image, time);
     runUntilIdle();
   }
 
@@ -146,10 +146,16 @@ final class InstantController implements ReplicatedLog {
     for (boolean isBusy = true; isBusy; ) {
       long startNanos = System.nanoTime();
       isBusy =
-          core.getEngine().poll(TIME) <= TIME.monotonicMs() || !uncommittedEndOffsets.isEmpty();
+          core.getEngine().poll(time) <= time.monotonicMs() || !uncommittedEndOffsets.isEmpty();
       longestPollNanos = Math.max(longestPollNanos, System.nanoTime() - startNanos);
       while (!uncommittedEndOffsets.isEmpty()) {
-        core.getEngine().handleBatchCommit(EPOCH, uncommittedEndOffsets.remove(), 0);
+        core.getEngine()
+            .handleBatchCommit(EPOCH, uncommittedEndOffsets.remove(), time.monotonicMs());
+      }
+      // Pacing looks at the backlog once a millisecond. Otherwise time stops, so no lease ends.
+      if (!isBusy && !core.getEngine().isIdle()) {
+        time = new Instants(time.monotonicMs() + 1, 0);
+        isBusy = true;
       }
     }
   }

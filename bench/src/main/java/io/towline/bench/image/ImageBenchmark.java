@@ -3,6 +3,7 @@ package io.towline.bench.image;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.MetadataImageBuilder;
 import io.towline.metadata.log.BatchReplay;
+import io.towline.metadata.log.SnapshotBatches;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordCursor;
 import java.lang.management.ManagementFactory;
@@ -12,17 +13,23 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.ObjectSerializationCache;
 import org.apache.kafka.image.MetadataDelta;
 import org.apache.kafka.image.MetadataProvenance;
+import org.apache.kafka.image.writer.ImageWriter;
+import org.apache.kafka.image.writer.ImageWriterOptions;
 import org.apache.kafka.metadata.MetadataRecordSerde;
+import org.apache.kafka.server.common.ApiMessageAndVersion;
 
 /**
  * Times Towline's image and stock's on the same bytes, from decoding to the finished image. Usage:
  * {@code ImageBenchmark BROKERS TOPICS PARTITIONS_PER_TOPIC}.
  */
 public final class ImageBenchmark {
-  private static final int RUN_COUNT = 7;
+  private static final int RUN_COUNT = 15;
+  private static final int MAX_RECORD_BYTES = 1 << 16;
   private static final double NANOS_PER_MS = 1e6;
 
   private ImageBenchmark() {}
@@ -36,21 +43,32 @@ public final class ImageBenchmark {
     System.out.printf(
         "snapshot: %d MB%n",
         workload.snapshot().stream().mapToLong(ByteBuffer::remaining).sum() / 1_000_000);
-    measureOperation("Towline", workload, MetadataImage.EMPTY, ImageBenchmark::replayTowline);
     measureOperation(
-        "stock", workload, org.apache.kafka.image.MetadataImage.EMPTY, ImageBenchmark::replayStock);
+        "Towline",
+        workload,
+        MetadataImage.EMPTY,
+        ImageBenchmark::replayTowline,
+        ImageBenchmark::writeTowline);
+    measureOperation(
+        "stock",
+        workload,
+        org.apache.kafka.image.MetadataImage.EMPTY,
+        ImageBenchmark::replayStock,
+        ImageBenchmark::writeStock);
   }
 
   private static <I> void measureOperation(
       String name,
       ImageWorkload workload,
       I emptyImage,
-      BiFunction<I, List<ByteBuffer>, I> replay) {
+      BiFunction<I, List<ByteBuffer>, I> replay,
+      ToLongFunction<I> write) {
     long bytesBefore = measureLiveBytes();
     I image = replay.apply(emptyImage, workload.snapshot());
     System.out.printf(
         "%-8s heap of the image: %d MB%n", name, (measureLiveBytes() - bytesBefore) / 1_000_000);
     printTimes(name, "snapshot load", () -> replay.apply(emptyImage, workload.snapshot()));
+    printTimes(name, "snapshot encoding", () -> write.applyAsLong(image));
     printTimes(
         name, "50,000 reassignments", () -> replayEach(image, workload.reassignments(), replay));
     printTimes(name, "50,000 ISR changes", () -> replayEach(image, workload.isrChanges(), replay));
@@ -96,6 +114,34 @@ public final class ImageBenchmark {
       }
     }
     return delta.apply(MetadataProvenance.EMPTY);
+  }
+
+  private static long writeTowline(MetadataImage image) {
+    var batches = new SnapshotBatches(image, 0);
+    batches.forEachRemaining(Objects::requireNonNull);
+    return batches.encodedBytes();
+  }
+
+  /** Encodes the records' values only: stock is spared the batches and their checksums. */
+  private static long writeStock(org.apache.kafka.image.MetadataImage image) {
+    var buffer = ByteBuffer.allocate(MAX_RECORD_BYTES);
+    var writer =
+        new ImageWriter() {
+          long sizeBytes;
+
+          @Override
+          public void write(ApiMessageAndVersion record) {
+            var cache = new ObjectSerializationCache();
+            sizeBytes += MetadataRecordSerde.INSTANCE.recordSize(record, cache);
+            MetadataRecordSerde.INSTANCE.write(
+                record, cache, new ByteBufferAccessor(buffer.clear()));
+          }
+
+          @Override
+          public void close(boolean isComplete) {}
+        };
+    image.write(writer, new ImageWriterOptions.Builder(image).build());
+    return writer.sizeBytes;
   }
 
   private static void printTimes(String name, String phase, Supplier<?> run) {

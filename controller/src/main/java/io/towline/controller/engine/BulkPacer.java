@@ -17,26 +17,57 @@ final class BulkPacer {
   /** Bulk work proceeds at least this often, even if the brokers never catch up. */
   static final long MAX_PAUSE_MS = 2_000;
 
-  private static final int COMMIT_SAMPLE_COUNT = 8;
+  /** Above this the target grows in proportion, as the time for one reply to each broker does. */
+  private static final int REFERENCE_BROKER_COUNT = 300;
 
   /** An admitted operation, which had {@code backlogBytes} ahead of its last byte. */
-  private record Admission(long timeMs, long endBytes, long backlogBytes) {}
+  private static final class Admission {
+    final long timeMs;
+    final long endBytes;
+    final long backlogBytes;
+    final boolean isBehindUncommitted;
+
+    /** The part of its time until the commit that was not queueing. */
+    long transitMs;
+
+    Admission(long timeMs, long endBytes, long backlogBytes, boolean isBehindUncommitted) {
+      this.timeMs = timeMs;
+      this.endBytes = endBytes;
+      this.backlogBytes = backlogBytes;
+      this.isBehindUncommitted = isBehindUncommitted;
+    }
+  }
 
   private final long targetDelayMs;
+  private final ArrayDeque<Admission> uncommittedAdmissions = new ArrayDeque<>();
   private final ArrayDeque<Admission> undeliveredAdmissions = new ArrayDeque<>();
   private long windowBytes = MIN_WINDOW_BYTES;
-  private long minCommitMs = Integer.MAX_VALUE;
-  private double meanCommitMs;
+  private long scaledDelayMs;
+  private long minCommitMs = Long.MAX_VALUE;
+
+  /** The latest time to execute and commit an operation that had no other one ahead of it. */
+  private long unqueuedCommitMs;
+
   private long lastAdmissionMs = Long.MIN_VALUE;
 
   BulkPacer(long targetDelayMs) {
     this.targetDelayMs = targetDelayMs;
   }
 
-  /** Notes a batch's commit latency. */
-  void recordCommit(long latencyMs) {
+  /** Notes the commit of a batch that took {@code latencyMs} and ends at {@code committedBytes}. */
+  void recordCommit(long nowMs, long latencyMs, long committedBytes) {
     minCommitMs = Math.min(minCommitMs, latencyMs);
-    meanCommitMs += ((double) latencyMs - meanCommitMs) / COMMIT_SAMPLE_COUNT;
+    while (!uncommittedAdmissions.isEmpty()
+        && uncommittedAdmissions.element().endBytes <= committedBytes) {
+      Admission committed = uncommittedAdmissions.remove();
+      long durationMs = nowMs - committed.timeMs;
+      if (!committed.isBehindUncommitted) {
+        unqueuedCommitMs = durationMs;
+      }
+      // Behind another batch, one waits up to a round trip for the voters' next Fetch.
+      committed.transitMs = Math.min(durationMs, unqueuedCommitMs + minCommitMs);
+      undeliveredAdmissions.add(committed);
+    }
   }
 
   /**
@@ -47,11 +78,11 @@ final class BulkPacer {
    */
   boolean canAdmit(long nowMs, long arrivalMs, long appendedBytes, long backlogBytes) {
     while (!undeliveredAdmissions.isEmpty()
-        && undeliveredAdmissions.element().endBytes() <= appendedBytes - backlogBytes) {
+        && undeliveredAdmissions.element().endBytes <= appendedBytes - backlogBytes) {
       Admission delivered = undeliveredAdmissions.remove();
       // Nothing looks at the backlog while no bulk work waits, so the delay would be overstated.
       if (arrivalMs < nowMs) {
-        adjustWindow(delivered.backlogBytes(), Math.max(1, nowMs - delivered.timeMs()));
+        adjustWindow(delivered, Math.max(1, nowMs - delivered.timeMs));
       }
     }
     return backlogBytes <= windowBytes
@@ -59,19 +90,20 @@ final class BulkPacer {
   }
 
   /** Notes an admitted operation; the arguments include its records. */
-  void recordAdmission(long nowMs, long appendedBytes, long backlogBytes) {
+  void recordAdmission(long nowMs, long appendedBytes, long backlogBytes, int brokerCount) {
     lastAdmissionMs = nowMs;
+    scaledDelayMs = Math.max(targetDelayMs, targetDelayMs * brokerCount / REFERENCE_BROKER_COUNT);
     // A backlog this small says nothing about the rate: its delay is all latency.
     if (backlogBytes > MIN_WINDOW_BYTES / 2) {
-      undeliveredAdmissions.add(new Admission(nowMs, appendedBytes, backlogBytes));
+      uncommittedAdmissions.add(
+          new Admission(nowMs, appendedBytes, backlogBytes, !uncommittedAdmissions.isEmpty()));
     }
   }
 
-  private void adjustWindow(long drainedBytes, long durationMs) {
-    // A batch waits for the voters' next Fetch, so up to two round trips are not queueing.
-    long transitMs = Math.max(minCommitMs, Math.min((long) meanCommitMs, 2 * minCommitMs));
-    long budgetMs = targetDelayMs + Math.min(transitMs, durationMs);
+  private void adjustWindow(Admission delivered, long durationMs) {
+    long budgetMs = scaledDelayMs + delivered.transitMs;
     windowBytes =
-        Math.max(MIN_WINDOW_BYTES, (windowBytes + drainedBytes * budgetMs / durationMs) / 2);
+        Math.max(
+            MIN_WINDOW_BYTES, (windowBytes + delivered.backlogBytes * budgetMs / durationMs) / 2);
   }
 }

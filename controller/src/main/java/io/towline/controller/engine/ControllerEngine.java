@@ -177,7 +177,8 @@ public final class ControllerEngine {
   /** Handles the commit of a data batch of {@code epoch} that ends at {@code endOffset}. */
   public void handleBatchCommit(int epoch, long endOffset, long nowMs) {
     if (pipeline != null && pipeline.getEpoch() == epoch) {
-      pacer.recordCommit(nowMs - pipeline.handleBatchCommit(endOffset));
+      long appendMs = pipeline.handleBatchCommit(endOffset);
+      pacer.recordCommit(nowMs, nowMs - appendMs, pipeline.getCommittedBytes());
     }
   }
 
@@ -294,7 +295,8 @@ public final class ControllerEngine {
     pacer.recordAdmission(
         time.monotonicMs(),
         active.getAppendedBytes(),
-        active.getUncommittedBytes() + observerBacklogBytes);
+        active.getUncommittedBytes() + observerBacklogBytes,
+        active.getBrokerCount());
     return true;
   }
 

@@ -98,6 +98,10 @@ final class WritePipeline {
     return pendingImage.endOffset();
   }
 
+  int getBrokerCount() {
+    return pendingImage.cluster().brokers().size();
+  }
+
   long getLastAppendMs() {
     return lastAppendMs;
   }

@@ -16,18 +16,18 @@ class BulkPacerTest {
    */
   private static Outcome runBurst(long bytesPerMs, int commitMs, int operationBytes) {
     var pacer = new BulkPacer(TARGET_DELAY_MS);
-    pacer.recordCommit(commitMs);
     var appendedByTime = new long[DURATION_MS];
     long appendedBytes = 0;
     long deliveredBytes = 0;
     long maxQueuedBytes = 0;
     for (int nowMs = 0; nowMs < DURATION_MS; nowMs++) {
       long committedBytes = nowMs < commitMs ? 0 : appendedByTime[nowMs - commitMs];
+      pacer.recordCommit(nowMs, commitMs, committedBytes);
       deliveredBytes = Math.min(committedBytes, deliveredBytes + bytesPerMs);
       maxQueuedBytes = Math.max(maxQueuedBytes, committedBytes - deliveredBytes);
       while (pacer.canAdmit(nowMs, -1, appendedBytes, appendedBytes - deliveredBytes)) {
         appendedBytes += operationBytes;
-        pacer.recordAdmission(nowMs, appendedBytes, appendedBytes - deliveredBytes);
+        pacer.recordAdmission(nowMs, appendedBytes, appendedBytes - deliveredBytes, 300);
       }
       appendedByTime[nowMs] = appendedBytes;
     }
