@@ -236,6 +236,24 @@ class ReplicationTest {
     assertThat(cluster.getPartition().isr()).containsExactly(1, 2);
   }
 
+  /** KAFKA-17190. */
+  @Test
+  void followerBacksOffFromADeletedTopicAndThenStopsFetching() {
+    cluster.write("old");
+    second.isMetadataDelayed = true;
+    cluster.apply(new RemoveTopicRecord(cluster.getTopicId()));
+    int fetchCount = first.followerFetchCount;
+    cluster.run(10_000);
+    assertThat(first.followerFetchCount - fetchCount).isBetween(1, 100);
+
+    second.isMetadataDelayed = false;
+    cluster.publish();
+    cluster.run(FETCH_TIMEOUT_MS);
+    fetchCount = first.followerFetchCount;
+    cluster.run(10_000);
+    assertThat(first.followerFetchCount).isEqualTo(fetchCount);
+  }
+
   @Test
   void needsOneRoundTripPerFollowerForARecord() {
     cluster.run(MAX_LAG_MS);
