@@ -15,6 +15,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RebalanceInProgressException;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.TimeoutException;
 
 /** A stock consumer in a group that commits its offsets after each poll. */
 final class GroupMember implements Client {
@@ -66,6 +67,10 @@ final class GroupMember implements Client {
     ConsumerRecords<String, String> records;
     try {
       records = consumer.poll(INTERVAL);
+    } catch (TimeoutException _) {
+      // The coordinator gave retriable errors for the whole timeout of an offset fetch.
+      history.appendAction("timeouts of a group member");
+      return;
     } catch (IllegalStateException e) {
       if (!POSITION_RACE_MESSAGE.equals(e.getMessage())) {
         throw e;
