@@ -13,7 +13,6 @@ import io.towline.testkit.PortBlock;
 import io.towline.testkit.WireConnection;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -72,11 +71,7 @@ final class SimulatedBrokers implements AutoCloseable {
                 List.of(
                     new BrokerRegistrationRequest.Listener(
                         "BROKER", PortBlock.HOST, port, SecurityProtocol.PLAINTEXT.id())),
-                Arrays.stream(Feature.values())
-                    .map(feature ->
-                        new BrokerRegistrationRequest.Feature(
-                            feature.featureName(), feature.minLevel(), feature.maxLevel()))
-                    .toList(),
+                Feature.listForBrokerRegistration(),
                 /* rack= */ null,
                 false,
                 List.of(Uuid.generate(random)),

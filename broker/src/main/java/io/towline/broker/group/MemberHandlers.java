@@ -48,7 +48,7 @@ record MemberHandlers(GroupRequests requests, Supplier<MetadataImage> images) {
   private void handleJoin(Exchange<JoinGroupRequest, JoinGroupResponse> exchange) {
     JoinGroupRequest request = exchange.request();
     Client client = describeClient(exchange);
-    serveDeferred(
+    respondDeferredFromShard(
         exchange,
         request.groupId(),
         shard -> shard.join(request, client),
@@ -64,7 +64,7 @@ record MemberHandlers(GroupRequests requests, Supplier<MetadataImage> images) {
     }
     // Clients treat a loading coordinator here as a fatal error, so they are told to rejoin
     // instead.
-    serveDeferred(
+    respondDeferredFromShard(
         exchange,
         request.groupId(),
         shard -> shard.sync(request),
@@ -76,7 +76,7 @@ record MemberHandlers(GroupRequests requests, Supplier<MetadataImage> images) {
   private void handleHeartbeat(Exchange<HeartbeatRequest, HeartbeatResponse> exchange) {
     HeartbeatRequest request = exchange.request();
     // No session can expire while the group loads.
-    serve(
+    respondFromShard(
         exchange,
         request.groupId(),
         shard -> new HeartbeatResponse(0, shard.handleHeartbeat(request).code()),
@@ -92,7 +92,7 @@ record MemberHandlers(GroupRequests requests, Supplier<MetadataImage> images) {
         isBatched
             ? request.members()
             : List.of(new LeaveGroupRequest.Member(request.memberId(), null, null));
-    serve(
+    respondFromShard(
         exchange,
         request.groupId(),
         shard -> {
@@ -120,7 +120,7 @@ record MemberHandlers(GroupRequests requests, Supplier<MetadataImage> images) {
             .allMatch(topic ->
                 exchange.caller().authorize(AclOperation.DESCRIBE, ResourceType.TOPIC, topic));
     Client client = describeClient(exchange);
-    serve(
+    respondFromShard(
         exchange,
         request.groupId(),
         shard ->
@@ -130,7 +130,7 @@ record MemberHandlers(GroupRequests requests, Supplier<MetadataImage> images) {
         MemberHandlers::createRefusal);
   }
 
-  private <R extends Response> void serve(
+  private <R extends Response> void respondFromShard(
       Exchange<?, R> exchange,
       String groupId,
       Function<GroupShard, R> action,
@@ -138,7 +138,7 @@ record MemberHandlers(GroupRequests requests, Supplier<MetadataImage> images) {
     respond(exchange, requests.run(exchange, READ, groupId, action, refusal));
   }
 
-  private <R extends Response> void serveDeferred(
+  private <R extends Response> void respondDeferredFromShard(
       Exchange<?, R> exchange,
       String groupId,
       Function<GroupShard, CompletableFuture<R>> action,

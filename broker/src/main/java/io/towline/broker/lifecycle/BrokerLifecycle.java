@@ -230,7 +230,7 @@ public final class BrokerLifecycle implements AutoCloseable {
   private final class Report implements Heartbeats.Report {
     @Override
     public long getMetadataOffset() {
-      return applier.getAppliedImage().get().endOffset() - 1;
+      return applier.getAppliedImage().getImage().endOffset() - 1;
     }
 
     @Override
@@ -240,7 +240,7 @@ public final class BrokerLifecycle implements AutoCloseable {
 
     @Override
     public @Nullable List<Uuid> findCordonedDirectoryIds() {
-      MetadataImage image = applier.getAppliedImage().get();
+      MetadataImage image = applier.getAppliedImage().getImage();
       if (!image.metadataVersion().supportsCordonedDirectories()) {
         return null;
       }

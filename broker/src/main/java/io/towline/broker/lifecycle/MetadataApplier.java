@@ -26,7 +26,7 @@ public final class MetadataApplier implements MetadataListener, AutoCloseable {
   public void handleUpdate(MetadataUpdate update) {
     latest = update;
     updates.release();
-    received.set(update.image());
+    received.setImage(update.image());
   }
 
   /**
@@ -81,9 +81,9 @@ public final class MetadataApplier implements MetadataListener, AutoCloseable {
       MetadataUpdate update = latest;
       hasStarted = hasStarted || (update.isCaughtUp() && isStartImage.test(update.image()));
       if (hasStarted) {
-        var changes = new MetadataChanges(applied.get(), update.image());
+        var changes = new MetadataChanges(applied.getImage(), update.image());
         apply.accept(update.image());
-        applied.set(update.image());
+        applied.setImage(update.image());
         afterApply.accept(changes);
       }
       if (isClosed) {

@@ -13,7 +13,7 @@ public final class WatchedImage {
   private final List<Waiter> waiters = new ArrayList<>();
   private volatile MetadataImage image = MetadataImage.EMPTY;
 
-  public MetadataImage get() {
+  public MetadataImage getImage() {
     return image;
   }
 
@@ -29,7 +29,7 @@ public final class WatchedImage {
     return future;
   }
 
-  void set(MetadataImage next) {
+  void setImage(MetadataImage next) {
     var satisfied = new ArrayList<Waiter>();
     synchronized (this) {
       image = next;

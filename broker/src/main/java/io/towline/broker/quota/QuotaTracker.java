@@ -21,7 +21,7 @@ final class QuotaTracker {
   /** Clients choose their ids, so the number of buckets needs a bound. */
   private static final int MAX_BUCKETS = 200_000;
 
-  private static final long SWEEP_INTERVAL_NANOS = SECONDS.toNanos(1);
+  private static final long EVICTION_INTERVAL_NANOS = SECONDS.toNanos(1);
 
   /** What a quota limits, by its key in the metadata. */
   enum Kind {
@@ -45,7 +45,7 @@ final class QuotaTracker {
 
   private final double burstSeconds;
   private final Map<Account, TokenBucket> buckets = new ConcurrentHashMap<>();
-  private final AtomicLong lastSweepNanos = new AtomicLong();
+  private final AtomicLong lastEvictionNanos = new AtomicLong();
 
   QuotaTracker(double burstSeconds) {
     this.burstSeconds = burstSeconds;
@@ -87,8 +87,8 @@ final class QuotaTracker {
       return bucket;
     }
     if (buckets.size() >= MAX_BUCKETS
-        && Math.abs(nowNanos - lastSweepNanos.get()) > SWEEP_INTERVAL_NANOS) {
-      lastSweepNanos.set(nowNanos);
+        && Math.abs(nowNanos - lastEvictionNanos.get()) > EVICTION_INTERVAL_NANOS) {
+      lastEvictionNanos.set(nowNanos);
       buckets.values().removeIf(candidate -> candidate.isFull(nowNanos));
     }
     // Past the bound, further clients share one bucket rather than escape their quota.

@@ -92,7 +92,7 @@ final class HeartbeatsTest {
             new Heartbeats.Report() {
               @Override
               public long getMetadataOffset() {
-                return applier.getAppliedImage().get().endOffset() - 1;
+                return applier.getAppliedImage().getImage().endOffset() - 1;
               }
 
               @Override

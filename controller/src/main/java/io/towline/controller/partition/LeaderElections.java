@@ -83,7 +83,7 @@ public final class LeaderElections {
     return new Task(
         "elect missing leaders",
         Priority.FAILOVER,
-        new Sweep(PartitionCondition.LEADERLESS, Election.CONFIGURED)::runStep);
+        new PartitionScan(PartitionCondition.LEADERLESS, Election.CONFIGURED)::runStep);
   }
 
   /** Returns a task that returns partitions to their first replica. */
@@ -91,16 +91,16 @@ public final class LeaderElections {
     return new Task(
         "elect preferred leaders",
         Priority.BULK,
-        new Sweep(PartitionCondition.NOT_ON_PREFERRED_LEADER, Election.PREFERRED)::runStep);
+        new PartitionScan(PartitionCondition.NOT_ON_PREFERRED_LEADER, Election.PREFERRED)::runStep);
   }
 
   /** One pass over the partitions that match a condition, which visits each of them once. */
-  private final class Sweep {
+  private final class PartitionScan {
     private final PartitionCondition condition;
     private final Election election;
     private @Nullable Iterator<PartitionEntry> candidates;
 
-    Sweep(PartitionCondition condition, Election election) {
+    PartitionScan(PartitionCondition condition, Election election) {
       this.condition = condition;
       this.election = election;
     }

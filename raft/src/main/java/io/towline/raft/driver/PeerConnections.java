@@ -59,7 +59,7 @@ final class PeerConnections {
       }
       EventLoop eventLoop =
           outbound.lane() == OutboundRequest.Lane.FETCH
-              ? raftThread.fetchLoop()
+              ? raftThread.getFetchLoop()
               : raftThread.eventLoop();
       // A follower always has a Fetch in flight or about to leave, so its failure is signal enough.
       peer =

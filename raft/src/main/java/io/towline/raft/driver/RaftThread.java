@@ -66,7 +66,7 @@ final class RaftThread implements FanOut.VoterPath {
     return eventLoop;
   }
 
-  EventLoop fetchLoop() {
+  EventLoop getFetchLoop() {
     return fetchLoop;
   }
 

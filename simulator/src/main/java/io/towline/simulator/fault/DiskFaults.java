@@ -75,6 +75,11 @@ final class DiskFaults {
 
   /** Returns whether every controller has recovered, under a key that the voter set knows. */
   boolean isEveryNodeRepaired() {
+    updateDamagedNodes();
+    return damaged.isEmpty();
+  }
+
+  private void updateDamagedNodes() {
     QuorumNode leader = cluster.findLeader();
     if (leader != null
         && leader.getView().voterHistory().offset() < leader.getView().highWatermark()
@@ -87,7 +92,6 @@ final class DiskFaults {
     }
     // An upgrade can name a directory that was replaced an instant before.
     cluster.getNodes().stream().filter(this::isListedWithLostDirectory).forEach(damaged::add);
-    return damaged.isEmpty();
   }
 
   /** Returns the size below which no removal of a working voter takes the voter set. */
@@ -164,7 +168,7 @@ final class DiskFaults {
     if (!node.isController()) {
       return true;
     }
-    isEveryNodeRepaired();
+    updateDamagedNodes();
     int limit = (getMinVoterCount() - 1) / 2;
     return node.getImplementation() == Implementation.TOWLINE
         && (damaged.contains(node) ? damaged.size() <= limit : damaged.size() < limit);

@@ -32,10 +32,12 @@ class FailoverGapTest {
     assertThat(towline).allMatch(sample -> sample.epochCount == 1);
   }
 
-  /** Votes leave only after the candidate's write, and a rival can win pre-votes meanwhile. */
+  /**
+   * Votes leave only after the candidate's write, and another voter can win pre-votes meanwhile.
+   */
   @ParameterizedTest
   @CsvSource({"KILL, 200", "KILL, 3000", "POWER_LOSS, 200", "POWER_LOSS, 3000"})
-  void slowDisksDoNotProduceRivalCandidates(FaultKind fault, int roundTripUs) {
+  void slowDisksDoNotProduceCompetingCandidates(FaultKind fault, int roundTripUs) {
     List<Sample> samples =
         measureGaps(seed -> {
           ScriptedQuorum quorum = startQuorum(Implementation.TOWLINE, seed);

@@ -109,14 +109,15 @@ class LostDiskTest {
 
     quorum.runFor(20);
     int epoch = candidate.getView().epoch();
-    var rivalVote =
+    var competingVote =
         new VoteRequest.Partition(0, epoch, 4, Uuid.ZERO, Uuid.ZERO, epoch - 1, 1000, false);
-    var rivalTopic = new VoteRequest.Topic(MetadataPartition.TOPIC_NAME, List.of(rivalVote));
-    VoteResponse rivalResponse =
-        quorum.call(wiped, new VoteRequest(null, -1, List.of(rivalTopic)), VoteResponse.class);
+    var competingTopic =
+        new VoteRequest.Topic(MetadataPartition.TOPIC_NAME, List.of(competingVote));
+    VoteResponse competingResponse =
+        quorum.call(wiped, new VoteRequest(null, -1, List.of(competingTopic)), VoteResponse.class);
     quorum.runFor(880);
 
-    assertThat(rivalResponse.topics().getFirst().partitions().getFirst())
+    assertThat(competingResponse.topics().getFirst().partitions().getFirst())
         .extracting(VoteResponse.Partition::errorCode, VoteResponse.Partition::voteGranted)
         .containsExactly((short) 0, false);
     assertThat(candidate.getView().role()).isEqualTo(RoleName.CANDIDATE);

@@ -142,7 +142,7 @@ final class Compactor {
     filter.findLastEmptyBatches(new BatchCursor(log, baseOffset, endOffset), isCanceled);
     var batches = new BatchCursor(log, baseOffset, endOffset);
     return new SegmentRewrite(log, run, truncationCount)
-        .apply(() -> readKeptBatch(batches, endOffset, filter));
+        .replaceSegments(() -> readKeptBatch(batches, endOffset, filter));
   }
 
   private @Nullable ByteBuffer readKeptBatch(
@@ -152,9 +152,8 @@ final class Compactor {
         bytes = batches.next()) {
       RecordBatch batch = RecordBatch.wrap(bytes);
       // The last header stays, so that the segment still ends where the next one begins. So does
-      // the first
-      // of each epoch: a replica that took the gap for the previous epoch would miss a follower's
-      // divergence.
+      // the first of each epoch: a replica that took the gap for the previous epoch would miss a
+      // follower's divergence.
       boolean startsEpoch =
           log.getEpochs().getEpochAt(batch.baseOffset() - 1) != batch.leaderEpoch();
       ByteBuffer kept = filter.filterBatch(batch, startsEpoch || batch.endOffset() == endOffset);

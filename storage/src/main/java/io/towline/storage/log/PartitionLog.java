@@ -360,7 +360,7 @@ public final class PartitionLog extends Log {
   void onReadFailure(Segment segment, long offset, IOException failure) {
     LogStore owner = store;
     if (owner != null) {
-      owner.repairs.add(this, segment, offset, failure);
+      owner.repairs.addSegment(this, segment, offset, failure);
     }
   }
 

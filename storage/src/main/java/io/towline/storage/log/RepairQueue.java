@@ -22,7 +22,7 @@ final class RepairQueue {
     this.additionListener = additionListener;
   }
 
-  void add(PartitionLog log, Segment segment, long offset, IOException failure) {
+  void addSegment(PartitionLog log, Segment segment, long offset, IOException failure) {
     if (repairs.putIfAbsent(segment, new SegmentRepair(log, segment, offset)) == null) {
       LOG.warn(
           "Repairing {}: the read at offset={} failed: {}",

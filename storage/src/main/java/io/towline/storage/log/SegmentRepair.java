@@ -63,7 +63,7 @@ final class SegmentRepair {
     readOffset = segment.baseOffset;
     batches.clear();
     boolean isRepaired =
-        rewrite.apply(() -> isCanceled.getAsBoolean() ? null : readNextBatch(copies));
+        rewrite.replaceSegments(() -> isCanceled.getAsBoolean() ? null : readNextBatch(copies));
     if (isRepaired) {
       LOG.info("Repaired {} from another replica", segment.path);
     }

@@ -25,7 +25,7 @@ record SegmentRewrite(PartitionLog log, List<Segment> run, long truncationCount)
   }
 
   /** Returns false, and changes nothing, if {@code content} ends early or the run left the log. */
-  boolean apply(Content content) throws IOException {
+  boolean replaceSegments(Content content) throws IOException {
     Disk disk = log.files.disk;
     var output = new Segment(log.directory, run.getFirst().baseOffset);
     Path outputPath = output.getSibling(OUTPUT_SUFFIX);

@@ -11,9 +11,8 @@ import org.jspecify.annotations.Nullable;
 public record DescribeClientQuotasRequest(List<Component> components, boolean strict)
     implements Request<DescribeClientQuotasResponse> {
   public static final byte MATCH_EXACT = 0;
-  public static final byte MATCH_DEFAULT = 1;
   public static final byte MATCH_ANY = 2;
 
-  /** A condition on one part of an entity. */
+  /** A condition on one part of an entity. A {@code matchType} of 1 matches the default entity. */
   public record Component(String entityType, byte matchType, @Nullable String match) {}
 }

@@ -28,7 +28,7 @@ public final class Campaign {
   private static final int WARNING_INTERVAL_MS = 10_000;
 
   /** How long a won round of pre-votes waits for the remaining answers. */
-  private static final int RIVAL_WAIT_MS = 50;
+  private static final int REMAINING_ANSWERS_WAIT_MS = 50;
 
   private final ReplicaContext context;
   private final Replica replica;
@@ -39,10 +39,12 @@ public final class Campaign {
 
   private long nextWarningMs = WARNING_INTERVAL_MS;
 
-  /** The last round of pre-votes that was won, and the end of its wait for rivals. */
+  /**
+   * The last round of pre-votes that was won, and the end of its wait for the remaining answers.
+   */
   private @Nullable VoteTally wonTally;
 
-  private long rivalDeadlineMs;
+  private long remainingAnswersDeadlineMs;
 
   public Campaign(ReplicaContext context, Replica replica, Leadership leadership) {
     this.context = context;
@@ -84,7 +86,9 @@ public final class Campaign {
   }
 
   private void pollRound(VoteTally tally, boolean isPreVote) {
-    if (tally.isWon() && replica.canCampaign() && !(isPreVote && isAwaitingRival(tally))) {
+    if (tally.isWon()
+        && replica.canCampaign()
+        && !(isPreVote && isAwaitingCompetingCandidate(tally))) {
       if (isPreVote) {
         replica.becomeCandidate("pre-votes from " + tally.getGrantingIds());
       } else if (!context.outbox().isWithholding()) {
@@ -110,16 +114,16 @@ public final class Campaign {
    * Returns whether a won round must wait, because a voter that has not answered may have won a
    * round too. Its answer either reports its candidacy, or shows that it has seen this round.
    */
-  private boolean isAwaitingRival(VoteTally tally) {
+  private boolean isAwaitingCompetingCandidate(VoteTally tally) {
     if (!tally.equals(wonTally)) {
       wonTally = tally;
-      rivalDeadlineMs = context.clock().getNowMs() + RIVAL_WAIT_MS;
+      remainingAnswersDeadlineMs = context.clock().getNowMs() + REMAINING_ANSWERS_WAIT_MS;
     }
     return tally.getVoterSet().voters().stream()
             .map(Voter::nodeId)
             .anyMatch(id -> id != replica.getElection().leaderId() && !tally.hasAnswer(id))
         && !replica.getTimer().hasExpired()
-        && !context.clock().hasExpired(rivalDeadlineMs);
+        && !context.clock().hasExpired(remainingAnswersDeadlineMs);
   }
 
   private void requestVote(VoteTally tally, Voter voter, Endpoint endpoint, boolean isPreVote) {

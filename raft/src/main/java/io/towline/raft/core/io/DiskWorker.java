@@ -73,9 +73,8 @@ public final class DiskWorker {
         case DiskTask.InstallSnapshot(LogPosition id) -> {
           store.installSnapshot(id);
           writtenEnd = id;
-          // The snapshot can end below the old log. An old witness would then contradict the epoch
-          // of
-          // the next append.
+          // The snapshot can end below the old log. An old witness would then contradict the
+          // epoch of the next append.
           setLogEnd(id, true);
         }
         case DiskTask.SetWitnessStatus(Witness.Status status) -> {

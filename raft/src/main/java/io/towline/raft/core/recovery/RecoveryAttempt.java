@@ -38,7 +38,7 @@ final class RecoveryAttempt {
   private final RequestTracker requests;
 
   /** When every candidacy that began before this attempt has expired. */
-  private final long settledMs;
+  private final long candidacyExpiryMs;
 
   private boolean hasEpochFloor;
   private boolean canAcknowledge;
@@ -58,7 +58,8 @@ final class RecoveryAttempt {
         new RequestTracker(
             context.outbox(), context.clock(), OutboundRequest.Lane.CONTROL, SURVEY_BACKOFF_MS);
     RaftConfig.Timeouts timeouts = context.config().timeouts();
-    settledMs = context.clock().getNowMs() + 2L * timeouts.electionMs() + timeouts.requestMs();
+    candidacyExpiryMs =
+        context.clock().getNowMs() + 2L * timeouts.electionMs() + timeouts.requestMs();
   }
 
   /** Advances the recovery, and returns what it is waiting for, or null once it is complete. */
@@ -115,10 +116,10 @@ final class RecoveryAttempt {
   }
 
   private @Nullable String surveyEpochs() {
-    boolean isSettled = context.clock().hasExpired(settledMs);
+    boolean isAfterExpiry = context.clock().hasExpired(candidacyExpiryMs);
     sendToVoters(
-        id -> isSettled ? !survey.hasSettledAnswer(id) : !survey.hasEpoch(id),
-        (voter, endpoint) -> sendProbe(voter.nodeId(), endpoint, isSettled));
+        id -> isAfterExpiry ? !survey.hasAnswerAfterExpiry(id) : !survey.hasEpoch(id),
+        (voter, endpoint) -> sendProbe(voter.nodeId(), endpoint, isAfterExpiry));
     if (!survey.coversEveryVote()) {
       return context.getVoterSet().size() == 0
           ? "waiting for the voter set from a leader"
@@ -147,7 +148,7 @@ final class RecoveryAttempt {
         hasAnswered.negate(), (voter, endpoint) -> sendProbe(voter.nodeId(), endpoint, false));
   }
 
-  private void sendProbe(int voterId, Endpoint endpoint, boolean isSettled) {
+  private void sendProbe(int voterId, Endpoint endpoint, boolean isAfterExpiry) {
     requests.send(
         voterId,
         endpoint,
@@ -164,7 +165,7 @@ final class RecoveryAttempt {
           if (isRecovering && survey.hasEpoch(voterId)) {
             requests.delayNextRequest(voterId, PUBLICATION_INTERVAL_MS);
           }
-          survey.recordEpoch(voterId, hint.epoch(), isRecovering, isSettled);
+          survey.recordEpoch(voterId, hint.epoch(), isRecovering, isAfterExpiry);
           replica.observeLeader(hint);
         },
         _ -> {});

@@ -25,7 +25,7 @@ final class Survey {
     boolean hasHealthyAnswer;
 
     /** Whether it answered, not recovering, after every forgotten candidacy had expired. */
-    boolean hasSettledAnswer;
+    boolean hasAnswerAfterExpiry;
 
     /** A position at or above its log end at some time since this node started. */
     @Nullable LogPosition logEndBound;
@@ -43,14 +43,14 @@ final class Survey {
     this.context = context;
   }
 
-  void recordEpoch(int voterId, int epoch, boolean isRecovering, boolean isSettled) {
+  void recordEpoch(int voterId, int epoch, boolean isRecovering, boolean isAfterExpiry) {
     Peer peer = getPeer(voterId);
     if (peer.epoch < 0) {
       peer.epoch = epoch;
     }
     peer.wasRecovering |= isRecovering;
     peer.hasHealthyAnswer |= !isRecovering;
-    peer.hasSettledAnswer |= isSettled && !isRecovering;
+    peer.hasAnswerAfterExpiry |= isAfterExpiry && !isRecovering;
     // No record exists before the first election.
     if (epoch == 0) {
       recordLogEndBound(voterId, LogPosition.ORIGIN);
@@ -83,8 +83,8 @@ final class Survey {
     return getPeer(voterId).epoch >= 0;
   }
 
-  boolean hasSettledAnswer(int voterId) {
-    return getPeer(voterId).hasSettledAnswer;
+  boolean hasAnswerAfterExpiry(int voterId) {
+    return getPeer(voterId).hasAnswerAfterExpiry;
   }
 
   boolean hasLogEnd(int voterId) {
@@ -112,7 +112,7 @@ final class Survey {
    */
   boolean coversEveryVote() {
     return context.getVoterSet().size() > 0
-        && (listMissing(this::hasEpoch).isEmpty() || isInEveryMajority(this::hasSettledAnswer));
+        && (listMissing(this::hasEpoch).isEmpty() || isInEveryMajority(this::hasAnswerAfterExpiry));
   }
 
   /** Returns whether every majority includes a voter that answered and was not recovering. */
