@@ -8,8 +8,8 @@ public interface RaftListener {
    * Delivers whole committed batches, control batches included, that continue the previous delivery
    * without a gap.
    *
-   * @param highWatermark the latest known commit point, which is above the end of {@code batches}
-   *     during catch-up
+   * @param highWatermark a commit point, no lower than the first that a leader reported. It is
+   *     above the end of {@code batches} during catch-up
    */
   void handleCommit(ByteBuffer batches, long highWatermark);
 

@@ -85,6 +85,19 @@ class ReplicationTest {
     assertThat(leader.getView().epoch()).isEqualTo(expectedEpoch);
   }
 
+  /** The listener would otherwise start to serve, and to authorize, after the first response. */
+  @Test
+  void reportsTheLeadersHighWatermarkWhileItCatchesUp() {
+    ScriptedReplica follower = startFollower();
+
+    follower.answerFetch(partition ->
+        partition.setHighWatermark(50).setRecords(new Records.Memory(createBatch(2, 1))));
+    follower.answerFetch(partition ->
+        partition.setHighWatermark(60).setRecords(new Records.Memory(createBatch(3, 1))));
+
+    assertThat(follower.getReportedHighWatermark()).isEqualTo(50);
+  }
+
   /** KAFKA-12619. */
   @Test
   void doesNotCommitEarlierEpochBeforeItsOwnRecord() {

@@ -56,6 +56,7 @@ public final class ScriptedReplica implements RaftEffects, RaftListener {
   private ByteBuffer snapshotBytes = ByteBuffer.allocate(0);
   private long syncLimitOffset = Long.MAX_VALUE;
   private QuorumView view;
+  private long reportedHighWatermark = -1;
   private long nowMs;
   private long wallClockMs;
 
@@ -104,6 +105,11 @@ public final class ScriptedReplica implements RaftEffects, RaftListener {
 
   public QuorumView getView() {
     return view;
+  }
+
+  /** Returns the high watermark of the last delivery to the listener. */
+  public long getReportedHighWatermark() {
+    return reportedHighWatermark;
   }
 
   public void setWallClockMs(long wallClockMs) {
@@ -229,7 +235,9 @@ public final class ScriptedReplica implements RaftEffects, RaftListener {
   }
 
   @Override
-  public void handleCommit(ByteBuffer batches, long highWatermark) {}
+  public void handleCommit(ByteBuffer batches, long highWatermark) {
+    reportedHighWatermark = highWatermark;
+  }
 
   @Override
   public void handleSnapshotChunk(

@@ -154,6 +154,7 @@ public final class Fetcher {
     FetchResponse.SnapshotId snapshotId = partition.snapshotId();
     long previousHighWatermark = log.getHighWatermark();
     follower.setLeaderHighWatermark(partition.highWatermark());
+    delivery.recordLeaderHighWatermark(partition.highWatermark());
     if (divergence.epoch() >= 0) {
       log.truncateToLeader(new LogPosition(divergence.endOffset(), divergence.epoch()));
     } else if (snapshotId.epoch() >= 0) {

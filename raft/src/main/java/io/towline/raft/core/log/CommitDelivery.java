@@ -32,6 +32,9 @@ public final class CommitDelivery {
   private int reportedLeaderId = ElectionState.NO_LEADER;
   private int reportedEpoch;
 
+  /** The lowest high watermark that a leader has sent since start-up, or -1. */
+  private long catchUpOffset = -1;
+
   public CommitDelivery(ReplicaLog log, DiskQueue disk, RaftListener listener) {
     this.log = log;
     this.disk = disk;
@@ -44,6 +47,17 @@ public final class CommitDelivery {
 
   public void setPaused(boolean isPaused) {
     this.isPaused = isPaused;
+  }
+
+  /**
+   * Records the high watermark of a response, which can be far above the local log. Later commits
+   * do not raise the offset that the listener must reach, so constant load cannot postpone its
+   * start.
+   */
+  public void recordLeaderHighWatermark(long offset) {
+    if (offset >= 0 && (catchUpOffset < 0 || offset < catchUpOffset)) {
+      catchUpOffset = offset;
+    }
   }
 
   /** Returns the end of the records that the listener has received. */
@@ -94,7 +108,7 @@ public final class CommitDelivery {
           // An empty read means that retention has overtaken the listener.
           if (batches.hasRemaining()) {
             nextOffset = RecordBatch.split(batches).getLast().endOffset();
-            listener.handleCommit(batches, log.getCommittedOffset());
+            listener.handleCommit(batches, Math.max(log.getCommittedOffset(), catchUpOffset));
           } else if (nextOffset >= log.getView().startOffset()) {
             throw new IllegalStateException("The log lacks committed offset " + nextOffset);
           }
