@@ -19,6 +19,7 @@ import io.towline.network.Authorizer;
 import io.towline.network.Exchange;
 import io.towline.network.Network;
 import io.towline.network.Server;
+import io.towline.network.ThreadScheduling;
 import io.towline.node.ActiveControllerChannel;
 import io.towline.node.ApiVersionsHandler;
 import io.towline.node.ControllerChannel;
@@ -33,6 +34,7 @@ import io.towline.protocol.Response;
 import io.towline.protocol.message.client.DescribeClusterRequest;
 import io.towline.protocol.message.cluster.BrokerHeartbeatRequest;
 import io.towline.protocol.message.cluster.BrokerHeartbeatResponse;
+import io.towline.raft.QuorumSettings;
 import io.towline.raft.RaftNode;
 import io.towline.storage.MetaProperties;
 import java.security.SecureRandom;
@@ -96,6 +98,11 @@ public final class ControllerServer implements AutoCloseable {
             : null;
 
     networkLoops = network.eventLoops();
+    // A broker's requests share these loops in a combined process, and are bulk work.
+    if (!config.get(NodeSettings.PROCESS_ROLES).contains(NodeSettings.Role.BROKER)) {
+      ThreadScheduling scheduling = config.get(QuorumSettings.COMMIT_SCHEDULING);
+      networkLoops.forEach(loop -> loop.execute(scheduling::applyToCurrentThread));
+    }
     server = network.createServer(NodeSettings.Role.CONTROLLER, authorizer);
     server.serveEnvelopes();
     raft.registerApis(server);

@@ -8,7 +8,7 @@ import java.util.ArrayDeque;
 import java.util.Iterator;
 
 /** A log in memory whose batches commit when a test says so. */
-public final class ManualLog implements ReplicatedLog {
+public class ManualLog implements ReplicatedLog {
   final ArrayDeque<ByteBuffer> uncommittedBatches = new ArrayDeque<>();
   private long observerBacklogBytes;
 

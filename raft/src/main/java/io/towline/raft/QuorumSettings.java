@@ -2,6 +2,7 @@ package io.towline.raft;
 
 import io.towline.config.Config;
 import io.towline.config.Setting;
+import io.towline.network.ThreadScheduling;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -165,6 +166,18 @@ public final class QuorumSettings {
           20,
           0,
           "The scheduler time slice of the threads that answer observers, which lets the commit path preempt them. 0 keeps the default policy.");
+
+  /**
+   * {@code real_time} lowers the steady commit p99 by about a quarter. It is off by default because
+   * it needs a privilege, and under saturation it can starve other processes. Turn it on when the
+   * controller has its own machine with 4 cores or more. See journal/commit-latency.md.
+   */
+  public static final Setting<ThreadScheduling> COMMIT_SCHEDULING =
+      Setting.defineString(
+              "towline.quorum.commit.scheduling",
+              "short_slice",
+              "The Linux scheduling policy of a controller's threads on the commit path: short_slice, real_time (SCHED_FIFO, which needs CAP_SYS_NICE) or inherited.")
+          .map(ThreadScheduling::parse);
 
   public static final Setting<Path> WITNESS_DIR =
       Setting.defineString(

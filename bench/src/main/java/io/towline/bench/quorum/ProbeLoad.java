@@ -25,6 +25,7 @@ final class ProbeLoad {
     scheduler =
         CompletableFuture.runAsync(
             () -> {
+              simulation.probeScheduling.applyToCurrentThread();
               long nextNanos = System.nanoTime();
               while (!stopped) {
                 long intendedNanos = nextNanos;

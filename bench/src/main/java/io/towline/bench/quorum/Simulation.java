@@ -1,5 +1,6 @@
 package io.towline.bench.quorum;
 
+import io.towline.network.ThreadScheduling;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -28,6 +29,9 @@ final class Simulation {
   final SharedLog log;
   final AdminClient admin;
 
+  /** For the threads that send and time probes, which must not wait for an observer thread. */
+  final ThreadScheduling probeScheduling;
+
   /** The loaded topics and partitions, most popular first. */
   final List<String> topicNames = new ArrayList<>();
 
@@ -49,6 +53,9 @@ final class Simulation {
     for (int index = 0; index < workload.getInt("request.thread.count"); index++) {
       requestLoops.add(new EventLoop("request-" + index, checks));
     }
+    probeScheduling = ThreadScheduling.parse(workload.getString("generator.scheduling"));
+    controlLoop.execute(probeScheduling::applyToCurrentThread);
+    requestLoops.forEach(loop -> loop.execute(probeScheduling::applyToCurrentThread));
     admin = new AdminClient(this, () -> checks.getLatestLeader().id());
     for (int index = 0; index < workload.getInt("observer.thread.count"); index++) {
       observerLoops.add(new EventLoop("observer-" + index, checks));

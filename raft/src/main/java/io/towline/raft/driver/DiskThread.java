@@ -1,5 +1,6 @@
 package io.towline.raft.driver;
 
+import io.towline.network.ThreadScheduling;
 import io.towline.raft.core.io.DiskResult;
 import io.towline.raft.core.io.DiskTask;
 import io.towline.raft.core.io.DiskWorker;
@@ -26,13 +27,15 @@ final class DiskThread {
 
   private final DiskWorker worker;
   private final LatencyTracker latencies;
+  private final ThreadScheduling scheduling;
   private final BlockingQueue<List<DiskTask>> queue = new LinkedBlockingQueue<>();
   private @Nullable Thread thread;
   private List<DiskTask> pendingTasks = new ArrayList<>();
   private int unfinishedTaskCount;
   private boolean isCallerExecuting;
 
-  DiskThread(DiskWorker worker, LatencyTracker latencies) {
+  DiskThread(DiskWorker worker, LatencyTracker latencies, ThreadScheduling scheduling) {
+    this.scheduling = scheduling;
     this.latencies = latencies;
     this.worker = worker;
   }
@@ -105,6 +108,7 @@ final class DiskThread {
   }
 
   private void runTasks(Consumer<DiskResult> resultListener) {
+    scheduling.applyToCurrentThread();
     try {
       boolean isStopped = false;
       while (!isStopped) {

@@ -5,12 +5,14 @@ import io.towline.config.Config;
 import io.towline.config.NodeSettings;
 import io.towline.network.ApiRegistry;
 import io.towline.network.Network;
+import io.towline.network.ThreadScheduling;
 import io.towline.protocol.Api;
 import io.towline.protocol.message.quorum.DescribeQuorumResponse;
 import io.towline.protocol.message.quorum.Listener;
 import io.towline.raft.LatencyListener;
 import io.towline.raft.LogPosition;
 import io.towline.raft.MonotonicClock;
+import io.towline.raft.QuorumSettings;
 import io.towline.raft.RaftListener;
 import io.towline.raft.RaftNode;
 import io.towline.raft.RaftStatus;
@@ -94,10 +96,18 @@ public final class RaftDriver implements RaftNode {
             false,
             RecoveryPhase.VERIFYING,
             null);
-    diskThread = new DiskThread(new DiskWorker(directory, stored, raftConfig.canVote()), latencies);
+    ThreadScheduling scheduling =
+        raftConfig.canVote()
+            ? config.get(QuorumSettings.COMMIT_SCHEDULING)
+            : ThreadScheduling.INHERITED;
+    diskThread =
+        new DiskThread(
+            new DiskWorker(directory, stored, raftConfig.canVote()), latencies, scheduling);
     EventLoop raftLoop = network.createEventLoops("raft", 1).next();
     EventLoop fetchLoop =
         raftConfig.canVote() ? network.createEventLoops("raft-fetch", 1).next() : raftLoop;
+    raftLoop.execute(scheduling::applyToCurrentThread);
+    fetchLoop.execute(scheduling::applyToCurrentThread);
     raftThread = new RaftThread(raftLoop, fetchLoop, diskThread, this::wakeObservers);
     peers =
         new PeerConnections(

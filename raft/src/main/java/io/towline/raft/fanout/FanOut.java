@@ -5,6 +5,7 @@ import io.netty.channel.EventLoopGroup;
 import io.towline.config.Config;
 import io.towline.network.Exchange;
 import io.towline.network.Network;
+import io.towline.network.ThreadScheduling;
 import io.towline.protocol.Records;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchResponse;
@@ -120,8 +121,8 @@ public final class FanOut {
       Stream.concat(
               loops.stream().map(ObserverLoop::eventLoop),
               catchUpLoops.stream().map(CatchUpLoop::eventLoop))
-          .forEach(
-              eventLoop -> eventLoop.execute(() -> BulkScheduling.applyToCurrentThread(sliceMs)));
+          .forEach(eventLoop ->
+              eventLoop.execute(ThreadScheduling.createBulk(sliceMs)::applyToCurrentThread));
     }
     var _ =
         catchUpEventLoops.scheduleWithFixedDelay(
