@@ -83,7 +83,7 @@ public final class GroupShard {
       return classic.join(request, client);
     }
     if (group instanceof ConsumerGroup consumer && !consumer.isEmpty()) {
-      return CompletableFuture.completedFuture(ClassicAdapter.join(consumer, request, client));
+      return CompletableFuture.completedFuture(ClassicAdapter.joinGroup(consumer, request, client));
     }
     if (!request.memberId().isEmpty()) {
       throw new ApiException(ErrorCode.UNKNOWN_MEMBER_ID);
@@ -101,7 +101,7 @@ public final class GroupShard {
     return switch (groups.get(request.groupId())) {
       case ClassicGroup classic -> classic.sync(request);
       case ConsumerGroup consumer ->
-          CompletableFuture.completedFuture(ClassicAdapter.sync(consumer, request));
+          CompletableFuture.completedFuture(ClassicAdapter.syncGroup(consumer, request));
       case null, default -> throw new ApiException(ErrorCode.UNKNOWN_MEMBER_ID);
     };
   }
@@ -297,7 +297,7 @@ public final class GroupShard {
           ErrorCode.COORDINATOR_LOAD_IN_PROGRESS,
           "Group %s is converted once its rebalance ends".formatted(groupId));
     }
-    return ClassicAdapter.convert(context, groupId, classic.toValue(), classic::delete);
+    return ClassicAdapter.convertGroup(context, groupId, classic.toValue(), classic::delete);
   }
 
   private void validateJoin(JoinGroupRequest request, Client client) {

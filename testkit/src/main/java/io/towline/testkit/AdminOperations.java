@@ -10,6 +10,7 @@ import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.config.ConfigResource;
+import org.jspecify.annotations.Nullable;
 
 /** Blocking calls of stock's admin client for one topic or one key. */
 public final class AdminOperations {
@@ -21,9 +22,12 @@ public final class AdminOperations {
         .partitions();
   }
 
-  public static void setConfig(Admin admin, ConfigResource resource, String key, String value)
+  /** Sets {@code key}, or deletes it if {@code value} is null. */
+  public static void setConfig(
+      Admin admin, ConfigResource resource, String key, @Nullable String value)
       throws ExecutionException, InterruptedException {
-    var operation = new AlterConfigOp(new ConfigEntry(key, value), AlterConfigOp.OpType.SET);
+    var type = value == null ? AlterConfigOp.OpType.DELETE : AlterConfigOp.OpType.SET;
+    var operation = new AlterConfigOp(new ConfigEntry(key, value), type);
     admin.incrementalAlterConfigs(Map.of(resource, List.of(operation))).all().get();
   }
 }

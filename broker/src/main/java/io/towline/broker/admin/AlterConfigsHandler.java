@@ -101,7 +101,8 @@ record AlterConfigsHandler(
         checkOperations(resource.configs());
         if (resource.resourceType() == ConfigResource.BROKER_LOGGER && isIncremental) {
           local.add(
-              loggers.alter(resource, validateOnly, exchange.caller(), AclOperation.ALTER_CONFIGS));
+              loggers.alterLevels(
+                  resource, validateOnly, exchange.caller(), AclOperation.ALTER_CONFIGS));
         } else {
           checkResource(resource, exchange.caller(), isIncremental);
           remaining.add(original);

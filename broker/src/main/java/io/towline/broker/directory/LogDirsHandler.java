@@ -63,7 +63,8 @@ public final class LogDirsHandler {
         directories.getAll().stream().map(directory -> describe(directory, selected)).toList());
   }
 
-  public AlterReplicaLogDirsResponse alter(AlterReplicaLogDirsRequest request, Caller caller) {
+  public AlterReplicaLogDirsResponse alterReplicaLogDirs(
+      AlterReplicaLogDirsRequest request, Caller caller) {
     boolean isAllowed = caller.authorizeCluster(AclOperation.ALTER);
     Map<String, AlterReplicaLogDirsResponse.Topic> results = new LinkedHashMap<>();
     for (AlterReplicaLogDirsRequest.Directory directory : request.dirs()) {

@@ -173,7 +173,9 @@ public final class ReplicaManager implements Closeable {
                 exchange.sendResponse(logDirs.describe(exchange.request(), exchange.caller()))));
     registry.register(
         AlterReplicaLogDirsRequest.class,
-        exchange -> exchange.sendResponse(logDirs.alter(exchange.request(), exchange.caller())));
+        exchange ->
+            exchange.sendResponse(
+                logDirs.alterReplicaLogDirs(exchange.request(), exchange.caller())));
     registry.register(
         DescribeProducersRequest.class,
         exchange ->

@@ -75,7 +75,7 @@ record IncrementalAlterConfigsHandler(ConfigEditor editor, LoggerConfigs loggers
     return request.resources().stream()
         .filter(IncrementalAlterConfigsHandler::isLogger)
         .map(resource ->
-            loggers.alter(
+            loggers.alterLevels(
                 resource, request.validateOnly(), context.caller(), AclOperation.CLUSTER_ACTION))
         .toList();
   }

@@ -36,7 +36,7 @@ public final class ClassicAdapter {
    * Creates the KIP-848 group that continues {@code classic}. It writes nothing until {@code
    * beforeWrite} has run, and throws before that if the members' bytes are not a plain consumer's.
    */
-  public static ConsumerGroup convert(
+  public static ConsumerGroup convertGroup(
       ShardContext context, String groupId, ClassicGroupValue classic, Runnable beforeWrite) {
     var group = new ConsumerGroup(context, groupId);
     for (ClassicGroupValue.Member stored : classic.members()) {
@@ -77,7 +77,7 @@ public final class ClassicAdapter {
     return group;
   }
 
-  public static JoinGroupResponse join(
+  public static JoinGroupResponse joinGroup(
       ConsumerGroup group, JoinGroupRequest request, Client client) {
     ConsumerSubscription subscription =
         ConsumerProtocol.readSubscription(request.protocols().getFirst().metadata())
@@ -119,7 +119,7 @@ public final class ClassicAdapter {
         List.of());
   }
 
-  public static SyncGroupResponse sync(ConsumerGroup group, SyncGroupRequest request) {
+  public static SyncGroupResponse syncGroup(ConsumerGroup group, SyncGroupRequest request) {
     ConsumerMember member =
         renewSession(group, request.memberId(), request.groupInstanceId(), request.generationId());
     List<ConsumerAssignment.Topic> topics =

@@ -121,7 +121,7 @@ final class ConnectionIdentity {
     try {
       byte[] token = new byte[frame.limit()];
       frame.get(0, token);
-      byte[] challenge = evaluate(requireNonNull(sasl), token).authBytes();
+      byte[] challenge = evaluateToken(requireNonNull(sasl), token).authBytes();
       connection.writeFrame(writer -> writer.writeRaw(challenge, 0, challenge.length));
     } catch (SaslFailure e) {
       rejectAfterDelay(e.getMessage(), () -> {});
@@ -171,7 +171,7 @@ final class ConnectionIdentity {
       return;
     }
     try {
-      exchange.sendResponse(evaluate(sasl, exchange.request().authBytes()));
+      exchange.sendResponse(evaluateToken(sasl, exchange.request().authBytes()));
     } catch (SaslFailure e) {
       // The reason stays in the log, since it would tell a client which users exist.
       rejectAfterDelay(
@@ -184,7 +184,7 @@ final class ConnectionIdentity {
     }
   }
 
-  private SaslAuthenticateResponse evaluate(SaslServerExchange exchange, byte[] token) {
+  private SaslAuthenticateResponse evaluateToken(SaslServerExchange exchange, byte[] token) {
     SaslServerExchange.Step step = exchange.evaluate(token);
     Principal principal = step.principal();
     long lifetimeMs = 0;

@@ -19,11 +19,11 @@ import java.util.Random;
 final class FileTransfer {
   private FileTransfer() {}
 
-  static void verify(TestNode node, Path directory) throws IOException {
+  static void verifyTransfer(TestNode node, Path directory) throws IOException {
     byte[] content = new byte[3 << 20];
     new Random(1).nextBytes(content);
     try (var file = FileChannel.open(Files.write(directory.resolve("segment"), content))) {
-      serve(node, new Records.File(file, 7, content.length - 9));
+      serveRegion(node, new Records.File(file, 7, content.length - 9));
       FetchResponse response =
           node.start()
               .createSender()
@@ -39,7 +39,7 @@ final class FileTransfer {
   }
 
   /** Answers each Fetch with two partitions that both hold {@code region}. */
-  static void serve(TestNode node, Records.File region) {
+  static void serveRegion(TestNode node, Records.File region) {
     var partition = new FetchResponseBuilder.Partition().setRecords(region).build();
     var topic =
         new FetchResponseBuilder.Topic().setPartitions(List.of(partition, partition)).build();

@@ -177,7 +177,7 @@ final class ServerTest {
   @Test
   void sendsAFileRegionAndLeavesTheFileOpen(@TempDir Path directory) throws Exception {
     try (var node = new TestNode(Map.of())) {
-      FileTransfer.verify(node, directory);
+      FileTransfer.verifyTransfer(node, directory);
     }
   }
 

@@ -57,7 +57,7 @@ final class TlsTest {
   @Test
   void sendsFileRegionsThroughTls() throws Exception {
     try (var node = new TestNode(createConfig("PEM", issueCertificate("node", TestNode.HOST)))) {
-      FileTransfer.verify(node, directory);
+      FileTransfer.verifyTransfer(node, directory);
     }
   }
 
@@ -65,7 +65,7 @@ final class TlsTest {
   void closesOnlyTheConnectionWhoseFileRegionCannotBeRead() throws Exception {
     try (var node = new TestNode(createConfig("PEM", issueCertificate("node", TestNode.HOST)));
         var file = FileChannel.open(Files.write(directory.resolve("short"), new byte[300_000]))) {
-      FileTransfer.serve(node, new Records.File(file, 0, 400_000));
+      FileTransfer.serveRegion(node, new Records.File(file, 0, 400_000));
       RequestSender sender = node.start().createSender();
       assertThat(
               TestNode.getFailure(

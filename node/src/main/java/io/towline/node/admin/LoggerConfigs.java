@@ -31,7 +31,7 @@ public final class LoggerConfigs {
    *
    * @param permission the cluster permission that the role requires
    */
-  public AlterConfigsResult alter(
+  public AlterConfigsResult alterLevels(
       IncrementalAlterConfigsRequest.Resource resource,
       boolean validateOnly,
       Caller caller,

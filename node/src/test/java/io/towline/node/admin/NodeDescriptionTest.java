@@ -98,7 +98,7 @@ class NodeDescriptionTest {
                     "io.towline", IncrementalAlterConfigsRequest.SET, level))
             .toList();
     return loggers
-        .alter(
+        .alterLevels(
             new IncrementalAlterConfigsRequest.Resource(
                 ConfigResource.BROKER_LOGGER, nodeName, operations),
             false,

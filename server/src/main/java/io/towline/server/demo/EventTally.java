@@ -13,7 +13,7 @@ record EventTally(int acknowledgedCount, int foundCount, int lostCount, int unex
   static final EventTally EMPTY = new EventTally(0, 0, 0, 0);
 
   /** Compares one partition's events. Those in {@code acknowledged} are distinct. */
-  static EventTally compare(List<String> acknowledged, List<String> read) {
+  static EventTally compareEvents(List<String> acknowledged, List<String> read) {
     var indexes = new HashMap<String, Integer>();
     acknowledged.forEach(event -> indexes.put(event, indexes.size()));
     var found = new BitSet();

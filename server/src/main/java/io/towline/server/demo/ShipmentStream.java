@@ -65,7 +65,7 @@ final class ShipmentStream {
       }
       List<String> acknowledged =
           IntStream.range(0, acknowledgedCount.get()).mapToObj(this::formatEvent).toList();
-      return EventTally.compare(
+      return EventTally.compareEvents(
           acknowledged, Retry.runUntilSuccess(TIMEOUT, () -> readEvents(client)));
     }
   }

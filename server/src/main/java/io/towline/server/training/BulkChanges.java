@@ -7,7 +7,6 @@ import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.cluster.AlterPartitionRequest;
 import io.towline.protocol.message.cluster.BrokerHeartbeatRequestBuilder;
-import io.towline.protocol.message.cluster.BrokerRegistrationRequest;
 import io.towline.protocol.message.cluster.BrokerRegistrationRequestBuilder;
 import io.towline.protocol.message.topic.AlterPartitionReassignmentsRequest;
 import io.towline.protocol.message.topic.CreateTopicsRequest;
@@ -57,19 +56,14 @@ final class BulkChanges {
   }
 
   private void registerBroker(int index) throws IOException {
-    List<BrokerRegistrationRequest.Feature> features =
-        Feature.getSupportedRanges().stream()
-            .map(range ->
-                new BrokerRegistrationRequest.Feature(
-                    range.name(), range.minSupportedVersion(), range.maxSupportedVersion()))
-            .toList();
+
     var request =
         new BrokerRegistrationRequestBuilder()
             .setBrokerId(FIRST_BROKER_ID + index)
             .setClusterId(clusterId.toString())
             .setIncarnationId(Uuid.generate(random))
             .setLogDirs(List.of(Uuid.generate(random)))
-            .setFeatures(features)
+            .setFeatures(Feature.listForBrokerRegistration())
             .build();
     brokerEpochs[index] = client.send(controller, request).brokerEpoch();
   }

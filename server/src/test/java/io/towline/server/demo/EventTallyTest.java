@@ -17,7 +17,7 @@ class EventTallyTest {
     "a b c x, 0, 1"
   })
   void countsLostAndUnexpectedEvents(String read, int lostCount, int unexpectedCount) {
-    EventTally tally = EventTally.compare(List.of("a", "b", "c"), List.of(read.split(" ")));
+    EventTally tally = EventTally.compareEvents(List.of("a", "b", "c"), List.of(read.split(" ")));
     assertThat(tally).isEqualTo(new EventTally(3, 3 - lostCount, lostCount, unexpectedCount));
     assertThat(tally.isSuccess()).isEqualTo(read.equals("a b c"));
   }

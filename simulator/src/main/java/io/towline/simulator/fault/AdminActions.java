@@ -57,7 +57,7 @@ final class AdminActions {
     Voter listed = view.voterSet().find(node.getId());
     if (view.voterHistory().kraftVersion() == 0) {
       if (diskFaults.isEveryNodeRepaired()) {
-        upgrade(replica, view.epoch());
+        upgradeKraftVersion(replica, view.epoch());
       }
     } else if (listed == null) {
       replica.handleRequest(createInbound(AdminRequests.buildAddition(node)));
@@ -68,7 +68,7 @@ final class AdminActions {
     }
   }
 
-  private void upgrade(QuorumReplica replica, int epoch) {
+  private void upgradeKraftVersion(QuorumReplica replica, int epoch) {
     if (replica.upgradeKraftVersion(epoch, false) == null) {
       cluster.getScheduler().countEvent("kraft.version upgraded");
     }

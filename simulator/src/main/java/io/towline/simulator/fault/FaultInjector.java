@@ -134,7 +134,7 @@ public final class FaultInjector {
         scheduleEnd(process::resume);
       }
       case PARTITION, ONE_WAY_PARTITION, SINGLE_LINK_FAILURE -> {
-        SimulatedNetwork.BlockRule blockRule = block(kind, node.getId());
+        SimulatedNetwork.BlockRule blockRule = blockLinks(kind, node.getId());
         scheduleEnd(() -> network.unblock(blockRule));
       }
       case MESSAGE_LOSS -> {
@@ -166,7 +166,7 @@ public final class FaultInjector {
     return true;
   }
 
-  private SimulatedNetwork.BlockRule block(FaultKind kind, int nodeId) {
+  private SimulatedNetwork.BlockRule blockLinks(FaultKind kind, int nodeId) {
     int otherId = pickNode().getId();
     var side = new HashSet<>(List.of(nodeId, random.nextBoolean() ? nodeId : otherId));
     if (kind == FaultKind.PARTITION) {

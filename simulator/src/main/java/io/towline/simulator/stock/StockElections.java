@@ -76,7 +76,7 @@ final class StockElections {
     }
     // Real stock halts another stock node's resumed candidacy here, which Towline cannot prevent.
     boolean isResumed = !vote.preVote() && vote.lastOffsetEpoch() == vote.replicaEpoch();
-    boolean isGranted = error == ErrorCode.NONE && !isResumed && grant(vote);
+    boolean isGranted = error == ErrorCode.NONE && !isResumed && grantVote(vote);
     QuorumView view = state.getView();
     var answer =
         new VoteResponse.Partition(0, error.code(), view.leaderId(), view.epoch(), isGranted);
@@ -113,7 +113,7 @@ final class StockElections {
     return error;
   }
 
-  private boolean grant(VoteRequest.Partition vote) {
+  private boolean grantVote(VoteRequest.Partition vote) {
     var candidate = new ReplicaKey(vote.replicaId(), vote.replicaDirectoryId());
     boolean isCurrent =
         new LogPosition(vote.lastOffset(), vote.lastOffsetEpoch()).compareTo(state.log.getEnd())

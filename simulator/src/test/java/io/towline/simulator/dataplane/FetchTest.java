@@ -44,12 +44,12 @@ class FetchTest {
         first.fetch(
             buildFetch(topicId, createPosition(0, 0)).setMinBytes(5000).setMaxWaitMs(1000).build(),
             CALLER);
-    cluster.write("a");
+    cluster.writeAndCommit("a");
     assertThat(poll).isNotDone();
-    cluster.write("x".repeat(500));
+    cluster.writeAndCommit("x".repeat(500));
     assertThat(readValues(getPartitions(poll).getFirst())).hasSize(2);
     assertThat(expiring).isNotDone();
-    cluster.run(1000);
+    cluster.runFor(1000);
     assertThat(readValues(getPartitions(expiring).getFirst())).hasSize(2);
   }
 
@@ -57,7 +57,7 @@ class FetchTest {
   void longPollEndsWithTheNewLeadersAddress() {
     var poll =
         first.fetch(buildFetch(topicId, createPosition(0, 0)).setMaxWaitMs(1000).build(), CALLER);
-    cluster.elect(2, 2, 3);
+    cluster.electLeader(2, 2, 3);
     assertThat(getPartitions(poll).getFirst().currentLeader())
         .isEqualTo(new FetchResponse.CurrentLeader(2, 1));
     assertThat(cluster.awaitResponse(poll).nodeEndpoints())
@@ -146,7 +146,7 @@ class FetchTest {
 
   @Test
   void readThatOutlivesItsReplicaIsNotReportedAsOutOfRange() throws IOException {
-    cluster.write("a");
+    cluster.writeAndCommit("a");
     for (int count = 0; count < 2; count++) {
       // The second checkpoint evicts the idle log, so the read below is queued for the disk.
       first.getReplica(0).getStore().checkpoint();
@@ -154,7 +154,7 @@ class FetchTest {
     var read = first.fetch(buildFetch(topicId, createPosition(0, 0)).build(), CALLER);
     assertThat(read).isNotDone();
     int[] others = {2, 3};
-    cluster.apply(
+    cluster.applyRecord(
         cluster
             .buildChange()
             .setLeader(2)
@@ -168,7 +168,7 @@ class FetchTest {
 
   @Test
   void deniedCallerNeitherReadsNorPosesAsAFollower() {
-    cluster.write("secret");
+    cluster.writeAndCommit("secret");
     var denied = new Caller(CALLER.principal(), CALLER.address(), (_, _, _, _, _) -> false);
     for (int replicaId : new int[] {-1, 2}) {
       FetchResponse.Partition result =
@@ -185,15 +185,15 @@ class FetchTest {
   @Test
   void latestOffsetNeverDecreasesAcrossAnElection() {
     // Once their polls are long, the followers learn the high watermark late.
-    cluster.run(ScriptedCluster.MAX_LAG_MS);
-    cluster.write("a");
+    cluster.runFor(ScriptedCluster.MAX_LAG_MS);
+    cluster.writeAndCommit("a");
     assertThat(listOffset(1, ListOffsetsRequest.LATEST).offset()).isEqualTo(1);
     cluster.getBroker(3).isIsolated = true;
-    cluster.elect(2, 2, 3);
+    cluster.electLeader(2, 2, 3);
     assertThat(listOffset(2, ListOffsetsRequest.LATEST).errorCode())
         .isEqualTo(ErrorCode.OFFSET_NOT_AVAILABLE.code());
     cluster.getBroker(3).isIsolated = false;
-    cluster.run(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
+    cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
     assertThat(listOffset(2, ListOffsetsRequest.LATEST).offset()).isEqualTo(1);
     assertThat(listOffset(2, Batches.TIMESTAMP).offset()).isZero();
     assertThat(listOffset(2, Batches.TIMESTAMP + 1).offset()).isEqualTo(-1);

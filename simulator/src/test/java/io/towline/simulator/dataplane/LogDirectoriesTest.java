@@ -46,7 +46,7 @@ class LogDirectoriesTest {
     assertThat(cluster.awaitError(first.produce(1, -1, Batches.createBatch("b"))))
         .isEqualTo(ErrorCode.NONE);
     assertThat(first.getPlane().getStatus().offlineDirectoryCount()).isEqualTo(1);
-    assertThatThrownBy(() -> cluster.run(31_000))
+    assertThatThrownBy(() -> cluster.runFor(31_000))
         .hasMessageContaining("has not recorded the failure");
   }
 
@@ -54,18 +54,19 @@ class LogDirectoriesTest {
   void fullDiskAcknowledgesNothing() {
     first.disk.setCapacityBytes(0);
     var pending = first.produce(-1, Batches.createBatch("x".repeat(900_000)));
-    assertThatThrownBy(() -> cluster.run(ScriptedCluster.EXCHANGE_MS))
+    assertThatThrownBy(() -> cluster.runFor(ScriptedCluster.EXCHANGE_MS))
         .isInstanceOf(UncheckedIOException.class);
     first.isDiskStalled = true;
-    cluster.run(ScriptedCluster.EXCHANGE_MS);
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
     assertThat(pending.isDone() && pending.join().errorCode() == ErrorCode.NONE.code()).isFalse();
   }
 
   @Test
   void staysOnlineAfterDamageInCommittedRecordsWhichAFollowerCanSupply() throws IOException {
-    cluster.write("x".repeat(200_000));
+    cluster.writeAndCommit("x".repeat(200_000));
     restartFirstWithAFlippedBit();
-    assertThat(cluster.consume(1, 0).errorCode()).isEqualTo(ErrorCode.KAFKA_STORAGE_ERROR.code());
+    assertThat(cluster.fetchAsConsumer(1, 0).errorCode())
+        .isEqualTo(ErrorCode.KAFKA_STORAGE_ERROR.code());
     assertThat(first.getPlane().getStatus().offlineDirectoryCount()).isZero();
 
     FetchRequest request =
@@ -85,23 +86,23 @@ class LogDirectoriesTest {
         .isEqualTo(ErrorCode.NONE);
     first.isIsolated = false;
     restartFirstWithAFlippedBit();
-    cluster.run(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
+    cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
     assertThat(first.getPlane().getStatus().offlineDirectoryCount()).isEqualTo(1);
 
     first.losePower();
-    cluster.elect(2, 2, 3);
-    cluster.write("b");
+    cluster.electLeader(2, 2, 3);
+    cluster.writeAndCommit("b");
     cluster.start(1);
     assertThat(first.getDirectories().getPreviousBrokerEpoch()).isEqualTo(-1);
-    cluster.run(ScriptedCluster.FETCH_TIMEOUT_MS);
+    cluster.runFor(ScriptedCluster.FETCH_TIMEOUT_MS);
     assertThat(first.readLog()).containsExactly("b");
   }
 
   @Test
   void keepsTheFilesOfATopicThatTheMetadataDoesNotKnow() throws IOException {
-    cluster.write("a");
+    cluster.writeAndCommit("a");
     first.losePower();
-    cluster.apply(new RemoveTopicRecord(cluster.getTopicId()));
+    cluster.applyRecord(new RemoveTopicRecord(cluster.getTopicId()));
     cluster.start(1);
     first
         .getDirectories()
@@ -121,12 +122,12 @@ class LogDirectoriesTest {
 
   @Test
   void movesALeaderUnderLoadAndKeepsItsProducers() throws IOException {
-    cluster.write(Batches.createIdempotentBatch(0, 0, "a"));
+    cluster.writeAndCommit(Batches.createIdempotentBatch(0, 0, "a"));
     var pending = first.produce(-1, Batches.createIdempotentBatch(0, 1, "b"));
     startMove();
     assertThat(cluster.awaitError(pending)).isEqualTo(ErrorCode.NONE);
     assertThat(cluster.getPartition().getDirectory(1)).isEqualTo(first.getDirectoryId(1));
-    assertThat(cluster.write(Batches.createIdempotentBatch(0, 0, "a"))).isZero();
+    assertThat(cluster.writeAndCommit(Batches.createIdempotentBatch(0, 0, "a"))).isZero();
     assertThat(first.readLog()).containsExactly("a", "b");
     DescribeLogDirsResponse description =
         first
@@ -141,12 +142,12 @@ class LogDirectoriesTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 5, 11, 12, 20})
   void losesNothingWhenPowerFailsDuringAMove(int elapsedMs) throws IOException {
-    cluster.write("a");
-    cluster.write("b");
+    cluster.writeAndCommit("a");
+    cluster.writeAndCommit("b");
     startMove();
-    cluster.run(elapsedMs);
+    cluster.runFor(elapsedMs);
     first.losePower();
-    cluster.elect(-1, 1, 2, 3);
+    cluster.electLeader(-1, 1, 2, 3);
     cluster.start(1);
     assertThat(first.readLog()).containsExactly("a", "b");
   }
@@ -154,18 +155,18 @@ class LogDirectoriesTest {
   @Test
   void limitsTheRateOfAMove() throws IOException {
     for (int count = 0; count < 10; count++) {
-      cluster.write("x".repeat(9_000));
+      cluster.writeAndCommit("x".repeat(9_000));
     }
     // The second checkpoint evicts the idle log, so that all of it is copied from the disk.
     first.getReplica(0).getStore().checkpoint();
     first.getReplica(0).getStore().checkpoint();
-    cluster.apply(
+    cluster.applyRecord(
         new ConfigRecord(
             ConfigResource.BROKER, "1", "replica.alter.log.dirs.io.max.bytes.per.second", "10000"));
     startMove();
-    cluster.run(5_000);
+    cluster.runFor(5_000);
     assertThat(cluster.getPartition().getDirectory(1)).isEqualTo(first.getDirectoryId(0));
-    cluster.run(5_000);
+    cluster.runFor(5_000);
     assertThat(cluster.getPartition().getDirectory(1)).isEqualTo(first.getDirectoryId(1));
   }
 
@@ -177,7 +178,7 @@ class LogDirectoriesTest {
             List.of(
                 new AlterReplicaLogDirsRequest.Directory(first.paths.get(1).toString(), topics)));
     AlterReplicaLogDirsResponse response =
-        first.getPlane().createLogDirsHandler().alter(request, ScriptedBroker.CALLER);
+        first.getPlane().createLogDirsHandler().alterReplicaLogDirs(request, ScriptedBroker.CALLER);
     assertThat(response.results().getFirst().partitions().getFirst().errorCode()).isZero();
   }
 
@@ -187,6 +188,6 @@ class LogDirectoriesTest {
     first.disk.flipBit(
         first.paths.getFirst().resolve("shipments-0/00000000000000000000.log"), 8_000);
     cluster.start(1);
-    cluster.elect(1, 1, 2, 3);
+    cluster.electLeader(1, 1, 2, 3);
   }
 }

@@ -31,12 +31,12 @@ class ProduceTest {
   @Test
   void retryGetsItsOriginalOffsetFromTheNextLeader() throws IOException {
     for (int sequence = 0; sequence < 5; sequence++) {
-      cluster.write(createIdempotentBatch(0, sequence, "v" + sequence));
+      cluster.writeAndCommit(createIdempotentBatch(0, sequence, "v" + sequence));
     }
     first.losePower();
-    cluster.elect(2, 2, 3);
+    cluster.electLeader(2, 2, 3);
     for (int sequence = 0; sequence < 6; sequence++) {
-      assertThat(cluster.write(createIdempotentBatch(0, sequence, "v" + sequence)))
+      assertThat(cluster.writeAndCommit(createIdempotentBatch(0, sequence, "v" + sequence)))
           .isEqualTo(sequence);
     }
     assertThat(cluster.getBroker(3).readLog()).hasSize(6);
@@ -44,38 +44,38 @@ class ProduceTest {
 
   @Test
   void remembersProducersAcrossACheckpointAndARestart() throws IOException {
-    cluster.write(createIdempotentBatch(0, 0, "a"));
+    cluster.writeAndCommit(createIdempotentBatch(0, 0, "a"));
     first.getReplica(0).getStore().checkpoint();
-    cluster.write(createIdempotentBatch(0, 1, "b"));
+    cluster.writeAndCommit(createIdempotentBatch(0, 1, "b"));
     first.losePower();
-    cluster.elect(-1, 1, 2, 3);
+    cluster.electLeader(-1, 1, 2, 3);
     cluster.start(1);
-    cluster.elect(1, 1, 2, 3);
-    assertThat(cluster.write(createIdempotentBatch(0, 0, "a"))).isZero();
-    assertThat(cluster.write(createIdempotentBatch(0, 1, "b"))).isEqualTo(1);
+    cluster.electLeader(1, 1, 2, 3);
+    assertThat(cluster.writeAndCommit(createIdempotentBatch(0, 0, "a"))).isZero();
+    assertThat(cluster.writeAndCommit(createIdempotentBatch(0, 1, "b"))).isEqualTo(1);
     assertThat(first.readLog()).containsExactly("a", "b");
   }
 
   @Test
   void appendsARetryWhoseFirstAttemptWasTruncated() throws IOException {
-    cluster.write(createIdempotentBatch(0, 0, "a"));
+    cluster.writeAndCommit(createIdempotentBatch(0, 0, "a"));
     first.isIsolated = true;
     var lost = first.produce(-1, createIdempotentBatch(0, 1, "b"));
-    cluster.elect(2, 2, 3);
-    cluster.write("other");
+    cluster.electLeader(2, 2, 3);
+    cluster.writeAndCommit("other");
     first.isIsolated = false;
-    cluster.run(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
-    cluster.elect(1, 1, 2, 3);
+    cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
+    cluster.electLeader(1, 1, 2, 3);
 
     assertThat(cluster.awaitError(lost)).isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER);
-    assertThat(cluster.write(createIdempotentBatch(0, 1, "b"))).isEqualTo(2);
+    assertThat(cluster.writeAndCommit(createIdempotentBatch(0, 1, "b"))).isEqualTo(2);
     assertThat(first.readLog()).containsExactly("a", "other", "b");
   }
 
   @Test
   void recognizesARetryThatFiveLaterBatchesHaveOvertaken() throws IOException {
     for (int sequence = 2; sequence < 12; sequence++) {
-      cluster.write(createIdempotentBatch(0, sequence, "v" + sequence));
+      cluster.writeAndCommit(createIdempotentBatch(0, sequence, "v" + sequence));
     }
     for (int sequence = 2; sequence < 7; sequence++) {
       assertThat(produce(createIdempotentBatch(0, sequence, "v" + sequence)))
@@ -94,17 +94,17 @@ class ProduceTest {
     for (int sequence = 0; sequence < batchCount; sequence++) {
       if (sequence == replicatedCount) {
         cluster.getBroker(3).isIsolated = true;
-        cluster.elect(1, 1, 2);
-        cluster.run(2 * ScriptedCluster.MAX_LAG_MS);
+        cluster.electLeader(1, 1, 2);
+        cluster.runFor(2 * ScriptedCluster.MAX_LAG_MS);
       }
-      cluster.write(createKeyedBatch(sequence));
+      cluster.writeAndCommit(createKeyedBatch(sequence));
     }
     Replica leader = cluster.getBroker(1).getReplica(0);
     leader.getLog().roll();
     leader.getStore().compact(Batches.TIMESTAMP + Duration.ofDays(30).toMillis());
     cluster.getBroker(3).isIsolated = false;
-    cluster.run(2 * ScriptedCluster.MAX_LAG_MS);
-    cluster.elect(3, 1, 2, 3);
+    cluster.runFor(2 * ScriptedCluster.MAX_LAG_MS);
+    cluster.electLeader(3, 1, 2, 3);
 
     ScriptedBroker third = cluster.getBroker(3);
     assertThat(third.readLog()).doesNotContain("value-4");
@@ -113,16 +113,16 @@ class ProduceTest {
           .isEqualTo(ErrorCode.DUPLICATE_SEQUENCE_NUMBER);
     }
     for (int sequence = batchCount - 5; sequence <= batchCount; sequence++) {
-      assertThat(cluster.write(createKeyedBatch(sequence))).isEqualTo(sequence);
+      assertThat(cluster.writeAndCommit(createKeyedBatch(sequence))).isEqualTo(sequence);
     }
   }
 
   @Test
   void takesNoSequenceInAGapForWrittenUnlessCompactionSaysSo() {
-    cluster.write(createKeyedBatch(0));
+    cluster.writeAndCommit(createKeyedBatch(0));
     cluster.getBroker(1).getReplica(0).expireProducers(Long.MAX_VALUE);
-    cluster.write(createKeyedBatch(2));
-    cluster.elect(2, 1, 2, 3);
+    cluster.writeAndCommit(createKeyedBatch(2));
+    cluster.electLeader(2, 1, 2, 3);
     assertThat(cluster.awaitError(cluster.getBroker(2).produce(-1, createKeyedBatch(1))))
         .isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
   }
@@ -130,23 +130,23 @@ class ProduceTest {
   @Test
   void takesNoneOfTenTruncatedBatchesForADuplicate() throws IOException {
     for (int sequence = 0; sequence < 8; sequence++) {
-      cluster.write(createIdempotentBatch(0, sequence, "v" + sequence));
+      cluster.writeAndCommit(createIdempotentBatch(0, sequence, "v" + sequence));
     }
     first.isIsolated = true;
     for (int sequence = 8; sequence < 18; sequence++) {
       assertThat(first.produce(-1, createIdempotentBatch(0, sequence, "v" + sequence))).isNotDone();
     }
-    cluster.elect(2, 2, 3);
+    cluster.electLeader(2, 2, 3);
     first.isIsolated = false;
-    cluster.run(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
-    cluster.elect(1, 1, 2, 3);
+    cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
+    cluster.electLeader(1, 1, 2, 3);
 
     assertThat(produce(createIdempotentBatch(0, 13, "v13")))
         .isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
     assertThat(produce(createIdempotentBatch(0, 0, "v0")))
         .isEqualTo(ErrorCode.DUPLICATE_SEQUENCE_NUMBER);
     for (int sequence = 8; sequence < 18; sequence++) {
-      assertThat(cluster.write(createIdempotentBatch(0, sequence, "v" + sequence)))
+      assertThat(cluster.writeAndCommit(createIdempotentBatch(0, sequence, "v" + sequence)))
           .isEqualTo(sequence);
     }
   }
@@ -156,7 +156,7 @@ class ProduceTest {
     cluster.getBroker(3).isDiskStalled = true;
     var attempt = first.produce(-1, createIdempotentBatch(0, 0, "a"));
     var retry = first.produce(-1, createIdempotentBatch(0, 0, "a"));
-    cluster.run(ScriptedCluster.EXCHANGE_MS);
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
     assertThat(retry).isNotDone();
     cluster.getBroker(3).isDiskStalled = false;
     assertThat(cluster.awaitResponse(retry)).isEqualTo(cluster.awaitResponse(attempt));
@@ -164,7 +164,7 @@ class ProduceTest {
 
   @Test
   void refusesGapsAndOldEpochsAndWrapsSequences() {
-    cluster.write(createIdempotentBatch(1, Integer.MAX_VALUE, "a", "b"));
+    cluster.writeAndCommit(createIdempotentBatch(1, Integer.MAX_VALUE, "a", "b"));
     assertThat(produce(createIdempotentBatch(1, 2, "gap")))
         .isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
     assertThat(produce(createIdempotentBatch(0, 1, "old")))
@@ -180,7 +180,7 @@ class ProduceTest {
     ProduceResponse.Partition refused =
         cluster.awaitResponse(second.produce(-1, createIdempotentBatch(0, 0, "a")));
     assertThat(refused.currentLeader()).isEqualTo(new ProduceResponse.CurrentLeader(1, 0));
-    cluster.elect(2, 1, 2, 3);
+    cluster.electLeader(2, 1, 2, 3);
     assertThat(cluster.awaitError(second.produce(-1, createIdempotentBatch(0, 1, "b"))))
         .isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
   }
@@ -189,7 +189,7 @@ class ProduceTest {
   void expectsAnElectionOnAFollowerButNotOnALeaderOrAFormerLeader() {
     assertThat(first.getReplica(0).mayBeElected()).isFalse();
     cluster.getBroker(2).isMetadataDelayed = true;
-    cluster.elect(2, 1, 2, 3);
+    cluster.electLeader(2, 1, 2, 3);
     assertThat(first.getReplica(0).mayBeElected()).isFalse();
     assertThat(cluster.getBroker(2).getReplica(0).mayBeElected()).isTrue();
   }
@@ -199,7 +199,7 @@ class ProduceTest {
     cluster.getBroker(2).isDiskStalled = true;
     first.isDiskStalled = true;
     var result = first.produce(1, createBatch("a"));
-    cluster.run(ScriptedCluster.EXCHANGE_MS);
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
     assertThat(result).isNotDone();
     first.isDiskStalled = false;
     assertThat(cluster.awaitError(result)).isEqualTo(ErrorCode.NONE);
@@ -247,7 +247,7 @@ class ProduceTest {
         .isEqualTo(appendTimeMs);
 
     RecordBatch stored =
-        RecordBatch.wrap(requireNonNull(cluster.consume(1, 0).records()).toBuffer());
+        RecordBatch.wrap(requireNonNull(cluster.fetchAsConsumer(1, 0).records()).toBuffer());
     assertThat(stored.isValid()).isTrue();
     assertThat(stored.compression()).isEqualTo(Compression.GZIP);
     assertThat(stored.maxTimestamp()).isEqualTo(appendTimeMs);

@@ -42,99 +42,99 @@ class ReplicationTest {
   void acknowledgesOnlyAfterEveryInSyncReplicaHasSynced(int stalledId) throws IOException {
     cluster.getBroker(stalledId).isDiskStalled = true;
     var result = first.produce(-1, createBatch("a"));
-    cluster.run(MAX_LAG_MS / 2);
+    cluster.runFor(MAX_LAG_MS / 2);
     assertThat(result).isNotDone();
-    assertThat(readValues(cluster.consume(1, 0))).isEmpty();
+    assertThat(readValues(cluster.fetchAsConsumer(1, 0))).isEmpty();
     assertThat(third.readLog()).as("replication overlaps the syncs").containsExactly("a");
 
     cluster.getBroker(stalledId).isDiskStalled = false;
     assertThat(cluster.awaitError(result)).isEqualTo(ErrorCode.NONE);
-    assertThat(readValues(cluster.consume(1, 0))).containsExactly("a");
+    assertThat(readValues(cluster.fetchAsConsumer(1, 0))).containsExactly("a");
   }
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
   void keepsAcknowledgedRecordsWhenAllBrokersLosePower(int nextLeaderId) throws IOException {
-    cluster.write("a");
-    cluster.write("b");
+    cluster.writeAndCommit("a");
+    cluster.writeAndCommit("b");
     List.of(first, second, third).forEach(ScriptedBroker::losePower);
-    cluster.elect(-1, nextLeaderId);
+    cluster.electLeader(-1, nextLeaderId);
     for (int id = 1; id <= 3; id++) {
       cluster.start(id);
       assertThat(cluster.getBroker(id).getDirectories().getPreviousBrokerEpoch()).isEqualTo(id);
     }
-    cluster.elect(nextLeaderId, nextLeaderId);
-    cluster.run(FETCH_TIMEOUT_MS);
+    cluster.electLeader(nextLeaderId, nextLeaderId);
+    cluster.runFor(FETCH_TIMEOUT_MS);
 
     assertThat(cluster.getPartition().isr()).containsExactlyInAnyOrder(1, 2, 3);
-    assertThat(readValues(cluster.consume(nextLeaderId, 0))).containsExactly("a", "b");
+    assertThat(readValues(cluster.fetchAsConsumer(nextLeaderId, 0))).containsExactly("a", "b");
   }
 
   @Test
   void acknowledgesNothingWhileTheLeaderIsAloneInTheIsr() throws IOException {
-    cluster.write("a");
+    cluster.writeAndCommit("a");
     second.isIsolated = true;
     third.isIsolated = true;
     var pending = first.produce(-1, createBatch("b"));
-    cluster.run(2 * MAX_LAG_MS);
+    cluster.runFor(2 * MAX_LAG_MS);
     assertThat(cluster.getPartition().isr()).containsExactly(1);
     assertThat(pending).isNotDone();
     assertThat(cluster.awaitError(first.produce(-1, createBatch("c"))))
         .isEqualTo(ErrorCode.NOT_ENOUGH_REPLICAS);
-    assertThat(readValues(cluster.consume(1, 0))).containsExactly("a");
+    assertThat(readValues(cluster.fetchAsConsumer(1, 0))).containsExactly("a");
 
     first.losePower();
     first.disk.erase(first.paths.getFirst());
     second.isIsolated = false;
-    cluster.elect(2, 2);
+    cluster.electLeader(2, 2);
     cluster.start(1);
     assertThat(first.getDirectories().getPreviousBrokerEpoch()).isEqualTo(-1);
-    cluster.run(FETCH_TIMEOUT_MS);
-    assertThat(readValues(cluster.consume(2, 0))).containsExactly("a");
+    cluster.runFor(FETCH_TIMEOUT_MS);
+    assertThat(readValues(cluster.fetchAsConsumer(2, 0))).containsExactly("a");
     assertThat(first.readLog()).containsExactly("a");
   }
 
   @Test
   void servesAnAcknowledgedRecordFromTheLastReplicaThatIsLeft() {
     third.losePower();
-    cluster.apply(cluster.buildChange().setIsr(new int[] {1, 2}).build());
-    cluster.run(MAX_LAG_MS);
+    cluster.applyRecord(cluster.buildChange().setIsr(new int[] {1, 2}).build());
+    cluster.runFor(MAX_LAG_MS);
     var result = first.produce(-1, createBatch("a"));
     for (int elapsedMs = 0; elapsedMs < EXCHANGE_MS && !result.isDone(); elapsedMs++) {
-      cluster.run(1);
+      cluster.runFor(1);
     }
     first.losePower();
-    cluster.elect(2, 2);
+    cluster.electLeader(2, 2);
     assertThat(cluster.awaitError(result)).isEqualTo(ErrorCode.NONE);
-    assertThat(readValues(cluster.consume(2, 0))).containsExactly("a");
+    assertThat(readValues(cluster.fetchAsConsumer(2, 0))).containsExactly("a");
   }
 
   @Test
   void doesNotClaimItsEpochOnADirectoryRestoredFromABackup() throws IOException {
     var backup = second.disk.createBackup(second.paths.getFirst());
-    cluster.write("a");
+    cluster.writeAndCommit("a");
     second.disk.killProcess();
     second.disk.restore(backup);
-    cluster.elect(1, 1, 3);
+    cluster.electLeader(1, 1, 3);
     cluster.start(2);
     assertThat(second.getDirectories().getPreviousBrokerEpoch()).isEqualTo(-1);
-    cluster.run(EXCHANGE_MS);
+    cluster.runFor(EXCHANGE_MS);
     assertThat(second.readLog()).containsExactly("a");
   }
 
   // KAFKA-14704, KAFKA-13141
   @Test
   void formerLeaderTruncatesBeforeItCountsOrExposesAnything() throws IOException {
-    cluster.write("a");
+    cluster.writeAndCommit("a");
     first.isIsolated = true;
     var lost = first.produce(-1, createBatch("lost-1", "lost-2", "lost-3"));
-    cluster.run(EXCHANGE_MS);
-    cluster.elect(2, 1, 2, 3);
+    cluster.runFor(EXCHANGE_MS);
+    cluster.electLeader(2, 1, 2, 3);
     assertThat(cluster.awaitError(lost)).isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER);
     var pending = second.produce(-1, createBatch("b"));
     first.isDiskStalled = true;
     first.isIsolated = false;
-    cluster.run(2 * FETCH_TIMEOUT_MS);
+    cluster.runFor(2 * FETCH_TIMEOUT_MS);
     assertThat(pending).as("the diverged offset 4 is no acknowledgement").isNotDone();
     assertThat(first.readLog()).containsExactly("a", "b");
     assertThat(first.getReplica(0).getLog().getHighWatermark()).isEqualTo(1);
@@ -147,16 +147,16 @@ class ReplicationTest {
   void formerLeaderTruncatesAlthoughCompactionHasRemovedTheStartOfTheNextEpoch()
       throws IOException {
     cluster.setTopicConfig("cleanup.policy", "compact");
-    cluster.write(Batches.createKeyedBatch("first", 0, "a"));
+    cluster.writeAndCommit(Batches.createKeyedBatch("first", 0, "a"));
     ScriptedBroker former = cluster.getBroker(1);
     former.isIsolated = true;
     assertThat(
             cluster.awaitError(
                 former.produce(1, Batches.createKeyedBatch("lost", 1, "uncommitted"))))
         .isEqualTo(ErrorCode.NONE);
-    cluster.elect(2, 2, 3);
+    cluster.electLeader(2, 2, 3);
     for (int sequence = 1; sequence <= 10; sequence++) {
-      cluster.write(Batches.createKeyedBatch("shared", sequence, "b" + sequence));
+      cluster.writeAndCommit(Batches.createKeyedBatch("shared", sequence, "b" + sequence));
     }
     Replica leader = cluster.getBroker(2).getReplica(0);
     leader.getLog().roll();
@@ -165,9 +165,9 @@ class ReplicationTest {
     // After a restart the leader knows its epochs only from the batches that are left.
     cluster.getBroker(2).losePower();
     cluster.start(2);
-    cluster.elect(2, 2, 3);
+    cluster.electLeader(2, 2, 3);
     former.isIsolated = false;
-    cluster.run(2 * ScriptedCluster.MAX_LAG_MS);
+    cluster.runFor(2 * ScriptedCluster.MAX_LAG_MS);
     assertThat(former.readLog()).containsExactly("a", "b10");
   }
 
@@ -178,11 +178,11 @@ class ReplicationTest {
     second.isIsolated = true;
     for (int round = 0; round < 4; round++) {
       int leaderId = 1 + round % 2;
-      cluster.elect(leaderId, leaderId);
-      cluster.write("from-%d-%d".formatted(leaderId, round));
+      cluster.electLeader(leaderId, leaderId);
+      cluster.writeAndCommit("from-%d-%d".formatted(leaderId, round));
     }
     second.isIsolated = false;
-    cluster.run(3 * FETCH_TIMEOUT_MS);
+    cluster.runFor(3 * FETCH_TIMEOUT_MS);
     assertThat(first.readLog()).containsExactly("from-2-1", "from-2-3");
   }
 
@@ -191,11 +191,11 @@ class ReplicationTest {
     third.isIsolated = true;
     cluster.controller.isUnreachable = true;
     var pending = first.produce(-1, createBatch("a"));
-    cluster.run(2 * MAX_LAG_MS);
+    cluster.runFor(2 * MAX_LAG_MS);
     assertThat(pending).isNotDone();
 
     cluster.controller.isUnreachable = false;
-    cluster.run(FETCH_TIMEOUT_MS);
+    cluster.runFor(FETCH_TIMEOUT_MS);
     assertThat(cluster.getPartition().isr()).containsExactly(1, 2);
     assertThat(cluster.awaitError(pending)).isEqualTo(ErrorCode.NONE);
   }
@@ -203,63 +203,63 @@ class ReplicationTest {
   @Test
   void waitsForAFollowerFromTheMomentItsAdditionIsProposed() {
     cluster.controller.isUnreachable = true;
-    cluster.apply(cluster.buildChange().setIsr(new int[] {1, 2}).build());
-    cluster.run(FETCH_TIMEOUT_MS);
+    cluster.applyRecord(cluster.buildChange().setIsr(new int[] {1, 2}).build());
+    cluster.runFor(FETCH_TIMEOUT_MS);
     third.isIsolated = true;
     var pending = first.produce(-1, createBatch("a"));
-    cluster.run(2 * MAX_LAG_MS);
+    cluster.runFor(2 * MAX_LAG_MS);
     assertThat(pending).isNotDone();
-    cluster.run(ScriptedCluster.PRODUCE_TIMEOUT_MS);
+    cluster.runFor(ScriptedCluster.PRODUCE_TIMEOUT_MS);
     assertThat(cluster.awaitError(pending)).isEqualTo(ErrorCode.REQUEST_TIMED_OUT);
   }
 
   @Test
   void keepsIdleFollowersInTheIsrAndReadmitsOneWithoutNewRecords() {
-    cluster.run(3 * MAX_LAG_MS);
+    cluster.runFor(3 * MAX_LAG_MS);
     assertThat(cluster.getPartition().isr()).hasSize(3);
-    cluster.apply(cluster.buildChange().setIsr(new int[] {1, 2}).build());
-    cluster.run(FETCH_TIMEOUT_MS);
+    cluster.applyRecord(cluster.buildChange().setIsr(new int[] {1, 2}).build());
+    cluster.runFor(FETCH_TIMEOUT_MS);
     assertThat(cluster.getPartition().isr()).hasSize(3);
   }
 
   @Test
   void doesNotAdmitAFencedBroker() {
-    cluster.apply(
+    cluster.applyRecord(
         new BrokerRegistrationChangeRecordBuilder()
             .setBrokerId(3)
             .setBrokerEpoch(3)
             .setFenced(BrokerRegistrationChangeRecord.FENCE)
             .build());
-    cluster.apply(cluster.buildChange().setIsr(new int[] {1, 2}).build());
-    cluster.write("a");
-    cluster.run(MAX_LAG_MS);
+    cluster.applyRecord(cluster.buildChange().setIsr(new int[] {1, 2}).build());
+    cluster.writeAndCommit("a");
+    cluster.runFor(MAX_LAG_MS);
     assertThat(cluster.getPartition().isr()).containsExactly(1, 2);
   }
 
   /** KAFKA-17190. */
   @Test
   void followerBacksOffFromADeletedTopicAndThenStopsFetching() {
-    cluster.write("old");
+    cluster.writeAndCommit("old");
     second.isMetadataDelayed = true;
-    cluster.apply(new RemoveTopicRecord(cluster.getTopicId()));
+    cluster.applyRecord(new RemoveTopicRecord(cluster.getTopicId()));
     int fetchCount = first.followerFetchCount;
-    cluster.run(10_000);
+    cluster.runFor(10_000);
     assertThat(first.followerFetchCount - fetchCount).isBetween(1, 100);
 
     second.isMetadataDelayed = false;
-    cluster.publish();
-    cluster.run(FETCH_TIMEOUT_MS);
+    cluster.publishImage();
+    cluster.runFor(FETCH_TIMEOUT_MS);
     fetchCount = first.followerFetchCount;
-    cluster.run(10_000);
+    cluster.runFor(10_000);
     assertThat(first.followerFetchCount).isEqualTo(fetchCount);
   }
 
   @Test
   void needsOneRoundTripPerFollowerForARecord() {
-    cluster.run(MAX_LAG_MS);
-    cluster.write("a");
+    cluster.runFor(MAX_LAG_MS);
+    cluster.writeAndCommit("a");
     int fetchCount = first.followerFetchCount;
-    cluster.write("b");
+    cluster.writeAndCommit("b");
     assertThat(first.followerFetchCount - fetchCount).isEqualTo(2);
   }
 
@@ -267,31 +267,31 @@ class ReplicationTest {
   @ValueSource(ints = {1, 3})
   void followsANewLeaderWithoutWaitingForALongPoll(int lateBrokerId) throws IOException {
     var other = ScriptedCluster.createWithTopic(2);
-    other.elect(2, 1, 2, 3);
-    other.run(MAX_LAG_MS);
-    other.write("a");
-    other.run(MAX_LAG_MS);
+    other.electLeader(2, 1, 2, 3);
+    other.runFor(MAX_LAG_MS);
+    other.writeAndCommit("a");
+    other.runFor(MAX_LAG_MS);
     // Partition 1 keeps broker 3 in a long poll on broker 1.
     other.getBroker(lateBrokerId).isMetadataDelayed = true;
-    other.elect(1, 1, 3);
-    other.run(10);
+    other.electLeader(1, 1, 3);
+    other.runFor(10);
     other.getBroker(lateBrokerId).isMetadataDelayed = false;
-    other.publish();
-    assertThat(other.write("b")).isEqualTo(1);
+    other.publishImage();
+    assertThat(other.writeAndCommit("b")).isEqualTo(1);
   }
 
   // KAFKA-17190
   @Test
   void servesNoOldRecordUnderARecreatedTopic() throws IOException {
-    cluster.write("old");
+    cluster.writeAndCommit("old");
     third.losePower();
     second.isMetadataDelayed = true;
-    cluster.apply(new RemoveTopicRecord(cluster.getTopicId()));
+    cluster.applyRecord(new RemoveTopicRecord(cluster.getTopicId()));
     cluster.createTopic(1, 1, 2, 3);
     second.isMetadataDelayed = false;
     cluster.start(3);
 
-    assertThat(cluster.write("new")).isZero();
+    assertThat(cluster.writeAndCommit("new")).isZero();
     for (ScriptedBroker broker : List.of(first, second, third)) {
       assertThat(broker.readLog()).containsExactly("new");
     }
@@ -299,8 +299,8 @@ class ReplicationTest {
 
   @Test
   void newReplicaStartsAtTheLeadersStartOffsetInsideABatch() throws IOException {
-    cluster.write("a");
-    cluster.write(createBatch("b", "c"));
+    cluster.writeAndCommit("a");
+    cluster.writeAndCommit(createBatch("b", "c"));
     var response = new CompletableFuture<DeleteRecordsResponse>();
     var deletion =
         new DeleteRecordsRequest.Topic(
@@ -312,13 +312,14 @@ class ReplicationTest {
             response::complete);
     assertThat(cluster.awaitResponse(response).topics().getFirst().partitions())
         .containsExactly(new DeleteRecordsResponse.Partition(0, 2, (short) 0));
-    assertThat(cluster.consume(1, 1).errorCode()).isEqualTo(ErrorCode.OFFSET_OUT_OF_RANGE.code());
+    assertThat(cluster.fetchAsConsumer(1, 1).errorCode())
+        .isEqualTo(ErrorCode.OFFSET_OUT_OF_RANGE.code());
 
     third.losePower();
     third.disk.erase(third.paths.getFirst());
-    cluster.elect(1, 1, 2);
+    cluster.electLeader(1, 1, 2);
     cluster.start(3);
-    cluster.write("d");
+    cluster.writeAndCommit("d");
     assertThat(third.getReplica(0).getLog().getStartOffset()).isEqualTo(2);
     assertThat(third.readLog()).containsExactly("b", "c", "d");
     assertThat(cluster.getPartition().isr()).hasSize(3);
@@ -328,17 +329,17 @@ class ReplicationTest {
   @ValueSource(strings = {"leader", "follower"})
   void limitsTheRateOfAReplicaOutsideTheIsr(String side) throws IOException {
     third.isIsolated = true;
-    cluster.elect(1, 1, 2);
+    cluster.electLeader(1, 1, 2);
     for (int count = 0; count < 10; count++) {
-      cluster.write("x".repeat(9_000));
+      cluster.writeAndCommit("x".repeat(9_000));
     }
     cluster.setTopicConfig(side + ".replication.throttled.replicas", "0:1,0:3");
-    cluster.apply(
+    cluster.applyRecord(
         new ConfigRecord(ConfigResource.BROKER, "", side + ".replication.throttled.rate", "10000"));
     third.isIsolated = false;
-    cluster.run(5_000);
+    cluster.runFor(5_000);
     assertThat(third.readLog()).hasSizeBetween(3, 8);
-    cluster.run(7_000);
+    cluster.runFor(7_000);
     assertThat(cluster.getPartition().isr()).hasSize(3);
   }
 }

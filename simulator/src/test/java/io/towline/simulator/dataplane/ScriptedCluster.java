@@ -95,7 +95,7 @@ final class ScriptedCluster {
     broker.start(epoch);
     // A restarted broker first replays metadata that predates its registration.
     broker.getPlane().applyMetadata(metadata.build());
-    apply(
+    applyRecord(
         new RegisterBrokerRecordBuilder()
             .setBrokerId(id)
             .setBrokerEpoch(epoch)
@@ -126,35 +126,35 @@ final class ScriptedCluster {
               .setDirectories(Collections.nCopies(replicas.length, DirectoryIds.UNASSIGNED))
               .build());
     }
-    publish();
-    run(EXCHANGE_MS);
+    publishImage();
+    runFor(EXCHANGE_MS);
   }
 
   PartitionChangeRecordBuilder buildChange() {
     return new PartitionChangeRecordBuilder().setTopicId(topicId).setPartitionId(0);
   }
 
-  void elect(int leaderId, int... isr) {
-    apply(buildChange().setLeader(leaderId).setIsr(isr).build());
+  void electLeader(int leaderId, int... isr) {
+    applyRecord(buildChange().setLeader(leaderId).setIsr(isr).build());
   }
 
   void setTopicConfig(String key, String value) {
-    apply(new ConfigRecord(ConfigResource.TOPIC, TOPIC, key, value));
+    applyRecord(new ConfigRecord(ConfigResource.TOPIC, TOPIC, key, value));
   }
 
-  void apply(MetadataRecord record) {
+  void applyRecord(MetadataRecord record) {
     metadata.replay(record);
-    publish();
+    publishImage();
   }
 
-  void publish() {
+  void publishImage() {
     MetadataImage image = metadata.build();
     brokers.stream()
         .filter(broker -> broker.isRunning() && !broker.isMetadataDelayed)
         .forEach(broker -> broker.getPlane().applyMetadata(image));
   }
 
-  void run(int durationMs) {
+  void runFor(int durationMs) {
     try {
       for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs++) {
         for (ScriptedBroker broker : brokers) {
@@ -170,17 +170,17 @@ final class ScriptedCluster {
 
   /** Returns the result, which must arrive without any timeout's passing. */
   <T> T awaitResponse(CompletableFuture<T> future) {
-    run(EXCHANGE_MS);
+    runFor(EXCHANGE_MS);
     assertThat(future).isDone();
     return future.join();
   }
 
   /** Writes {@code value} to partition 0 with {@code acks=all} and returns its offset. */
-  long write(String value) {
-    return write(Batches.createBatch(value));
+  long writeAndCommit(String value) {
+    return writeAndCommit(Batches.createBatch(value));
   }
 
-  long write(ByteBuffer batch) {
+  long writeAndCommit(ByteBuffer batch) {
     ProduceResponse.Partition result =
         awaitResponse(getBroker(getPartition().leader()).produce(-1, batch));
     assertThat(ErrorCode.forCode(result.errorCode())).isEqualTo(ErrorCode.NONE);
@@ -192,7 +192,7 @@ final class ScriptedCluster {
   }
 
   /** Reads partition 0 from {@code offset} as a consumer. */
-  FetchResponse.Partition consume(int brokerId, long offset) {
+  FetchResponse.Partition fetchAsConsumer(int brokerId, long offset) {
     FetchRequest request = Batches.buildFetch(topicId, Batches.createPosition(0, offset)).build();
     return awaitResponse(getBroker(brokerId).fetch(request, ScriptedBroker.CALLER))
         .responses()
@@ -216,7 +216,7 @@ final class ScriptedCluster {
               ? AlterPartitionResponseCodec.INSTANCE.encode(alterPartitions(alter), (short) 3)
               : AssignReplicasToDirsResponseCodec.INSTANCE.encode(
                   assignDirectories((AssignReplicasToDirsRequest) request), (short) 0);
-      publish();
+      publishImage();
       Api<?, R> api = Api.forRequest(request);
       return CompletableFuture.completedFuture(
           api.responseCodec().decode(response, api.maxVersion()));

@@ -37,7 +37,7 @@ class StalledVoterTest {
       for (int count = 0; count < PAUSE_COUNT; count++) {
         quorum.pause(quorum.getFollowers().get(count % 4), PAUSE_MS);
         quorum.runFor(3000);
-        quorum.commit();
+        quorum.commitRecord();
       }
       return quorum.getEpoch() - firstEpoch;
     }
@@ -77,10 +77,10 @@ class StalledVoterTest {
       quorum.runFor(PAUSE_MS);
       long staleOffset = leader.getView().log().endOffset();
 
-      quorum.append(leader);
+      quorum.appendRecord(leader);
       leader.getHost().getProcess().resume();
       quorum.runFor(3000);
-      quorum.commit();
+      quorum.commitRecord();
 
       assertThat(quorum.getEpoch()).isEqualTo(epoch + 1);
       assertThat(leader.getView().log().findEpochEnd(epoch).endOffset())

@@ -31,11 +31,11 @@ class DamagedDiskTest {
     var quorum = new ScriptedQuorum(ClusterSpec.create(5));
     QuorumNode damaged = quorum.cluster.getNode(2);
     for (int count = 0; count < 2; count++) {
-      quorum.converge();
+      quorum.waitForConvergence();
       quorum.writeSnapshot(damaged);
     }
-    quorum.converge();
-    quorum.converge();
+    quorum.waitForConvergence();
+    quorum.waitForConvergence();
     long commitOffset = quorum.getCommitOffset();
 
     damageLastFile(damaged, suffix, isBitFlip);
@@ -55,7 +55,7 @@ class DamagedDiskTest {
     QuorumNode leader = quorum.getLeader();
     quorum.cluster.getNode(4).kill();
     quorum.cluster.getNode(5).kill();
-    quorum.commit();
+    quorum.commitRecord();
     leader.kill();
     quorum.cluster.getNode(2).kill();
 
@@ -72,7 +72,7 @@ class DamagedDiskTest {
     var quorum = new ScriptedQuorum(ClusterSpec.create(3).withFetchMaxBytes(100));
     QuorumNode leader = quorum.getLeader();
     QuorumNode follower = quorum.cluster.getNode(3);
-    quorum.converge();
+    quorum.waitForConvergence();
     quorum.writeSnapshot(leader);
     damageSnapshot(leader.getMachine().getDisk(), damagedPart);
 
@@ -82,16 +82,16 @@ class DamagedDiskTest {
 
     assertThat(follower.getView().log().snapshots()).isEmpty();
     assertThat(follower.getHost().getDeliveredOffset()).isZero();
-    quorum.commit();
+    quorum.commitRecord();
     quorum.writeSnapshot(leader);
-    quorum.converge();
+    quorum.waitForConvergence();
   }
 
   @Test
   void flippedEpochOfBatchIsDetected() {
     var quorum = new ScriptedQuorum(ClusterSpec.create(3));
     QuorumNode damaged = quorum.cluster.getNode(2);
-    quorum.converge();
+    quorum.waitForConvergence();
 
     int lowestEpochBit = (RecordBatch.MAGIC_INDEX - 1) * Byte.SIZE;
     damaged.changeDisk(
@@ -99,7 +99,7 @@ class DamagedDiskTest {
     damaged.start();
 
     assertThat(damaged.getView().log().endOffset()).isZero();
-    quorum.converge();
+    quorum.waitForConvergence();
   }
 
   @Test
@@ -107,20 +107,20 @@ class DamagedDiskTest {
     for (int seed = 0; seed < 10; seed++) {
       var quorum = new ScriptedQuorum(ClusterSpec.create(3), seed);
       QuorumNode deposed = quorum.getLeader();
-      quorum.converge();
+      quorum.waitForConvergence();
       quorum.isolate(deposed);
-      IntStream.range(0, 20).forEach(_ -> quorum.append(deposed));
+      IntStream.range(0, 20).forEach(_ -> quorum.appendRecord(deposed));
       int epoch = quorum.getEpoch();
       quorum.waitUntil(() -> quorum.cluster.getChecker().getLatestLeaderEpoch() > epoch);
       for (int count = 0; count < 2; count++) {
-        quorum.commit();
+        quorum.commitRecord();
         quorum.writeSnapshot(quorum.getLeader());
       }
       // The periodic sync of the witness follows this append, and is then not due for a while.
-      quorum.append(deposed);
+      quorum.appendRecord(deposed);
       quorum.network.heal();
       quorum.waitUntil(() -> !deposed.getView().log().snapshots().isEmpty());
-      quorum.converge();
+      quorum.waitForConvergence();
       quorum.runFor(5);
 
       deposed.losePower();
@@ -136,20 +136,20 @@ class DamagedDiskTest {
     var quorum = new ScriptedQuorum(ClusterSpec.create(3));
     QuorumNode leader = quorum.getLeader();
     QuorumNode failing = quorum.cluster.getNode(2);
-    quorum.converge();
+    quorum.waitForConvergence();
     quorum.runFor(1500);
     long commitOffset = quorum.getCommitOffset();
     quorum.cluster.getNode(3).kill();
 
     failing.getMachine().getDisk().failNextSync();
-    quorum.append(leader);
+    quorum.appendRecord(leader);
     quorum.waitUntil(() -> failing.findHost() == null);
     failing.start();
 
     assertThat(failing.getView().log().endOffset()).isEqualTo(commitOffset);
     assertThat(quorum.getCommitOffset()).isEqualTo(commitOffset);
     quorum.cluster.startAll();
-    quorum.converge();
+    quorum.waitForConvergence();
     failing.losePower();
     failing.start();
     assertThat(failing.getView().log().endOffset()).isEqualTo(quorum.getCommitOffset());
@@ -171,7 +171,7 @@ class DamagedDiskTest {
 
     assertThat(full.getView().log().endOffset()).isGreaterThanOrEqualTo(commitOffset);
     quorum.cluster.startAll();
-    quorum.converge();
+    quorum.waitForConvergence();
   }
 
   /** KAFKA-14238, KAFKA-14240. */
@@ -180,11 +180,11 @@ class DamagedDiskTest {
     var quorum = new ScriptedQuorum(ClusterSpec.create(3));
     QuorumNode node = quorum.cluster.getNode(2);
     for (int count = 0; count < 2; count++) {
-      quorum.converge();
+      quorum.waitForConvergence();
       quorum.writeSnapshot(node);
     }
     long snapshotOffset = node.getView().log().startOffset();
-    quorum.converge();
+    quorum.waitForConvergence();
     quorum.runFor(120_000);
     assertThat(node.getView().log().startOffset()).isPositive().isEqualTo(snapshotOffset);
 
@@ -192,7 +192,7 @@ class DamagedDiskTest {
     node.start();
 
     assertThat(node.getView().log().end()).isEqualTo(LogPosition.ORIGIN);
-    quorum.converge();
+    quorum.waitForConvergence();
   }
 
   /**
@@ -217,10 +217,10 @@ class DamagedDiskTest {
     quorum.getLeader().getHost().resign(1);
     quorum.runFor(100);
     for (int count = 0; count < 2; count++) {
-      quorum.commit();
+      quorum.commitRecord();
       quorum.writeSnapshot(quorum.getLeader());
     }
-    quorum.commit();
+    quorum.commitRecord();
 
     node.getMachine().getDisk().failAfterOperations(operationCount);
     node.start();
@@ -235,7 +235,7 @@ class DamagedDiskTest {
     assertThat(node.getView().recoveryPhase())
         .as("after %d operations", operationCount)
         .isEqualTo(RecoveryPhase.VERIFYING);
-    quorum.converge();
+    quorum.waitForConvergence();
     return hasCrashed;
   }
 

@@ -45,7 +45,7 @@ class ElectionTest {
     quorum.getLeader().kill();
     quorum.runFor(1);
     quorum.network.unblock(reset);
-    quorum.commit();
+    quorum.commitRecord();
 
     assertThat(String.join("\n", trace))
         .isEqualTo(
@@ -73,7 +73,7 @@ class ElectionTest {
         message.body() instanceof FetchResponse
             && message.sourceId() == 1
             && message.destinationId() == 2);
-    quorum.commit();
+    quorum.commitRecord();
     long killTimeMs = quorum.getNowMs();
 
     leader.kill();
@@ -99,7 +99,7 @@ class ElectionTest {
 
     leader.getHost().submit(QuorumReplica::beginShutdown);
     quorum.waitUntil(() -> leader.findHost() == null);
-    quorum.commit();
+    quorum.commitRecord();
 
     assertThat(quorum.getEpoch()).isEqualTo(2);
   }
@@ -110,12 +110,12 @@ class ElectionTest {
   void electsLeaderAfterHandoverToStock(Implementation others) {
     var quorum =
         new ScriptedQuorum(ClusterSpec.create(List.of(TOWLINE, STOCK_4_4, others, others, others)));
-    quorum.converge();
+    quorum.waitForConvergence();
 
     quorum.call(
         quorum.getLeader(), AdminRequests.buildTransfer(1, 2), EndQuorumEpochResponse.class);
     quorum.waitUntil(() -> quorum.cluster.getChecker().getLatestLeaderEpoch() > 1);
-    quorum.converge();
+    quorum.waitForConvergence();
 
     if (others == TOWLINE) {
       assertThat(quorum.getLeader().getId()).isEqualTo(2);
@@ -168,7 +168,7 @@ class ElectionTest {
     QuorumNode lagging = quorum.cluster.getNode(3);
     lagging.kill();
     for (int count = 0; count < 2; count++) {
-      quorum.commit();
+      quorum.commitRecord();
       quorum.writeSnapshot(quorum.getLeader());
     }
     lagging.start();
@@ -192,7 +192,7 @@ class ElectionTest {
     leader.start();
 
     assertThat(leader.getView().role()).isEqualTo(RoleName.RESIGNED);
-    quorum.converge();
+    quorum.waitForConvergence();
     assertThat(quorum.getEpoch()).isEqualTo(2);
   }
 
@@ -208,7 +208,7 @@ class ElectionTest {
 
     for (int second = 0; second < 180; second++) {
       quorum.runFor(1000);
-      quorum.commit();
+      quorum.commitRecord();
     }
 
     assertThat(quorum.getEpoch()).isOne();
@@ -229,7 +229,7 @@ class ElectionTest {
     var quorum = new ScriptedQuorum(ClusterSpec.create(List.of(TOWLINE, TOWLINE, STOCK_3_9)));
     QuorumNode leader = quorum.getLeader();
     quorum.network.block(message -> message.sourceId() == 1 && message.destinationId() == 3);
-    quorum.commit();
+    quorum.commitRecord();
 
     leader.kill();
 
@@ -242,7 +242,7 @@ class ElectionTest {
     transfer(quorum, 2);
     quorum.runFor(1000);
     QuorumNode stock = quorum.getLeader();
-    quorum.commit();
+    quorum.commitRecord();
 
     quorum.runFor(10_000);
     quorum.pause(stock, 1200);
@@ -258,7 +258,7 @@ class ElectionTest {
 
     quorum.getLeader().getHost().getProcess().resetConnections();
     quorum.runFor(3000);
-    quorum.converge();
+    quorum.waitForConvergence();
 
     assertThat(quorum.getEpoch()).isLessThanOrEqualTo(2);
   }
@@ -270,7 +270,7 @@ class ElectionTest {
 
     quorum.cluster.getNodes().forEach(node -> node.getMachine().stallDisk(2500));
     quorum.runFor(5000);
-    quorum.converge();
+    quorum.waitForConvergence();
 
     assertThat(quorum.getEpoch()).isOne();
   }
@@ -283,7 +283,7 @@ class ElectionTest {
 
     for (int count = 0; count < 70; count++) {
       long startMs = quorum.getNowMs();
-      quorum.commit();
+      quorum.commitRecord();
       assertThat(quorum.getNowMs() - startMs).isLessThan(50);
       quorum.runFor(100);
     }
@@ -301,7 +301,7 @@ class ElectionTest {
       node.getMachine().shiftWallClock(deltaMs);
       quorum.runFor(5000);
     }
-    quorum.converge();
+    quorum.waitForConvergence();
 
     assertThat(quorum.getEpoch()).isOne();
   }

@@ -35,7 +35,7 @@ class LostDiskTest {
     QuorumNode rolledBack = quorum.cluster.getNode(2);
     MemoryDisk.Backup backup = rolledBack.createBackup(QuorumNode.METADATA_DIRECTORY);
     quorum.cluster.getNode(3).kill();
-    quorum.commit();
+    quorum.commitRecord();
     leader.kill();
 
     if (loss.equals("restored")) {
@@ -59,7 +59,7 @@ class LostDiskTest {
         message -> message.sourceId() == 1 || message.destinationId() == 1 ? 1 : 0);
     quorum.waitUntil(() -> quorum.cluster.getChecker().getLatestLeaderEpoch() == 2);
     QuorumNode leader = quorum.getLeader();
-    long commitOffset = quorum.commit();
+    long commitOffset = quorum.commitRecord();
     QuorumNode wiped = quorum.cluster.getNode(leader.getId() == 2 ? 3 : 2);
 
     wiped.reformat(true);
@@ -67,7 +67,7 @@ class LostDiskTest {
     quorum.network.setLossProbability(_ -> 0);
     wiped.start();
     for (int count = 0; count < 5; count++) {
-      quorum.append(deposed);
+      quorum.appendRecord(deposed);
     }
     quorum.runFor(1000);
 
@@ -76,7 +76,7 @@ class LostDiskTest {
     assertThat(quorum.getCommitOffset()).isEqualTo(commitOffset);
     quorum.network.heal();
     quorum.runFor(1000);
-    quorum.converge();
+    quorum.waitForConvergence();
   }
 
   /** A forgotten vote: A's late grant must not elect B after C has helped to elect D. */
@@ -126,7 +126,7 @@ class LostDiskTest {
     quorum.network.unblock(lateVotes);
     quorum.network.heal();
     quorum.runFor(3000);
-    quorum.converge();
+    quorum.waitForConvergence();
   }
 
   /** Its own candidacy. */
@@ -140,13 +140,13 @@ class LostDiskTest {
     quorum.runFor(5);
     MemoryDisk.Backup candidacy = node.createBackup(QuorumNode.METADATA_DIRECTORY);
     quorum.network.unblock(votes);
-    quorum.commit();
+    quorum.commitRecord();
     assertThat(quorum.getLeader()).isEqualTo(node);
 
     node.restore(candidacy);
     List<String> trace = quorum.startTrace();
     quorum.cluster.startAll();
-    quorum.converge();
+    quorum.waitForConvergence();
 
     assertThat(trace).noneMatch(line -> line.endsWith("Vote epoch=2 preVote=false"));
   }
@@ -158,14 +158,14 @@ class LostDiskTest {
   void quorumPassesAnEpochThatOnlyAWipedVoterKnew() {
     var quorum = new ScriptedQuorum(ClusterSpec.create(3));
     QuorumNode voter = quorum.cluster.getNode(2);
-    quorum.commit();
+    quorum.commitRecord();
     int epoch = quorum.getEpoch();
     raiseEpochOfOneVoter(quorum, voter);
     voter.reformat(false);
     assertThat(quorum.getEpoch()).isEqualTo(epoch);
     quorum.network.setLossProbability(_ -> 0);
     voter.start();
-    quorum.converge();
+    quorum.waitForConvergence();
 
     assertThat(quorum.getEpoch()).isGreaterThan(epoch);
   }
@@ -176,7 +176,7 @@ class LostDiskTest {
     var quorum = new ScriptedQuorum(ClusterSpec.create(3).withObservers(List.of(implementation)));
     QuorumNode voter = quorum.getFollowers().getFirst();
     QuorumNode observer = quorum.cluster.getNode(4);
-    quorum.converge();
+    quorum.waitForConvergence();
     int epoch = quorum.getEpoch();
     raiseEpochOfOneVoter(quorum, voter);
     quorum.isolate(voter, observer);
@@ -190,7 +190,7 @@ class LostDiskTest {
     voter.start();
     quorum.runFor(10_000);
 
-    quorum.converge();
+    quorum.waitForConvergence();
   }
 
   /** Two recovering voters must not count each other's old state. */
@@ -200,7 +200,7 @@ class LostDiskTest {
     QuorumNode leader = quorum.getLeader();
     quorum.cluster.getNode(4).kill();
     quorum.cluster.getNode(5).kill();
-    quorum.commit();
+    quorum.commitRecord();
     leader.kill();
 
     quorum.cluster.getNode(2).reformat(true);
@@ -220,7 +220,7 @@ class LostDiskTest {
     QuorumNode restored = quorum.cluster.getNode(2);
     MemoryDisk.Backup backup = restored.createBackup(QuorumNode.METADATA_DIRECTORY);
     quorum.cluster.getNode(3).kill();
-    quorum.commit();
+    quorum.commitRecord();
 
     quorum.cluster.getNode(1).reformat(true);
     restored.restore(backup);
@@ -246,13 +246,13 @@ class LostDiskTest {
     quorum.runFor(500);
     QuorumNode leader = quorum.getLeader();
     QuorumNode wiped = quorum.cluster.getNode(3);
-    quorum.converge();
+    quorum.waitForConvergence();
     quorum.writeSnapshot(leader);
     long commitOffset = quorum.getCommitOffset();
     SimulatedNetwork.BlockRule toFirst =
         quorum.network.block(message -> message.sourceId() == 2 && message.destinationId() == 1);
     quorum.network.block(message -> message.sourceId() == 2 && message.destinationId() > 3);
-    quorum.append(leader);
+    quorum.appendRecord(leader);
     quorum.runFor(20);
     wiped.reformat(true);
     quorum.network.block(message -> message.body() instanceof FetchSnapshotResponse);
@@ -274,25 +274,25 @@ class LostDiskTest {
     var quorum = new ScriptedQuorum(ClusterSpec.create(5));
     QuorumNode wiped = quorum.cluster.getNode(2);
     quorum.cluster.getNode(5).kill();
-    long commitOffset = quorum.commit();
+    long commitOffset = quorum.commitRecord();
 
     wiped.reformat(true);
     wiped.start();
     quorum.waitUntil(() -> wiped.getView().recoveryPhase() == RecoveryPhase.CURRENT);
     quorum.getLeader().kill();
 
-    assertThat(quorum.commit()).isGreaterThan(commitOffset);
+    assertThat(quorum.commitRecord()).isGreaterThan(commitOffset);
   }
 
   @Test
   void bareMajorityResumesAfterPowerLossOnAll() {
     var quorum = new ScriptedQuorum(ClusterSpec.create(5));
-    long commitOffset = quorum.commit();
+    long commitOffset = quorum.commitRecord();
     quorum.cluster.getNodes().forEach(QuorumNode::losePower);
 
     IntStream.of(2, 4, 5).forEach(id -> quorum.cluster.getNode(id).start());
 
-    assertThat(quorum.commit()).isGreaterThan(commitOffset);
+    assertThat(quorum.commitRecord()).isGreaterThan(commitOffset);
   }
 
   @ParameterizedTest
@@ -301,14 +301,14 @@ class LostDiskTest {
     ClusterSpec spec = ClusterSpec.create(3);
     var quorum = new ScriptedQuorum(isDynamic ? spec.withDynamicVoters(0, false) : spec);
     quorum.cluster.getNode(3).kill();
-    quorum.commit();
+    quorum.commitRecord();
     quorum.cluster.getNode(2).kill();
-    quorum.append(quorum.getLeader());
+    quorum.appendRecord(quorum.getLeader());
     quorum.runFor(10);
 
     quorum.cluster.getNodes().forEach(QuorumNode::deleteWitness);
     quorum.cluster.startAll();
-    quorum.converge();
+    quorum.waitForConvergence();
 
     assertThat(quorum.getLeader().getId()).isOne();
   }
@@ -320,13 +320,13 @@ class LostDiskTest {
     quorum.runFor(10);
     MemoryDisk.Backup metadata = node.createBackup(QuorumNode.METADATA_DIRECTORY);
     MemoryDisk.Backup witness = node.createBackup(QuorumNode.WITNESS_DIRECTORY);
-    quorum.converge();
+    quorum.waitForConvergence();
     node.restore(metadata);
     node.restore(witness);
     List<String> trace = quorum.startTrace();
 
     node.start();
-    quorum.converge();
+    quorum.waitForConvergence();
 
     assertThat(trace).containsSubsequence("2: CATCHING_UP", "2: CURRENT");
   }
@@ -337,7 +337,7 @@ class LostDiskTest {
     var quorum = new ScriptedQuorum(ClusterSpec.create(3).withFetchMaxBytes(1));
     QuorumNode node = quorum.cluster.getNode(3);
     node.kill();
-    IntStream.range(0, 20).forEach(_ -> quorum.commit());
+    IntStream.range(0, 20).forEach(_ -> quorum.commitRecord());
 
     node.start();
     quorum.waitUntil(() -> node.getView().isCaughtUp());
@@ -354,7 +354,7 @@ class LostDiskTest {
 
     quorum.network.heal();
     quorum.cluster.startAll();
-    quorum.converge();
+    quorum.waitForConvergence();
   }
 
   private static boolean isBindingVote(SimulatedNetwork.Message message) {

@@ -24,7 +24,7 @@ class LostMajorityTest {
     int majoritySize = voterCount / 2 + 1;
     IntStream.rangeClosed(majoritySize + 1, voterCount)
         .forEach(id -> quorum.cluster.getNode(id).kill());
-    quorum.commit();
+    quorum.commitRecord();
     IntStream.rangeClosed(1, majoritySize).forEach(id -> replaceMachine(quorum, id));
     if (isSurvivorWitnessLost) {
       quorum.cluster.getNode(voterCount).deleteWitness();
@@ -43,7 +43,7 @@ class LostMajorityTest {
     quorum.network.setLossProbability(
         message -> message.sourceId() == 1 || message.destinationId() == 1 ? 1 : 0);
     quorum.waitUntil(() -> quorum.cluster.getChecker().getLatestLeaderEpoch() == 2);
-    quorum.commit();
+    quorum.commitRecord();
     replaceMachine(quorum, 2);
     replaceMachine(quorum, 3);
     quorum.network.setLossProbability(_ -> 0);
@@ -61,7 +61,7 @@ class LostMajorityTest {
     var quorum = new ScriptedQuorum(ClusterSpec.create(3).withFetchMaxBytes(1));
     QuorumNode partial = quorum.cluster.getNode(2);
     quorum.cluster.getNode(3).kill();
-    IntStream.range(0, 10).forEach(_ -> quorum.commit());
+    IntStream.range(0, 10).forEach(_ -> quorum.commitRecord());
     replaceMachine(quorum, 2);
     partial.start();
     quorum.waitUntil(() -> partial.getView().log().endOffset() > 2);
@@ -78,10 +78,10 @@ class LostMajorityTest {
   void failedWriteDoesNotEraseProofOfLoss() {
     var quorum = new ScriptedQuorum(ClusterSpec.create(3));
     QuorumNode restored = quorum.cluster.getNode(2);
-    quorum.converge();
+    quorum.waitForConvergence();
     MemoryDisk.Backup backup = restored.createBackup(QuorumNode.METADATA_DIRECTORY);
     quorum.cluster.getNode(3).kill();
-    quorum.commit();
+    quorum.commitRecord();
     restored.restore(backup);
     restored.start();
     quorum.waitUntil(() -> restored.getView().log().endOffset() == quorum.getCommitOffset());
@@ -99,7 +99,7 @@ class LostMajorityTest {
   void forcedRecoveryEndsTheWait(boolean isLossProven) {
     var quorum = new ScriptedQuorum(ClusterSpec.create(3));
     QuorumNode survivor = quorum.cluster.getNode(3);
-    quorum.converge();
+    quorum.waitForConvergence();
     quorum.cluster.getNode(1).reformat(!isLossProven);
     quorum.cluster.getNode(2).reformat(!isLossProven);
     quorum.cluster.startAll();
@@ -110,19 +110,19 @@ class LostMajorityTest {
     survivor.forceRecovery(epoch, false);
     survivor.start();
 
-    quorum.converge();
+    quorum.waitForConvergence();
   }
 
   @Test
   void earlierForcedRecoveryDoesNotCoverLaterLoss() {
     var quorum = new ScriptedQuorum(ClusterSpec.create(3));
     QuorumNode survivor = quorum.cluster.getNode(3);
-    quorum.converge();
+    quorum.waitForConvergence();
     survivor.kill();
     survivor.forceRecovery(quorum.getEpoch(), false);
     survivor.start();
     quorum.runFor(5000);
-    quorum.converge();
+    quorum.waitForConvergence();
     replaceMachine(quorum, 1);
     replaceMachine(quorum, 2);
     survivor.kill();
@@ -137,13 +137,13 @@ class LostMajorityTest {
   @ValueSource(ints = {2, 3, 4, 5})
   void votersWithoutWitnessesAndOneEmptyDiskNeedNoOperator(int voterCount) {
     var quorum = new ScriptedQuorum(ClusterSpec.create(voterCount));
-    quorum.converge();
+    quorum.waitForConvergence();
     quorum.cluster.getNodes().forEach(QuorumNode::deleteWitness);
     replaceMachine(quorum, 1);
 
     quorum.cluster.startAll();
 
-    quorum.converge();
+    quorum.waitForConvergence();
   }
 
   private static void replaceMachine(ScriptedQuorum quorum, int nodeId) {

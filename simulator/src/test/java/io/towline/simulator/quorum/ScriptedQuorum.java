@@ -75,18 +75,18 @@ public final class ScriptedQuorum {
     assertThat(scheduler.runUntil(condition, TIMEOUT_MS)).as(cluster::describeNodes).isTrue();
   }
 
-  public void append(QuorumNode node) {
+  public void appendRecord(QuorumNode node) {
     DigestStateMachine.get(node.getHost()).appendBatch(1);
   }
 
   /** Commits one record, under whichever leader manages to, and returns the commit offset. */
-  public long commit() {
+  public long commitRecord() {
     QuorumNode leader;
     long targetOffset;
     do {
       QuorumNode current = getLeader();
       long endOffset = current.getView().log().endOffset() + 1;
-      append(current);
+      appendRecord(current);
       waitUntil(() ->
           current.getHost().getDeliveredOffset() >= endOffset
               || !current.equals(cluster.findLeader()));
@@ -97,8 +97,8 @@ public final class ScriptedQuorum {
   }
 
   /** Commits one record and waits until every node has recovered and delivered it. */
-  public void converge() {
-    long offset = commit();
+  public void waitForConvergence() {
+    long offset = commitRecord();
     waitUntil(() -> cluster.hasConverged(offset));
   }
 

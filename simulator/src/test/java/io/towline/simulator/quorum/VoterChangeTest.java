@@ -27,7 +27,7 @@ class VoterChangeTest {
     assertThat(addVoter(quorum, 3)).isEqualTo(ErrorCode.NONE);
     assertThat(addVoter(quorum, 3)).isEqualTo(ErrorCode.DUPLICATE_VOTER);
     quorum.getLeader().kill();
-    quorum.commit();
+    quorum.commitRecord();
 
     assertThat(getVoterIds(quorum)).containsExactly(1, 2, 3);
   }
@@ -62,7 +62,7 @@ class VoterChangeTest {
 
     assertThat(removeVoter(quorum, 1)).isEqualTo(ErrorCode.NONE);
     quorum.runFor(100);
-    quorum.converge();
+    quorum.waitForConvergence();
 
     assertThat(getVoterIds(quorum)).containsExactly(2, 3);
     assertThat(quorum.cluster.getNode(1).getView().role()).isEqualTo(RoleName.FOLLOWER);
@@ -93,7 +93,7 @@ class VoterChangeTest {
     leader.kill();
     quorum.cluster.startAll();
     quorum.waitUntil(() -> quorum.cluster.getNode(2).getView().role() == RoleName.LEADER);
-    quorum.converge();
+    quorum.waitForConvergence();
 
     assertThat(getVoterIds(quorum)).containsExactly(2);
   }
@@ -108,7 +108,7 @@ class VoterChangeTest {
 
     quorum.runFor(2000);
     quorum.network.heal();
-    quorum.converge();
+    quorum.waitForConvergence();
 
     assertThat(leader.getView().voterSet().size()).isEqualTo(3);
   }
@@ -124,7 +124,7 @@ class VoterChangeTest {
     quorum.waitUntil(() -> replaced.getView().voterSet().contains(replaced.getKey()));
     quorum.runFor(10);
     quorum.getLeader().kill();
-    quorum.commit();
+    quorum.commitRecord();
 
     assertThat(getVoterIds(quorum)).containsExactly(1, 2, 3);
   }
@@ -157,7 +157,7 @@ class VoterChangeTest {
     stopped.start();
     quorum.runFor(500);
     assertThat(upgrade(quorum)).isNull();
-    quorum.converge();
+    quorum.waitForConvergence();
 
     assertThat(stopped.getView().voterHistory().kraftVersion()).isOne();
     assertThat(stopped.getView().voterSet().find(3).key()).isEqualTo(stopped.getKey());
@@ -173,7 +173,7 @@ class VoterChangeTest {
 
     replaced.reformat(true);
     replaced.start();
-    quorum.converge();
+    quorum.waitForConvergence();
     quorum.runFor(100);
 
     assertThat(upgrade(quorum)).contains("Voter 3", "directory id");

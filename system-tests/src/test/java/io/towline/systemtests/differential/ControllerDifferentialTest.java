@@ -114,7 +114,7 @@ class ControllerDifferentialTest {
     }
     String description =
         "step %d, version %d, user %s: %s"
-            .formatted(step, call.version(), call.user(), stock.print(call.request()));
+            .formatted(step, call.version(), call.user(), stock.formatValue(call.request()));
     String expected = stock.execute(call);
     String actual = towline.execute(generator.apply(new RequestChoices(seed, towline)));
     if (!actual.equals(expected)) {

@@ -124,10 +124,10 @@ final class ControllerUnderTest implements AutoCloseable {
       shutDownBrokerIds.add(((BrokerHeartbeatRequest) call.request()).brokerId());
     }
     readLog();
-    return print(response);
+    return formatValue(response);
   }
 
-  String print(Object value) {
+  String formatValue(Object value) {
     return CanonicalText.createMasking(topicNames).print(value);
   }
 

@@ -1,5 +1,6 @@
 package io.towline.systemtests.fault;
 
+import io.towline.testkit.AdminOperations;
 import io.towline.testkit.Cluster;
 import io.towline.testkit.Node;
 import java.util.List;
@@ -7,8 +8,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.AlterConfigOp;
-import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.FeatureUpdate;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewPartitions;
@@ -53,7 +52,11 @@ final class MetadataChanges {
     for (String name : List.of("kept", "updated", "deleted", "recreated")) {
       createEntries(name, 3);
     }
-    setConfig(new ConfigResource(ConfigResource.Type.BROKER, ""), "log.retention.bytes", "1000000");
+    AdminOperations.setConfig(
+        admin,
+        new ConfigResource(ConfigResource.Type.BROKER, ""),
+        "log.retention.bytes",
+        "1000000");
   }
 
   /** Applies the second step, while only broker 102 remains. */
@@ -70,9 +73,13 @@ final class MetadataChanges {
         .get();
     admin.createPartitions(Map.of("added", NewPartitions.increaseTo(30))).all().get();
     var updated = new ConfigResource(ConfigResource.Type.TOPIC, "updated");
-    setConfig(updated, "retention.bytes", null);
-    setConfig(updated, "cleanup.policy", "compact");
-    setConfig(new ConfigResource(ConfigResource.Type.BROKER, ""), "log.retention.bytes", "2000000");
+    AdminOperations.setConfig(admin, updated, "retention.bytes", null);
+    AdminOperations.setConfig(admin, updated, "cleanup.policy", "compact");
+    AdminOperations.setConfig(
+        admin,
+        new ConfigResource(ConfigResource.Type.BROKER, ""),
+        "log.retention.bytes",
+        "2000000");
     configureUser("updated", "second-password", 2000.0);
     admin.unregisterBroker(103).all().get();
     var downgrade = new FeatureUpdate((short) 0, FeatureUpdate.UpgradeType.SAFE_DOWNGRADE);
@@ -114,13 +121,6 @@ final class MetadataChanges {
             new ClientQuotaEntity(Map.of(ClientQuotaEntity.USER, user)),
             List.of(new ClientQuotaAlteration.Op("consumer_byte_rate", byteRate)));
     admin.alterClientQuotas(List.of(alteration)).all().get();
-  }
-
-  private void setConfig(ConfigResource resource, String key, @Nullable String value)
-      throws ExecutionException, InterruptedException {
-    var type = value == null ? AlterConfigOp.OpType.DELETE : AlterConfigOp.OpType.SET;
-    var operation = new AlterConfigOp(new ConfigEntry(key, value), type);
-    admin.incrementalAlterConfigs(Map.of(resource, List.of(operation))).all().get();
   }
 
   private static void allocateProducerIds(Node broker)
