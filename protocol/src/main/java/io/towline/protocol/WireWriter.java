@@ -174,8 +174,16 @@ public final class WireWriter {
   }
 
   public void writeRecords(Records value, boolean compact) {
+    writeLength(value.sizeBytes(), compact);
+    if (value instanceof Records.Composite(List<ByteBuffer> buffers)) {
+      buffers.forEach(buffer -> appendRecords(new Records.Memory(buffer)));
+    } else {
+      appendRecords(value);
+    }
+  }
+
+  private void appendRecords(Records value) {
     int length = value.sizeBytes();
-    writeLength(length, compact);
     if (value instanceof Records.Memory(ByteBuffer buffer) && length < MIN_REFERENCED_BYTES) {
       writeRaw(buffer);
     } else if (length > 0) {

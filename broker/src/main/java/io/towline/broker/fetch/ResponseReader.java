@@ -16,7 +16,6 @@ import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.log.CorruptLogException;
 import io.towline.storage.log.PartitionLog;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -53,7 +52,7 @@ public final class ResponseReader {
       return limit;
     }
     FetchRequest.Partition position = plan.position();
-    ByteBuffer cached =
+    Records cached =
         requireNonNull(plan.replica())
             .getLog()
             .readCached(
@@ -62,7 +61,7 @@ public final class ResponseReader {
                 position.partitionMaxBytes(),
                 true);
     // A fetcher that has fallen behind the cache gains nothing by waiting.
-    return cached == null ? limit : cached.remaining();
+    return cached == null ? limit : cached.sizeBytes();
   }
 
   void respond(int sessionId, List<ReadPlan> plans, FetchRequest request, Fetcher fetcher) {
@@ -94,16 +93,13 @@ public final class ResponseReader {
       for (; nextIndex < plans.size(); nextIndex++) {
         ReadPlan plan = plans.get(nextIndex);
         try {
-          ByteBuffer records = readRecords(plan, mayBlock);
+          Records records = readRecords(plan, mayBlock);
           if (records == null) {
             diskExecutor.execute(() -> run(true));
             return;
           }
-          if (plan.mustReport() || records.hasRemaining()) {
-            addPartition(
-                plan,
-                plan.bounds(),
-                records.hasRemaining() ? new Records.Memory(records) : Records.EMPTY);
+          if (plan.mustReport() || records.sizeBytes() > 0) {
+            addPartition(plan, plan.bounds(), records);
           }
         } catch (ApiException e) {
           addPartition(plan, ReadBounds.ofError(e.error()), Records.EMPTY);
@@ -128,10 +124,10 @@ public final class ResponseReader {
     }
 
     /** Returns null if the read needs the disk and must not block. */
-    private @Nullable ByteBuffer readRecords(ReadPlan plan, boolean mayBlock) throws IOException {
+    private @Nullable Records readRecords(ReadPlan plan, boolean mayBlock) throws IOException {
       int maxBytes = Math.clamp(plan.position().partitionMaxBytes(), 0, remainingBytes);
       if (!plan.hasRecords() || (hasRecords && maxBytes < RecordBatch.HEADER_BYTES)) {
-        return Records.EMPTY.buffer();
+        return Records.EMPTY;
       }
       if (plan.throttle() != null) {
         maxBytes = plan.throttle().limitBytes(maxBytes);
@@ -145,9 +141,9 @@ public final class ResponseReader {
       long offset = plan.position().fetchOffset();
       long maxOffset = plan.bounds().maxOffset();
       // The first batch goes out whole even above the limits, so that the fetcher makes progress.
-      ByteBuffer records =
+      Records records =
           mayBlock
-              ? log.read(offset, maxOffset, maxBytes, !hasRecords)
+              ? new Records.Memory(log.read(offset, maxOffset, maxBytes, !hasRecords))
               : log.readCached(offset, maxOffset, maxBytes, !hasRecords);
       if (records == null) {
         return null;
@@ -157,10 +153,10 @@ public final class ResponseReader {
       if (offset < startOffset) {
         throw new ApiException(ErrorCode.OFFSET_OUT_OF_RANGE);
       }
-      remainingBytes = Math.max(0, remainingBytes - records.remaining());
-      hasRecords |= records.hasRemaining();
+      remainingBytes = Math.max(0, remainingBytes - records.sizeBytes());
+      hasRecords |= records.sizeBytes() > 0;
       if (plan.throttle() != null) {
-        plan.throttle().record(records.remaining());
+        plan.throttle().record(records.sizeBytes());
       }
       return records;
     }

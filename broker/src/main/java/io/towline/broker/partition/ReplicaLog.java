@@ -1,6 +1,7 @@
 package io.towline.broker.partition;
 
 import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Records;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.record.RecordBatch;
@@ -11,6 +12,7 @@ import io.towline.storage.log.StateSnapshot;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -87,11 +89,10 @@ public final class ReplicaLog {
       return false;
     }
     if (log.getEndOffset() < endOffset) {
-      ByteBuffer tail =
+      Records cached =
           source.log.readCached(log.getEndOffset(), endOffset, Integer.MAX_VALUE, true);
-      if (tail == null
-          || !tail.hasRemaining()
-          || RecordBatch.split(tail).getLast().endOffset() != endOffset) {
+      ByteBuffer tail = Objects.requireNonNullElse(cached, Records.EMPTY).toBuffer();
+      if (!tail.hasRemaining() || RecordBatch.split(tail).getLast().endOffset() != endOffset) {
         return false;
       }
       log.append(tail);

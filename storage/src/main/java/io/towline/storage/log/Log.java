@@ -1,5 +1,6 @@
 package io.towline.storage.log;
 
+import io.towline.protocol.Records;
 import io.towline.protocol.Uuid;
 import io.towline.storage.EpochCache;
 import io.towline.storage.disk.Disk;
@@ -203,9 +204,9 @@ public sealed class Log implements Closeable permits PartitionLog {
    */
   public final ByteBuffer read(long offset, long maxOffset, int maxBytes, boolean minOneBatch)
       throws IOException {
-    ByteBuffer cached = readCached(offset, maxOffset, maxBytes, minOneBatch);
+    Records cached = readCached(offset, maxOffset, maxBytes, minOneBatch);
     if (cached != null) {
-      return cached;
+      return cached.toBuffer();
     }
     fileLock.readLock().lock();
     try {
@@ -215,11 +216,11 @@ public sealed class Log implements Closeable permits PartitionLog {
     }
   }
 
-  /** Returns what {@link #read} would, or null if that needs the disk. */
-  public final synchronized @Nullable ByteBuffer readCached(
+  /** Returns what {@link #read} would, without a copy, or null if that needs the disk. */
+  public final synchronized @Nullable Records readCached(
       long offset, long maxOffset, int maxBytes, boolean minOneBatch) {
     if (offset < segments.startOffset || offset >= Math.min(maxOffset, segments.endOffset)) {
-      return ByteBuffer.allocate(0);
+      return Records.EMPTY;
     }
     TailCache cache = segments.find(offset).cache;
     return cache.contains(offset) ? cache.read(offset, maxOffset, maxBytes, minOneBatch) : null;
@@ -414,9 +415,9 @@ public sealed class Log implements Closeable permits PartitionLog {
     long segmentEndOffset;
     EpochCache expectedEpochs;
     synchronized (this) {
-      ByteBuffer cached = readCached(offset, maxOffset, maxBytes, minOneBatch);
+      Records cached = readCached(offset, maxOffset, maxBytes, minOneBatch);
       if (cached != null) {
-        return cached;
+        return cached.toBuffer();
       }
       segment = segments.find(offset);
       floor = segment.findFloor(offset);

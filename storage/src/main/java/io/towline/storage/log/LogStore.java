@@ -16,7 +16,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -80,7 +79,7 @@ public final class LogStore implements Closeable {
   private final List<Worker> flushers = new ArrayList<>();
   private final List<Worker> workers =
       new ArrayList<>(List.of(committer, cacheWriter, maintainer, repairer));
-  private final AtomicInteger flushCount = new AtomicInteger();
+
   private final CompletableFuture<IOException> failure = new CompletableFuture<>();
   private volatile boolean isClosing;
 
@@ -377,7 +376,14 @@ public final class LogStore implements Closeable {
 
   void scheduleFlush(PartitionLog log) {
     bypassingLogs.add(log);
-    flushers.get(Math.floorMod(flushCount.getAndIncrement(), flushers.size())).signal();
+    // A busy flusher also takes the log from the queue, but only after its own sync.
+    for (Worker flusher : flushers) {
+      if (flusher.isIdle()) {
+        flusher.signal();
+        return;
+      }
+    }
+    flushers.getFirst().signal();
   }
 
   void markCheckpointStale() {

@@ -1,5 +1,6 @@
 package io.towline.storage.log;
 
+import io.towline.protocol.Records;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,9 +12,6 @@ import java.util.List;
 final class TailCache {
   /** Small appends are copied into blocks of up to this size; larger ones become a block. */
   private static final int MAX_BLOCK_BYTES = 16 << 10;
-
-  /** A read that has this much from one block returns it instead of copying several together. */
-  private static final int MIN_UNCOPIED_BYTES = 256 << 10;
 
   /** Whole batches from index 0 to the limit of {@code bytes}. */
   private static final class Block {
@@ -66,7 +64,7 @@ final class TailCache {
   }
 
   /** Reads as {@link Log#read} does, from an offset that is cached and below the segment's end. */
-  ByteBuffer read(long offset, long maxOffset, int maxBytes, boolean minOneBatch) {
+  Records read(long offset, long maxOffset, int maxBytes, boolean minOneBatch) {
     int blockIndex = findBlock(offset);
     ByteBuffer bytes = blocks.get(blockIndex).bytes;
     int hint = offset >= lastAppendOffset ? lastAppendIndex : 0;
@@ -74,25 +72,20 @@ final class TailCache {
     int budget = minOneBatch ? Math.max(maxBytes, Batches.getSize(bytes, start)) : maxBytes;
     int end = Batches.skipBatches(bytes, start, maxOffset, budget);
     ByteBuffer first = bytes.slice(start, end - start);
-    if (end < bytes.limit()
-        || blockIndex == blocks.size() - 1
-        || first.remaining() >= MIN_UNCOPIED_BYTES) {
-      return first;
+    if (end < bytes.limit() || blockIndex == blocks.size() - 1) {
+      return new Records.Memory(first);
     }
     var parts = new ArrayList<>(List.of(first));
     int size = first.remaining();
     while (end == bytes.limit() && ++blockIndex < blocks.size()) {
       bytes = blocks.get(blockIndex).bytes;
       end = Batches.skipBatches(bytes, 0, maxOffset, budget - size);
-      parts.add(bytes.slice(0, end));
+      if (end > 0) {
+        parts.add(bytes.slice(0, end));
+      }
       size += end;
     }
-    if (size == first.remaining()) {
-      return first;
-    }
-    var joined = ByteBuffer.allocate(size);
-    parts.forEach(joined::put);
-    return joined.flip();
+    return Records.concatenate(parts);
   }
 
   /** Returns the last boundary at or before {@code offset}, which must be cached. */

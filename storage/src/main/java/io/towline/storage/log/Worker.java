@@ -20,6 +20,7 @@ final class Worker {
   private final Thread thread;
   private volatile boolean isSignaled;
   private volatile boolean isStopping;
+  private volatile boolean isRunning;
 
   /**
    * Creates a worker, which ends after passing its task's first error to {@code failureHandler}.
@@ -33,7 +34,9 @@ final class Worker {
             .unstarted(() -> {
               try {
                 while (awaitNextRun(intervalNanos)) {
+                  isRunning = true;
                   task.run();
+                  isRunning = false;
                 }
               } catch (IOException e) {
                 failureHandler.accept(e);
@@ -50,6 +53,11 @@ final class Worker {
       isSignaled = true;
       LockSupport.unpark(thread);
     }
+  }
+
+  /** Whether the task is neither running nor about to run. */
+  boolean isIdle() {
+    return !isRunning && !isSignaled;
   }
 
   /** Waits for the running task to end, unless that task is the caller. */

@@ -1,9 +1,12 @@
 package io.towline.storage.log;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.towline.protocol.WireReader;
 import io.towline.protocol.WireWriter;
+import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordBatchBuilder;
 import io.towline.storage.EpochCache;
 import io.towline.storage.disk.DiskFile;
@@ -25,6 +28,21 @@ class LogTest {
   private static final String FIRST_SEGMENT = "00000000000000000000.log";
 
   @TempDir Path directory;
+
+  @Test
+  void readsSeveralLargeCachedBatchesAtOnce() throws IOException {
+    try (Log log = TestLogs.openLog(directory)) {
+      for (int index = 0; index < 3; index++) {
+        TestLogs.append(log, 0, index + "=" + "v".repeat(300_000));
+      }
+      var writer = new WireWriter();
+      writer.writeRecords(requireNonNull(log.readCached(0, 3, 700_000, true)), false);
+      assertThat(RecordBatch.split(new WireReader(writer.toBuffer()).readRecords(false).toBuffer()))
+          .allMatch(RecordBatch::isValid)
+          .extracting(RecordBatch::baseOffset)
+          .containsExactly(0L, 1L);
+    }
+  }
 
   @Test
   void opensAStockDirectoryAndRemovesOnlyFilesThatStockRebuilds() throws IOException {
