@@ -34,6 +34,8 @@ import io.towline.protocol.Response;
 import io.towline.protocol.message.client.DescribeClusterRequest;
 import io.towline.protocol.message.cluster.BrokerHeartbeatRequest;
 import io.towline.protocol.message.cluster.BrokerHeartbeatResponse;
+import io.towline.protocol.message.cluster.BrokerRegistrationRequest;
+import io.towline.protocol.message.cluster.BrokerRegistrationResponse;
 import io.towline.raft.QuorumSettings;
 import io.towline.raft.RaftNode;
 import io.towline.storage.MetaProperties;
@@ -222,6 +224,12 @@ public final class ControllerServer implements AutoCloseable {
         && !result.isFenced()) {
       exitDetector.handleHeartbeat(
           heartbeat.brokerId(), heartbeat.brokerEpoch(), exchange.connection());
+    }
+    if (exitDetector != null
+        && exchange.request() instanceof BrokerRegistrationRequest registration
+        && response instanceof BrokerRegistrationResponse refusal
+        && refusal.errorCode() == ErrorCode.DUPLICATE_BROKER_REGISTRATION.code()) {
+      exitDetector.handleDuplicateRegistration(registration);
     }
     exchange.sendResponse(response);
   }

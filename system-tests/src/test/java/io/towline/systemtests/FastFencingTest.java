@@ -1,10 +1,13 @@
 package io.towline.systemtests;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.towline.testkit.Cluster;
 import io.towline.testkit.ClusterBuilder;
 import io.towline.testkit.Distribution;
 import io.towline.testkit.Node;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -34,6 +37,21 @@ class FastFencingTest {
       cluster.findLeader().pause();
       broker.kill();
       waitForBrokerCount(cluster, 2);
+    }
+  }
+
+  @Test
+  void registersABrokerThatDiedTogetherWithEveryController() throws Exception {
+    try (Cluster cluster =
+        new ClusterBuilder(directory)
+            .addControllers(1, Distribution.TOWLINE)
+            .addBrokers(1, Distribution.TOWLINE)
+            .setProperty("broker.session.timeout.ms", "3600000")
+            .start()) {
+      cluster.getNodes().forEach(Node::kill);
+      cluster.getNodes().forEach(Node::start);
+      cluster.waitUntilServing();
+      assertThat(cluster.getNode(101).readLog()).contains("Registered broker 101");
     }
   }
 

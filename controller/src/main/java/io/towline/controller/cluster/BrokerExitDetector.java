@@ -9,6 +9,7 @@ import io.towline.network.Futures;
 import io.towline.network.Network;
 import io.towline.node.follower.MetadataListener;
 import io.towline.node.follower.MetadataUpdate;
+import io.towline.protocol.message.cluster.BrokerRegistrationRequest;
 import io.towline.protocol.metadata.RegisteredEndpoint;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -23,7 +24,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Detects a broker's death long before its lease ends: it has no heartbeat connection, and a
  * registered listener that used to accept connections now refuses them. A missing heartbeat, a
- * timeout or an address that never accepted proves nothing, and is left to the lease.
+ * timeout or an address that never accepted proves nothing, and is left to the lease, unless a new
+ * process has asked to register that address.
  *
  * <p>Standbys learn which listeners accept too, so that a new leader can tell a broker that died
  * during the failover. Thread-safe.
@@ -82,8 +84,14 @@ public final class BrokerExitDetector implements MetadataListener {
 
     void checkExit(long retryDelayMs) {
       RegisteredEndpoint endpoint = acceptingEndpoint;
+      if (endpoint != null) {
+        probeForExit(endpoint, () -> scheduleRetry(retryDelayMs, this::checkExit));
+      }
+    }
+
+    void probeForExit(RegisteredEndpoint endpoint, Runnable retry) {
       Connection latest = connection;
-      if (endpoint == null || !isLeader || !isCurrent() || (latest != null && latest.isOpen())) {
+      if (!isLeader || !isCurrent() || (latest != null && latest.isOpen())) {
         return;
       }
       var _ =
@@ -93,7 +101,7 @@ public final class BrokerExitDetector implements MetadataListener {
                 if (isRefusal(error)) {
                   listener.handleBrokerExit(broker.id(), broker.epoch());
                 } else {
-                  scheduleRetry(retryDelayMs, this::checkExit);
+                  retry.run();
                 }
               });
     }
@@ -177,6 +185,26 @@ public final class BrokerExitDetector implements MetadataListener {
       watch.connection = connection;
       connection.addCloseListener(() -> watch.checkExit(FIRST_RETRY_DELAY_MS));
     }
+  }
+
+  /**
+   * Notes a registration that was refused because the id has a lease. If it names an address of the
+   * lease's holder, and that address refuses connections, the holder has been restarted. Otherwise
+   * each election would renew the lease of a broker that died while the controllers were down.
+   */
+  public void handleDuplicateRegistration(BrokerRegistrationRequest request) {
+    Watch watch = watches.get(request.brokerId());
+    if (watch == null) {
+      return;
+    }
+    // The new process repeats its registration, so the probe needs no retry.
+    watch.broker.endpoints().stream()
+        .filter(endpoint ->
+            request.listeners().stream()
+                .anyMatch(other ->
+                    other.host().equals(endpoint.host()) && other.port() == endpoint.port()))
+        .findFirst()
+        .ifPresent(endpoint -> watch.probeForExit(endpoint, () -> {}));
   }
 
   /** Calls {@code retry} after {@code delayMs}, with the delay of the retry after it. */

@@ -12,6 +12,7 @@ import io.towline.metadata.MetadataImage;
 import io.towline.network.Connection;
 import io.towline.network.ConnectionException;
 import io.towline.node.follower.MetadataUpdate;
+import io.towline.protocol.message.cluster.BrokerRegistrationRequest;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -95,6 +96,13 @@ class BrokerExitDetectorTest {
     detector.handleHeartbeat(1, requireNonNull(IMAGE.getBroker(1)).epoch(), connection);
   }
 
+  private void registerDuplicate(int port) {
+    var listener =
+        new BrokerRegistrationRequest.Listener("PLAINTEXT", "localhost", port, (short) 0);
+    detector.handleDuplicateRegistration(
+        new ControllerFixture().beginRegistration(1).setListeners(List.of(listener)).build());
+  }
+
   private void runAllRetries() {
     for (int minute = 0; minute < 20; minute++) {
       clock.advanceTimeBy(1, TimeUnit.MINUTES);
@@ -159,6 +167,20 @@ class BrokerExitDetectorTest {
     detector.handleLeaderChange(NODE_ID, 2, IMAGE);
     runAllRetries();
     assertThat(exitedIds).containsExactly(1);
+  }
+
+  @Test
+  void reportsABrokerWhoseRefusingAddressANewProcessClaims() {
+    probeFailure = ConnectionException.Reason.REFUSED;
+    sendHeartbeat();
+    registerDuplicate(9092);
+    assertThat(exitedIds).as("with an open heartbeat connection").isEmpty();
+    connection.close();
+    registerDuplicate(9093);
+    assertThat(exitedIds).as("with another address").isEmpty();
+    registerDuplicate(9092);
+    assertThat(exitedIds).containsExactly(1);
+    assertThat(probedAddresses).containsExactly("localhost:9092");
   }
 
   @Test

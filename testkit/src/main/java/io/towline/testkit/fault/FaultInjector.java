@@ -188,10 +188,7 @@ final class FaultInjector {
   }
 
   private void startNodes(List<Node> faultedNodes) throws IOException {
-    for (Node faultedNode : faultedNodes) {
-      network.openListeners(faultedNode);
-      faultedNode.start();
-    }
+    faultedNodes.forEach(Node::start);
     // A signal that arrives before the launcher has started the JVM would not test the node.
     for (Node faultedNode : faultedNodes) {
       cluster.waitUntil(
@@ -200,6 +197,8 @@ final class FaultInjector {
             new WireConnection(faultedNode).close();
             return true;
           });
+      // A proxy that accepted earlier would make a dead broker look alive to a controller's probe.
+      network.openListeners(faultedNode);
     }
   }
 
