@@ -18,7 +18,7 @@ needed one epoch where it is not 100%. Each row but the first removes one change
 | No suspicion on a reset or refusal | 600, 602 | 601, 603 | 600, 601 |
 | No idle cadence | 4, 25 | 4, 5 | 2,027, 2,029 |
 | No stagger by rank | 4, 254 (97%) | 4, 6 | 600, 817 (98%) |
-| No deferral between rival rounds | 4, 25 | 4, 5 | 600, 602 |
+| No deferral between competing rounds | 4, 25 | 4, 5 | 600, 602 |
 
 | Round trip 30 ms | Killed | Clean stop | Silent |
 |---|---|---|---|
@@ -26,7 +26,7 @@ needed one epoch where it is not 100%. Each row but the first removes one change
 | No suspicion on a reset or refusal | 664, 691 | 696, 744 | 666, 688 |
 | No idle cadence | 169, 199 | 176, 221 | 2,153, 2,191 |
 | No stagger by rank | 162, 200 | 184, 243 | 663, 691 |
-| No deferral between rival rounds | 171, 847 (82%) | 175, 221 | 675, 2,092 (71%) |
+| No deferral between competing rounds | 171, 847 (82%) | 175, 221 | 675, 2,092 (71%) |
 
 The model of stock 4.4 at 0.2 ms has medians of 3,107, 251 and 4,203 ms (`FailoverGapTest`, 50 seeds). Its silent figure
 includes its observer's 2 s request timeouts.
@@ -55,16 +55,16 @@ the new epoch, its vote, and the leader. It now writes epoch and vote together, 
 the stored vote already holds every promise. File syncs on a voter until the first commit fell from 6 to 4, and directory
 syncs from 3 to 1. The gain on real machines has not been measured.
 
-## Rival candidates
+## Competing candidates
 
 On separate machines two followers once became candidates within 5 ms. A candidate's votes leave only after its write, and
-until then the others grant a rival's pre-vote too. The table above missed it, because its syncs take 0.5 ms. With 10 ms syncs:
+until then the others grant a competitor's pre-vote too. The table above missed it, because its syncs take 0.5 ms. With 10 ms syncs:
 
 | Runs of 50 with one candidate; median gap | Killed, 0.2 ms | Killed, 3 ms | Silent, 0.2 ms | Silent, 3 ms |
 |---|---|---|---|---|
 | Before | 48; 70 ms | 46; 83 ms | 43; 608 ms | 48; 615 ms |
 | A won pre-vote waits up to 50 ms for all answers | 50; 73 ms | 50; 88 ms | 50; 608 ms | 49; 614 ms |
-| Also asking again after a denial that the rival's own request overtook | 50; 73 ms | 50; 88 ms | 50; 608 ms | 50; 614 ms |
+| Also asking again after a denial that the competitor's own request overtook | 50; 73 ms | 50; 88 ms | 50; 608 ms | 50; 614 ms |
 
 No run needed a second epoch even before, so the change costs a few milliseconds of the median to remove a rare split vote,
 which costs 50 to 350 ms. Denying a second pre-vote would differ from stock's replies, and would stall a voter with a longer log

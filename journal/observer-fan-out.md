@@ -96,7 +96,7 @@ processors, up to 6. A reply above 2 KiB counts three times, so that a burst use
 ## Scheduling policy
 
 The guess: a thread on the commit path wakes on a processor where a fan-out thread is in the middle of a round, and waits for
-its time slice. `BulkScheduling` gives fan-out threads `SCHED_BATCH` and a 20 ms slice, so that others preempt them. One run
+its time slice. `ThreadScheduling` gives fan-out threads `SCHED_BATCH` and a 20 ms slice, so that others preempt them. One run
 each, bulk delay 25 ms:
 
 | Variant | Steady commit p50; p99 | Burst: visible; probe commit p99; leader CPU |

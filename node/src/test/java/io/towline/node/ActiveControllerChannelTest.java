@@ -72,7 +72,7 @@ final class ActiveControllerChannelTest {
   @Test
   void waitsForALeaderAndResendsAfterNotControllerAndDisconnection() throws Exception {
     var response = sendHeartbeat(TIMEOUT_MS);
-    elect(first);
+    electLeader(first);
     first.requests.take().sendResponse(NOT_CONTROLLER);
     first.requests.take().closeConnection();
     first.requests.take().sendResponse(ACCEPTED);
@@ -81,10 +81,10 @@ final class ActiveControllerChannelTest {
 
   @Test
   void leavesASilentLeaderAsSoonAsAnotherIsElected() throws Exception { // KAFKA-14392, KAFKA-19294
-    elect(first);
+    electLeader(first);
     var response = sendHeartbeat(TIMEOUT_MS);
     first.requests.take();
-    elect(second);
+    electLeader(second);
     second.requests.take().sendResponse(ACCEPTED);
     assertThat(response.join().errorCode()).isZero();
   }
@@ -94,7 +94,7 @@ final class ActiveControllerChannelTest {
     assertThatThrownBy(sendHeartbeat(10)::join)
         .hasMessageContaining("no active controller is known");
     sendHeartbeat(TIMEOUT_MS).cancel(false);
-    elect(first);
+    electLeader(first);
     var _ =
         channel.send(
             new BrokerHeartbeatRequestBuilder().setBrokerId(7).build(), _ -> false, TIMEOUT_MS);
@@ -106,7 +106,7 @@ final class ActiveControllerChannelTest {
         HEARTBEAT, response -> response.errorCode() == ErrorCode.NOT_CONTROLLER.code(), timeoutMs);
   }
 
-  private void elect(MockController controller) {
+  private void electLeader(MockController controller) {
     leader = Optional.of(InetSocketAddress.createUnresolved("127.0.0.1", controller.port));
     leaderListeners.forEach(Runnable::run);
   }

@@ -50,7 +50,7 @@ class ConfigFuzzTest {
   @FuzzTest(maxDuration = "1m")
   void acceptsOrRefusesAPropertiesFile(byte[] content) throws IOException {
     try {
-      parse(Objects.requireNonNullElse(content, new byte[0]));
+      parseProperties(Objects.requireNonNullElse(content, new byte[0]));
     } catch (ConfigException e) {
       assertThat(e.getMessage()).contains("fuzz.properties");
     }
@@ -59,11 +59,11 @@ class ConfigFuzzTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void acceptsEverySeed(byte[] content) throws IOException {
-    assertThat(parse(content)).containsExactly("PLAIN", "SCRAM-SHA-256");
+    assertThat(parseProperties(content)).containsExactly("PLAIN", "SCRAM-SHA-256");
   }
 
   /** Runs every parser, and returns the SASL mechanisms. */
-  private static List<String> parse(byte[] content) throws IOException {
+  private static List<String> parseProperties(byte[] content) throws IOException {
     // Without a provider's class, no input can make the parser open another file.
     String text = new String(content, ISO_8859_1).replace("ConfigProvider", "");
     Config config =

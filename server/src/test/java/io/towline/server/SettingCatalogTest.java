@@ -20,32 +20,33 @@ class SettingCatalogTest {
     "towline_witness_dir"
   })
   void suggestsTheKeyForAMisspelledOne(String key) {
-    assertThatThrownBy(() -> validate(key, "/w"))
+    assertThatThrownBy(() -> validateSetting(key, "/w"))
         .hasMessage(
             "node.properties: " + key + "=/w: unknown key. Did you mean towline.witness.dir?");
   }
 
   @Test
   void listsStockTuningKeysAsIgnored() {
-    assertThat(validate("num.io.threads", "8")).containsExactly("num.io.threads");
-    assertThat(validate("num.network.threads", "8")).containsExactly("num.network.threads");
-    assertThat(validate("listener.name.controller.ssl.keystore.location", "/k")).isEmpty();
+    assertThat(validateSetting("num.io.threads", "8")).containsExactly("num.io.threads");
+    assertThat(validateSetting("num.network.threads", "8")).containsExactly("num.network.threads");
+    assertThat(validateSetting("listener.name.controller.ssl.keystore.location", "/k")).isEmpty();
   }
 
   @Test
   void refusesAPolicyThatItCannotEnforce() {
-    assertThatThrownBy(() -> validate("create.topic.policy.class.name", "com.example.Policy"))
+    assertThatThrownBy(
+            () -> validateSetting("create.topic.policy.class.name", "com.example.Policy"))
         .hasMessage(
             "node.properties: create.topic.policy.class.name=com.example.Policy: Towline does not support plug-in classes");
   }
 
   @Test
   void refusesABadValueOfAKeyThatTheRoleDoesNotRead() {
-    assertThatThrownBy(() -> validate("num.partitions", "3 # three"))
+    assertThatThrownBy(() -> validateSetting("num.partitions", "3 # three"))
         .hasMessageStartingWith("node.properties: num.partitions=3 # three: expected an integer");
   }
 
-  private static List<String> validate(String key, String value) {
+  private static List<String> validateSetting(String key, String value) {
     return SettingCatalog.validate(new Config("node.properties", Map.of(key, value)));
   }
 }

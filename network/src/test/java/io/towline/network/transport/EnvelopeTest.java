@@ -40,7 +40,8 @@ final class EnvelopeTest {
     try (var node = new TestNode(Map.of())) {
       var requests = node.collectExchanges(CreateTopicsRequest.class);
       node.server.serveEnvelopes();
-      var response = node.start().createSender().send(wrap(CREATE_TOPICS), TestNode.TIMEOUT_MS);
+      var response =
+          node.start().createSender().send(wrapFrame(CREATE_TOPICS), TestNode.TIMEOUT_MS);
       CreateTopicsResponse.Topic oversized =
           new CreateTopicsResponseBuilder.Topic()
               .setErrorMessage("x".repeat(Short.MAX_VALUE + 1))
@@ -56,7 +57,7 @@ final class EnvelopeTest {
       var requests = node.collectExchanges(CreateTopicsRequest.class);
       node.server.serveEnvelopes();
       RequestSender sender = node.start().createSender();
-      var response = sender.send(wrap(CREATE_TOPICS), TestNode.TIMEOUT_MS);
+      var response = sender.send(wrapFrame(CREATE_TOPICS), TestNode.TIMEOUT_MS);
       var inner = requests.take();
       assertThat(inner.caller()).isEqualTo(CLIENT);
       assertThat(inner.isForwarded()).isTrue();
@@ -64,7 +65,7 @@ final class EnvelopeTest {
       assertThat(HexFormat.of().formatHex(response.join().responseData()))
           .isEqualTo("0000002a00" + "000000050100");
 
-      response = sender.send(wrap(CREATE_TOPICS), TestNode.TIMEOUT_MS);
+      response = sender.send(wrapFrame(CREATE_TOPICS), TestNode.TIMEOUT_MS);
       requests.take().sendNotController(new CreateTopicsResponse(0, List.of()));
       assertThat(response.join().errorCode()).isEqualTo(ErrorCode.NOT_CONTROLLER.code());
       assertThat(response.join().responseData()).isNull();
@@ -77,13 +78,13 @@ final class EnvelopeTest {
       var requests = node.collectExchanges(CreateTopicsRequest.class);
       node.server.serveEnvelopes();
       RequestSender sender = node.start().createSender();
-      EnvelopeRequest valid = wrap(CREATE_TOPICS);
+      EnvelopeRequest valid = wrapFrame(CREATE_TOPICS);
       assertThat(
               getError(
                   sender,
-                  wrap(RawClient.encode(new DescribeClusterRequestBuilder().build(), 0, 0))))
+                  wrapFrame(RawClient.encode(new DescribeClusterRequestBuilder().build(), 0, 0))))
           .isEqualTo(ErrorCode.INVALID_REQUEST);
-      assertThat(getError(sender, wrap(Arrays.copyOf(CREATE_TOPICS, 20))))
+      assertThat(getError(sender, wrapFrame(Arrays.copyOf(CREATE_TOPICS, 20))))
           .isEqualTo(ErrorCode.UNSUPPORTED_VERSION);
       assertThat(
               getError(sender, new EnvelopeRequestBuilder(valid).setRequestPrincipal(null).build()))
@@ -103,12 +104,12 @@ final class EnvelopeTest {
     try (var node = new TestNode(Map.of(), CredentialStore.EMPTY, onlyAlice)) {
       node.collectExchanges(CreateTopicsRequest.class);
       node.server.serveEnvelopes();
-      assertThat(getError(node.start().createSender(), wrap(CREATE_TOPICS)))
+      assertThat(getError(node.start().createSender(), wrapFrame(CREATE_TOPICS)))
           .isEqualTo(ErrorCode.CLUSTER_AUTHORIZATION_FAILED);
     }
   }
 
-  private static EnvelopeRequest wrap(byte[] frame) {
+  private static EnvelopeRequest wrapFrame(byte[] frame) {
     return Envelopes.wrap(ByteBuffer.wrap(frame).position(Integer.BYTES), CLIENT);
   }
 

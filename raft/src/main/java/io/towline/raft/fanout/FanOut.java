@@ -40,7 +40,7 @@ public final class FanOut {
   /** Observers that catch up get this fraction of the live observers' bytes in flight. */
   private static final int CATCH_UP_BUDGET_DIVISOR = 4;
 
-  private static final long HOUSEKEEPING_PERIOD_MS = 1000;
+  private static final long CLEANUP_PERIOD_MS = 1000;
 
   /** The Raft thread, as the fan-out sees it. */
   public interface VoterPath {
@@ -130,8 +130,8 @@ public final class FanOut {
               sessions.closeStalledConnections();
               responder.releaseUnusedBuffers();
             },
-            HOUSEKEEPING_PERIOD_MS,
-            HOUSEKEEPING_PERIOD_MS,
+            CLEANUP_PERIOD_MS,
+            CLEANUP_PERIOD_MS,
             TimeUnit.MILLISECONDS);
   }
 
@@ -176,7 +176,7 @@ public final class FanOut {
         FetchCall.parse(exchange.request(), exchange.version(), exchange.listenerName());
     QuorumView current = view;
     if (FetchPolicy.isVoter(current, call.replicaKey())
-        || fetchPolicy.isStrandedObserver(current, call)) {
+        || fetchPolicy.isObserverInLaterEpoch(current, call)) {
       handOverToVoterPath(exchange);
       return;
     }

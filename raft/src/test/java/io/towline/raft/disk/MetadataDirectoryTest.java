@@ -56,7 +56,7 @@ class MetadataDirectoryTest {
       String name, long endOffset, int epoch, int snapshotCount) throws IOException {
     copyFixture("4.4.0/" + name);
     String stockState = Files.readString(getPartitionFile("quorum-state"));
-    try (MetadataDirectory directory = open()) {
+    try (MetadataDirectory directory = openDirectory()) {
       StoredState stored = directory.storedState();
       assertThat(stored.log().endOffset()).isEqualTo(endOffset);
       assertThat(stored.election().epoch()).isEqualTo(epoch);
@@ -81,7 +81,7 @@ class MetadataDirectoryTest {
     copyFixture(name);
     assertThat(readValues(BootstrapSnapshot.readDataBatches(DISK, root.resolve("data"))))
         .hasSize(recordCount);
-    try (MetadataDirectory directory = open()) {
+    try (MetadataDirectory directory = openDirectory()) {
       assertThat(directory.storedState().log().end()).isEqualTo(new LogPosition(0, 0));
     }
   }
@@ -91,7 +91,7 @@ class MetadataDirectoryTest {
     writeLogWithSnapshots();
     String content = "{\"leaderId\":1,\"leaderEpoch\":7,\"votedId\":-1,\"data_version\":2}";
     Files.writeString(getPartitionFile("quorum-state"), content);
-    assertThatThrownBy(this::open)
+    assertThatThrownBy(this::openDirectory)
         .isInstanceOf(ConfigException.class)
         .hasMessageContaining("data_version=2");
     assertThat(getPartitionFile("quorum-state")).hasContent(content);
@@ -100,32 +100,32 @@ class MetadataDirectoryTest {
   @Test
   void discardsWitnessAfterStockHasRun() throws IOException {
     writeLogWithSnapshots();
-    assertThat(load().witness()).isEqualTo(WITNESS);
+    assertThat(loadState().witness()).isEqualTo(WITNESS);
     Files.writeString(
         getPartitionFile("quorum-state"),
         Files.readString(getPartitionFile("quorum-state")).strip());
-    assertThat(load().witness()).isNull();
-    assertThat(load().witness()).isNull();
+    assertThat(loadState().witness()).isNull();
+    assertThat(loadState().witness()).isNull();
   }
 
   @Test // KAFKA-14238
   void retentionKeepsLatestSnapshotAndLogAfterIt() throws IOException {
     writeLogWithSnapshots();
-    try (MetadataDirectory directory = open()) {
+    try (MetadataDirectory directory = openDirectory()) {
       assertThat(directory.applyRetention(0)).isEqualTo(20);
       assertThat(directory.applyRetention(Long.MAX_VALUE)).isEqualTo(20);
       assertThat(readValues(directory.readLog(20, 21, 1))).containsExactly("20");
     }
-    assertThat(load().log().snapshots())
+    assertThat(loadState().log().snapshots())
         .extracting(SnapshotFile::id)
         .containsExactly(new LogPosition(20, 1));
-    assertThat(load().witness()).isEqualTo(WITNESS);
+    assertThat(loadState().witness()).isEqualTo(WITNESS);
   }
 
   @Test
   void retentionKeepsSnapshotWhileItIsDownloaded() throws IOException {
     writeLogWithSnapshots();
-    try (MetadataDirectory directory = open()) {
+    try (MetadataDirectory directory = openDirectory()) {
       directory.getSnapshotStore().readChunk(new LogPosition(10, 1), 0, 1, 0);
       assertThat(directory.applyRetention(9_000)).isZero();
       assertThat(directory.applyRetention(11_000)).isEqualTo(20);
@@ -135,7 +135,7 @@ class MetadataDirectoryTest {
   @Test
   void retentionKeepsLogThatAnObserverIsReading() throws IOException {
     writeLogWithSnapshots();
-    try (MetadataDirectory directory = open()) {
+    try (MetadataDirectory directory = openDirectory()) {
       directory.setOldestReadOffsetSupplier(() -> 19);
       assertThat(directory.applyRetention(0)).isZero();
       directory.setOldestReadOffsetSupplier(() -> 20);
@@ -146,17 +146,17 @@ class MetadataDirectoryTest {
   @Test // KAFKA-14240
   void neverLoadsTrimmedLogWithoutSnapshot() throws IOException {
     writeLogWithSnapshots();
-    try (MetadataDirectory directory = open()) {
+    try (MetadataDirectory directory = openDirectory()) {
       directory.applyRetention(0);
     }
     Files.delete(getSnapshotPath(20));
 
     voterCount = 1;
-    assertThatThrownBy(this::open)
+    assertThatThrownBy(this::openDirectory)
         .isInstanceOf(ConfigException.class)
         .hasMessageContaining("only voter");
     voterCount = 3;
-    StoredState stored = load();
+    StoredState stored = loadState();
     assertThat(stored.log().endOffset()).isZero();
     assertThat(stored.witness().status()).isEqualTo(Witness.Status.DAMAGED);
   }
@@ -168,7 +168,7 @@ class MetadataDirectoryTest {
     int footerBytes = RecordBatch.split(ByteBuffer.wrap(bytes)).getLast().sizeBytes();
     Files.write(getSnapshotPath(20), Arrays.copyOf(bytes, bytes.length - footerBytes));
 
-    StoredState stored = load();
+    StoredState stored = loadState();
     assertThat(stored.log().snapshots())
         .extracting(SnapshotFile::id)
         .containsExactly(new LogPosition(10, 1));
@@ -184,18 +184,18 @@ class MetadataDirectoryTest {
     bytes[bytes.length / 2 + RecordBatch.HEADER_BYTES] ^= 1;
     Files.write(segment, bytes);
 
-    assertThat(load().log().endOffset()).isEqualTo(25);
-    assertThat(load().witness().status()).isEqualTo(Witness.Status.DAMAGED);
+    assertThat(loadState().log().endOffset()).isEqualTo(25);
+    assertThat(loadState().witness().status()).isEqualTo(Witness.Status.DAMAGED);
   }
 
   @Test // Can Applications Recover from fsync Failures? (2020)
   void dropsReadableBytesThatFollowFailedSync() throws IOException {
     writeLogWithSnapshots();
-    try (MetadataDirectory directory = open()) {
+    try (MetadataDirectory directory = openDirectory()) {
       directory.writeWitness(
           new Witness(1, 1, new LogPosition(27, 1), Witness.Status.WRITE_FAILED), true);
     }
-    assertThat(load().log().endOffset()).isEqualTo(27);
+    assertThat(loadState().log().endOffset()).isEqualTo(27);
   }
 
   @Test // KAFKA-15312
@@ -203,13 +203,13 @@ class MetadataDirectoryTest {
     writeLogWithSnapshots();
     var bytes = ByteBuffer.wrap(Files.readAllBytes(getSnapshotPath(20)));
     var id = new LogPosition(90, 2);
-    try (MetadataDirectory directory = open()) {
+    try (MetadataDirectory directory = openDirectory()) {
       directory.writeSnapshotChunk(id, 0, bytes.slice(0, 100));
       assertThat(MetadataPaths.listSnapshots(DISK, getPartitionFile("."))).doesNotContain(id);
       directory.writeSnapshotChunk(id, 100, bytes.slice(100, bytes.limit() - 100));
       directory.installSnapshot(id);
     }
-    LogView log = load().log();
+    LogView log = loadState().log();
     assertThat(log.end()).isEqualTo(id);
     assertThat(log.startOffset()).isEqualTo(90);
     assertThat(log.snapshots()).containsExactly(new SnapshotFile(id, bytes.limit()));
@@ -220,7 +220,7 @@ class MetadataDirectoryTest {
     writeLogWithSnapshots();
     var bytes = ByteBuffer.wrap(Files.readAllBytes(getSnapshotPath(20)));
     var id = new LogPosition(90, 2);
-    try (MetadataDirectory directory = open()) {
+    try (MetadataDirectory directory = openDirectory()) {
       directory.writeSnapshotChunk(id, 0, bytes);
       directory
           .getSnapshotStore()
@@ -242,12 +242,12 @@ class MetadataDirectoryTest {
     writeLogWithSnapshots();
     var id = new LogPosition(25, 2);
     Files.copy(getSnapshotPath(20), MetadataPaths.getSnapshotPath(getPartitionFile("."), id));
-    assertThat(load().log().end()).isEqualTo(id);
+    assertThat(loadState().log().end()).isEqualTo(id);
   }
 
   /** Writes offsets 0 to 29 in epoch 1, with snapshots and new segments at 10 and 20. */
   private void writeLogWithSnapshots() throws IOException {
-    try (MetadataDirectory directory = open(-1)) {
+    try (MetadataDirectory directory = openDirectory(-1)) {
       directory.writeElection(new ElectionState(1, 1, null), (short) 0, createVoters());
       for (int offset = 0; offset < 30; offset++) {
         if (offset == 10 || offset == 20) {
@@ -268,17 +268,17 @@ class MetadataDirectoryTest {
     }
   }
 
-  private StoredState load() throws IOException {
-    try (MetadataDirectory directory = open()) {
+  private StoredState loadState() throws IOException {
+    try (MetadataDirectory directory = openDirectory()) {
       return directory.storedState();
     }
   }
 
-  private MetadataDirectory open() throws IOException {
-    return open(1000);
+  private MetadataDirectory openDirectory() throws IOException {
+    return openDirectory(1000);
   }
 
-  private MetadataDirectory open(long retentionBytes) throws IOException {
+  private MetadataDirectory openDirectory(long retentionBytes) throws IOException {
     return MetadataDirectory.open(
         DISK,
         new DirectoryConfig(

@@ -20,29 +20,29 @@ class WitnessFileTest {
 
   @Test
   void keepsLastSyncedContentWhenLaterWritesAreTorn() throws IOException {
-    try (WitnessFile file = open(IDENTITY)) {
+    try (WitnessFile file = openFile(IDENTITY)) {
       file.write(createWitness(1), true);
       file.write(createWitness(2), false);
       file.write(createWitness(3), false);
     }
-    assertThat(open(IDENTITY).read()).isEqualTo(createWitness(3));
+    assertThat(openFile(IDENTITY).read()).isEqualTo(createWitness(3));
 
     Path path = directory.resolve(IDENTITY.directoryId() + ".witness");
     byte[] bytes = Files.readAllBytes(path);
     bytes[4096 + 20] ^= 1;
     Files.write(path, bytes);
-    assertThat(open(IDENTITY).read()).isEqualTo(createWitness(1));
+    assertThat(openFile(IDENTITY).read()).isEqualTo(createWitness(1));
   }
 
   @Test
   void ignoresWitnessOfAnotherCluster() throws IOException {
-    try (WitnessFile file = open(IDENTITY)) {
+    try (WitnessFile file = openFile(IDENTITY)) {
       file.write(createWitness(1), true);
     }
-    assertThat(open(new MetaProperties("other", 1, IDENTITY.directoryId())).read()).isNull();
+    assertThat(openFile(new MetaProperties("other", 1, IDENTITY.directoryId())).read()).isNull();
   }
 
-  private WitnessFile open(MetaProperties identity) {
+  private WitnessFile openFile(MetaProperties identity) {
     return new WitnessFile(LocalDisk.INSTANCE, directory, identity);
   }
 

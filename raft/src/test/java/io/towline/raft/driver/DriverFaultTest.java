@@ -50,7 +50,7 @@ class DriverFaultTest {
     for (int id = 1; id <= disks.size(); id++) {
       quorum.start(id, disks.get(id - 1).disk);
     }
-    quorum.commit("first");
+    quorum.commitValues("first");
     quorum.waitUntilAllHaveCommittedValues();
   }
 
@@ -66,13 +66,13 @@ class DriverFaultTest {
     var resumed = new CompletableFuture<Void>();
     disks.get(leader.id - 1).fault = _ -> resumed.join();
     try {
-      quorum.commit("during the stall");
+      quorum.commitValues("during the stall");
       waitUntil(
           "another node leads",
           () ->
               quorum.nodes.values().stream()
                   .anyMatch(node -> node.id != leader.id && node.ledEpoch >= 0));
-      quorum.commit("after the handover");
+      quorum.commitValues("after the handover");
     } finally {
       resumed.complete(null);
     }
@@ -93,7 +93,7 @@ class DriverFaultTest {
           resumed.join();
         };
     try {
-      quorum.commit("during the stall");
+      quorum.commitValues("during the stall");
       stalled.join();
       leader.driver.resign(epoch);
       waitUntil(
@@ -102,7 +102,7 @@ class DriverFaultTest {
             RaftStatus status = follower.driver.getStatus();
             return status.epoch() > epoch && status.leaderId() >= 0;
           });
-      quorum.commit("after the handover");
+      quorum.commitValues("after the handover");
     } finally {
       resumed.complete(null);
     }
@@ -134,7 +134,7 @@ class DriverFaultTest {
     quorum.stop(failingId);
     quorum.start(failingId);
     quorum.start(stoppedId);
-    quorum.commit("last");
+    quorum.commitValues("last");
     List<String> values = quorum.waitForLeader().getValues();
     assertThat(values).startsWith("first");
     waitUntil(
@@ -155,7 +155,7 @@ class DriverFaultTest {
     TestNode leader = quorum.waitForLeader();
     quorum.start(10);
     quorum.start(11);
-    quorum.commit("x".repeat(7 << 20));
+    quorum.commitValues("x".repeat(7 << 20));
     var partition =
         new FetchRequestBuilder.Partition()
             .setCurrentLeaderEpoch(leader.ledEpoch)
@@ -176,7 +176,7 @@ class DriverFaultTest {
             new InetSocketAddress(InetAddress.getLoopbackAddress(), quorum.getPort(leader.id)))) {
       socket.write(frame.toBuffer());
       for (int index = 0; index < 12; index++) {
-        quorum.commit(index + "y".repeat(1 << 20));
+        quorum.commitValues(index + "y".repeat(1 << 20));
       }
       quorum.waitUntilAllHaveCommittedValues();
       assertThat(leader.driver.describeQuorum().join().observers())
@@ -214,7 +214,7 @@ class DriverFaultTest {
                 .errorCode())
         .isZero();
     waitUntil("the target leads", () -> target.ledEpoch >= 0);
-    quorum.commit("last");
+    quorum.commitValues("last");
     quorum.waitUntilAllHaveCommittedValues();
   }
 }

@@ -25,7 +25,7 @@ final class FaultyDisk {
       createProxy(
           Disk.class,
           (_, method, arguments) -> {
-            Object result = invoke(LocalDisk.INSTANCE, method, arguments);
+            Object result = invokeMethod(LocalDisk.INSTANCE, method, arguments);
             return result instanceof DiskFile file && arguments[0].toString().endsWith(".log")
                 ? wrapFile(file)
                 : result;
@@ -36,7 +36,7 @@ final class FaultyDisk {
         DiskFile.class,
         (_, method, arguments) -> {
           fault.inject(method.getName());
-          return invoke(file, method, arguments);
+          return invokeMethod(file, method, arguments);
         });
   }
 
@@ -44,7 +44,8 @@ final class FaultyDisk {
     return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
   }
 
-  private static Object invoke(Object target, Method method, Object[] arguments) throws Throwable {
+  private static Object invokeMethod(Object target, Method method, Object[] arguments)
+      throws Throwable {
     try {
       return method.invoke(target, arguments);
     } catch (InvocationTargetException e) {

@@ -55,10 +55,10 @@ class RaftDriverTest {
     TestNode observer = quorum.start(10);
     quorum.start(11);
     for (int round = 0; round < 3; round++) {
-      quorum.commit(createValues("round" + round, 200, 3000));
+      quorum.commitValues(createValues("round" + round, 200, 3000));
       int leaderId = quorum.waitForLeader().id;
       quorum.stop(leaderId);
-      quorum.commit("after" + round);
+      quorum.commitValues("after" + round);
       quorum.start(leaderId);
       quorum.waitUntilAllHaveCommittedValues();
     }
@@ -70,14 +70,14 @@ class RaftDriverTest {
   @Test
   void bareMajorityRestartsAndServesItsLogFromDisk() throws IOException {
     quorum.startControllers();
-    quorum.commit(createValues("value", 100, 30_000));
+    quorum.commitValues(createValues("value", 100, 30_000));
     quorum.waitUntilAllHaveCommittedValues();
     List.of(1, 2, 3).forEach(quorum::stop);
 
     quorum.start(1);
     quorum.start(2);
     TestNode observer = quorum.start(10);
-    quorum.commit("after");
+    quorum.commitValues("after");
     quorum.waitUntilAllHaveCommittedValues();
     assertThat(observer.getSnapshotChunkCount()).isZero();
   }
@@ -86,7 +86,7 @@ class RaftDriverTest {
   void observerBehindSharedWindowReceivesWholeLog() throws IOException {
     quorum.startControllers();
     quorum.start(10);
-    quorum.commit(createValues("value", 120, 100_000));
+    quorum.commitValues(createValues("value", 120, 100_000));
     quorum.waitUntilAllHaveCommittedValues();
     TestNode late = quorum.start(11);
     quorum.waitUntilAllHaveCommittedValues();
@@ -99,18 +99,18 @@ class RaftDriverTest {
     quorum.overrides.put("metadata.max.retention.bytes", "1");
     quorum.startControllers();
     quorum.start(10);
-    quorum.commit("first");
+    quorum.commitValues("first");
     quorum.waitUntilAllHaveCommittedValues();
     TestNode leader = quorum.waitForLeader();
     int followerId = leader.id % 3 + 1;
     quorum.stop(followerId);
     quorum.stop(10);
     for (int round = 0; round < 2; round++) {
-      quorum.commit(createValues("round" + round, 20, 700));
+      quorum.commitValues(createValues("round" + round, 20, 700));
       leader.writeSnapshot(quorum.committedValues);
     }
     waitUntil("the log is trimmed", () -> leader.driver.getStatus().logStartOffset() > 0);
-    quorum.commit("after");
+    quorum.commitValues("after");
 
     List<TestNode> returned = List.of(quorum.start(followerId), quorum.start(10));
     quorum.waitUntilAllHaveCommittedValues();
@@ -120,10 +120,10 @@ class RaftDriverTest {
   @Test
   void manyEmptyObserversWaitForNewerSnapshotInPlaceOfLongLog() throws IOException {
     quorum.startControllers();
-    quorum.commit("first");
+    quorum.commitValues("first");
     TestNode leader = quorum.waitForLeader();
     LogPosition oldId = leader.writeSnapshot(quorum.committedValues);
-    quorum.commit(createValues("value", 20, 100_000));
+    quorum.commitValues(createValues("value", 20, 100_000));
     waitUntil(
         "the snapshot is served", () -> leader.driver.getStatus().latestSnapshot().equals(oldId));
     assertThat(fetchSnapshotOffset(leader).join()).isEqualTo(oldId.endOffset());
@@ -142,7 +142,7 @@ class RaftDriverTest {
     quorum.overrides.put("metadata.max.retention.bytes", "-1");
     quorum.overrides.put("metadata.max.retention.ms", "1");
     quorum.startControllers();
-    quorum.commit(createValues("value", 20, 1000));
+    quorum.commitValues(createValues("value", 20, 1000));
     TestNode leader = quorum.waitForLeader();
     LogPosition id = leader.writeSnapshot(quorum.committedValues);
     waitUntil(
@@ -154,7 +154,7 @@ class RaftDriverTest {
     assertThat(fetchChunk(leader, id, 0, 100).join()).isEqualTo(ByteBuffer.wrap(expected, 0, 100));
 
     for (int round = 0; round < 3; round++) {
-      quorum.commit("round" + round);
+      quorum.commitValues("round" + round);
       LogPosition laterId = leader.writeSnapshot(quorum.committedValues);
       waitUntil(
           "retention has been queued",
@@ -171,13 +171,13 @@ class RaftDriverTest {
   @Test // KAFKA-14205
   void voterWithEmptyDiskDoesNotElectLaggingVoter() throws IOException {
     quorum.startControllers();
-    quorum.commit("first");
+    quorum.commitValues("first");
     quorum.waitUntilAllHaveCommittedValues();
     int leaderId = quorum.waitForLeader().id;
     int laggingId = leaderId % 3 + 1;
     int wipedId = laggingId % 3 + 1;
     quorum.stop(laggingId);
-    quorum.commit("held by two");
+    quorum.commitValues("held by two");
     quorum.stop(wipedId);
     quorum.stop(leaderId);
     Files.move(quorum.getDirectory(wipedId), quorum.getDirectory(99));
@@ -212,7 +212,7 @@ class RaftDriverTest {
         .isFalse();
     assertThat(wiped.driver.getStatus().recoveryReason()).isNotNull();
     quorum.start(leaderId);
-    quorum.commit("after");
+    quorum.commitValues("after");
     quorum.waitUntilAllHaveCommittedValues();
   }
 
@@ -233,16 +233,16 @@ class RaftDriverTest {
         List.of(firstVoter),
         TestBatches.buildBatch(0, 0, "bootstrap"));
     quorum.startControllers();
-    quorum.commit("first");
+    quorum.commitValues("first");
     for (TestNode node : quorum.nodes.values()) {
       waitUntil("three voters are known", () -> node.driver.getStatus().voters().size() == 3);
     }
-    quorum.commit("second");
+    quorum.commitValues("second");
     quorum.waitUntilAllHaveCommittedValues();
     quorum.waitForLeader().writeSnapshot(quorum.committedValues);
 
     quorum.stop(1);
-    quorum.commit("third");
+    quorum.commitValues("third");
     assertThat(quorum.start(1).driver.getStatus().voters()).containsOnlyKeys(1, 2, 3);
     quorum.waitUntilAllHaveCommittedValues();
   }
@@ -251,7 +251,7 @@ class RaftDriverTest {
   void describeQuorumListsObserversThatFanOutServes() throws IOException {
     quorum.startControllers();
     quorum.start(10);
-    quorum.commit("first");
+    quorum.commitValues("first");
     quorum.waitUntilAllHaveCommittedValues();
 
     DescribeQuorumResponse.Partition partition =

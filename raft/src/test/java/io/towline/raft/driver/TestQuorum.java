@@ -121,7 +121,7 @@ final class TestQuorum implements AutoCloseable {
   }
 
   /** Appends one batch for each value and waits until the leader has committed them all. */
-  void commit(String... values) {
+  void commitValues(String... values) {
     TestNode leader = waitForLeader();
     for (String value : values) {
       leader.driver.append(leader.ledEpoch, buildBatch(0, 0, value));

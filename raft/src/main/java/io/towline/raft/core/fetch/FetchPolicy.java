@@ -43,7 +43,7 @@ public final class FetchPolicy {
    * Returns whether an observer is in a later epoch than a working leader, although its log is a
    * prefix of this one. The consensus core must see such a request.
    */
-  public boolean isStrandedObserver(QuorumView view, FetchCall call) {
+  public boolean isObserverInLaterEpoch(QuorumView view, FetchCall call) {
     return call.epoch() > view.epoch()
         && view.isLeaderAvailable()
         && view.recoveryPhase() == RecoveryPhase.CURRENT

@@ -71,7 +71,7 @@ public final class FetchServer {
     } else {
       parked.add(new ParkedFetch(inbound, call, context.clock().getNowMs() + waitMs));
     }
-    if (fetchPolicy.isStrandedObserver(view, call)) {
+    if (fetchPolicy.isObserverInLaterEpoch(view, call)) {
       epochMonitor.recordRequest(call);
     }
   }
