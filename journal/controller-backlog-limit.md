@@ -31,4 +31,12 @@ a minute of bulk work the window would have been megabytes. The average now weig
 
 ## Measurements
 
-LINKRESULTS
+Three voters in one network namespace and 300 simulated brokers in another, with `tbf rate 650mbit` on the voters' end of the veth
+pair; 512 changes in flight for 8 s. One run each on a busy machine, where the processors limited both rates:
+
+| | Changes/s | Commit p50, ms | Propagation p50; maximum, ms |
+|---|---|---|---|
+| Before | 4,643 | 90 | 1,764; 3,109 |
+| After | 2,593 | 169 | 321; 920 |
+
+On separate machines at 1 Gbit/s, saturation now runs at 6,800 changes/s with a propagation p99 of 359 ms.

@@ -44,15 +44,38 @@ voters on 7 cores and the log in memory:
 | No pacing (100,000) | 499, 430 | 302, 543 | 129, 57 | 1.5, 1.4 |
 
 By itself, pacing lowers the headline about tenfold and lengthens the burst by about 45%. Below 15 the probe gains nothing,
-because one request and its completions are then the whole queue. The default is 15: in a later run 25 gave a probe commit
+because one request and its completions are then the whole queue. The default was 15: in a later run 25 gave a probe commit
 p99 of 47 ms, which missed its target. With controller links capped at 1 Gbit/s on six machines (one run, delay 8), probe propagation
 p99 was 586 ms and the burst took 18.1 s, where the link alone needs 15.7 s.
 
-Not paced: fencing, because moving leaders off a dead broker is the most urgent change there is; and AlterPartition below
+**Transit time is not queueing** (807434c). The budget was the target plus the *lowest* commit latency, which is that of a tiny
+batch. Everything else that a request needs counted against the target: its execution, the commit of 134 to 470 KB, the wait for
+distant voters' next Fetch, and the 25 ms of one round of replies to 1,000 brokers. Once these exceed the target, the window falls to
+one request at a time and the stages stop overlapping. Now each request adds its own time until commit. That time is capped at the
+last such time without another request ahead, plus one round trip, because otherwise a slow disk would widen the window that
+lengthens its queue. The target also grows with the broker count above 300. Two runs each, voters on 14 quiet cores:
+
+| Pacer, target | Burst visible, ms | Probe propagation p99, ms | Probe commit p99, ms | Leader CPU, s |
+|---|---|---|---|---|
+| Before, 15 | 357, 274 | 41, 36 | 30, 20 | 2.2, 1.8 |
+| After, 15 | 263, 256 | 45, 48 | 23, 31 | 1.9, 1.6 |
+| After, **8** (the default) | 308, 283 | 33, 29 | 23, 19 | 2.0, 1.8 |
+| After, 3 | 379, 344 | 26, 24 | 15, 15 | 2.3, 2.0 |
+
+On loopback this is mostly a move along the same curve; the trade between the headline and CPU remains, because most of the CPU is
+fan-out and its fixed cost is paid for each round. The gain is where the old window collapsed. By itself, allowing two round trips
+took the burst with 30 ms between voters from 1,645 to 919 ms, and its headline from 138 to 150 ms (one run each, busy machine). With
+1,000 brokers, both changes (a target of 50 ms in place of 15) took it from 1,003 to 758 ms, and the headline from 76 to 116 ms (one run each).
+
+Rejected: no pacing while no small change has arrived for a while. It would speed up a bulk load, and give the first small change
+the very delay that pacing is for. Also rejected: slicing a reassignment request on a slow link, where one request is the whole
+delay. Stock commits it atomically, and so must Towline.
+
+Not paced by this window: fencing, because moving leaders off a dead broker is the most urgent change there is; and AlterPartition below
 1,000 partitions, because a broker has one request in flight and its next ISR change would wait behind the paced one.
 The cost shows in the benchmark's catch-up phase with 1,000 brokers, where a flood of small AlterPartition requests leaves
-the observers seconds behind. Pacing those above some backlog was rejected: an ISR shrink is what unblocks `acks=all`
-producers, and a zone failure is exactly when the backlog is large.
+the observers seconds behind. Pacing those by the whole backlog was rejected: an ISR shrink is what unblocks `acks=all`
+producers, and a zone failure is exactly when the backlog is large. They got a window of their own later (controller-backlog-limit.md).
 
 ## The controller thread
 
@@ -83,3 +106,45 @@ requests take a few milliseconds otherwise, which points to garbage collection.
 Two things were never paid for, so they have no measured gain. The leader publishes its pending image at commit and does not
 replay its own records. A heartbeat that changes nothing is answered without a no-op, which would otherwise add 150
 fan-out rounds a second.
+
+## Creating partitions
+
+Creating 120,000 partitions was only 1.6 times as fast as on stock. Pacing was the first suspect and was wrong: without it the time
+was the same within noise (2,322 and 2,866 ms against 2,752 and 3,060, on a busy machine). The load is the first thing that the
+voters do, and five JVMs were compiling on the cores that it needed. The first request took 300 ms and the last 45.
+
+| Change | Gain by itself |
+|---|---|
+| The appending index (metadata-image.md), and standbys that retry their probe of a broker's listener after 1.3 s, not 80 ms. The benchmark's brokers never listen, so each standby made up to 1,800 refused connections during the load | Not separated: 3,037 to 2,139 ms, one run each, busy machine |
+| `towline train` creates, moves and fences 24,000 partitions on brokers that are only registrations, so the cache has profiles of that code | 2,111 to 1,723 ms, medians of three, busy machine |
+
+On a quiet machine it now takes 1,000 to 1,280 ms (seven runs), of which the controller thread works 90 ms. The rest is delivery: 14 MB
+for each broker is 4.2 GB, and 1.4 s of CPU on four fan-out threads, beside 1.7 s of compilation. With 1.2 million partitions and
+1,000 brokers it is 143 GB, and the four threads are 95% busy for the whole 13.6 s. Only fewer bytes (compression) or more threads
+lower that.
+
+## Operations that no workload covers
+
+A throwaway client sent requests of 1,000 items, one at a time, to 3 voters with 30 simulated brokers. One run each, side by side on a
+quiet machine, stock with 10 ms of linger; that linger is about 1 s of each stock figure. Milliseconds:
+
+| 100,000 items | Stock | Towline | Ratio |
+|---|---|---|---|
+| Create topics of one partition | 6,723 | 2,413 | 2.8 |
+| Set `retention.ms`; `min.insync.replicas` | 3,135; 3,120 | 940; 1,094 | 3.3; 2.9 |
+| Reorder replicas | 2,424 | 622 | 3.9 |
+| Preferred election of 50,000 listed partitions | 1,190 | 276 | 4.3 |
+| The same for "all partitions", 50,000 of them | Refused | 192 | |
+| Delete the topics | 2,171 | 807 | 2.7 |
+| Set quotas; create ACLs | 2,253; 2,982 | 529; 874 | 4.3; 3.4 |
+| One DeleteAcls of 100 filters among 100,000 ACLs | 1,290 to 1,690 | 14 to 19 | 90 |
+
+Reading the code for these found four costs that followed the cluster and not the change:
+
+- DeleteAcls copied all ACLs for each filter: 8 s for that request on a busy machine, with heartbeats waiting. It now makes one pass.
+- A `ClearElrRecord` for one topic visited every partition with an ELR. It now visits the topic's.
+- Each step of a periodic election listed all candidates again and skipped those that had failed. It now makes one pass.
+- An election of all partitions was one step. Any operation can now continue in a further step, and this one takes 1,000 at a time.
+
+Only the first was measured by itself. Inherited config values are now cached, and error messages are no longer formatted for valid
+quotas and ACLs; neither was measured alone.

@@ -16,8 +16,8 @@ changes, and a heap that leaves a controller under 600 MiB.
   The controller therefore builds an image after every operation, and a failed operation needs no undo.
 - Nothing tracks changes. `MetadataChanges` compares two images and skips shared subtrees, so a slow broker can
   skip images, and a snapshot load needs no separate path.
-- B+ trees of `slot << 32 | partition` index the partitions by broker and by condition (leaderless, reassigning,
-  not on the preferred leader, with ELR). The broker index covers replicas, so ISR changes do not touch it.
+- Sets of `slot << 32 | partition` index the partitions by broker and by condition (leaderless, reassigning,
+  not on the preferred leader, with ELR). They were B+ trees at first, as in the next two sections; see the last. The broker index covers replicas, so ISR changes do not touch it.
 - A transaction is a reference to the image before it, and an abort restores that image.
 - The leader passes its pending images to the log follower, and so replays its own records once.
 
@@ -52,3 +52,34 @@ from 31 to 19 ms and added replicas from 83 to 64 ms.
   It was not built: a new leader would then pay for the whole cluster at its first fencing, on the failover path.
   Brokers could skip the indexes without that risk, for about 40 ms at 120,000 partitions.
 - Decoding snapshot batches on several threads was not tried. Decoding is 24% of a load.
+
+## Indexes that only append
+
+In a burst the B+ trees were 20% of the controller thread: each changed replica copied a leaf of 512 bytes and its parents, since
+the leader builds an image after every request. They were also 40% of a snapshot load. But an index is read only when a broker fails.
+
+`KeyIndex` appends a key to an array that all versions share, each with its own length. A removal only lowers a count. A reader sorts
+the keys and drops those that the partition itself contradicts, and the same pass compacts the array once half of it is stale. A
+discarded builder leaves entries behind, so a version claims its next element with a compare-and-set, and copies the array if that fails.
+
+- The first version made that claim for every key. The atomic instruction waits for the allocation's pending stores, and was 16% of
+  a snapshot load. Only a builder's first addition needs it.
+- The price: fencing a broker looks up its partitions twice, and a mass deletion pays for the compactions.
+
+With it came in-place edits of the hash tries of topic names and ids, a memo of the last topic, and a cursor in place of nested
+streams for snapshots, where iteration had been 43% of the writer. These were not timed one by one. Milliseconds for 300 brokers and
+1,200 x 100 partitions, medians in one JVM each on a quiet machine, with huge pages and compact headers:
+
+| | Towline | Stock | Ratio |
+|---|---|---|---|
+| Snapshot load | 36 | 46 | 1.3 |
+| Snapshot encoding (stock without batches and checksums) | 17 | 30 | 1.8 |
+| 50,000 added replicas | 21 | 27 | 1.3 |
+| 50,000 ISR changes in topic order; in random order | 9.5; 25 | 20; 340 | 2.1; 13 |
+| 1,000 one-record batches | 0.8 | 5.4 | 7 |
+
+Snapshot load and added replicas stay below twice stock's image, which has no index and does not intern directories; stock's
+controller replays each record a second time for its own, and that is not in the table. A load is 300 ns a partition; before the last fix it was about 40%
+decoding, a third the indexes and a fifth interning. Decoding on other threads could save at most that 40%, which is 15 ms of a
+restart of 840 ms, and was not built. Nor was one builder for all requests of a batch: it would save the copied trie paths, about a
+quarter of the 1.1 KB that the controller thread allocates for a record, but needs a replay to undo a failed request.
