@@ -62,7 +62,7 @@ public final class Node implements AutoCloseable {
     publisher.addListener(new NetworkReconfigurer(config, network));
     var adminApis =
         new LocalAdminApis(
-            config, SettingCatalog.getSettings(), new LogbackLevels(), publisher::getImage);
+            config, SettingCatalog.getSettings(), new LogbackLevels(), publisher::getLatestUpdate);
     controller =
         roles.contains(Role.CONTROLLER)
             ? new ControllerServer(

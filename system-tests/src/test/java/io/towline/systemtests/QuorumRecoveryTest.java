@@ -1,7 +1,9 @@
 package io.towline.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import io.towline.protocol.message.admin.DescribeAclsRequest;
 import io.towline.testkit.ChildProcess;
 import io.towline.testkit.Cluster;
 import io.towline.testkit.ClusterBuilder;
@@ -9,6 +11,7 @@ import io.towline.testkit.Distribution;
 import io.towline.testkit.Node;
 import io.towline.testkit.PortBlock;
 import io.towline.testkit.Waits;
+import io.towline.testkit.WireConnection;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,6 +32,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The runbooks of docs/recovery.md that use {@code towline quorum recover}, on real processes. */
 class QuorumRecoveryTest {
+  private static final byte MATCH_ANY = 1;
+
   @TempDir Path directory;
 
   @Test
@@ -103,6 +108,11 @@ class QuorumRecoveryTest {
       Waits.waitUntil(
           "the quorum waits for an operator",
           () -> reformatted.readLog().contains("committed ones may be lost"));
+      try (var connection = new WireConnection(reformatted)) {
+        var request =
+            new DescribeAclsRequest(MATCH_ANY, null, MATCH_ANY, null, null, MATCH_ANY, MATCH_ANY);
+        assertThatIOException().isThrownBy(() -> connection.send(request, 3));
+      }
 
       survivor.kill();
       recover(survivor, "--execute").requireSuccess();

@@ -3,20 +3,28 @@ package io.towline.node.admin;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
 import io.towline.config.Setting;
+import io.towline.metadata.ConfigResource;
 import io.towline.metadata.MetadataImage;
 import io.towline.network.ApiRegistry;
+import io.towline.network.Exchange;
+import io.towline.node.follower.MetadataUpdate;
+import io.towline.protocol.Request;
+import io.towline.protocol.Response;
 import io.towline.protocol.message.admin.DescribeAclsRequest;
 import io.towline.protocol.message.admin.DescribeClientQuotasRequest;
 import io.towline.protocol.message.admin.DescribeConfigsRequest;
+import io.towline.protocol.message.admin.DescribeConfigsResponse;
 import io.towline.protocol.message.admin.DescribeDelegationTokenRequest;
 import io.towline.protocol.message.admin.DescribeUserScramCredentialsRequest;
 import io.towline.protocol.message.admin.ListConfigResourcesRequest;
 import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** The admin APIs that need no active controller. A process has one. Thread-safe. */
 public final class LocalAdminApis {
-  private final Supplier<MetadataImage> images;
+  private final Supplier<MetadataUpdate> updates;
   private final List<Setting<?>> settings;
   private final ConfigDescriber configs;
   private final LoggerConfigs loggers;
@@ -31,8 +39,8 @@ public final class LocalAdminApis {
       Config config,
       List<Setting<?>> settings,
       LogLevels logLevels,
-      Supplier<MetadataImage> images) {
-    this.images = images;
+      Supplier<MetadataUpdate> updates) {
+    this.updates = updates;
     this.settings = settings;
     this.loggers = new LoggerConfigs(config.get(NodeSettings.NODE_ID), logLevels);
     this.configs = new ConfigDescriber(config, settings, loggers);
@@ -41,44 +49,37 @@ public final class LocalAdminApis {
 
   /** Serves the APIs that both roles have. */
   public void registerCommonApis(ApiRegistry registry) {
-    registry.register(
-        DescribeConfigsRequest.class,
-        exchange ->
-            exchange.sendResponse(
-                configs.describe(exchange.request(), exchange.caller(), images.get())));
-    registry.register(
+    registry.register(DescribeConfigsRequest.class, this::handleDescribeConfigs);
+    register(
+        registry,
         DescribeAclsRequest.class,
-        exchange ->
-            exchange.sendResponse(
-                AclDescriber.describe(exchange.request(), exchange.caller(), images.get())));
-    registry.register(
+        (exchange, image) -> AclDescriber.describe(exchange.request(), exchange.caller(), image));
+    register(
+        registry,
         DescribeUserScramCredentialsRequest.class,
-        exchange ->
-            exchange.sendResponse(
-                CredentialDescriber.describeScram(
-                    exchange.request(), exchange.caller(), images.get())));
-    registry.register(
+        (exchange, image) ->
+            CredentialDescriber.describeScram(exchange.request(), exchange.caller(), image));
+    register(
+        registry,
         DescribeDelegationTokenRequest.class,
-        exchange ->
-            exchange.sendResponse(
-                credentials.describeTokens(
-                    exchange.request(), exchange.caller(), exchange.listener(), images.get())));
+        (exchange, image) ->
+            credentials.describeTokens(
+                exchange.request(), exchange.caller(), exchange.listener(), image));
   }
 
   /** Serves the common APIs and those that only brokers have. */
   public void registerBrokerApis(ApiRegistry registry) {
     registerCommonApis(registry);
-    registry.register(
+    register(
+        registry,
         DescribeClientQuotasRequest.class,
-        exchange ->
-            exchange.sendResponse(
-                QuotaDescriber.describe(exchange.request(), exchange.caller(), images.get())));
-    registry.register(
+        (exchange, image) -> QuotaDescriber.describe(exchange.request(), exchange.caller(), image));
+    register(
+        registry,
         ListConfigResourcesRequest.class,
-        exchange ->
-            exchange.sendResponse(
-                ConfigResourceLister.list(
-                    exchange.request(), exchange.version(), exchange.caller(), images.get())));
+        (exchange, image) ->
+            ConfigResourceLister.list(
+                exchange.request(), exchange.version(), exchange.caller(), image));
   }
 
   public LoggerConfigs getLoggers() {
@@ -88,5 +89,40 @@ public final class LocalAdminApis {
   /** Returns every key that the process reads. */
   public List<Setting<?>> getSettings() {
     return settings;
+  }
+
+  private void handleDescribeConfigs(
+      Exchange<DescribeConfigsRequest, DescribeConfigsResponse> exchange) {
+    // Log levels are no metadata, and an operator needs them most on a node that cannot catch up.
+    boolean needsMetadata =
+        exchange.request().resources().stream()
+            .anyMatch(resource -> resource.resourceType() != ConfigResource.BROKER_LOGGER);
+    respond(
+        exchange,
+        needsMetadata,
+        image -> configs.describe(exchange.request(), exchange.caller(), image));
+  }
+
+  private <Q extends Request<R>, R extends Response> void register(
+      ApiRegistry registry,
+      Class<Q> requestType,
+      BiFunction<Exchange<Q, R>, MetadataImage, R> describer) {
+    registry.register(
+        requestType,
+        exchange -> respond(exchange, true, image -> describer.apply(exchange, image)));
+  }
+
+  /**
+   * A controller listens before it has caught up, when its image may be empty or from an old disk.
+   * These APIs have no error that clients retry, but clients do retry after a disconnect.
+   */
+  private <R extends Response> void respond(
+      Exchange<?, R> exchange, boolean needsMetadata, Function<MetadataImage, R> describer) {
+    MetadataUpdate update = updates.get();
+    if (needsMetadata && !update.isCaughtUp()) {
+      exchange.closeConnection();
+    } else {
+      exchange.sendResponse(describer.apply(update.image()));
+    }
   }
 }
