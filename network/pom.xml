@@ -10,15 +10,6 @@
   <description>Server, client, framing, TLS and SASL</description>
   <dependencies>
     <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-transport-classes-io_uring</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-transport-native-io_uring</artifactId>
-      <classifier>linux-x86_64</classifier>
-    </dependency>
-    <dependency>
       <groupId>io.towline</groupId>
       <artifactId>towline-protocol</artifactId>
     </dependency>

@@ -1,6 +1,5 @@
 package io.towline.network.transport;
 
-import io.netty.channel.uring.IoUringIoHandler;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -94,7 +93,7 @@ public final class NettyNetwork implements Network {
     var index = new AtomicInteger();
     ThreadFactory threads =
         task -> new FastThreadLocalThread(task, name + "-" + index.getAndIncrement());
-    var group = new MultiThreadIoEventLoopGroup(threadCount, threads, name.equals("raft-fan-out") && Boolean.getBoolean("towline.io.uring") ? IoUringIoHandler.newFactory() : EpollIoHandler.newFactory());
+    var group = new MultiThreadIoEventLoopGroup(threadCount, threads, EpollIoHandler.newFactory());
     groups.add(group);
     return group;
   }

@@ -1,14 +1,5 @@
 package io.towline.network.transport;
 
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandler;
-import io.netty.channel.IoEventLoop;
-import io.netty.channel.socket.SocketChannel;
-import io.netty.channel.uring.IoUringIoHandler;
-import io.netty.channel.uring.IoUringSocketChannel;
-import java.lang.foreign.Linker;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.ValueLayout;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.buffer.ByteBuf;
@@ -55,7 +46,6 @@ import org.slf4j.LoggerFactory;
  * read's worth of waiting frames, plus its unanswered requests.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Failures close the channel, which is observed.
-@ChannelHandler.Sharable
 final class ServerConnection extends ChannelInboundHandlerAdapter implements Connection {
   private static final Logger LOG = LoggerFactory.getLogger(ServerConnection.class);
   private static final int MAX_PIPELINED_BYTES = 16 << 20;
@@ -66,11 +56,10 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
   private static final ThreadLocal<EpollTcpInfo> TCP_INFO =
       ThreadLocal.withInitial(EpollTcpInfo::new);
 
-  private final EpollSocketChannel acceptedChannel;
-  private volatile SocketChannel channel;
+  private final EpollSocketChannel channel;
   private final Listener listener;
   private final FrameReader input;
-  private FrameWriter output;
+  private final FrameWriter output;
   private final MemoryBudget.Account memory;
   private final ConnectionIdentity identity;
   private final ArrayDeque<ByteBuffer> waitingFrames = new ArrayDeque<>(2);
@@ -91,7 +80,6 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
 
   ServerConnection(EpollSocketChannel channel, Listener listener) {
     this.channel = channel;
-    acceptedChannel = channel;
     this.listener = listener;
     input = new FrameReader(listener.options().requestBudget());
     memory = listener.options().requestBudget().openAccount();
@@ -117,9 +105,6 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
-    if (channel instanceof IoUringSocketChannel) {
-      return;
-    }
     addCloseListener(this::release);
     if (identity.isAuthenticated()) {
       scheduleIdleCheck();
@@ -176,7 +161,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
 
   @Override
   public AttributeMap attributes() {
-    return acceptedChannel;
+    return channel;
   }
 
   @Override
@@ -186,12 +171,12 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
 
   @Override
   public void addCloseListener(Runnable closeListener) {
-    acceptedChannel.closeFuture().addListener(_ -> closeListener.run());
+    channel.closeFuture().addListener(_ -> closeListener.run());
   }
 
   @Override
   public void moveTo(EventLoop eventLoop) {
-    nextEventLoop = eventLoop.equals(eventLoop()) || channel instanceof IoUringSocketChannel ? null : eventLoop;
+    nextEventLoop = eventLoop.equals(eventLoop()) ? null : eventLoop;
   }
 
   @Override
@@ -280,7 +265,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
 
   private long readTcpState(ToLongFunction<EpollTcpInfo> reader) {
     try {
-      return reader.applyAsLong(acceptedChannel.tcpInfo(TCP_INFO.get()));
+      return reader.applyAsLong(channel.tcpInfo(TCP_INFO.get()));
     } catch (ChannelException e) {
       LOG.debug("No TCP state for {}: it has closed", channel, e);
       return 0;
@@ -394,47 +379,8 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
     output.addWriteListener(() -> execute(() -> completeMove(target)));
   }
 
-  /** A plaintext socket moves to io_uring as a duplicate descriptor, and never moves back. */
-  private void moveToIoUring(EventLoop target) {
-    IoUringSocketChannel duplicate = duplicateSocket();
-    acceptedChannel.pipeline().remove(this);
-    duplicate.config().setWriteBufferWaterMark(acceptedChannel.config().getWriteBufferWaterMark());
-    duplicate.pipeline().addLast(this);
-    duplicate.closeFuture().addListener(_ -> acceptedChannel.close());
-    output = new FrameWriter(duplicate, false);
-    var registration = target.register(duplicate);
-    channel = duplicate;
-    registration.addListener(_ -> execute(this::resume));
-  }
-
-  @SuppressWarnings("restricted") // The launcher enables native access.
-  private IoUringSocketChannel duplicateSocket() {
-    try {
-      Linker linker = Linker.nativeLinker();
-      int descriptor =
-          (int)
-              linker
-                  .downcallHandle(
-                      linker.defaultLookup().findOrThrow("dup"),
-                      FunctionDescriptor.of(ValueLayout.JAVA_INT, ValueLayout.JAVA_INT))
-                  .invokeExact(acceptedChannel.fd().intValue());
-      Class<?> socketType = Class.forName("io.netty.channel.uring.LinuxSocket");
-      var socketConstructor = socketType.getDeclaredConstructor(int.class);
-      var channelConstructor =
-          IoUringSocketChannel.class.getDeclaredConstructor(Channel.class, socketType);
-      socketConstructor.setAccessible(true);
-      channelConstructor.setAccessible(true);
-      return channelConstructor.newInstance(
-          acceptedChannel.parent(), socketConstructor.newInstance(descriptor));
-    } catch (Throwable e) {
-      throw new IllegalStateException("Cannot duplicate the socket of " + acceptedChannel, e);
-    }
-  }
-
   private void completeMove(EventLoop target) {
-    if (isOpen() && ((IoEventLoop) target).isIoType(IoUringIoHandler.class)) {
-      channel.deregister().addListener(_ -> moveToIoUring(target));
-    } else if (isOpen()) {
+    if (isOpen()) {
       channel
           .deregister()
           .addListener(_ -> target.register(channel).addListener(_ -> execute(this::resume)));

@@ -200,12 +200,9 @@ public final class FanOut {
     session.fetchOffset =
         decision.isValid() && call.replicaKey().nodeId() >= 0 ? call.fetchOffset() : -1;
     ObserverLoop loop = loops.get(session.loopIndex);
-    // A surveying voter's connection could not leave io_uring again.
-    if (decision.isValid() && call.replicaKey().nodeId() >= 0) {
     exchange
         .connection()
         .moveTo(needsCatchUp ? catchUpLoops.get(session.loopIndex).eventLoop() : loop.eventLoop());
-    }
     loop.submit(
         new PendingFetch(exchange, call, session, MonotonicClock.getMs() + call.maxWaitMs()));
   }
