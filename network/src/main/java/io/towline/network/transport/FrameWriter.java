@@ -1,6 +1,5 @@
 package io.towline.network.transport;
 
-import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -17,7 +16,6 @@ import java.util.List;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A void promise reports to exceptionCaught.
 final class FrameWriter {
-  private static final boolean CORKS = Boolean.getBoolean("towline.sendfile.cork");
   private static final int SCRATCH_BYTES = 64 << 10;
 
   private static final FastThreadLocal<WireWriter> SCRATCH =
@@ -56,10 +54,6 @@ final class FrameWriter {
     int remainingBytes = writer.sizeBytes();
     writer.setInt(0, Math.addExact(remainingBytes - Integer.BYTES, body.readableBytes()));
     List<Records> segments = writer.toSegments();
-    boolean isCorked = CORKS && segments.stream().anyMatch(Records.File.class::isInstance);
-    if (isCorked) {
-      channel.config().setOption(EpollChannelOption.TCP_CORK, true);
-    }
     for (int start = 0; start < segments.size(); ) {
       if (segments.get(start) instanceof Records.File file) {
         write(createRegion(file));
@@ -76,13 +70,6 @@ final class FrameWriter {
       write(body);
     } else {
       body.release();
-    }
-    if (isCorked) {
-      addWriteListener(() -> {
-        if (channel.isOpen()) {
-          channel.config().setOption(EpollChannelOption.TCP_CORK, false);
-        }
-      });
     }
     writer.reset();
     if (remainingBytes > 16 * SCRATCH_BYTES && segments.size() == 1) {

@@ -1,13 +1,5 @@
 package io.towline.raft.fanout;
 
-import io.towline.protocol.Records;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import org.jspecify.annotations.Nullable;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.towline.protocol.record.RecordBatch;
@@ -22,12 +14,7 @@ final class BatchBuffer {
   private static final int INITIAL_BATCH_CAPACITY = 64;
 
   /** Whole batches. The holder must release {@code owner}. */
-  record Slice(ByteBuffer batches, ByteBuf owner, Records records) {}
-
-  private static final String FILE_DIRECTORY = System.getProperty("towline.sendfile.directory", "");
-
-  /** Deleted at once, and closed by the garbage collector. */
-  private @Nullable FileChannel file;
+  record Slice(ByteBuffer batches, ByteBuf owner) {}
 
   private final ByteBuf buffer;
 
@@ -71,9 +58,6 @@ final class BatchBuffer {
 
   /** Appends whole batches that continue the previous ones and fit the free bytes. */
   void append(ByteBuffer batches) {
-    if (!FILE_DIRECTORY.isEmpty()) {
-      writeToFile(batches.duplicate());
-    }
     buffer.writeBytes(batches.duplicate());
     for (int index = batches.position(); index < batches.limit(); ) {
       RecordBatch batch = RecordBatch.wrap(batches, index);
@@ -97,31 +81,8 @@ final class BatchBuffer {
     int first = findByOffset(fromOffset);
     int lastFitting = findByPosition((long) positions[first] + maxBytes);
     int end = Math.max(first + 1, Math.min(findByOffset(toOffset), lastFitting));
-    ByteBuffer batches = buffer.nioBuffer(positions[first], positions[end] - positions[first]);
     return new Slice(
-        batches,
-        buffer.retain(),
-        file == null
-            ? new Records.Memory(batches)
-            : new Records.File(file, positions[first], batches.remaining()));
-  }
-
-  private void writeToFile(ByteBuffer batches) {
-    try {
-      if (file == null) {
-        file =
-            FileChannel.open(
-                Files.createTempFile(Path.of(FILE_DIRECTORY), "window", null),
-                StandardOpenOption.READ,
-                StandardOpenOption.WRITE,
-                StandardOpenOption.DELETE_ON_CLOSE);
-      }
-      while (batches.hasRemaining()) {
-        file.write(batches);
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+        buffer.nioBuffer(positions[first], positions[end] - positions[first]), buffer.retain());
   }
 
   /** Returns the last batches that fit {@code maxBytes}. They are valid until {@link #release}. */

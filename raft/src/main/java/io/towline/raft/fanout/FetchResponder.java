@@ -111,7 +111,7 @@ final class FetchResponder implements ObserverLoop.Responder {
     if (policy.decideResponse(view, fetch.call(), -1, false) instanceof FetchDecision.Reply reply) {
       sendReply(fetch, view, reply);
     } else {
-      sendBatches(fetch, view, Records.EMPTY);
+      sendBatches(fetch, view, Records.EMPTY.buffer());
     }
   }
 
@@ -144,19 +144,19 @@ final class FetchResponder implements ObserverLoop.Responder {
         tail.contains(fromOffset)
             ? readTailChunk(tail, fromOffset, toOffset, maxBytes)
             : readDiskChunk(fromOffset, toOffset, maxBytes);
-    Records batches = slice == null ? Records.EMPTY : holdUntilWritten(fetch, slice);
+    ByteBuffer batches = slice == null ? Records.EMPTY.buffer() : holdUntilWritten(fetch, slice);
     sendBatches(fetch, view, batches);
-    return batches.sizeBytes();
+    return batches.remaining();
   }
 
   private void sendFromTail(PendingFetch fetch, QuorumView view, long toOffset, SendBudget budget) {
     long fromOffset = fetch.call().fetchOffset();
     int maxBytes = policy.getReadBytes(fetch.call());
     LogTail tail = view.log().tail();
-    Records batches;
+    ByteBuffer batches;
     // Strict replies may hold uncommitted records, which must not enter a shared buffer.
     if (isStrict || tail.getSizeBytes(fromOffset, toOffset) < MIN_SHARED_BYTES) {
-      batches = new Records.Memory(tail.read(fromOffset, toOffset, maxBytes));
+      batches = tail.read(fromOffset, toOffset, maxBytes);
     } else {
       BatchBuffer.Slice slice = window.read(tail, fromOffset, toOffset, maxBytes);
       batches =
@@ -164,7 +164,7 @@ final class FetchResponder implements ObserverLoop.Responder {
               fetch, slice != null ? slice : readTailChunk(tail, fromOffset, toOffset, maxBytes));
     }
     fetch.session().servedNanos = System.nanoTime();
-    budget.addTransfer(fetch.session(), batches.sizeBytes(), MonotonicClock.getMs());
+    budget.addTransfer(fetch.session(), batches.remaining(), MonotonicClock.getMs());
     sendBatches(fetch, view, batches);
   }
 
@@ -194,7 +194,7 @@ final class FetchResponder implements ObserverLoop.Responder {
         : null;
   }
 
-  private static Records holdUntilWritten(PendingFetch fetch, BatchBuffer.Slice slice) {
+  private static ByteBuffer holdUntilWritten(PendingFetch fetch, BatchBuffer.Slice slice) {
     fetch.session().isWritePending = true;
     fetch
         .exchange()
@@ -202,13 +202,13 @@ final class FetchResponder implements ObserverLoop.Responder {
           fetch.session().isWritePending = false;
           slice.owner().release();
         });
-    return slice.records();
+    return slice.batches();
   }
 
-  private void sendBatches(PendingFetch fetch, QuorumView view, Records batches) {
+  private void sendBatches(PendingFetch fetch, QuorumView view, ByteBuffer batches) {
     sendResponse(
         fetch,
-        policy.buildResponse(view, fetch.call(), batches),
+        policy.buildResponse(view, fetch.call(), new Records.Memory(batches)),
         view.highWatermark());
   }
 
