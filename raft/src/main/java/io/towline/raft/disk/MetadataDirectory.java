@@ -10,6 +10,7 @@ import io.towline.raft.core.model.VoterSet;
 import io.towline.raft.core.model.Witness;
 import io.towline.storage.disk.Disk;
 import io.towline.storage.log.Log;
+import io.towline.storage.log.SegmentEnd;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -42,6 +43,7 @@ public final class MetadataDirectory implements RaftStore, Closeable {
   private @Nullable PartialSnapshot download;
   private long rolledAtSnapshotOffset;
   private long unflushedBytes;
+  private volatile @Nullable ActiveSegment activeSegment;
   private volatile LongSupplier oldestReadOffset = () -> Long.MAX_VALUE;
 
   MetadataDirectory(
@@ -88,6 +90,13 @@ public final class MetadataDirectory implements RaftStore, Closeable {
     oldestReadOffset = supplier;
   }
 
+  /** Starts to follow the log's last segment at each sync. Call it at most once. */
+  public ActiveSegment openActiveSegment() {
+    var opened = new ActiveSegment(disk);
+    activeSegment = opened;
+    return opened;
+  }
+
   @Override
   public void writeElection(ElectionState election, short kraftVersion, VoterSet voterSet)
       throws IOException {
@@ -113,6 +122,9 @@ public final class MetadataDirectory implements RaftStore, Closeable {
   public void syncLog() throws IOException {
     unflushedBytes = 0;
     log.flush();
+    if (activeSegment != null) {
+      activeSegment.setEnd(SegmentEnd.find(log));
+    }
   }
 
   @Override
@@ -201,6 +213,10 @@ public final class MetadataDirectory implements RaftStore, Closeable {
       discardDownload();
       if (unflushedBytes > 0) {
         syncLog();
+      }
+    } finally {
+      if (activeSegment != null) {
+        activeSegment.setEnd(null);
       }
     }
   }

@@ -6,9 +6,11 @@ import io.towline.raft.MonotonicClock;
 import io.towline.raft.core.fetch.FetchDecision;
 import io.towline.raft.core.fetch.FetchPolicy;
 import io.towline.raft.core.model.LogTail;
+import io.towline.raft.core.model.LogView;
 import io.towline.raft.core.model.QuorumView;
 import io.towline.raft.core.model.RaftConfig;
 import io.towline.raft.core.model.SnapshotFile;
+import io.towline.raft.disk.ActiveSegment;
 import io.towline.raft.disk.MetadataDirectory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -21,6 +23,9 @@ final class FetchResponder implements ObserverLoop.Responder {
   /** Copying less than this is cheaper than a reference count and a gathering write. */
   private static final int MIN_SHARED_BYTES = 4096;
 
+  /** A file region takes three system calls in place of one, which pays from this size on. */
+  private static final int MIN_FILE_REGION_BYTES = 32 << 10;
+
   /** An observer that is further behind on a new connection starts on a catch-up thread. */
   private static final int MAX_JOINING_LAG_BYTES = 1 << 20;
 
@@ -31,6 +36,7 @@ final class FetchResponder implements ObserverLoop.Responder {
   private final List<CatchUpLoop> catchUpLoops;
   private final MetadataDirectory directory;
   private final SnapshotRefresh snapshotRefresh;
+  private final ActiveSegment activeSegment;
   private final SharedWindow window = new SharedWindow();
   private final ChunkCache chunks = new ChunkCache();
 
@@ -41,13 +47,14 @@ final class FetchResponder implements ObserverLoop.Responder {
       List<CatchUpLoop> catchUpLoops,
       MetadataDirectory directory,
       SnapshotRefresh snapshotRefresh) {
-    this.snapshotRefresh = snapshotRefresh;
     policy = new FetchPolicy(config);
     isStrict = config.isStrict();
     this.views = views;
     this.voterPath = voterPath;
     this.catchUpLoops = catchUpLoops;
     this.directory = directory;
+    this.snapshotRefresh = snapshotRefresh;
+    activeSegment = directory.openActiveSegment();
   }
 
   /** Returns whether the records from {@code fetchOffset}, which exist, are catch-up traffic. */
@@ -111,7 +118,7 @@ final class FetchResponder implements ObserverLoop.Responder {
     if (policy.decideResponse(view, fetch.call(), -1, false) instanceof FetchDecision.Reply reply) {
       sendReply(fetch, view, reply);
     } else {
-      sendBatches(fetch, view, Records.EMPTY.buffer());
+      sendBatches(fetch, view, Records.EMPTY);
     }
   }
 
@@ -144,28 +151,40 @@ final class FetchResponder implements ObserverLoop.Responder {
         tail.contains(fromOffset)
             ? readTailChunk(tail, fromOffset, toOffset, maxBytes)
             : readDiskChunk(fromOffset, toOffset, maxBytes);
-    ByteBuffer batches = slice == null ? Records.EMPTY.buffer() : holdUntilWritten(fetch, slice);
+    Records batches = slice == null ? Records.EMPTY : holdUntilWritten(fetch, slice);
     sendBatches(fetch, view, batches);
-    return batches.remaining();
+    return batches.sizeBytes();
   }
 
   private void sendFromTail(PendingFetch fetch, QuorumView view, long toOffset, SendBudget budget) {
+    Records batches = readTail(fetch, view.log(), toOffset);
+    fetch.session().servedNanos = System.nanoTime();
+    budget.addTransfer(fetch.session(), batches.sizeBytes(), MonotonicClock.getMs());
+    sendBatches(fetch, view, batches);
+  }
+
+  /** Returns the batches from the cheapest source: the segment's file, off-heap memory or heap. */
+  private Records readTail(PendingFetch fetch, LogView log, long toOffset) {
     long fromOffset = fetch.call().fetchOffset();
     int maxBytes = policy.getReadBytes(fetch.call());
-    LogTail tail = view.log().tail();
-    ByteBuffer batches;
+    LogTail tail = log.tail();
+    long sizeBytes = tail.getSizeBytes(fromOffset, toOffset);
     // Strict replies may hold uncommitted records, which must not enter a shared buffer.
-    if (isStrict || tail.getSizeBytes(fromOffset, toOffset) < MIN_SHARED_BYTES) {
-      batches = tail.read(fromOffset, toOffset, maxBytes);
-    } else {
-      BatchBuffer.Slice slice = window.read(tail, fromOffset, toOffset, maxBytes);
-      batches =
-          holdUntilWritten(
-              fetch, slice != null ? slice : readTailChunk(tail, fromOffset, toOffset, maxBytes));
+    if (isStrict || sizeBytes < MIN_SHARED_BYTES) {
+      return new Records.Memory(tail.read(fromOffset, toOffset, maxBytes));
     }
-    fetch.session().servedNanos = System.nanoTime();
-    budget.addTransfer(fetch.session(), batches.remaining(), MonotonicClock.getMs());
-    sendBatches(fetch, view, batches);
+    if (sizeBytes >= MIN_FILE_REGION_BYTES
+        && sizeBytes <= maxBytes
+        && !fetch.exchange().listener().protocol().usesTls()) {
+      ActiveSegment.Region region = activeSegment.findRegion(log, fromOffset, toOffset);
+      if (region != null) {
+        releaseAfterWrite(fetch, region.releaser());
+        return region.records();
+      }
+    }
+    BatchBuffer.Slice slice = window.read(tail, fromOffset, toOffset, maxBytes);
+    return holdUntilWritten(
+        fetch, slice != null ? slice : readTailChunk(tail, fromOffset, toOffset, maxBytes));
   }
 
   private BatchBuffer.Slice readTailChunk(
@@ -194,22 +213,23 @@ final class FetchResponder implements ObserverLoop.Responder {
         : null;
   }
 
-  private static ByteBuffer holdUntilWritten(PendingFetch fetch, BatchBuffer.Slice slice) {
+  private static Records holdUntilWritten(PendingFetch fetch, BatchBuffer.Slice slice) {
+    releaseAfterWrite(fetch, slice.owner()::release);
+    return new Records.Memory(slice.batches());
+  }
+
+  private static void releaseAfterWrite(PendingFetch fetch, Runnable releaser) {
     fetch.session().isWritePending = true;
     fetch
         .exchange()
         .setWriteListener(() -> {
           fetch.session().isWritePending = false;
-          slice.owner().release();
+          releaser.run();
         });
-    return slice.batches();
   }
 
-  private void sendBatches(PendingFetch fetch, QuorumView view, ByteBuffer batches) {
-    sendResponse(
-        fetch,
-        policy.buildResponse(view, fetch.call(), new Records.Memory(batches)),
-        view.highWatermark());
+  private void sendBatches(PendingFetch fetch, QuorumView view, Records batches) {
+    sendResponse(fetch, policy.buildResponse(view, fetch.call(), batches), view.highWatermark());
   }
 
   private static void sendReply(PendingFetch fetch, QuorumView view, FetchDecision.Reply reply) {

@@ -33,7 +33,7 @@ final class ObserverSession {
   /** Whether a reply waits for another thread to write it, so that TCP knows nothing of it yet. */
   volatile boolean isReplyQueued;
 
-  /** Whether a reply holds an off-heap buffer because its socket has not taken it. */
+  /** Whether a reply holds a shared buffer or file because its socket has not taken it. */
   volatile boolean isWritePending;
 
   /** The lowest sample, which is the one with the least queueing in it. */

@@ -5,8 +5,8 @@ import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An off-heap copy of the latest committed batches, from which every live observer's reply is a
- * slice. Thread-safe.
+ * An off-heap copy of the latest committed batches, for the replies to live observers that cannot
+ * come from the segment's file. Thread-safe.
  *
  * <p>The first reader of a batch copies it in, so followers and the Raft thread pay nothing.
  * Committed bytes never change. When the buffer is full a new one takes over, and the old one is
