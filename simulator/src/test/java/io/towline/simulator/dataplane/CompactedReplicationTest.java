@@ -1,0 +1,162 @@
+package io.towline.simulator.dataplane;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.message.data.ProduceResponse;
+import io.towline.protocol.record.RecordBatch;
+import io.towline.protocol.record.RecordCursor;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Random writes, elections, restarts and compactions of one partition with one idempotent producer.
+ */
+class CompactedReplicationTest {
+  private static final int STEP_COUNT = 40;
+  private static final int KEY_COUNT = 3;
+
+  private final ScriptedCluster cluster;
+  private final List<ByteBuffer> batches = new ArrayList<>();
+  private final List<Long> offsets = new ArrayList<>();
+  private final Map<String, String> expectedValues = new HashMap<>();
+  private @Nullable ScriptedBroker isolated;
+
+  CompactedReplicationTest() throws IOException {
+    cluster = ScriptedCluster.createWithTopic(1);
+    cluster.setTopicConfig("cleanup.policy", "compact");
+  }
+
+  static IntStream listSeeds() {
+    return IntStream.range(0, Integer.getInteger("towline.seeds", 10));
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("listSeeds")
+  void replicasAgreeAndEveryLeaderRecognizesEveryRetry(int seed) throws IOException {
+    var random = new Random(seed);
+    for (int step = 0; step < STEP_COUNT; step++) {
+      ScriptedBroker broker = cluster.getBroker(1 + random.nextInt(3));
+      switch (random.nextInt(6)) {
+        case 0, 1 -> writeBatches(random);
+        case 2 -> isolateLeaderOrReconnect(step);
+        case 3 -> restartBroker(broker, random.nextBoolean());
+        default -> compactLog(broker);
+      }
+    }
+    reconnectBroker();
+    for (int id = 1; id <= 3; id++) {
+      cluster.electLeader(id, 1, 2, 3);
+      assertRetriesAreRecognized();
+      assertThat(readLatestValues(cluster.getBroker(id))).isEqualTo(expectedValues);
+    }
+  }
+
+  private void writeBatches(Random random) {
+    for (int count = random.nextInt(15); count > 0; count--) {
+      int sequence = batches.size();
+      // A key that is written once leaves a record between the gaps.
+      String key =
+          "key-" + (random.nextInt(8) == 0 ? KEY_COUNT + sequence : random.nextInt(KEY_COUNT));
+      batches.add(Batches.createKeyedBatch(key, sequence, "value-" + sequence));
+      offsets.add(cluster.writeAndCommit(copyBatch(sequence)));
+      expectedValues.put(key, "value-" + sequence);
+    }
+  }
+
+  private void isolateLeaderOrReconnect(int step) {
+    if (isolated != null) {
+      reconnectBroker();
+      return;
+    }
+    ScriptedBroker leader = cluster.getBroker(cluster.getPartition().leader());
+    // The followers learn the high watermark, up to which they compact.
+    cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
+    isolated = leader;
+    leader.isIsolated = true;
+    ByteBuffer uncommitted =
+        Batches.createKeyedBatch("lost-" + step, batches.size(), "uncommitted");
+    assertThat(cluster.awaitError(leader.produce(1, uncommitted))).isEqualTo(ErrorCode.NONE);
+    int successorId = leader.id % 3 + 1;
+    cluster.electLeader(successorId, successorId, successorId % 3 + 1);
+    assertRetriesAreRecognized();
+  }
+
+  private void reconnectBroker() {
+    if (isolated != null) {
+      isolated.isIsolated = false;
+      isolated = null;
+    }
+    cluster.runFor(ScriptedCluster.MAX_LAG_MS);
+    assertThat(cluster.getPartition().isr()).hasSize(3);
+  }
+
+  private void restartBroker(ScriptedBroker broker, boolean savesCheckpoint) throws IOException {
+    if (savesCheckpoint) {
+      broker.getReplica(0).getStore().checkpoint();
+    }
+    broker.losePower();
+    cluster.start(broker.id);
+    cluster.electLeader(cluster.getPartition().leader(), cluster.getPartition().isr());
+    cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
+  }
+
+  private static void compactLog(ScriptedBroker broker) throws IOException {
+    broker.getReplica(0).getLog().roll();
+    broker.getReplica(0).getStore().compact(Batches.TIMESTAMP + Duration.ofDays(30).toMillis());
+  }
+
+  private void assertRetriesAreRecognized() {
+    cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
+    ScriptedBroker leader = cluster.getBroker(cluster.getPartition().leader());
+    var responses =
+        IntStream.range(0, batches.size())
+            .mapToObj(sequence -> leader.produce(-1, copyBatch(sequence)))
+            .toList();
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    for (int sequence = 0; sequence < batches.size(); sequence++) {
+      ProduceResponse.Partition response = responses.get(sequence).resultNow();
+      assertThat(tuple(ErrorCode.forCode(response.errorCode()), response.baseOffset()))
+          .as("sequence %d of %d", sequence, batches.size())
+          .isIn(
+              tuple(ErrorCode.NONE, offsets.get(sequence)),
+              tuple(ErrorCode.DUPLICATE_SEQUENCE_NUMBER, -1L));
+    }
+  }
+
+  /** A leader sets the offset in the buffer that it receives. */
+  private ByteBuffer copyBatch(int sequence) {
+    ByteBuffer batch = batches.get(sequence);
+    return ByteBuffer.allocate(batch.remaining()).put(batch.slice()).flip();
+  }
+
+  private static Map<String, String> readLatestValues(ScriptedBroker broker) throws IOException {
+    var values = new HashMap<String, String>();
+    broker
+        .getReplica(0)
+        .getLog()
+        .forEachBatch(
+            0,
+            batch -> {
+              for (RecordCursor record = RecordBatch.wrap(batch).openCursor(); record.next(); ) {
+                values.put(
+                    UTF_8.decode(requireNonNull(record.key())).toString(),
+                    UTF_8.decode(record.requireValue()).toString());
+              }
+            });
+    return values;
+  }
+}
