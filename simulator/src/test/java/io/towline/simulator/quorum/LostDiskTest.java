@@ -53,11 +53,7 @@ class LostDiskTest {
   @Test
   void wipedVoterDoesNotAcknowledgeDeposedLeader() {
     var quorum = new ScriptedQuorum(ClusterSpec.create(3));
-    QuorumNode deposed = quorum.getLeader();
-    quorum.runFor(200);
-    quorum.network.setLossProbability(
-        message -> message.sourceId() == 1 || message.destinationId() == 1 ? 1 : 0);
-    quorum.waitUntil(() -> quorum.cluster.getChecker().getLatestLeaderEpoch() == 2);
+    QuorumNode deposed = quorum.deposeFirstLeader();
     QuorumNode leader = quorum.getLeader();
     long commitOffset = quorum.commitRecord();
     QuorumNode wiped = quorum.cluster.getNode(leader.getId() == 2 ? 3 : 2);

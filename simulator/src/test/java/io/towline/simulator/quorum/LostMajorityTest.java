@@ -38,11 +38,7 @@ class LostMajorityTest {
   @Test
   void reformattedMajorityDoesNotAcknowledgeDeposedLeader() {
     var quorum = new ScriptedQuorum(ClusterSpec.create(3));
-    QuorumNode deposed = quorum.getLeader();
-    quorum.runFor(200);
-    quorum.network.setLossProbability(
-        message -> message.sourceId() == 1 || message.destinationId() == 1 ? 1 : 0);
-    quorum.waitUntil(() -> quorum.cluster.getChecker().getLatestLeaderEpoch() == 2);
+    QuorumNode deposed = quorum.deposeFirstLeader();
     quorum.commitRecord();
     replaceMachine(quorum, 2);
     replaceMachine(quorum, 3);

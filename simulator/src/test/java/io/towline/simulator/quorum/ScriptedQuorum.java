@@ -108,6 +108,16 @@ public final class ScriptedQuorum {
     node.getHost().getProcess().resume();
   }
 
+  /** Drops the first leader's messages until a successor leads, and resets no connection. */
+  public QuorumNode deposeFirstLeader() {
+    QuorumNode deposed = getLeader();
+    runFor(200);
+    network.setLossProbability(
+        message -> message.sourceId() == 1 || message.destinationId() == 1 ? 1 : 0);
+    waitUntil(() -> cluster.getChecker().getLatestLeaderEpoch() == 2);
+    return deposed;
+  }
+
   public SimulatedNetwork.BlockRule isolate(QuorumNode... nodes) {
     return network.partition(Stream.of(nodes).map(QuorumNode::getId).collect(Collectors.toSet()));
   }
