@@ -99,3 +99,6 @@ first write after opening a log now syncs the file first.
 The simulator had no check against false reports of damage, since a needless recovery breaks no promise. It can make a
 quorum wait for an operator, though, so it has one now. That check failed at 1 seed in 40,000: a snapshot replaced a longer,
 diverged log, and a power loss undid the unsynced update of the witness, which then contradicted the next batch's epoch.
+
+Seed 2,358,175 then lost the write of `quorum-state` instead of a log write. The node refused to start, as documented, and the
+simulator counted that as a failure. It now follows the runbook and replaces that disk, but only if the disk has had a fault.

@@ -79,12 +79,16 @@ public final class QuorumChecker {
 
   /** Checks that crashes alone never look like damage, which can make a quorum need an operator. */
   public void checkStoredState(int nodeId, StoredState stored) {
-    if (!faultedDiskIds.contains(nodeId)
+    if (!hasHadDiskFault(nodeId)
         && WitnessCheck.getRecoveryStatus(stored) == Witness.Status.DAMAGED) {
       throw new IllegalStateException(
           "Recovery: node %d has had no disk fault, but %s"
               .formatted(nodeId, WitnessCheck.findRecoveryReason(stored)));
     }
+  }
+
+  public boolean hasHadDiskFault(int nodeId) {
+    return faultedDiskIds.contains(nodeId);
   }
 
   public void recordDiskLoss(int nodeId) {

@@ -2,6 +2,7 @@ package io.towline.simulator.quorum;
 
 import static java.util.Objects.requireNonNull;
 
+import io.towline.config.ConfigException;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.record.RecordBatchBuilder;
 import io.towline.raft.core.log.VoterRecords;
@@ -91,6 +92,8 @@ public final class QuorumNode {
         host.start();
       } catch (IOException e) {
         halt(e);
+      } catch (ConfigException e) {
+        replaceUnreadableDisk(e);
       }
     }
   }
@@ -196,6 +199,16 @@ public final class QuorumNode {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Follows the runbook for an unreadable {@code quorum-state}, which only a disk fault causes. */
+  private void replaceUnreadableDisk(ConfigException refusal) {
+    if (!cluster.getChecker().hasHadDiskFault(getId())
+        || !refusal.toString().contains("quorum-state cannot be read")) {
+      throw refusal;
+    }
+    reformat(false);
+    start();
   }
 
   private void trace(String event) {
