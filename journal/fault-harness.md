@@ -13,6 +13,8 @@ check on real processes, written from the requirements and the docs instead of t
 | Who sends topic operations | One wire client for each node, without retries | Stock's admin client retries and picks the node, so it never talks to a deposed leader for long, and no refusal could be checked |
 | Forwarded changes | May run a second time within the call, or later if the call took 400 ms or more | With exactly-once, a broker's resend is a false violation. With unlimited late copies, nearly every history passes |
 | Search cost | A new topic after every 40 answers | One topic accumulates unanswered operations, and the search is exponential in those |
+| Records that cleanup may remove | Only superseded ones, those under a tombstone that can have expired, and those below a log start that their age justifies | Leaving compacted topics out of the loss check would hide the likeliest losses |
+| A caught-up broker's metadata | The broker's own snapshot against stock's replay of the leader's whole log | Describe requests show only some fields, and a downloaded snapshot says nothing about the broker's memory |
 | Leaders' logs | One observer for each controller | One observer that follows the leader reads each batch once, and so compares nothing |
 
 ## The checks can fail
@@ -21,6 +23,8 @@ check on real processes, written from the requirements and the docs instead of t
 - With `min.insync.replicas=1` and unclean election, 96 faults violated five rules, among them 168,724 lost records and
   46 outdated committed offsets.
 - With the exemption for stock voters removed, a mixed run had 3,766 uncommitted batches sent to observers.
+- A compactor that drops tombstones at once violated three rules in one round, 3,026 times `acknowledged record survives`.
+- A snapshot loader that skips one ACL fails `LaggingBrokerTest`, which names that record.
 
 ## Runs
 
@@ -36,10 +40,17 @@ check on real processes, written from the requirements and the docs instead of t
 | Ten machines | 398fc5d | Towline, static | 213 | 695,710 | Pass |
 | The same run | 398fc5d | Mixed | 213 | 650,340 | Pass |
 | The same run | 398fc5d | Towline, dynamic | 213 | 691,529 | **3 records stored twice** |
+| 28 machines | 9d14d6d | Static; mixed; dynamic | 213 | 681,042; 697,049; 687,079 | Pass |
+| One machine | Before 387e15d | Dynamic, TLS, quorum changes | 48 | 167,006 | Pass |
+| 28 machines | c21dfed | Static; mixed with transfers; dynamic with TLS and quorum changes | 214 | 796,819; 792,148; 814,189 | Pass, with gaps of up to 122 s |
+| One machine | c21dfed | Mixed and dynamic, quorum changes | Aborted | | **A broker could not register, and exited** |
+| The same seed | 36e8b3a | The same | 72 | 192,888 | Pass |
 
 The ten virtual machines were five voters, four brokers and the recorder. The three clusters ran side by side, so each
 fault hit all of them: 207 random ones, including power loss on one or two voters, on all voters and on all brokers, and
 six wiped or restored disks. They shared a file system, so one broker's `syncfs` also saved the others' unsynced writes.
+With 28 machines, each server has its own machine and file system, and each fault still hits all three clusters. From
+c21dfed on, the load has tombstones and retention.
 
 At 3111516, 20 pauses of 8 s on followers changed no epoch, and a Towline and a stock broker each caught up from
 3 million records behind.
@@ -61,7 +72,7 @@ removed batch is refused, and the client resends under a new epoch. This cause i
 reproduced separately; the run's own batches were compacted away before they could be read. Counting gaps as written was
 rejected: a producer's first batches can also be missing because they never arrived, and confirming those would lose
 records. Compaction now keeps the headers of the last 15 minutes, so no gap arises. The reproducer in `LateRetryTest` fails
-before that change and passes after it. The run on ten machines has not been repeated since.
+before that change and passes after it.
 
 **A dead broker stayed a leader for 26 s.** It died while no controller led, so none saw its connection close, and each
 of the following elections gave it a new 9 s lease. Its restarted process could not register meanwhile. A new leader now
@@ -70,9 +81,31 @@ probes the brokers that have not connected to it.
 **Stock's consumer can throw from `poll`** with "Cannot set a new position without a valid current position", seen once
 when all brokers were killed. It checks its position and sets it in two steps, between which its network thread can start
 a validation. The group member now restarts from its committed offsets on exactly that error. What it reads is checked as
-before.
+before. No reply of a broker can cause it: both steps are in one method, and only another thread can come between them.
+
+**A broker that died with the controllers kept its lease through every election.** A restarted controller had never seen
+that broker's listener accept, so it did not trust a refusal, and each new leader granted another 9 s. With elections
+less than 9 s apart, the restarted broker was refused for 60 s and exited. On 28 machines the same cause stopped all
+acknowledgements for 50 s in the static quorum and 122 s in the mixed one; no rule failed, since delay is allowed. Now a
+refused registration for the same address makes the leader probe that address. Accepting any process with the same
+directory ids was rejected, because a cloned disk has those too. A stock leader still waits for the lease.
+
+## Mistakes in the checks
+
+- A group that stopped reading for good passed. Each group must now read to the end.
+- In a mixed quorum, the admin workload excused "unknown topic" whenever stock led a moment later, and then left that
+  topic out of its final check. It now deletes directly on the controllers, so it knows which kind answered.
+- A retriable timeout of `poll`, during a partition of 10 s, counted as a fatal error.
+- The proxy accepted connections before a restarted node listened, which hid the refusal that a controller probes for.
+- On a topic with `compact,delete`, retention almost never ran: each compaction merged the oldest segment with new ones.
+  That topic now has a dirty ratio of 0.99.
+- The tests of known failures had been matched by name. Read against their rows, six left part of the expectation out:
+  a long poll that expires as leadership ends, `validateOnly` on two APIs, a rival's Vote to a wiped voter, the exit after
+  a failed replay, fencing during a disk stall, and a follower's retries on a deleted topic. The new tests all passed.
 
 ## Not covered
 
-TLS, tombstones, voter changes, clock jumps and bit flips on real processes. The shim cannot stall `syncfs`, which the
+Clock jumps and bit flips on real processes, and stock brokers under faults. A broker that is offline for longer than
+`delete.retention.ms`, or restored from so old a copy, can keep a deleted value; the runs stay below that. A record of the
+expiring topic that was answered after its retention is exempt from the rules on duplicates and order. The shim cannot stall `syncfs`, which the
 broker calls through the foreign function API.
