@@ -98,7 +98,8 @@ directory ids was rejected, because a cloned disk has those too. A stock leader 
 - A retriable timeout of `poll`, during a partition of 10 s, counted as a fatal error.
 - The proxy accepted connections before a restarted node listened, which hid the refusal that a controller probes for.
 - On a topic with `compact,delete`, retention almost never ran: each compaction merged the oldest segment with new ones.
-  That topic now has a dirty ratio of 0.99.
+  We first took this for a mistake of the workload, because stock merges in the same way, and compacted that topic less
+  often. But it kept records indefinitely, so the workload is restored and a merged segment now spans at most `segment.ms`.
 - The tests of known failures had been matched by name. Read against their rows, six left part of the expectation out:
   a long poll that expires as leadership ends, `validateOnly` on two APIs, a rival's Vote to a wiped voter, the exit after
   a failed replay, fencing during a disk stall, and a follower's retries on a deleted topic. The new tests all passed.

@@ -127,13 +127,26 @@ final class Compactor {
     long runBytes = 0;
     for (Segment segment : cleanable) {
       runBytes += segment.sizeBytes;
-      if (runs.isEmpty() || runBytes > policy.segmentBytes()) {
+      if (runs.isEmpty()
+          || runBytes > policy.segmentBytes()
+          || delaysRetention(runs.getLast(), segment)) {
         runs.add(new ArrayList<>());
         runBytes = segment.sizeBytes;
       }
       runs.getLast().add(segment);
     }
     return runs;
+  }
+
+  /**
+   * A segment expires with its newest record. Merging may therefore make it span no more time than
+   * appending could, or each pass would renew the oldest records.
+   */
+  private boolean delaysRetention(List<Segment> run, Segment next) {
+    long firstTimestamp = run.getFirst().firstTimestamp;
+    return policy.deletes()
+        && policy.retentionMs() >= 0
+        && next.maxTimestamp - firstTimestamp > policy.segmentMs();
   }
 
   private boolean rewriteRun(List<Segment> run, RecordFilter filter) throws IOException {

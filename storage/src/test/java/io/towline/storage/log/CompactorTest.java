@@ -129,6 +129,20 @@ class CompactorTest {
     assertThat(TestLogs.readRecords(log)).containsExactly("2:a=2", "3:b=2");
   }
 
+  @Test
+  void letsRecordsExpireHoweverOftenItMergesSegments() throws IOException {
+    createLog(1 << 20, 0, Long.MAX_VALUE);
+    log.setPolicy(new LogPolicy(1 << 20, 1000, true, 3000, -1, true, 0, 0, Long.MAX_VALUE, 0));
+    for (long second = 1; second <= 10; second++) {
+      TestLogs.append(log, second * 1000, "key" + second + "=1");
+      sealSegments();
+      store.compact(second * 1000);
+      store.applyRetention(second * 1000);
+    }
+    assertThat(TestLogs.readRecords(log))
+        .containsExactly("6:key7=1", "7:key8=1", "8:key9=1", "9:key10=1");
+  }
+
   private void createLog(long bufferBytes, long minLagMs, long maxLagMs) throws IOException {
     store = TestLogs.openStore(root, bufferBytes);
     log = store.create(TestLogs.TOPIC_ID, "table", 0);

@@ -79,8 +79,7 @@ final class DataTopics {
     var configs = new HashMap<String, String>();
     configs.put("cleanup.policy", topic == DataTopic.EXPIRING ? "compact,delete" : "compact");
     configs.put("segment.ms", "3000");
-    // Compaction merges old segments with new ones, so frequent passes would let none expire.
-    configs.put("min.cleanable.dirty.ratio", topic == DataTopic.EXPIRING ? "0.99" : "0.01");
+    configs.put("min.cleanable.dirty.ratio", "0.01");
     configs.put("delete.retention.ms", Long.toString(DataTopic.TOMBSTONE_RETENTION.toMillis()));
     // Under the policy "compact", this must have no effect.
     configs.put("retention.ms", Long.toString(DataTopic.RETENTION.toMillis()));

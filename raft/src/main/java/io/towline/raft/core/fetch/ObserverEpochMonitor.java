@@ -27,7 +27,7 @@ final class ObserverEpochMonitor {
     this.replica = replica;
   }
 
-  /** Records a request for which {@link FetchPolicy#isStrandedObserver} is true. */
+  /** Records a request for which {@link FetchPolicy#isObserverInLaterEpoch} is true. */
   void recordRequest(FetchCall call) {
     long nowMs = context.clock().getNowMs();
     int fetchTimeoutMs = context.config().timeouts().fetchMs();
