@@ -58,3 +58,10 @@ explains it is durable; otherwise a truncation would look like damage.
   sync first.
 - Recovery first checked only that the segments reach the recovery point. The fuzz test changed a
   last batch outside its CRC and lost records without a report. Offset and epoch must now match.
+
+## A torn tag
+
+`LogStoreCrashTest` with 8,000 seeds reported damage once in about 19,000 crash sequences. Any eight bytes that looked like a later
+tag counted as proof that an invalid frame had once been synced. A tag can lie across a sector boundary, and a power loss can
+then join its high bytes to stale low ones. The salt is random, so the run cannot be replayed; the cause is inferred, and its
+computed rate matches. Such a tag now counts only if its frame is intact, and 24,000 sequences pass.

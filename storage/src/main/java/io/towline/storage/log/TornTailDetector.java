@@ -10,7 +10,7 @@ import java.nio.ByteBuffer;
  * batch with a flipped bit does not, or else valid batches follow it before the blank sector.
  */
 final class TornTailDetector {
-  private static final int SECTOR_BYTES = 512;
+  static final int SECTOR_BYTES = 512;
 
   /** More than any batch that a Raft leader writes. */
   private static final int MAX_INSPECTED_BYTES = 32 << 20;

@@ -13,6 +13,11 @@ final class WalFrame {
   private static final int SIZE_INDEX = 4;
   private static final int TAG_INDEX = 8;
 
+  /** How far past an invalid frame to look for proof that it was once valid. */
+  private static final int SEARCH_BYTES = 4 << 20;
+
+  private static final int SEARCH_TAG_COUNT = 1 << 24;
+
   private WalFrame() {}
 
   /** Empties {@code writer} and reserves the header. */
@@ -45,13 +50,21 @@ final class WalFrame {
     return frame.getInt(0) == computeChecksum(frame) ? frame.slice(HEADER_BYTES, size) : null;
   }
 
-  /**
-   * Returns whether {@code bytes} holds, anywhere, one of the {@code count} tags after {@code tag}.
-   */
-  static boolean containsLaterTag(ByteBuffer bytes, long tag, int count) {
-    for (int index = 0; index <= bytes.limit() - Long.BYTES; index++) {
-      if (Long.compareUnsigned(bytes.getLong(index) - tag - 1, count) < 0) {
-        return true;
+  /** Returns whether a frame with a tag after {@code tag} was written beyond {@code position}. */
+  static boolean hasLaterFrame(DiskFile file, long position, long tag) throws IOException {
+    long fileBytes = file.getSize();
+    ByteBuffer bytes = file.read(position, (int) Math.min(fileBytes - position, SEARCH_BYTES));
+    for (int index = TAG_INDEX; index <= bytes.limit() - Long.BYTES; index++) {
+      long found = bytes.getLong(index);
+      if (Long.compareUnsigned(found - tag - 1, SEARCH_TAG_COUNT) < 0) {
+        // A torn write can join the high bytes of one tag to any low bytes in the next sector.
+        long tagPosition = position + index;
+        boolean isInOneSector =
+            tagPosition % TornTailDetector.SECTOR_BYTES + Long.BYTES
+                <= TornTailDetector.SECTOR_BYTES;
+        if (isInOneSector || read(file, fileBytes, tagPosition - TAG_INDEX, found) != null) {
+          return true;
+        }
       }
     }
     return false;

@@ -10,10 +10,6 @@ import java.util.function.Consumer;
 
 /** Reads the committed entries of a write-ahead log, from a checkpoint's position on. */
 final class WalReader {
-  /** How far past an invalid frame to look for proof that it was once valid. */
-  private static final int DAMAGE_SEARCH_BYTES = 4 << 20;
-
-  private static final int DAMAGE_SEARCH_TAG_COUNT = 1 << 24;
 
   /** The sequence number after the last valid frame. */
   long nextSequence;
@@ -62,8 +58,6 @@ final class WalReader {
         consumer.accept(WalEntry.read(reader));
       }
     }
-    ByteBuffer tail =
-        file.read(position, (int) Math.min(fileBytes - position, DAMAGE_SEARCH_BYTES));
-    isDamaged = WalFrame.containsLaterTag(tail, salt + nextSequence, DAMAGE_SEARCH_TAG_COUNT);
+    isDamaged = WalFrame.hasLaterFrame(file, position, salt + nextSequence);
   }
 }
