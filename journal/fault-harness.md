@@ -101,7 +101,7 @@ directory ids was rejected, because a cloned disk has those too. A stock leader 
   We first took this for a mistake of the workload, because stock merges in the same way, and compacted that topic less
   often. But it kept records indefinitely, so the workload is restored and a merged segment now spans at most `segment.ms`.
 - The tests of known failures had been matched by name. Read against their rows, six left part of the expectation out:
-  a long poll that expires as leadership ends, `validateOnly` on two APIs, a rival's Vote to a wiped voter, the exit after
+  a long poll that expires as leadership ends, `validateOnly` on two APIs, a competing Vote to a wiped voter, the exit after
   a failed replay, fencing during a disk stall, and a follower's retries on a deleted topic. The new tests all passed.
 
 ## Not covered

@@ -95,7 +95,7 @@ public final class ReplicaMoves {
     try {
       ByteBuffer batches =
           source.read(offset, source.getHighWatermark(), throttle.limitBytes(CHUNK_BYTES), true);
-      throttle.record(batches.remaining());
+      throttle.recordBytes(batches.remaining());
       continueMove(move, batches);
     } catch (IOException e) {
       LOG.error(

@@ -156,7 +156,7 @@ public final class ResponseReader {
       remainingBytes = Math.max(0, remainingBytes - records.sizeBytes());
       hasRecords |= records.sizeBytes() > 0;
       if (plan.throttle() != null) {
-        plan.throttle().record(records.sizeBytes());
+        plan.throttle().recordBytes(records.sizeBytes());
       }
       return records;
     }

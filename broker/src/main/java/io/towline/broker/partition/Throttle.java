@@ -28,7 +28,7 @@ public final class Throttle {
     return (int) Math.min(maxBytes, bytesPerSecond);
   }
 
-  public synchronized void record(int byteCount) {
+  public synchronized void recordBytes(int byteCount) {
     refill();
     availableBytes -= byteCount;
   }

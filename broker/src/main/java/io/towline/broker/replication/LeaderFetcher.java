@@ -313,7 +313,7 @@ final class LeaderFetcher {
     entry.backoffMs = 0;
     PartitionLog log = entry.replica.getLog();
     if (byteCount > 0 && isThrottled(entry)) {
-      broker.getFollowerThrottle().record(byteCount);
+      broker.getFollowerThrottle().recordBytes(byteCount);
       if (delayIfThrottled(entry)) {
         return;
       }

@@ -50,16 +50,16 @@ public final class LocalAdminApis {
   /** Serves the APIs that both roles have. */
   public void registerCommonApis(ApiRegistry registry) {
     registry.register(DescribeConfigsRequest.class, this::handleDescribeConfigs);
-    register(
+    registerDescriber(
         registry,
         DescribeAclsRequest.class,
         (exchange, image) -> AclDescriber.describe(exchange.request(), exchange.caller(), image));
-    register(
+    registerDescriber(
         registry,
         DescribeUserScramCredentialsRequest.class,
         (exchange, image) ->
             CredentialDescriber.describeScram(exchange.request(), exchange.caller(), image));
-    register(
+    registerDescriber(
         registry,
         DescribeDelegationTokenRequest.class,
         (exchange, image) ->
@@ -70,11 +70,11 @@ public final class LocalAdminApis {
   /** Serves the common APIs and those that only brokers have. */
   public void registerBrokerApis(ApiRegistry registry) {
     registerCommonApis(registry);
-    register(
+    registerDescriber(
         registry,
         DescribeClientQuotasRequest.class,
         (exchange, image) -> QuotaDescriber.describe(exchange.request(), exchange.caller(), image));
-    register(
+    registerDescriber(
         registry,
         ListConfigResourcesRequest.class,
         (exchange, image) ->
@@ -97,26 +97,26 @@ public final class LocalAdminApis {
     boolean needsMetadata =
         exchange.request().resources().stream()
             .anyMatch(resource -> resource.resourceType() != ConfigResource.BROKER_LOGGER);
-    respond(
+    respondIfCaughtUp(
         exchange,
         needsMetadata,
         image -> configs.describe(exchange.request(), exchange.caller(), image));
   }
 
-  private <Q extends Request<R>, R extends Response> void register(
+  private <Q extends Request<R>, R extends Response> void registerDescriber(
       ApiRegistry registry,
       Class<Q> requestType,
       BiFunction<Exchange<Q, R>, MetadataImage, R> describer) {
     registry.register(
         requestType,
-        exchange -> respond(exchange, true, image -> describer.apply(exchange, image)));
+        exchange -> respondIfCaughtUp(exchange, true, image -> describer.apply(exchange, image)));
   }
 
   /**
    * A controller listens before it has caught up, when its image may be empty or from an old disk.
    * These APIs have no error that clients retry, but clients do retry after a disconnect.
    */
-  private <R extends Response> void respond(
+  private <R extends Response> void respondIfCaughtUp(
       Exchange<?, R> exchange, boolean needsMetadata, Function<MetadataImage, R> describer) {
     MetadataUpdate update = updates.get();
     if (needsMetadata && !update.isCaughtUp()) {

@@ -191,7 +191,7 @@ class LostDiskTest {
 
   /** Two recovering voters must not count each other's old state. */
   @Test
-  void recoveringVotersDoNotVouchForEachOther() {
+  void recoveringVotersDoNotCountEachOthersAnswers() {
     var quorum = new ScriptedQuorum(ClusterSpec.create(5));
     QuorumNode leader = quorum.getLeader();
     quorum.cluster.getNode(4).kill();

@@ -34,7 +34,7 @@ final class CommitWitness implements Closeable {
     return initialCount;
   }
 
-  void record(long commitCount) throws IOException {
+  void recordCommitCount(long commitCount) throws IOException {
     file.write(ByteBuffer.wrap(ChecksummedFile.encode(writer -> writer.writeLong(commitCount))), 0);
     needsSync = true;
   }

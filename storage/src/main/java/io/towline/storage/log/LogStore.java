@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>After {@link #start}, threads do the background work. A simulation instead calls {@link
  * #commit}, {@link #writeBehind}, {@link #checkpoint}, {@link #applyRetention}, {@link #compact}
- * and {@link #repair}.
+ * and {@link #repairSegments}.
  */
 public final class LogStore implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(LogStore.class);
@@ -75,7 +75,8 @@ public final class LogStore implements Closeable {
   private final Worker cacheWriter = createWorker("write", Worker.NO_INTERVAL, this::writeBehind);
   private final Worker maintainer =
       createWorker("checkpoint", MAINTENANCE_INTERVAL_MS, this::runMaintenance);
-  private final Worker repairer = createWorker("repair", MAINTENANCE_INTERVAL_MS, this::repair);
+  private final Worker repairer =
+      createWorker("repair", MAINTENANCE_INTERVAL_MS, this::repairSegments);
   private final List<Worker> flushers = new ArrayList<>();
   private final List<Worker> workers =
       new ArrayList<>(List.of(committer, cacheWriter, maintainer, repairer));
@@ -142,7 +143,7 @@ public final class LogStore implements Closeable {
     try {
       var store = new LogStore(files, volume, directory, witness, config);
       store.saveCheckpoint(false);
-      witness.record(store.walStart.sequence());
+      witness.recordCommitCount(store.walStart.sequence());
       witness.sync();
       store.getLogs().forEach(log -> log.attach(store));
       return store;
@@ -165,9 +166,9 @@ public final class LogStore implements Closeable {
     var _ = failure.thenAccept(handler);
   }
 
-  /** Sets where {@link #repair} finds the other replicas of a log. */
+  /** Sets where {@link #repairSegments} finds the other replicas of a log. */
   public void setCopyFinder(Function<PartitionLog, List<RemoteCopy>> finder) {
-    repairs.copyFinder = finder;
+    repairs.setCopyFinder(finder);
   }
 
   public Path getDirectory() {
@@ -246,9 +247,9 @@ public final class LogStore implements Closeable {
   }
 
   /**
-   * Fails the store because a read found {@code corruption} that {@link #repair} cannot remove. The
-   * next recovery then scans that segment, reports the damage, and cuts the log there so that the
-   * rest is fetched again.
+   * Fails the store because a read found {@code corruption} that {@link #repairSegments} cannot
+   * remove. The next recovery then scans that segment, reports the damage, and cuts the log there
+   * so that the rest is fetched again.
    */
   public void failForRepair(CorruptLogException corruption) {
     try {
@@ -337,7 +338,7 @@ public final class LogStore implements Closeable {
   }
 
   /** Tries once to repair each segment in which a read has failed. */
-  public void repair() throws IOException {
+  public void repairSegments() throws IOException {
     repairs.attemptRepairs(() -> isClosing);
   }
 

@@ -13,13 +13,16 @@ import org.slf4j.LoggerFactory;
 final class RepairQueue {
   private static final Logger LOG = LoggerFactory.getLogger(RepairQueue.class);
 
-  volatile Function<PartitionLog, List<RemoteCopy>> copyFinder = _ -> List.of();
-
   private final Map<Segment, SegmentRepair> repairs = new ConcurrentHashMap<>();
   private final Runnable additionListener;
+  private volatile Function<PartitionLog, List<RemoteCopy>> copyFinder = _ -> List.of();
 
   RepairQueue(Runnable additionListener) {
     this.additionListener = additionListener;
+  }
+
+  void setCopyFinder(Function<PartitionLog, List<RemoteCopy>> finder) {
+    copyFinder = finder;
   }
 
   void addSegment(PartitionLog log, Segment segment, long offset, IOException failure) {

@@ -165,7 +165,7 @@ final class WriteAheadLog implements Closeable {
     }
     file.sync();
     position = end;
-    witness.record(++sequence);
+    witness.recordCommitCount(++sequence);
     return committed;
   }
 }

@@ -59,7 +59,7 @@ class SegmentRepairTest {
     assertReadFails(201);
     TestLogs.append(log, 0, "a=new");
     store.setCopyFinder(_ -> List.of(createCopy(peer)));
-    store.repair();
+    store.repairSegments();
 
     assertThat(Files.readAllBytes(getSegmentPath())).as(field).startsWith(original);
     store.commit();
@@ -89,11 +89,11 @@ class SegmentRepairTest {
         };
     RemoteCopy diverged = createCopy(writeLog(peerStore, "diverged", EPOCH + 1));
     store.setCopyFinder(_ -> List.of(unreachable, invalid, diverged));
-    store.repair();
+    store.repairSegments();
     assertReadFails(200);
 
     store.setCopyFinder(_ -> List.of(unreachable, invalid, diverged, createCopy(peer)));
-    store.repair();
+    store.repairSegments();
     assertThat(TestLogs.readRecords(log)).isEqualTo(written);
   }
 
@@ -111,7 +111,7 @@ class SegmentRepairTest {
     reopenWithDamage(100 * batchBytes + 500);
     assertReadFails(200);
     store.setCopyFinder(_ -> List.of(createCopy(peer)));
-    store.repair();
+    store.repairSegments();
 
     store.close();
     store = TestLogs.openStore(root, 1 << 20);
