@@ -65,3 +65,35 @@ explains it is durable; otherwise a truncation would look like damage.
 tag counted as proof that an invalid frame had once been synced. A tag can lie across a sector boundary, and a power loss can
 then join its high bytes to stale low ones. The salt is random, so the run cannot be replayed; the cause is inferred, and its
 computed rate matches. Such a tag now counts only if its frame is intact, and 24,000 sequences pass.
+
+## Large batches through a cluster
+
+`data-large` produced 0.63 of stock's rate. The first guess was that each byte is written twice. It is
+not: batches of 500 KB bypass the write-ahead log, and the device counters showed three bytes written
+for each byte produced, one for each replica on the shared disk. So the ceiling is a third of the disk's
+synced rate, which 24 writers of 2 MiB measured at 950 to 1,240 MiB/s. `O_DIRECT` (831, 1,074) and
+`fallocate` (1,239, 1,386) were within the noise of buffered writes of 1 MiB (1,071, 1,289).
+
+The disk was idle for 10 to 30% of the time. A wall-clock profile gave three causes:
+
+| Cause | Change | MiB/s, one run each in a row |
+|---|---|---|
+| | None | 249 |
+| A log waited for the next sync thread in turn, while most were idle | Wake an idle thread | 272 |
+| A read from memory ended after one block of 256 KiB, so a follower got one batch of each partition for each sync | Return every block within the limit | 283 |
+| Collections of up to 160 ms, mostly system time, while the heap grew into untouched pages | None; see below | |
+
+Joining the blocks took a copy, so a response now refers to each. That gave the same rate (251 and 253).
+Three times the producers (247) and a commit interval of 0 with a larger cache (221) gained little
+beside 216 at the time.
+
+Other programs shared the disk, and the noise exceeds these gains. Alternating runs, in MiB/s:
+
+| Heap | 0.1.0 | Both changes | Stock | A third of the disk |
+|---|---|---|---|---|
+| Default | 262, 317, 361 | 274, 302, 355 | 201, 310, 357 | 413, 384, 356 |
+| `-Xms1g -XX:+AlwaysPreTouch` | 336, 345 | 375, 367 | | 365 |
+
+With the default heap **no gain is measurable**; the heap options changed between those two builds as
+well. With a touched heap the changes gain about 9% and reach the disk's rate. Stock's earlier 507 to
+650 did not recur. It does not sync, so its rate depends on the page cache and not on the disk.
