@@ -42,16 +42,9 @@ final class ObserverLoop {
   /** With the usual 500 ms wait, leaves half of an observer's 2 s timeout for the transfer. */
   private static final long MAX_THROTTLE_MS = 500;
 
-  /** Above this rate of large replies, delivery is the bottleneck and the thread does not yield. */
-  private static final long MAX_YIELDING_BYTES_PER_MS = 10_000;
-
   private final EventLoop eventLoop;
   private final Responder responder;
   private final SendBudget budget;
-
-  @SuppressWarnings("ThreadPriorityCheck") // The yield affects latency only, never correctness.
-  private final YieldBudget yields = new YieldBudget(System::nanoTime, Thread::yield);
-
   private final AtomicBoolean isWakeQueued = new AtomicBoolean();
   private final ArrayDeque<PendingFetch> parkedFetches = new ArrayDeque<>();
 
@@ -110,9 +103,6 @@ final class ObserverLoop {
     if (!fetch.session().connection.isOpen()) {
       fetch.exchange().closeConnection();
       return;
-    }
-    if (budget.estimateSentBytes(1, nowMs) < MAX_YIELDING_BYTES_PER_MS) {
-      yields.yieldIfAllowed();
     }
     switch (responder.tryAnswer(
         fetch, nowMs < fetch.deadlineMs(), canSendRecords ? budget : null)) {
