@@ -40,8 +40,8 @@ public final class ThreadScheduling {
   /** Leaves the thread as it is. */
   public static final ThreadScheduling INHERITED = new ThreadScheduling(UNCHANGED, 0);
 
-  /** The shortest slice that the kernel allows, for a thread whose latency matters. */
-  public static final ThreadScheduling SHORT_SLICE = new ThreadScheduling(SCHED_OTHER, 100_000);
+  /** A quarter of the usual slice, for a thread whose latency matters. */
+  public static final ThreadScheduling SHORT_SLICE = new ThreadScheduling(SCHED_OTHER, 700_000);
 
   /** Preempts every ordinary thread. It needs {@code CAP_SYS_NICE} or an {@code RLIMIT_RTPRIO}. */
   public static final ThreadScheduling REAL_TIME = new ThreadScheduling(SCHED_FIFO, 0);
