@@ -45,6 +45,7 @@ check on real processes, written from the requirements and the docs instead of t
 | 28 machines | c21dfed | Static; mixed with transfers; dynamic with TLS and quorum changes | 214 | 796,819; 792,148; 814,189 | Pass, with gaps of up to 122 s |
 | One machine | c21dfed | Mixed and dynamic, quorum changes | Aborted | | **A broker could not register, and exited** |
 | The same seed | 36e8b3a | The same | 72 | 192,888 | Pass |
+| 28 machines | 466019d | As at c21dfed | 214 | 817,829; 783,663; 824,123 | Pass |
 
 The ten virtual machines were five voters, four brokers and the recorder. The three clusters ran side by side, so each
 fault hit all of them: 207 random ones, including power loss on one or two voters, on all voters and on all brokers, and
@@ -53,7 +54,7 @@ With 28 machines, each server has its own machine and file system, and each faul
 c21dfed on, the load has tombstones and retention.
 
 At 3111516, 20 pauses of 8 s on followers changed no epoch, and a Towline and a stock broker each caught up from
-3 million records behind.
+3 million records behind. At ae18ac4 they did so again, and their whole metadata equaled the leader's.
 
 ## What it found
 
@@ -88,7 +89,8 @@ that broker's listener accept, so it did not trust a refusal, and each new leade
 less than 9 s apart, the restarted broker was refused for 60 s and exited. On 28 machines the same cause stopped all
 acknowledgements for 50 s in the static quorum and 122 s in the mixed one; no rule failed, since delay is allowed. Now a
 refused registration for the same address makes the leader probe that address. Accepting any process with the same
-directory ids was rejected, because a cloned disk has those too. A stock leader still waits for the lease.
+directory ids was rejected, because a cloned disk has those too. A stock leader still waits for the lease. In the next run,
+with other seeds, the longest gaps were 19 s (static), 39 s (mixed) and 23 s (dynamic), under faults every 2 s.
 
 ## Mistakes in the checks
 
