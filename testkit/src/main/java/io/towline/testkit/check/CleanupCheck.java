@@ -81,7 +81,8 @@ final class CleanupCheck {
       }
       Map.Entry<Long, LogStart> deletion = logStartsByOffset.higherEntry(offset);
       if (deletion != null
-          && !isOlderThan(record, DataTopic.RETENTION, deletion.getValue().timeMicros())) {
+          && !isOlderThan(record, DataTopic.RETENTION, deletion.getValue().timeMicros())
+          && !isSuperseded(record, offset, deletion.getValue().timeMicros())) {
         report.addViolation("retention removes only expired records", record, deletion.getValue());
       }
       Consumed last = lastFinalRecordsByKey.get(record.key());
@@ -93,6 +94,13 @@ final class CleanupCheck {
         report.addViolation("deleted key stays deleted", record, last);
       }
     }
+  }
+
+  /** Compaction can remove a recent record first, and leave a segment of only expired ones. */
+  private boolean isSuperseded(Produced record, long offset, long timeMicros) {
+    return produced.stream()
+        .filter(other -> other.key().equals(record.key()) && other.startMicros() < timeMicros)
+        .anyMatch(other -> offsetsByRecord.getOrDefault(new RecordId(other), -1L) > offset);
   }
 
   private boolean isBelowLogStart(long offset) {

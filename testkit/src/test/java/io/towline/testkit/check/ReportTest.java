@@ -252,6 +252,18 @@ class ReportTest {
   }
 
   @Test
+  void allowsLogStartToPassRecentRecordOnlyOnceItIsSuperseded() {
+    Produced record = createProduced(EXPIRING, 0, 0);
+    var logStart = new LogStart(EXPIRING, 1, 20 * SECOND);
+    Consumed successor = createConsumed(FINAL, EXPIRING, 1, 1);
+    assertValid(record, createProduced(EXPIRING, 1, 1), logStart, successor);
+    var lateSuccessor =
+        new Produced(EXPIRING, 0, 1, "key", false, true, 1, 21 * SECOND, 22 * SECOND);
+    assertViolation(
+        "retention removes only expired records", record, logStart, lateSuccessor, successor);
+  }
+
+  @Test
   void allowsSecondCopyOnlyOfRecordThatWasRetriedAfterItsRetention() {
     Consumed first = createConsumed("tail", EXPIRING, 0, 0);
     Consumed second = createConsumed(FINAL, EXPIRING, 0, 1);
