@@ -15,10 +15,11 @@ queue, so a fencing would have waited as long.
 | A fixed window in bytes | Rejected. Saturation on loopback keeps over 100 KB in flight, and that is a second of backlog at 1,000 brokers and 1 Gbit/s |
 | **A window of small changes only, sized by the delivery rate** (`BacklogLimiter`) | Chosen |
 
-The window is a moving average of the median broker's progress, times `towline.controller.max.backlog.ms`. On a fast link it
-doubles with each round trip and is never reached, so the brokers' positions are read about twice a second.
+The window is what the typical broker has received in the last `towline.controller.max.backlog.ms`. On a fast link it doubles with
+each round trip and is never reached, so the brokers' positions are read about twice a second.
 
-- **The median, not the 90th percentile.** With up to nine brokers that percentile is the slowest one.
+- **The typical broker** is the 90th percentile, but five brokers are always ignored, or half if that is fewer. With up to nine
+  brokers that percentile alone would be the slowest one.
 - **The floor of the window is 128 KiB**, and the default 500 ms, so that the completions of one request of 1,000 reassignments
   (126 KB) do not delay the commit of a probe at 1 Gbit/s. Smaller values were not measured.
 - **The window leaks 32 bytes a millisecond**, so that writes continue when most brokers fetch but make no progress. A link
@@ -26,17 +27,27 @@ doubles with each round trip and is never reached, so the brokers' positions are
 - **Fencing and elections left the normal queue.** They get one step in each poll, ahead of small changes. Strict priority would
   hold every ISR change for the whole of a zone failure.
 
-A wrong guess: the first sketch sampled the position only when the window was full and credited all progress to that instant. After
-a minute of bulk work the window would have been megabytes. The average now weighs each sample by the time since the last.
+## Measurements and wrong guesses
 
-## Measurements
+Three voters in one network namespace and the simulated brokers in another, with `tbf` on the voters' end of the veth pair and 512
+changes in flight. Propagation is to the last broker. One run each.
 
-Three voters in one network namespace and 300 simulated brokers in another, with `tbf rate 650mbit` on the voters' end of the veth
-pair; 512 changes in flight for 8 s. One run each on a busy machine, where the processors limited both rates:
+| 300 brokers, 650 Mbit/s, 6 s, quiet machine | Changes/s | Propagation p50; maximum, ms |
+|---|---|---|
+| No limit | 14,365 | 9,642; 17,170 |
+| First version (bef37f4): the median broker, and a moving average of its rate | 5,189 | 1,892; 2,734 |
 
-| | Changes/s | Commit p50, ms | Propagation p50; maximum, ms |
+| 100 brokers, 216 Mbit/s, 14 s, busy machine | Changes/s | Commit p50, ms | Propagation p50; maximum, ms |
 |---|---|---|---|
-| Before | 4,643 | 90 | 1,764; 3,109 |
-| After | 2,593 | 169 | 321; 920 |
+| First version | 4,575 | 69 | 2,236; 3,590 |
+| The rate measured between steps of the position | 3,916 | 94 | 1,927; 4,420 |
+| And the 90th percentile | 3,948 | 95 | 961; 2,593 |
 
-On separate machines at 1 Gbit/s, saturation now runs at 6,800 changes/s with a propagation p99 of 359 ms.
+- The moving average was the first suspect for the two seconds. Brokers advance once for each round of replies, and an average read
+  just after such a step is always above the step, so the window creeps upward. That is real, and a unit test now covers it, but it
+  was not the main cause.
+- The median was chosen so that no minority could slow ISR changes. It held the median at the target, and on a full link the other
+  half fell behind freely. The slowest tenth still can, which is the maximum in the last row.
+
+On separate machines at 1 Gbit/s, the first version saturated at 6,800 changes/s with a propagation p99 of 359 ms. A run of minutes
+was not repeated.

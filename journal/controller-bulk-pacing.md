@@ -148,3 +148,20 @@ Reading the code for these found four costs that followed the cluster and not th
 
 Only the first was measured by itself. Inherited config values are now cached, and error messages are no longer formatted for valid
 quotas and ACLs; neither was measured alone.
+
+## Other shapes with the new pacer
+
+One run each on a quiet machine, stock then Towline, in milliseconds. Except for `tenfold`, two benchmarks shared the machine, each
+with voters on 10 cores and the generator on 6.
+
+| Workload | Create the partitions | Burst visible | Probe propagation p99 | Leader CPU, s |
+|---|---|---|---|---|
+| `tenfold` | 21,902; 15,358 | 1,593; 822 | 1,116; 125 | 10.3; 5.4 |
+| `huge-topic` | 3,810; 1,572 | 2,252; 484 | 1,314; 33 | 8.1; 2.3 |
+| `tiny-topics` | 10,290; 2,448 | 1,528; 478 | 859; 65 | 6.1; 2.2 |
+| `dense` | 1,895; 602 | 1,002; 167 | 545; 41 | 3.3; 0.6 |
+| `round-trip-30ms` | 3,367; 2,437 | 1,283; 1,081 | 684; 126 | 5.2; 2.5 |
+
+`tenfold` stays below three times stock, and its time is the fan-out's copying. With 30 ms between voters the burst took 674 ms on
+a machine of its own with a target of 15 ms; whether the target or the shared machine explains the difference was not separated.
+In `zone-failure`, new leaders were visible after 2,947 and 419 ms, and the probes' propagation p99 was 1,542 and 303 ms.

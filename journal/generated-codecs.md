@@ -52,6 +52,11 @@ java -XX:+UseSerialGC -cp "protocol/target/classes:protocol/target/test-classes:
 An earlier run of the same code gave stock-to-Towline ratios of 1.2 to 1.8 for decoding, 1.6 to 2.8 for encoding the first three
 schemas, and 0.8 to 1.0 for encoding the last three. The decisions above were not measured one by one.
 
+Later, on a quiet machine, with one bounds check for an array or UUID and a reused writer, as the product has: decoding is 1.2 to
+1.6 times as fast as stock's. Encoding is 2.3 times for PartitionChangeRecord (72 against 167 ns), 1.6 for PartitionRecord (67 against
+110) and 1.0 to 1.5 for the four messages. Twice stock is out of reach of such changes, and would not show: encoding is 3% of the
+controller thread in a burst, and that thread is 8% of the leader.
+
 ## Wrong guesses
 
 - Skipping the sizing pass was expected to halve every encode. It does for small messages, but larger ones are no faster than

@@ -70,13 +70,17 @@ With it came in-place edits of the hash tries of topic names and ids, a memo of 
 streams for snapshots, where iteration had been 43% of the writer. These were not timed one by one. Milliseconds for 300 brokers and
 1,200 x 100 partitions, medians in one JVM each on a quiet machine, with huge pages and compact headers:
 
-| | Towline | Stock | Ratio |
-|---|---|---|---|
-| Snapshot load | 36 | 46 | 1.3 |
-| Snapshot encoding (stock without batches and checksums) | 17 | 30 | 1.8 |
-| 50,000 added replicas | 21 | 27 | 1.3 |
-| 50,000 ISR changes in topic order; in random order | 9.5; 25 | 20; 340 | 2.1; 13 |
-| 1,000 one-record batches | 0.8 | 5.4 | 7 |
+| | Before | After | Stock | Ratio |
+|---|---|---|---|---|
+| Snapshot load | 53 | 36 | 46 | 1.3 |
+| Snapshot encoding (stock without batches and checksums) | | 17 | 30 | 1.8 |
+| 50,000 added replicas | 36 | 21 | 27 | 1.3 |
+| 50,000 ISR changes in topic order; in random order | 12; 31 | 9.5; 25 | 20; 340 | 2.1; 13 |
+| 1,000 one-record batches | 1.8 | 0.8 | 5.4 | 7 |
+
+On the controller thread (`bench/controller-thread 300 120000`, ns a record, before and after): creating topics 1,015 to 601, starting
+reassignments 1,750 to 1,468, completing them 2,929 to 2,513, fencing a zone 1,573 to 1,003. Deleting a topic of 100,000 partitions
+went from 39 to 7 ms. Restarting the zone became slower, 40 to 62 ms, which was not profiled.
 
 Snapshot load and added replicas stay below twice stock's image, which has no index and does not intern directories; stock's
 controller replays each record a second time for its own, and that is not in the table. A load is 300 ns a partition; before the last fix it was about 40%

@@ -38,12 +38,18 @@ final class BacklogLimiter {
   private long releaseMs;
   private long sampledBytes;
   private long sampleMs;
-  private double deliveryBytesPerMs;
+  private long windowBytes = MIN_WINDOW_BYTES;
+
+  /** The start of the interval over which the delivery rate is being measured. */
+  private long intervalStartMs;
+
+  private long intervalStartBytes;
 
   BacklogLimiter(long maxBacklogMs, long nowMs) {
     this.maxBacklogMs = maxBacklogMs;
     releaseMs = nowMs;
     sampleMs = nowMs;
+    intervalStartMs = nowMs;
   }
 
   /**
@@ -76,18 +82,29 @@ final class BacklogLimiter {
   }
 
   private boolean isWindowFull() {
-    return admittedBytes - releasedBytes
-        > Math.max(MIN_WINDOW_BYTES, (long) (deliveryBytesPerMs * (double) maxBacklogMs));
+    return admittedBytes - releasedBytes > windowBytes;
   }
 
-  /** Updates a moving average of the delivery rate, whose time constant is {@code maxBacklogMs}. */
+  /**
+   * Brokers advance in steps, one for each round of replies. An interval therefore ends only at a
+   * step, and a step never counts as faster than its size in {@code maxBacklogMs}.
+   */
   private void recordDelivery(long nowMs, long positionBytes) {
-    double elapsedMs = (double) (nowMs - sampleMs);
-    // The position falls when brokers that are behind connect.
-    long progressBytes = Math.max(0, positionBytes - sampledBytes);
-    double weight = 1 - Math.exp(-elapsedMs / (double) maxBacklogMs);
-    deliveryBytesPerMs += weight * ((double) progressBytes / elapsedMs - deliveryBytesPerMs);
-    sampledBytes += progressBytes;
     sampleMs = nowMs;
+    // The position falls when brokers that are behind connect.
+    if (positionBytes <= sampledBytes) {
+      return;
+    }
+    sampledBytes = positionBytes;
+    long progressBytes = positionBytes - intervalStartBytes;
+    long elapsedMs = nowMs - intervalStartMs;
+    if (elapsedMs < maxBacklogMs) {
+      windowBytes = Math.max(windowBytes, progressBytes);
+      return;
+    }
+    double share = (double) maxBacklogMs / (double) elapsedMs;
+    windowBytes = Math.max(MIN_WINDOW_BYTES, (long) ((double) progressBytes * share));
+    intervalStartMs = nowMs;
+    intervalStartBytes = positionBytes;
   }
 }

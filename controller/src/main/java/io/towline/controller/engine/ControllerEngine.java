@@ -39,11 +39,11 @@ public final class ControllerEngine {
 
   private static final long MAX_COMPRESSION_LINGER_MS = 30;
 
-  /** The slowest tenth cannot hold bulk work back. The median would let half fall behind. */
-  private static final int BULK_PERCENTILE = 90;
+  /** The slowest tenth cannot hold writes back. The median would let half fall behind. */
+  private static final int TYPICAL_PERCENTILE = 90;
 
-  /** Producers wait for some small changes, so no minority of the brokers may slow them. */
-  private static final int NORMAL_PERCENTILE = 50;
+  /** Producers wait for some small changes, so this many brokers, up to half, cannot slow them. */
+  private static final int MIN_IGNORED_BROKER_COUNT = 5;
 
   private static final String NOT_CONTROLLER_MESSAGE = "This node is not the active controller.";
 
@@ -221,7 +221,7 @@ public final class ControllerEngine {
   private boolean shouldLinger(WritePipeline active, long nowMs) {
     return isCompressionEnabled
         && nowMs < active.getLastAppendMs() + MAX_COMPRESSION_LINGER_MS
-        && log.getObserverBacklogBytes(BULK_PERCENTILE) > BulkPacer.MIN_WINDOW_BYTES / 4;
+        && log.getObserverBacklogBytes(TYPICAL_PERCENTILE) > BulkPacer.MIN_WINDOW_BYTES / 4;
   }
 
   /** Returns whether more operations could execute at once. */
@@ -262,15 +262,20 @@ public final class ControllerEngine {
   private boolean executeNormalOperation(WritePipeline active, Instants time) {
     if (normalQueue.isEmpty()
         || isQuorumBehind(active)
-        || !limiter.canAdmit(
-            time.monotonicMs(),
-            () -> active.getCommittedBytes() - log.getObserverBacklogBytes(NORMAL_PERCENTILE))) {
+        || !limiter.canAdmit(time.monotonicMs(), () -> getDeliveredBytes(active))) {
       return false;
     }
     long startBytes = active.getWrittenBytes();
     executeOperation(active, normalQueue.remove(), time);
     limiter.recordAdmission(active.getAppendedBytes(), active.getWrittenBytes() - startBytes);
     return true;
+  }
+
+  /** Returns the log position of the typical broker, for the admission of small changes. */
+  private long getDeliveredBytes(WritePipeline active) {
+    int ignoredPercent = 100 * MIN_IGNORED_BROKER_COUNT / Math.max(1, active.getBrokerCount());
+    int percentile = Math.clamp(100L - ignoredPercent, 50, TYPICAL_PERCENTILE);
+    return active.getCommittedBytes() - log.getObserverBacklogBytes(percentile);
   }
 
   private static boolean isQuorumBehind(WritePipeline active) {
@@ -282,7 +287,7 @@ public final class ControllerEngine {
     if (bulkQueue.isEmpty() || isQuorumBehind(active)) {
       return false;
     }
-    long observerBacklogBytes = log.getObserverBacklogBytes(BULK_PERCENTILE);
+    long observerBacklogBytes = log.getObserverBacklogBytes(TYPICAL_PERCENTILE);
     if (!pacer.canAdmit(
         time.monotonicMs(),
         bulkQueue.element().arrivalMs(),

@@ -22,7 +22,7 @@ public final class EngineSettings {
           "towline.controller.max.backlog.ms",
           500,
           1,
-          "How far small changes may put the median broker behind the log. Beyond it they are admitted at the rate at which the brokers receive them.");
+          "How far small changes may put the typical broker behind the log. Beyond it they are admitted at the rate at which the brokers receive them.");
 
   /**
    * Compresses large metadata batches with zstd.

@@ -54,6 +54,28 @@ class BacklogLimiterTest {
         .isGreaterThan(0.98 * OFFERED_BYTES_PER_MS);
   }
 
+  @ParameterizedTest
+  @CsvSource({"270", "2000"})
+  void boundsTheBacklogWhenBrokersAdvanceInWholeRounds(long linkBytesPerMs) {
+    long roundEndBytes = 0;
+    long roundEndMs = 0;
+    for (; nowMs < DURATION_MS; nowMs++) {
+      if (nowMs >= roundEndMs) {
+        deliveredBytes = roundEndBytes;
+      }
+      long batchStartBytes = appendedBytes;
+      while (limiter.canAdmit(nowMs, () -> deliveredBytes)) {
+        appendedBytes += CHANGE_BYTES;
+        limiter.recordAdmission(batchStartBytes, CHANGE_BYTES);
+      }
+      if (nowMs >= roundEndMs) {
+        roundEndBytes = appendedBytes;
+        roundEndMs = nowMs + (roundEndBytes - deliveredBytes) / linkBytesPerMs;
+      }
+    }
+    assertThat(appendedBytes - deliveredBytes).isLessThan(linkBytesPerMs * MAX_BACKLOG_MS * 3 / 2);
+  }
+
   @Test
   void followsALinkThatSlowsDown() {
     runLoad(OFFERED_BYTES_PER_MS, 1);
