@@ -91,10 +91,10 @@ A second set of three runs, with the generator's request threads in `SCHED_FIFO`
   and 4.5 with 100 µs slices. The twelfth slowest of 1,200 probes decides that figure, and one collection can set it.
 - **On two cores**, 100 µs slices cut the steady p99 from 12.0, 19.1 and 11.7 ms to 7.2, 8.8 and 6.3, but saturation fell from 28,200,
   24,400 and 27,500 changes/s to 25,500, 20,200 and 25,700, and bursts took up to 19% longer. Hence 700 µs, which has the same tail
-  on 14 cores and should switch less often.
+  on 14 cores. On two cores of a very busy host it showed no loss: 8,100 changes/s twice without it, 11,500 and 9,100 with it.
 - **`SCHED_FIFO` is a switch**, `towline.quorum.commit.scheduling=real_time`. It needs a privilege and can starve other processes.
 - **`SCHED_IDLE` for the fan-out was rejected** without a test under load: any busy process could then stop delivery.
-- **Yielding was built** (commit `YIELDHASH`), limited to small replies and 5% of the thread's time, **and removed.** It won on the idle
+- **Yielding was built** (commit `2576016`), limited to small replies and 5% of the thread's time, **and removed.** It won on the idle
   machine, but a yield also hands the processor to a compiler thread. On a busy host with 11 cores it raised commit p99 from 6.2 to
   7.0 ms and propagation p99 from 12.8 to 15.7 ms. Its propagation on the idle machine was not measured.
 - **The generator's request, control and probe threads run in `SCHED_FIFO`** where that is permitted, for every system

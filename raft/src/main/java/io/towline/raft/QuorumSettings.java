@@ -168,7 +168,7 @@ public final class QuorumSettings {
           "The scheduler time slice of the threads that answer observers, which lets the commit path preempt them. 0 keeps the default policy.");
 
   /**
-   * {@code real_time} lowers the steady commit p99 by about a quarter. It is off by default because
+   * {@code real_time} lowers the steady commit p99 from 3.6 to 2.9 ms. It is off by default because
    * it needs a privilege, and under saturation it can starve other processes. Turn it on when the
    * controller has its own machine with 4 cores or more. See journal/commit-latency.md.
    */
