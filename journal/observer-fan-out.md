@@ -34,10 +34,32 @@ the kernel. Decoding and deciding are a few percent, so nothing was gained by ca
 | One `write` from shared memory | 11 | 21 | 57 | 344 |
 | Header, `sendfile`, trailer | 21 | 27 | 58 | 695 |
 
-`sendfile` lost at every size, so it was not built for the live log. It would also make delivery wait for the leader's own
-write, which a commit does not. Replies are slices of one off-heap window; below 4 KiB they are copied. Snapshots do use
-`sendfile`, on the catch-up thread, where it saves a read and a stalled disk delays nobody else. A network card that sends from
-the page cache may favor `sendfile` more than loopback does; that was not measured.
+`sendfile` lost at every size, so at first it was not built for the live log. **That microbenchmark misled.** In a profile of the
+real server the kernel's copy is 27% of the fan-out threads, and a byte costs 0.45 ns, not 0.18. The likely reason is that its
+75 sockets reused a few pages that stayed in one cache. So the burst's floor with a copy is 146 ms and 0.85 s of CPU, and 480 ms
+and 2.9 s with 1,000 brokers.
+
+Commit `0430adf` is a prototype that keeps a copy of the window in a deleted file. Each figure is one run of 10 or 14 bursts:
+
+| Variant | Burst visible, ms | Leader CPU, s | Probe propagation p99, ms |
+|---|---|---|---|
+| Shared buffer | 295, 255, 277, 303 | 1.82, 1.70, 1.66, 1.79 | 59, 44, 49, 49 |
+| `sendfile` from a copy | 250, 249, 258, 242 | 1.58, 1.47, 1.57, 1.42 | 51, 42, 43, 45 |
+| The same with `TCP_CORK` around the three writes | 372, 421 | 2.37, 2.48 | 38, 38 |
+
+Corking was expected to save two wake-ups a reply. It lost badly, and the cause was not found. The prototype writes files on the
+fan-out threads, which a stalled disk would block. The final design (`ActiveSegment`) sends from the log's own last segment, with
+positions computed from the in-memory tail. It never waits for the leader's write: batches that are not synced yet, replies
+below 32 KiB and TLS connections use the shared window as before.
+
+| A later commit, on a noisier host | Burst visible, ms | Leader CPU, s | Probe propagation p99, ms |
+|---|---|---|---|
+| Shared buffer | 321, 298 | 1.98, 1.82 | 65, 58 |
+| `sendfile` from the segment | 309, 282 | 1.80, 1.67 | 76, 79 |
+
+The gain is 9% of the CPU, less than the prototype's. The p99 was worse in both pairs. Almost all of those slow probes were in
+the fifteenth burst of a run, in both variants, and spent their time waiting for the commit. The cause was not found. A faster
+drain widens the pacer's window, so a part of the gain should go back into a shorter bulk delay.
 
 ## epoll or io_uring
 
@@ -52,8 +74,19 @@ busy machine, two runs:
 | Burst: leader CPU, s | 1.84, 1.94 | 1.53, 1.66 |
 | Burst: visible, ms | 352, 839 | 286, 653 |
 
-io_uring saves 15% in a burst and nothing in steady state, because the cost is TCP and wake-ups, not system call entry. It
-would cost the voters their own thread, and container runtimes often block it. epoll stays.
+Commit `07fc9c7` repeats that for the fan-out threads alone, by moving a duplicate of the descriptor, so that voters keep their
+thread. Five voters on a quiet machine, two runs each, both with the shared buffer:
+
+| | epoll | io_uring |
+|---|---|---|
+| Steady: leader cores | 1.18, 1.27 | 1.20, 1.25 |
+| Burst: leader CPU, s | 1.66, 1.79 | 1.57, 1.51 |
+| Burst: visible, ms | 277, 303 | 252, 247 |
+| Burst: probe propagation p50; p99, ms | 18, 17; 49, 49 | 21, 20; 49, 50 |
+
+io_uring saves 10 to 15% in a burst and nothing in steady state, because the cost is TCP and wake-ups, not system call entry.
+`sendfile` on epoll saves as much; the two were not combined. A connection cannot move back from io_uring, and container runtimes
+often block it. epoll stays.
 
 ## A limited link
 
@@ -73,8 +106,12 @@ burst took 11.1 to 11.3 s in every row, for about 1,250 MiB, which is the link's
   would then starve the live ones for the whole catch-up. Round robin costs little.
 - **A reply stops counting when TCP has delivered it** (`TCP_INFO`), not at the next Fetch. Otherwise brokers that process
   slowly would look like a slow link. For the same reason the limit is fixed, not adapted to the delay of replies.
+- **The limit follows the round trip.** At 1 Gbit/s and 3 ms, three quarters of a fixed 4 MiB only queued. Observers within 3 ms
+  now get 1 MiB and those beyond 12 ms all of it. In a namespace that took the burst's probe commit p99 from 163 to 71 ms, at
+  the same duration. The limit also rises to 8 ms of the measured send rate, which a saturated link cannot reach; on loopback that
+  spares most `TCP_INFO` calls, which had been 7% of the fan-out threads.
 
-On six machines with 1 Gbit/s links and a 3 ms round trip, the full burst took 18.1 s (2,103 MiB), with probe commit p99 164 ms
+With the fixed limit, on six machines with 1 Gbit/s links and a 3 ms round trip, the full burst took 18.1 s (2,103 MiB), with probe commit p99 164 ms
 and propagation p99 586 ms. Stock had 30 s or more, 4,768 ms and 33,243 ms in an earlier run on such machines.
 
 ## Reply rate and thread count
@@ -90,8 +127,51 @@ sustained reply rate. A sweep on 7 cores with the log in memory, where the defau
 | 20,000, with 6 threads | p99 5.9 and 8.0 | p50 4.6 |
 
 A wrong guess: that the limit would only act in overload. 200 changes/s to 300 observers are 60,000 replies/s, so with two
-threads it acted all the time. Six threads also cut the burst from about 820 to 480 ms. The default is now half of the
+threads it acted all the time. Six threads also cut the burst from about 820 to 480 ms. The default became half of the
 processors, up to 6. A reply above 2 KiB counts three times, so that a burst uses fewer, larger rounds; that was not measured alone.
+
+Later sweeps on 14 cores, with the shared buffer, one run each. None beat the default on both burst figures:
+
+| Variant | Burst visible, ms | Leader CPU, s | Probe propagation p99, ms |
+|---|---|---|---|
+| Default (four runs) | 255 to 303 | 1.66 to 1.82 | 44 to 59 |
+| 10,000 replies/s a thread | 359 | 1.92 | 57 |
+| 60,000 | 259 | 1.71 | 54 |
+| 4 threads of 30,000 | 361 | 1.83 | 39 |
+| 64 MB in flight | 271 | 1.63 | 41 |
+| Bulk delay 30 ms | 221 | 1.38 | 61 |
+| Bulk delay 25 ms and 10,000 replies/s | 247 | 1.44 | 53 |
+| No snapshots | 245 | 1.49 | 41 |
+
+A wrong guess: that fewer, larger replies would save processor time. The pacer sees the longer round as delay and admits less, so
+the burst has as many rounds as before and lasts longer. The slowest probes are nearly all ISR changes. They first wait for their
+broker's AlterPartition in flight, which carries completions of the burst, and so pay for two commits.
+
+With `sendfile`, 8 threads of 15,000 replies/s gave 245 ms, 1.44 s and 56 ms in one run, on a host that was quieter than for the
+runs with 6. Under TLS the threads are the limit, and 8 cut the burst from 818 to 647 ms. The default's upper bound is therefore 8.
+
+## Other shapes
+
+One or two runs each on the quiet machine, with 6 threads. Stock was not run beside them.
+
+| Workload | Burst visible, ms | Leader CPU, s | Probe propagation p99, ms | Limit |
+|---|---|---|---|---|
+| `tenfold`, shared buffer | 1,003; 1,155 | 5.7; 6.2 | 76; 70 | 6.3 GB through the kernel, and a round of 25 ms |
+| `tenfold`, `sendfile` and a bulk delay that grows with the brokers | 895 | 5.4 | 90 | |
+| `tls` | 688; 818 | 4.7; 5.0 | 53; 44 | A copy and an encryption for each observer |
+| `mixed-towline-leader` | 451 | 2.0 | 56 | |
+| `round-trip-30ms` | 782 | 1.9 | 144 | 8 requests in flight need 6 commits of 67 ms in a row, 400 ms |
+
+Under TLS the JDK's provider and its copies are 28% of the fan-out threads. BoringSSL in the server could save a part of that,
+but would change which key stores and cipher names work, so it was not tried.
+
+## The generator
+
+| Change, for both systems | Gain by itself |
+|---|---|
+| Request threads build change requests and match their results; a loop is woken only if it may block; probes run first | Control thread: from about 150 to 120 ms a burst |
+| TLS with BoringSSL, reading 256 KiB per system call. The JDK decrypts in two passes, and stock's client reads one record a call | Busiest thread in a `tls` burst, on a busy machine: from 1,297 ms (while profiled) to 580 ms |
+| Shenandoah with huge pages in place of ZGC | Rejected: its event loops stalled for up to 400 ms |
 
 ## Scheduling policy
 
@@ -121,9 +201,7 @@ timers. Busy polling would save most of them for a core per thread. Neither was 
 
 ## All observers fetch the snapshot at once
 
-The first run had a probe commit p99 of 57 ms, nine times steady. After their snapshots, the observers read 2 GB of log that had
-left the shared window, and each reply was assembled on the heap. With a pooled off-heap copy it was 14.6 ms against 12.5 ms steady
-(three voters on a busy machine, one run, with the batch policy on too, so the two are not separated).
+See [snapshot-serving.md](snapshot-serving.md).
 
 ## Defects that only scale showed
 
@@ -131,6 +209,5 @@ left the shared window, and each reply was assembled on the heap. With a pooled 
   Observers that were seconds behind then needed a snapshot. Retention now keeps what observers are reading.
 - At that size, 3 million unpaced ISR changes left 1,000 observers more than the 32 MiB tail behind, and the one catch-up thread
   had not served them from the disk after 200 s. With a 256 MiB tail the phase took 32 s, so the tail now grows with the snapshot.
-  Observers that fall behind even that all at once still share one thread.
 - The check for observers that never read closed a voter's connection, which had carried one anonymous survey Fetch before.
   It now closes only connections with an unwritten reply.

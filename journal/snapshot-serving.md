@@ -44,6 +44,8 @@ if that log exceeds a quarter of the snapshot. The quarter also bounds the extra
 wait cancels most of the gain; on a limited link the gain is the bytes. Compressed snapshots would gain more, but stock never
 writes them, so they cannot be a default.
 
+An earlier defect: each reply of old log was assembled on the heap, and the collections raised the probe commit p99 to 57 ms.
+
 ## A limited link
 
 Three voters in a network namespace, each one's replies limited to 1 Gbit/s with 200 ms of queue; 300 observers and 30,000

@@ -144,7 +144,7 @@ public final class QuorumSettings {
           "towline.quorum.fan.out.threads",
           null,
           1,
-          "The number of threads that answer observers. Default: half of the processors, from 1 to 6.");
+          "The number of threads that answer live observers; as many serve those that catch up. Default: half of the processors, from 1 to 8.");
 
   public static final Setting<Long> OBSERVER_IN_FLIGHT_BYTES =
       Setting.defineLong(

@@ -35,7 +35,7 @@ import java.util.stream.Stream;
  * this package decides when and on which thread it is sent, and where its bytes come from.
  */
 public final class FanOut {
-  private static final int MAX_DEFAULT_THREAD_COUNT = 6;
+  private static final int MAX_DEFAULT_THREAD_COUNT = 8;
 
   /** Observers that catch up get this fraction of the live observers' bytes in flight. */
   private static final int CATCH_UP_BUDGET_DIVISOR = 4;
