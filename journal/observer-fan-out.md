@@ -192,12 +192,7 @@ separate them from noise.
 
 ## What limits a steady commit
 
-The floor was estimated at 0.4 ms, and the p50 is 2.2 to 2.8 ms with an `fdatasync` of 0.25 ms. The estimate left out the cost
-of waking a thread. A commit has ten hand-offs: network, controller, Raft thread, the follower's Raft thread, its disk thread,
-its Raft thread again, the leader's, replay, controller, network. On a busy machine each waited 0.1 to 0.25 ms in the run queue
-(`/proc/PID/task/*/schedstat`); on an idle virtual machine the suspected cost is waking a halted processor, which was not
-measured. Syncing on the follower's Raft thread would save two hand-offs, but a stalled disk would then block its votes and
-timers. Busy polling would save most of them for a core per thread. Neither was built, and the target of a 3.7 ms p99 is missed.
+See [commit-latency.md](commit-latency.md).
 
 ## All observers fetch the snapshot at once
 

@@ -13,7 +13,7 @@ phase had not ended after 3 minutes. Reading the code gave four causes:
 
 ## Roofline
 
-The first estimate, 0.18 ns a byte, came from a C program with 75 sockets. In the server a byte costs 0.45 ns, and 88% of it is
+The first estimate, 0.18 ns a byte, came from a C program with 75 sockets. In the server a byte costs about 0.45 ns (six threads over the highest rate seen), and 88% of it is
 the kernel: on loopback the sender also runs the receiver's TCP, wakes the reader, and programs BBR's pacing timer for each
 64 KB. Six threads therefore send about 13 GB/s, and 4.4 GB take 340 ms.
 
@@ -23,12 +23,14 @@ Quiet machine, `hollowmere` with the voters on 14 cores.
 
 | Variant | Caught up, ms | Log after the snapshot, MiB | Probe commit p99, ms |
 |---|---|---|---|
-| Tuned stock (another day) | 1,290 | 3,000 | 61 |
-| One thread (the same) | 5,614 | 5,400 | 9.3 |
+| Tuned stock (an earlier run) | 1,290 | 3,000 | 61 |
+| One thread (beside that run) | 5,614 | 5,400 | 9.3 |
 | A catch-up thread for each fan-out thread, rate-based sizes, shared chunks | 586, 536 | 2,189; 2,404 | 9.3, 10.9 |
 | And a new snapshot on demand | 403 to 560 in seven runs, median 489 | 52 to 70 | 6.4 to 15.4, median 9.9 |
 
-The three parts of the third row were not measured separately. With 1,000 brokers the phase takes 12.4 s for 160 GiB, which is
+The three parts of the third row were not measured separately, and most of these runs also varied a setting of the live
+fan-out. Five later runs with the defaults or 8 threads took 429 to 648 ms, at a probe commit p99 of 1.1 to 2 times steady.
+With 1,000 brokers the phase takes 12.4 s for 160 GiB, which is
 the roofline, at a probe commit p99 of 9.9 ms.
 
 **Sizes from the send rate.** A round of replies may take 300 ms at the thread's recent rate, and 8 ms of that rate may be in
