@@ -102,6 +102,8 @@ with other seeds, the longest gaps were 19 s (static), 39 s (mixed) and 23 s (dy
 - On a topic with `compact,delete`, retention almost never ran: each compaction merged the oldest segment with new ones.
   We first took this for a mistake of the workload, because stock merges in the same way, and compacted that topic less
   often. But it kept records indefinitely, so the workload is restored and a merged segment now spans at most `segment.ms`.
+- The retention rule reported a 20 s old record below the log start. Compaction had removed it as superseded, which left
+  a segment of only expired records. The rule now allows that, if the successor was sent before.
 - The tests of known failures had been matched by name. Read against their rows, six left part of the expectation out:
   a long poll that expires as leadership ends, `validateOnly` on two APIs, a competing Vote to a wiped voter, the exit after
   a failed replay, fencing during a disk stall, and a follower's retries on a deleted topic. The new tests all passed.
