@@ -59,11 +59,14 @@ In a burst the B+ trees were 20% of the controller thread: each changed replica 
 the leader builds an image after every request. They were also 40% of a snapshot load. But an index is read only when a broker fails.
 
 `KeyIndex` appends a key to an array that all versions share, each with its own length. A removal only lowers a count. A reader sorts
-the keys and drops those that the partition itself contradicts, and the same pass compacts the array once half of it is stale. A
+the keys and drops those that the partition itself contradicts, and the same pass compacts the array once about half of it is stale. A
 discarded builder leaves entries behind, so a version claims its next element with a compare-and-set, and copies the array if that fails.
 
 - The first version made that claim for every key. The atomic instruction waits for the allocation's pending stores, and was 16% of
   a snapshot load. Only a builder's first addition needs it.
+- The first version compacted at exactly half. Brokers change at the same rate, so all 300 indexes reached that in the same burst,
+  the fifteenth, where probes then took 60 to 110 ms. That cause was inferred from the arithmetic (15 x 25,000 moves is the
+  replica count), not profiled. The threshold now depends on the broker id, which spreads the work over fifteen bursts.
 - The price: fencing a broker looks up its partitions twice, and a mass deletion pays for the compactions.
 
 With it came in-place edits of the hash tries of topic names and ids, a memo of the last topic, and a cursor in place of nested

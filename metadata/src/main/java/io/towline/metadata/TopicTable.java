@@ -232,7 +232,7 @@ final class TopicTable {
               code,
               (currentBits & 1 << code) != 0
                   ? keys.add(owner, key)
-                  : keys.remove(owner, other -> matches(other, code)));
+                  : keys.remove(owner, code, other -> matches(other, code)));
     }
   }
 
@@ -249,7 +249,7 @@ final class TopicTable {
       KeyIndex keys =
           isMember
               ? previous.add(owner, key)
-              : previous.remove(owner, other -> hasReplica(other, brokerId));
+              : previous.remove(owner, brokerId, other -> hasReplica(other, brokerId));
       if (keys != previous) {
         keysByBroker = keysByBroker.with(owner, brokerId, keys.size() == 0 ? null : keys);
       }

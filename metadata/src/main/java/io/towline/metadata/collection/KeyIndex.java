@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A persistent set of non-negative keys whose membership is recorded elsewhere, so that a predicate
  * can tell it. An addition appends to an array and a removal only counts; stale entries are dropped
- * when the keys are read, or when they are the majority. Both take constant amortized time.
+ * when the keys are read, or when they are many. Both take constant amortized time.
  *
  * <p>Versions share the array, of which each reads its own prefix. An element is written once, so a
  * version that finds an entry after its prefix continues in a copy.
@@ -20,6 +20,12 @@ public final class KeyIndex {
   private static final VarHandle ENTRY = MethodHandles.arrayElementVarHandle(long[].class);
   private static final long FREE = 0;
   private static final int MIN_SPARE_CAPACITY = 16;
+
+  /** An index is compacted when its stale entries are 50% to 149% of its members. */
+  private static final int MIN_STALE_PERCENT = 50;
+
+  /** Coprime to 100, and far from its ends, so that even a few consecutive ids are spread out. */
+  private static final int STAGGER_STEP = 61;
 
   private final @Nullable Owner owner;
 
@@ -55,14 +61,20 @@ public final class KeyIndex {
     return index;
   }
 
-  /** Returns an index with one member fewer, which {@code isMember} must already reject. */
-  public KeyIndex remove(Owner editor, LongPredicate isMember) {
+  /**
+   * Returns an index with one member fewer, which {@code isMember} must already reject.
+   *
+   * @param indexId staggers the compactions of indexes that change at the same rate, which would
+   *     otherwise all fall into one rebalance
+   */
+  public KeyIndex remove(Owner editor, int indexId, LongPredicate isMember) {
     if (size == 1) {
       return EMPTY;
     }
     KeyIndex index = makeEditable(editor);
     index.size--;
-    if (entryCount > 2L * index.size + MIN_SPARE_CAPACITY) {
+    long maxStalePercent = (long) MIN_STALE_PERCENT + Math.floorMod(indexId * STAGGER_STEP, 100);
+    if (entryCount - index.size > index.size * maxStalePercent / 100 + MIN_SPARE_CAPACITY) {
       long[] keys = index.toArray(isMember);
       Arrays.setAll(keys, position -> keys[position] + 1);
       index.entries = copyWithSpareCapacity(keys, keys.length);

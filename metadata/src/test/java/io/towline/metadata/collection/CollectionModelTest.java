@@ -88,7 +88,7 @@ class CollectionModelTest {
         if (adds && model.add(key)) {
           index = index.add(owner, key);
         } else if (!adds && model.remove(key)) {
-          index = index.remove(owner, model::contains);
+          index = index.remove(owner, round, model::contains);
         }
       }
       versions.add(Map.entry(index, model));
