@@ -65,8 +65,9 @@ discarded builder leaves entries behind, so a version claims its next element wi
 - The first version made that claim for every key. The atomic instruction waits for the allocation's pending stores, and was 16% of
   a snapshot load. Only a builder's first addition needs it.
 - The first version compacted at exactly half. Brokers change at the same rate, so all 300 indexes reached that in the same burst,
-  the fifteenth, where probes then took 60 to 110 ms. That cause was inferred from the arithmetic (15 x 25,000 moves is the
-  replica count), not profiled. The threshold now depends on the broker id, which spreads the work over fifteen bursts.
+  the fifteenth, where probes then took 60 to 110 ms. The threshold now depends on the broker id, which spreads the work over
+  fifteen bursts. Replaying 24 bursts of 25,000 random moves took 30 to 60 ms of CPU each and 163 to 243 ms for the fifteenth; now the
+  slowest after warm-up takes 76 to 120 ms (three runs, busy machine). The probes were not measured again.
 - The price: fencing a broker looks up its partitions twice, and a mass deletion pays for the compactions.
 
 With it came in-place edits of the hash tries of topic names and ids, a memo of the last topic, and a cursor in place of nested
