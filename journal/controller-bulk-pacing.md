@@ -165,3 +165,17 @@ with voters on 10 cores and the generator on 6.
 `tenfold` stays below three times stock, and its time is the fan-out's copying. With 30 ms between voters the burst took 674 ms on
 a machine of its own with a target of 15 ms; whether the target or the shared machine explains the difference was not separated.
 In `zone-failure`, new leaders were visible after 2,947 and 419 ms, and the probes' propagation p99 was 1,542 and 303 ms.
+
+## The default after `sendfile`
+
+A faster fan-out widens the window, and the queue moves to the commit: with a target of 8 ms a probe's commit took 16 ms at the
+median. Runs of 16 bursts in this order, on a host whose other load varied:
+
+| Target, ms | Propagation p99, ms | Commit p99, ms | Burst, median ms | Leader CPU, s |
+|---|---|---|---|---|
+| 8 | 55 | 47 | 249 | 1.46 |
+| 4 | 38 | 34 | 279 | 1.73 |
+| 8 | 61 | 60 | 269 | 1.64 |
+
+Two more runs at 4 ms gave 52 and 31 ms, with 2.24 and 1.53 s. Four fan-out threads, other reply rates and a target of 2 ms were
+no better, within noise that exceeded their effect. The default is 4 ms: the headline comes before the CPU time.

@@ -13,7 +13,7 @@ public final class EngineSettings {
   public static final Setting<Integer> BULK_DELAY_MS =
       Setting.defineInt(
           "towline.controller.bulk.delay.ms",
-          8,
+          4,
           0,
           "How long large requests may hold up a small change on its way to 300 brokers or fewer; for more, the time grows in proportion. They are admitted at a rate that keeps this target; a higher value finishes a burst with less CPU.");
 

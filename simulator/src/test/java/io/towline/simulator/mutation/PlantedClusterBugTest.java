@@ -32,7 +32,7 @@ class PlantedClusterBugTest {
             new PlantedBug(
                 "answer without confirming leadership",
                 "Wrong answer",
-                new Mutation(ControllerEngine.class, "!changes.needsConfirmation()", "true")),
+                new Mutation(ControllerEngine.class, "changes.needsConfirmation()", "false")),
             new PlantedBug(
                 "answer before the commit",
                 "Wrong answer",
