@@ -90,6 +90,9 @@ class QuorumRecoveryTest {
     try (Cluster cluster = createBuilder(3).start()) {
       Node survivor = cluster.getNode(1);
       createTopic(cluster, "before");
+      // A reformatted leader would learn of its loss from the survivor, and log another message.
+      run("quorum", "transfer", "1", "--bootstrap-controller", survivor.getAddress())
+          .requireSuccess();
       stopQuorumAfterCatchUp(cluster, survivor);
 
       for (Node lost : List.of(cluster.getNode(2), cluster.getNode(3))) {
