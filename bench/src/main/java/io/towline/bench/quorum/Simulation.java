@@ -182,6 +182,11 @@ final class Simulation {
 
   /** Waits until each change is rejected, or acknowledged and visible on every broker. */
   void waitUntilComplete(List<Change> changes) {
+    waitUntilAnswered(changes);
+    verifyLog();
+  }
+
+  void waitUntilAnswered(List<Change> changes) {
     var answeredCount = new int[1];
     waitUntil(
         "all changes are answered",
@@ -191,7 +196,6 @@ final class Simulation {
           }
           return answeredCount[0] == changes.size();
         });
-    verifyLog();
   }
 
   /** Compares the acknowledgements with the leader's committed log. No request may be in flight. */
