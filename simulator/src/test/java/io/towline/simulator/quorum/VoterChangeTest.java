@@ -33,6 +33,28 @@ class VoterChangeTest {
   }
 
   @Test
+  void refusesDuplicateVoterOnlyWhileItCanCommit() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(3).withDynamicVoters(0, false));
+    assertThat(addVoter(quorum, 2)).isEqualTo(ErrorCode.DUPLICATE_VOTER);
+
+    quorum.network.block(message -> message.body() instanceof FetchResponse);
+
+    assertThat(addVoter(quorum, 2))
+        .isIn(ErrorCode.REQUEST_TIMED_OUT, ErrorCode.NOT_LEADER_OR_FOLLOWER);
+  }
+
+  @Test
+  void refusesUnknownVoterOnlyWhileItCanCommit() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(3).withDynamicVoters(1, false));
+    assertThat(removeVoter(quorum, 4)).isEqualTo(ErrorCode.VOTER_NOT_FOUND);
+
+    quorum.network.block(message -> message.body() instanceof FetchResponse);
+
+    assertThat(removeVoter(quorum, 4))
+        .isIn(ErrorCode.REQUEST_TIMED_OUT, ErrorCode.NOT_LEADER_OR_FOLLOWER);
+  }
+
+  @Test
   void refusesUnreachableVoter() {
     var quorum = new ScriptedQuorum(ClusterSpec.create(3).withDynamicVoters(1, false));
     quorum.cluster.getNode(4).kill();

@@ -49,6 +49,11 @@ public final class VoterChanges {
     final long deadlineMs;
     long endOffset = Long.MAX_VALUE;
 
+    /** The response once {@link #endOffset} has committed. */
+    ErrorCode error = ErrorCode.NONE;
+
+    @Nullable String message;
+
     PendingChange(InboundRequest inbound, Leader leader, long deadlineMs) {
       this.inbound = inbound;
       this.leader = leader;
@@ -85,12 +90,18 @@ public final class VoterChanges {
     var key = new ReplicaKey(request.voterId(), request.voterDirectoryId());
     List<Endpoint> endpoints = Listeners.toEndpoints(request.listeners());
     Refusal refusal = checkChange(request.clusterId(), key, endpoints);
-    if (refusal == null && context.getVoterSet().find(key.nodeId()) != null) {
-      String message = VoterChangeMessages.describeDuplicateVoter(key, context.getVoterSet());
-      refusal = new Refusal(ErrorCode.DUPLICATE_VOTER, message);
-    }
     if (refusal != null) {
       respond(inbound, refusal.error, refusal.message);
+      return;
+    }
+    if (context.getVoterSet().find(key.nodeId()) != null) {
+      String message = VoterChangeMessages.describeDuplicateVoter(key, context.getVoterSet());
+      // An auto-joining node takes no response as final, and the commit may need its Fetch.
+      if (request.ackWhenCommitted()) {
+        refuseAfterCommit(inbound, ErrorCode.DUPLICATE_VOTER, message);
+      } else {
+        respond(inbound, ErrorCode.DUPLICATE_VOTER, message);
+      }
       return;
     }
     PendingChange change = beginChange(inbound);
@@ -110,12 +121,11 @@ public final class VoterChanges {
     var key = new ReplicaKey(request.voterId(), request.voterDirectoryId());
     VoterSet voterSet = context.getVoterSet();
     Refusal refusal = checkChange(request.clusterId(), key, null);
-    if (refusal == null && (!voterSet.contains(key) || voterSet.size() == 1)) {
-      String message = VoterChangeMessages.describeUnknownVoter(key, voterSet);
-      refusal = new Refusal(ErrorCode.VOTER_NOT_FOUND, message);
-    }
     if (refusal != null) {
       respond(inbound, refusal.error, refusal.message);
+    } else if (!voterSet.contains(key) || voterSet.size() == 1) {
+      String message = VoterChangeMessages.describeUnknownVoter(key, voterSet);
+      refuseAfterCommit(inbound, ErrorCode.VOTER_NOT_FOUND, message);
     } else {
       LOG.info("Removing voter {}", key);
       appendVoterSet(beginChange(inbound), voterSet.without(key.nodeId()));
@@ -129,7 +139,7 @@ public final class VoterChanges {
       return;
     }
     if (change.leader.getHighWatermark() >= change.endOffset) {
-      completeChange(change, ErrorCode.NONE, null);
+      completeChange(change, change.error, change.message);
     } else if (!change.leader.equals(replica.getRole())) {
       completeChange(change, ErrorCode.NOT_LEADER_OR_FOLLOWER, "");
     } else if (context.clock().hasExpired(change.deadlineMs)) {
@@ -208,6 +218,17 @@ public final class VoterChanges {
   private void abortAddition(PendingChange change, ReplicaKey key, String reason) {
     String message = VoterChangeMessages.describeAbortedAddition(key, reason);
     completeChange(change, ErrorCode.REQUEST_TIMED_OUT, message);
+  }
+
+  /**
+   * A deposed leader's voter set may be outdated. It cannot commit the unchanged set again, so it
+   * answers with a retriable error instead of this refusal.
+   */
+  private void refuseAfterCommit(InboundRequest inbound, ErrorCode error, String message) {
+    PendingChange change = beginChange(inbound);
+    change.error = error;
+    change.message = message;
+    appendVoterSet(change, context.getVoterSet());
   }
 
   private PendingChange beginChange(InboundRequest inbound) {
