@@ -46,12 +46,23 @@ check on real processes, written from the requirements and the docs instead of t
 | One machine | c21dfed | Mixed and dynamic, quorum changes | Aborted | | **A broker could not register, and exited** |
 | The same seed | 36e8b3a | The same | 72 | 192,888 | Pass |
 | 28 machines | 466019d | As at c21dfed | 214 | 817,829; 783,663; 824,123 | Pass |
+| 28 machines | b210653 | Static; mixed | 139, stopped for the fix | 603,571; 593,001 | Pass |
+| The same run | b210653 | Dynamic | Failed at the 43rd | | **A deposed leader refused a voter addition** |
+| 28 machines, the same seeds | 8fa23bf | As at c21dfed | 214 | 811,066; 787,015; 813,240 | Pass |
 
 The ten virtual machines were five voters, four brokers and the recorder. The three clusters ran side by side, so each
 fault hit all of them: 207 random ones, including power loss on one or two voters, on all voters and on all brokers, and
 six wiped or restored disks. They shared a file system, so one broker's `syncfs` also saved the others' unsynced writes.
 With 28 machines, each server has its own machine and file system, and each fault still hits all three clusters. From
 c21dfed on, the load has tombstones and retention.
+
+The faults at 8fa23bf were 102 power losses (40 on one or two voters, 12 on all voters, 32 on one or two brokers, 18 on all
+brokers), 27 partitions, 25 slow disks, 22 leader kills, 16 slow links, 16 pauses and 6 lost disks. Every restart matched a
+fault, and no Towline node logged an error. A script that shares no code with the harness checked the three histories
+again: offsets, order, each compacted key's last value, leaders and metadata. It has no exemption for retention, and so
+found 193 records of the dynamic cluster's expiring topic at two offsets. All were acknowledged at least 38 s after they
+were sent, when retention had deleted the first copy. That is the documented limit; the harness exempted 6,871 such late
+records in this run.
 
 At 3111516, 20 pauses of 8 s on followers changed no epoch, and a Towline and a stock broker each caught up from
 3 million records behind. At ae18ac4 they did so again, and their whole metadata equaled the leader's.
@@ -91,6 +102,13 @@ acknowledgements for 50 s in the static quorum and 122 s in the mixed one; no ru
 refused registration for the same address makes the leader probe that address. Accepting any process with the same
 directory ids was rejected, because a cloned disk has those too. A stock leader still waits for the lease. In the next run,
 with other seeds, the longest gaps were 19 s (static), 39 s (mixed) and 23 s (dynamic), under faults every 2 s.
+
+**A deposed leader refused a voter addition.** A partitioned leader resigns after 3 s, but its successor was elected
+within 1 s and acknowledged the removal of a voter. The client then asked the former leader to add that voter, and got
+DUPLICATE_VOTER from the outdated voter set. It took that as final, so the quorum kept four voters. The controller's
+refusals already waited for a commit, but voter changes are answered in the Raft layer. Since 8fa23bf such a refusal waits
+until the unchanged voter set has committed again. The seeds do not fix the client's timing, so `VoterChangeTest` covers
+this case, and the repeated run may not have.
 
 ## Mistakes in the checks
 
