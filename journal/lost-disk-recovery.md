@@ -102,3 +102,14 @@ diverged log, and a power loss undid the unsynced update of the witness, which t
 
 Seed 2,358,175 then lost the write of `quorum-state` instead of a log write. The node refused to start, as documented, and the
 simulator counted that as a failure. It now follows the runbook and replaces that disk, but only if the disk has had a fault.
+
+## Open failures
+
+Seeds 0 to 999,999 at 8fa23bf, in 16 ranges that each stop at their first failure: 917,080 ran, and four failed. Runs of 300,000 and
+400,000 seeds on earlier commits had shown none of them. The causes below are read from the traces, and no fix has been tried.
+
+| Seed | Failure | Reading |
+|---|---|---|
+| 620569 | **A committed record is lost with two of five voters damaged** | Voter 5 acknowledges offset 20 and is damaged. Its survey keeps each peer's *lowest* log end, and for voter 2 that is apparently one from before voter 2 fetched those records. Leader 4 still counts the forgotten acknowledgement and commits. Then voter 4 is damaged too and reports an empty log, so the floor is 8, and voter 5 votes for a log of 8. "Any bound covers the forgotten acknowledgements" holds only while the leader's own bound is real. Keeping the highest bound is not enough by itself: the bounds must be newer than the former leader's report |
+| 851047 | **A committed record is lost with two of three voters damaged** | The leader's log is damaged near its end, and it restarts as current at offset 12 of 15, without recovering. Why its witness did not show the loss is not known |
+| 666076, 716566 | No progress in a mixed quorum | A Towline voter that knows of its loss waits for an operator, and the stock voters elect nobody. Both traces are past epoch 2,000, so the simulated operator seems to have acted without ending the wait |
