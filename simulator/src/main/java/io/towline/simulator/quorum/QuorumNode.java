@@ -30,7 +30,7 @@ public final class QuorumNode {
 
   private final QuorumCluster cluster;
   private final Machine machine;
-  private final Implementation implementation;
+  private Implementation implementation;
   private Uuid directoryId;
   private @Nullable ReplicaHost host;
 
@@ -133,9 +133,13 @@ public final class QuorumNode {
     changeDisk("restore", disk -> disk.restore(backup));
   }
 
-  /** Runs {@code towline quorum recover} on this stopped node, the only voter left if dynamic. */
+  /**
+   * Runs {@code towline quorum recover} on this stopped node, the only voter left if dynamic. As the
+   * command instructs, the node runs Towline from then on.
+   */
   public void forceRecovery(int highestEpoch, boolean isDynamic) {
     trace("forced recovery");
+    implementation = Implementation.TOWLINE;
     var self = new Voter(getKey(), List.of(getEndpoint()), (short) 0, (short) 1);
     try {
       ForcedRecovery.apply(
