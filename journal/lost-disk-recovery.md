@@ -103,6 +103,34 @@ diverged log, and a power loss undid the unsynced update of the witness, which t
 Seed 2,358,175 then lost the write of `quorum-state` instead of a log write. The node refused to start, as documented, and the
 simulator counted that as a failure. It now follows the runbook and replaces that disk, but only if the disk has had a fault.
 
+## Log ends that were too early
+
+Seed 620,569 of a million lost a committed record. The survey accepted any log end that a peer reported after the recovering
+voter's start, on the argument that the leader's own end covers every forgotten acknowledgement. But the leader can lose the
+record too. Voter X acknowledges a record and is wiped; Y reports a log without it, then fetches it; the leader commits on X's
+remembered offset and Y's; the leader loses the record; X votes for a log that matches Y's old report.
+
+The seed needed two damaged disks of five. Writing the history down showed that **one wiped disk of three** is enough, because
+a leader with a stalled disk commits on its followers alone, and a power loss then takes its copy. No random seed had found
+that. `ForgottenAcknowledgementTest` has both histories.
+
+| Option | Why not |
+|---|---|
+| Keep each peer's highest report | Y need not report again |
+| Ask twice: first whether anyone leads, then for the log ends | A log end arrives in the peer's own request, which has no field to show that it was sent after the first round |
+| Count the leader's own disk in every majority | It gives up commits during a disk stall, and does not cover a second damaged disk |
+| Count only log ends from an epoch above the epoch floor (chosen) | As in Paxos, a voter in a later epoch acknowledges nothing more in an earlier one, however late its message arrives |
+
+With no leader, nothing else raises the epoch, so the recovering voter does. It first asks every voter whether it leads, or a
+voter that cannot reach the leader would depose it. A start with no witnesses and no leader takes 250 ms longer. A new cluster
+does not, because its floor is epoch 0.
+
+## A forced recovery on a stock voter
+
+Seeds 666,076 and 716,566 made no progress: the operator recovered a stock voter's directory and started stock on it, which does
+not send the reserved directory id. Inferring the decision from the epoch was rejected above, because its error loses data
+silently. The command and the runbook now say to start that one controller with Towline, and the simulated operator does so.
+
 ## Open failures
 
 Seeds 0 to 999,999 at 8fa23bf, in 16 ranges that each stop at their first failure: 917,080 ran, and four failed. Runs of 300,000 and
@@ -110,6 +138,4 @@ Seeds 0 to 999,999 at 8fa23bf, in 16 ranges that each stop at their first failur
 
 | Seed | Failure | Reading |
 |---|---|---|
-| 620569 | **A committed record is lost with two of five voters damaged** | Voter 5 acknowledges offset 20 and is damaged. Its survey keeps each peer's *lowest* log end, and for voter 2 that is apparently one from before voter 2 fetched those records. Leader 4 still counts the forgotten acknowledgement and commits. Then voter 4 is damaged too and reports an empty log, so the floor is 8, and voter 5 votes for a log of 8. "Any bound covers the forgotten acknowledgements" holds only while the leader's own bound is real. Keeping the highest bound is not enough by itself: the bounds must be newer than the former leader's report |
 | 851047 | **A committed record is lost with two of three voters damaged** | The leader's log is damaged near its end, and it restarts as current at offset 12 of 15, without recovering. Why its witness did not show the loss is not known |
-| 666076, 716566 | No progress in a mixed quorum | A Towline voter that knows of its loss waits for an operator, and the stock voters elect nobody. Both traces are past epoch 2,000, so the simulated operator seems to have acted without ending the wait |

@@ -138,7 +138,8 @@ public final class RecoverCommand implements Callable<Integer> {
         plan.chooseEpoch(),
         dynamicVoters,
         System.currentTimeMillis());
-    System.out.println("Done. Start this controller with towline server, even if it ran stock. Then start the other voters.");
+    System.out.println(
+        "Done. Start this controller with towline server, even if it ran stock. Then start the other voters.");
   }
 
   private static RecoveryPlan.Copy readCopy(

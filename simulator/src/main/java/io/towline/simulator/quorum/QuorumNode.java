@@ -134,8 +134,8 @@ public final class QuorumNode {
   }
 
   /**
-   * Runs {@code towline quorum recover} on this stopped node, the only voter left if dynamic. As the
-   * command instructs, the node runs Towline from then on.
+   * Runs {@code towline quorum recover} on this stopped node, the only voter left if dynamic. As
+   * the command instructs, the node runs Towline from then on.
    */
   public void forceRecovery(int highestEpoch, boolean isDynamic) {
     trace("forced recovery");

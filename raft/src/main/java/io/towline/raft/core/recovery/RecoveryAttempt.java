@@ -31,6 +31,9 @@ final class RecoveryAttempt {
   private static final int SURVEY_BACKOFF_MS = 10;
   private static final int PUBLICATION_INTERVAL_MS = 100;
 
+  /** How long an election in the epoch floor runs before this node may end that epoch. */
+  private static final int ELECTION_GRACE_MS = 250;
+
   private final ReplicaContext context;
   private final Replica replica;
   private final String listenerName;
@@ -40,7 +43,7 @@ final class RecoveryAttempt {
   /** When every candidacy that began before this attempt has expired. */
   private final long candidacyExpiryMs;
 
-  private boolean hasEpochFloor;
+  private long electionGraceEndMs = Long.MAX_VALUE;
   private boolean canAcknowledge;
 
   /** Later commits do not raise it, so that constant load cannot postpone the recovery. */
@@ -69,12 +72,13 @@ final class RecoveryAttempt {
       firstLeaderHighWatermark =
           Math.min(firstLeaderHighWatermark, follower.getLeaderHighWatermark());
     }
-    if (!hasEpochFloor) {
+    if (!survey.hasEpochFloor()) {
       String blockingReason = surveyEpochs();
       if (blockingReason != null) {
         return blockingReason;
       }
-      hasEpochFloor = true;
+      survey.computeEpochFloor();
+      electionGraceEndMs = context.clock().getNowMs() + ELECTION_GRACE_MS;
       replica.closeEpoch();
     }
     // If a majority has forgotten an election, the leader that remains may be a deposed one.
@@ -97,7 +101,7 @@ final class RecoveryAttempt {
 
   /** Returns whether the candidate holds every record that this node may have acknowledged. */
   boolean canSupport(VoteRequest.Partition vote) {
-    LogPosition floor = hasEpochFloor && canTrustSurvey() ? survey.findLogFloor() : null;
+    LogPosition floor = survey.hasEpochFloor() && canTrustSurvey() ? survey.findLogFloor() : null;
     var candidateEnd = new LogPosition(vote.lastOffset(), vote.lastOffsetEpoch());
     if (floor == null
         || candidateEnd.compareTo(floor) < 0
@@ -149,6 +153,7 @@ final class RecoveryAttempt {
   }
 
   private void sendProbe(int voterId, Endpoint endpoint, boolean isAfterExpiry) {
+    boolean isAfterGrace = context.clock().hasExpired(electionGraceEndMs);
     requests.send(
         voterId,
         endpoint,
@@ -162,10 +167,14 @@ final class RecoveryAttempt {
           }
           short errorCode = response.responses().getFirst().partitions().getFirst().errorCode();
           boolean isRecovering = errorCode == ErrorCode.BROKER_NOT_AVAILABLE.code();
-          if (isRecovering && survey.hasEpoch(voterId)) {
+          boolean isLeading = !isRecovering && hint.leaderId() == voterId;
+          if ((isRecovering && survey.hasEpoch(voterId)) || (isAfterGrace && isLeading)) {
             requests.delayNextRequest(voterId, PUBLICATION_INTERVAL_MS);
           }
-          survey.recordEpoch(voterId, hint.epoch(), isRecovering, isAfterExpiry);
+          if (isAfterGrace && !isLeading) {
+            survey.recordNonLeader(voterId);
+          }
+          survey.recordAnswer(voterId, hint.epoch(), isRecovering, isAfterExpiry);
           replica.observeLeader(hint);
         },
         _ -> {});
@@ -236,13 +245,13 @@ final class RecoveryAttempt {
   }
 
   private @Nullable String surveyLogs() {
-    // A Vote request counts as evidence only beside its sender's answer to a probe.
-    probeVoters(survey::hasEpoch);
     boolean isTrusted = canTrustSurvey();
     LogPosition floor = survey.findLogFloor();
     if (isTrusted && floor != null && context.log().getEnd().compareTo(floor) >= 0) {
       return null;
     }
+    leaveEpochFloor();
+    probeVoters(survey::hasEpoch);
     // A node that knows of lost records reports no log end, so that no other survey completes.
     boolean isLossKnown = replica.getRecoveryCause() == Witness.Status.DAMAGED || !isLogEmpty();
     if (!isTrusted && isLossKnown) {
@@ -261,6 +270,20 @@ final class RecoveryAttempt {
             .formatted(floor, survey.listMissing(survey::hasRecords));
   }
 
+  /**
+   * Raises the epoch, because only log ends from above the epoch floor count. The other voters
+   * adopt it, so this waits until none of them leads.
+   */
+  private void leaveEpochFloor() {
+    if (!survey.isAboveEpochFloor(replica.getEpoch())
+        && context.clock().hasExpired(electionGraceEndMs)) {
+      probeVoters(survey::isNonLeader);
+      if (survey.listMissing(survey::isNonLeader).isEmpty()) {
+        replica.observeLeader(LeaderHint.createLeaderless(replica.getEpoch() + 1));
+      }
+    }
+  }
+
   /** Sends a pre-vote: it shows this log's end, and a grant shows that the peer's is no higher. */
   private void publishLogEnd(Voter voter, Endpoint endpoint) {
     // Peers take reported records for an intact log.
@@ -276,7 +299,7 @@ final class RecoveryAttempt {
           VoteResponse.Partition answer =
               MetadataPartition.findOnly(response.topics(), VoteResponse.Topic::partitions);
           if (answer != null && answer.voteGranted()) {
-            survey.recordLogEndBound(voter.nodeId(), logEnd);
+            survey.recordLogEndBound(voter.nodeId(), answer.leaderEpoch(), logEnd);
           }
           replica.observeLeader(LeaderHint.read(response, listenerName));
         },

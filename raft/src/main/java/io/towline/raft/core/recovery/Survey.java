@@ -16,8 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class Survey {
   /** The evidence about one other voter. */
   private static final class Peer {
-    /** The epoch of its first answer, or -1. */
-    int epoch = -1;
+    boolean hasEpoch;
 
     /** Whether any of its answers came while it was recovering. */
     boolean wasRecovering;
@@ -27,14 +26,20 @@ final class Survey {
     /** Whether it answered, not recovering, after every forgotten candidacy had expired. */
     boolean hasAnswerAfterExpiry;
 
-    /** A position at or above its log end at some time since this node started. */
-    @Nullable LogPosition logEndBound;
+    /** Whether it answered, not leading, after the election of the epoch floor had time to end. */
+    boolean isNonLeader;
 
-    VoteRequest.@Nullable Partition lastVoteRequest;
+    /** A position at or above its log end in some epoch above the epoch floor. */
+    @Nullable LogPosition logEndBound;
   }
 
   private final ReplicaContext context;
   private final Map<Integer, Peer> peers = new HashMap<>();
+
+  private int highestAnsweredEpoch;
+
+  /** The highest epoch in which this node may have made a promise that it has forgotten. */
+  private int epochFloor = Integer.MAX_VALUE;
 
   /** The end of the log that an operator has chosen with a forced recovery, or null. */
   private @Nullable LogPosition forcedEnd;
@@ -43,34 +48,59 @@ final class Survey {
     this.context = context;
   }
 
-  void recordEpoch(int voterId, int epoch, boolean isRecovering, boolean isAfterExpiry) {
+  void recordAnswer(int voterId, int epoch, boolean isRecovering, boolean isAfterExpiry) {
+    highestAnsweredEpoch = Math.max(highestAnsweredEpoch, epoch);
     Peer peer = getPeer(voterId);
-    if (peer.epoch < 0) {
-      peer.epoch = epoch;
-    }
+    peer.hasEpoch = true;
     peer.wasRecovering |= isRecovering;
     peer.hasHealthyAnswer |= !isRecovering;
     peer.hasAnswerAfterExpiry |= isAfterExpiry && !isRecovering;
+  }
+
+  void recordNonLeader(int voterId) {
+    getPeer(voterId).isNonLeader = true;
+  }
+
+  /** Takes the epoch floor from the answers so far, which must cover every vote. */
+  void computeEpochFloor() {
+    epochFloor = highestAnsweredEpoch;
     // No record exists before the first election.
-    if (epoch == 0) {
-      recordLogEndBound(voterId, LogPosition.ORIGIN);
+    if (epochFloor == 0) {
+      listOtherIds().forEach(id -> getPeer(id).logEndBound = LogPosition.ORIGIN);
     }
-    acceptVoteRequest(voterId, peer);
+  }
+
+  boolean hasEpochFloor() {
+    return epochFloor != Integer.MAX_VALUE;
+  }
+
+  boolean isAboveEpochFloor(int epoch) {
+    return epoch > epochFloor;
   }
 
   void recordVoteRequest(VoteRequest.Partition vote) {
-    if (context.getVoterSet().find(vote.replicaId()) != null) {
-      Peer peer = getPeer(vote.replicaId());
-      peer.lastVoteRequest = vote;
-      acceptVoteRequest(vote.replicaId(), peer);
+    if (context.getVoterSet().find(vote.replicaId()) == null) {
+      return;
+    }
+    var logEnd = new LogPosition(vote.lastOffset(), vote.lastOffsetEpoch());
+    recordLogEndBound(vote.replicaId(), vote.replicaEpoch(), logEnd);
+    if (vote.replicaDirectoryId().equals(QuorumRequests.FORCED_LOG_DIRECTORY_ID)
+        && isAboveEpochFloor(vote.replicaEpoch())
+        && (forcedEnd == null || logEnd.compareTo(forcedEnd) > 0)) {
+      forcedEnd = logEnd;
     }
   }
 
   /**
-   * Records a bound. Any one covers the forgotten acknowledgements, so the lowest is kept. The
-   * exception is an empty log, which a voter also reports while its own log is incomplete.
+   * Records a bound that a voter reported in {@code epoch}. Until it has left the epoch floor, it
+   * can still fetch records that then commit on this node's forgotten acknowledgements. Any later
+   * bound covers those, so the lowest is kept. The exception is an empty log, which a voter also
+   * reports while its own log is incomplete.
    */
-  void recordLogEndBound(int voterId, LogPosition bound) {
+  void recordLogEndBound(int voterId, int epoch, LogPosition bound) {
+    if (!isAboveEpochFloor(epoch)) {
+      return;
+    }
     Peer peer = getPeer(voterId);
     if (peer.logEndBound == null
         || peer.logEndBound.endOffset() == 0
@@ -80,7 +110,11 @@ final class Survey {
   }
 
   boolean hasEpoch(int voterId) {
-    return getPeer(voterId).epoch >= 0;
+    return getPeer(voterId).hasEpoch;
+  }
+
+  boolean isNonLeader(int voterId) {
+    return getPeer(voterId).isNonLeader;
   }
 
   boolean hasAnswerAfterExpiry(int voterId) {
@@ -148,22 +182,6 @@ final class Survey {
       floor = bound.compareTo(floor) > 0 ? bound : floor;
     }
     return floor;
-  }
-
-  /** Takes the log end from a Vote request that cannot predate the peer's answered epoch's end. */
-  private void acceptVoteRequest(int voterId, Peer peer) {
-    VoteRequest.Partition vote = peer.lastVoteRequest;
-    // A binding request in the answered epoch may have been sent before the peer led that epoch.
-    if (vote != null
-        && peer.epoch >= 0
-        && vote.replicaEpoch() >= (vote.preVote() ? peer.epoch : peer.epoch + 1L)) {
-      var logEnd = new LogPosition(vote.lastOffset(), vote.lastOffsetEpoch());
-      recordLogEndBound(voterId, logEnd);
-      if (vote.replicaDirectoryId().equals(QuorumRequests.FORCED_LOG_DIRECTORY_ID)
-          && (forcedEnd == null || logEnd.compareTo(forcedEnd) > 0)) {
-        forcedEnd = logEnd;
-      }
-    }
   }
 
   /** Returns whether every majority includes another voter that satisfies {@code condition}. */

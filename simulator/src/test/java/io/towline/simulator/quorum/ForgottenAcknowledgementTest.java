@@ -1,0 +1,102 @@
+package io.towline.simulator.quorum;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.protocol.message.fetch.FetchRequest;
+import io.towline.protocol.message.quorum.VoteRequest;
+import io.towline.raft.core.model.RecoveryPhase;
+import io.towline.simulator.engine.SimulatedNetwork;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A leader commits on an acknowledgement that a wiped voter forgot, during that voter's survey. */
+class ForgottenAcknowledgementTest {
+  /** Long enough for a follower to suspect the leader and send its log end in a pre-vote. */
+  private static final int SUSPICION_MS = 1000;
+
+  @Test
+  void recordSurvivesPowerLossOnLeaderThatHadNotSyncedIt() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(3));
+    quorum.runFor(SUSPICION_MS);
+    QuorumNode leader = quorum.getLeader();
+    leader.getMachine().stallDisk(2 * SUSPICION_MS);
+    QuorumNode holder = commitOnForgottenAcknowledgement(quorum);
+
+    holder.kill();
+    leader.losePower();
+    quorum.network.heal();
+    leader.start();
+
+    LostDiskTest.assertNoElectionUntilRestart(quorum, holder);
+  }
+
+  @Test
+  void recordSurvivesLossOfLeadersDiskAmongFive() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(5));
+    quorum.runFor(SUSPICION_MS);
+    QuorumNode leader = quorum.getLeader();
+    QuorumNode holder = commitOnForgottenAcknowledgement(quorum);
+
+    leader.reformat(true);
+    // The Fetch requests whose responses are blocked must time out.
+    quorum.runFor(3000);
+    quorum.network.heal();
+    quorum.network.block(
+        message -> message.body() instanceof VoteRequest && message.sourceId() == holder.getId());
+    leader.start();
+    quorum.waitUntil(() -> leader.getView().recoveryPhase() == RecoveryPhase.CATCHING_UP);
+    holder.kill();
+
+    LostDiskTest.assertNoElectionUntilRestart(quorum, holder);
+  }
+
+  @Test
+  void wipedVoterThatCannotFetchDoesNotDeposeLeader() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(3));
+    QuorumNode wiped = quorum.getFollowers().getFirst();
+    int epoch = quorum.getEpoch();
+
+    wipeAndBlockAcknowledgements(quorum, wiped);
+    quorum.runFor(20_000);
+
+    assertThat(wiped.getView().recoveryPhase()).isEqualTo(RecoveryPhase.CATCHING_UP);
+    assertThat(quorum.getEpoch()).isEqualTo(epoch);
+  }
+
+  /** Returns the only follower that holds the committed record. */
+  private static QuorumNode commitOnForgottenAcknowledgement(ScriptedQuorum quorum) {
+    QuorumNode leader = quorum.getLeader();
+    List<QuorumNode> followers = quorum.getFollowers();
+    List<SimulatedNetwork.BlockRule> blockedLinks =
+        followers.stream()
+            .skip(1)
+            .map(follower ->
+                quorum.network.block(message ->
+                    message.sourceId() == leader.getId()
+                        && message.destinationId() == follower.getId()))
+            .toList();
+    // Only the wiped voter receives pre-votes, so the others elect no successor.
+    quorum.network.block(message ->
+        message.body() instanceof VoteRequest
+            && message.destinationId() != followers.getFirst().getId());
+    long commitOffset = quorum.getCommitOffset();
+    quorum.appendRecord(leader);
+    quorum.runFor(20);
+    wipeAndBlockAcknowledgements(quorum, followers.getFirst());
+    quorum.runFor(SUSPICION_MS);
+    assertThat(quorum.getCommitOffset()).isEqualTo(commitOffset);
+
+    quorum.network.unblock(blockedLinks.getLast());
+    quorum.runFor(20);
+
+    assertThat(quorum.getCommitOffset()).isGreaterThan(commitOffset);
+    return followers.getLast();
+  }
+
+  private static void wipeAndBlockAcknowledgements(ScriptedQuorum quorum, QuorumNode voter) {
+    voter.reformat(true);
+    quorum.network.block(message ->
+        message.body() instanceof FetchRequest fetch && fetch.getSenderId() == voter.getId());
+    voter.start();
+  }
+}
