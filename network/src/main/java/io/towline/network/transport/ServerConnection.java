@@ -4,13 +4,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
@@ -33,7 +31,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,18 +47,13 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
   private static final Logger LOG = LoggerFactory.getLogger(ServerConnection.class);
   private static final int MAX_PIPELINED_BYTES = 16 << 20;
 
-  /** Idleness is sampled this often per timeout, which saves a clock read per request. */
-  private static final int IDLE_SAMPLE_COUNT = 4;
-
-  private static final ThreadLocal<EpollTcpInfo> TCP_INFO =
-      ThreadLocal.withInitial(EpollTcpInfo::new);
-
   private final EpollSocketChannel channel;
   private final Listener listener;
   private final FrameReader input;
   private final FrameWriter output;
   private final MemoryBudget.Account memory;
   private final ConnectionIdentity identity;
+  private final ConnectionTimeouts timeouts;
   private final ArrayDeque<ByteBuffer> waitingFrames = new ArrayDeque<>(2);
   private final ArrayDeque<DirectExchange<?, ?>> unanswered = new ArrayDeque<>(2);
   private final Runnable flushTask = this::flush;
@@ -74,9 +66,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
   /** The number of throttles, moves and pending closes that suspend request handling. */
   private int pauseCount;
 
-  private int idleSampleCount;
   private @Nullable EventLoop nextEventLoop;
-  private @Nullable ScheduledFuture<?> timer;
 
   ServerConnection(EpollSocketChannel channel, Listener listener) {
     this.channel = channel;
@@ -85,6 +75,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
     memory = listener.options().requestBudget().openAccount();
     output = new FrameWriter(channel, listener.security().tls() != null);
     identity = new ConnectionIdentity(this, channel.remoteAddress().getAddress(), listener);
+    timeouts = new ConnectionTimeouts(this, listener.options());
   }
 
   Listener getListener() {
@@ -99,6 +90,10 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
     return identity.getCaller();
   }
 
+  boolean hasUnansweredRequests() {
+    return !unanswered.isEmpty();
+  }
+
   EventLoop eventLoop() {
     return channel.eventLoop();
   }
@@ -106,11 +101,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
   @Override
   public void channelActive(ChannelHandlerContext context) {
     addCloseListener(this::release);
-    if (identity.isAuthenticated()) {
-      scheduleIdleCheck();
-    } else {
-      timer = schedule(this::checkAuthenticated, listener.options().setupTimeoutMs());
-    }
+    timeouts.start();
   }
 
   @Override
@@ -125,7 +116,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
   public void channelRead(ChannelHandlerContext context, Object message) {
     var bytes = (ByteBuf) message;
     isReading = true;
-    idleSampleCount = 0;
+    timeouts.recordActivity();
     try {
       while (bytes.isReadable() && isOpen()) {
         ByteBuffer frame = input.readFrame(bytes, identity.getMaxFrameBytes());
@@ -191,12 +182,12 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
 
   @Override
   public long getUnacknowledgedBytes() {
-    return readTcpState(info -> info.unacked() * info.sndMss());
+    return TcpState.readUnacknowledgedBytes(channel);
   }
 
   @Override
   public long getRoundTripMicros() {
-    return readTcpState(EpollTcpInfo::rtt);
+    return TcpState.readRoundTripMicros(channel);
   }
 
   @Override
@@ -241,7 +232,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
       fail(e);
       return;
     }
-    idleSampleCount = 0;
+    timeouts.recordActivity();
     if (nextEventLoop != null && unanswered.isEmpty()) {
       startMove(nextEventLoop);
     }
@@ -263,13 +254,8 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
     }
   }
 
-  private long readTcpState(ToLongFunction<EpollTcpInfo> reader) {
-    try {
-      return reader.applyAsLong(channel.tcpInfo(TCP_INFO.get()));
-    } catch (ChannelException e) {
-      LOG.debug("No TCP state for {}: it has closed", channel, e);
-      return 0;
-    }
+  ScheduledFuture<?> schedule(Runnable task, long delayMs) {
+    return eventLoop().schedule(() -> runOnEventLoop(task), delayMs, MILLISECONDS);
   }
 
   private void runOnEventLoop(Runnable task) {
@@ -278,10 +264,6 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
     } else {
       execute(task);
     }
-  }
-
-  private ScheduledFuture<?> schedule(Runnable task, long delayMs) {
-    return eventLoop().schedule(() -> runOnEventLoop(task), delayMs, MILLISECONDS);
   }
 
   private void dispatchWaiting() {
@@ -392,31 +374,6 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
     dispatchWaiting();
   }
 
-  private void checkAuthenticated() {
-    if (identity.isAuthenticated()) {
-      scheduleIdleCheck();
-    } else {
-      identity.reject(
-          "not authenticated within %d ms".formatted(listener.options().setupTimeoutMs()));
-    }
-  }
-
-  private void scheduleIdleCheck() {
-    long maxIdleMs = listener.options().maxIdleMs();
-    if (maxIdleMs >= 0 && isOpen()) {
-      timer = schedule(this::checkIdle, Math.max(1, maxIdleMs / IDLE_SAMPLE_COUNT));
-    }
-  }
-
-  private void checkIdle() {
-    if (unanswered.isEmpty() && ++idleSampleCount > IDLE_SAMPLE_COUNT) {
-      LOG.debug("Closing idle connection {}", channel);
-      close();
-    } else {
-      scheduleIdleCheck();
-    }
-  }
-
   private void fail(Throwable cause) {
     if (cause instanceof MalformedInputException) {
       listener.counters().malformedRequests.increment();
@@ -440,9 +397,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
   }
 
   private void release() {
-    if (timer != null) {
-      timer.cancel(false);
-    }
+    timeouts.cancel();
     input.reset();
     memory.close();
     waitingFrames.clear();
