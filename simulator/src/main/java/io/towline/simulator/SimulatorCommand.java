@@ -21,10 +21,17 @@ import picocli.CommandLine.Option;
     description = "Runs seeded simulations. Example: scripts/simulate --seeds 100000")
 public final class SimulatorCommand implements Callable<Integer> {
   private static final Map<String, Scenario> SCENARIOS =
-      new TreeMap<>(Map.of("quorum", new QuorumScenario(), "cluster", new ClusterScenario()));
+      new TreeMap<>(
+          Map.of(
+              "quorum",
+              new QuorumScenario(),
+              "disk-loss",
+              new DiskLossScenario(),
+              "cluster",
+              new ClusterScenario()));
   private static final double MS_PER_HOUR = 3_600_000;
 
-  @Option(names = "--scenario", description = "What to simulate.")
+  @Option(names = "--scenario", description = "What to simulate: quorum, disk-loss or cluster.")
   private String scenarioName = "quorum";
 
   @Option(names = "--first-seed", description = "The first seed.")
@@ -37,7 +44,7 @@ public final class SimulatorCommand implements Callable<Integer> {
   private int threadCount = Runtime.getRuntime().availableProcessors();
 
   @Option(names = "--max-failures", description = "Stop after this many failed seeds.")
-  private int maxFailureCount = 1;
+  private int maxFailureCount = 1000;
 
   @Option(names = "--replay", description = "Run this one seed and print every step.")
   private @Nullable Long replaySeed;
@@ -76,6 +83,10 @@ public final class SimulatorCommand implements Callable<Integer> {
     report
         .failures()
         .forEach(failure -> System.out.println(describeFailure(scenarioName, failure)));
+    if (!report.failures().isEmpty()) {
+      System.out.println(
+          "Failed seeds: " + report.failures().stream().map(SeedRunner.Failure::seed).toList());
+    }
     System.out.printf(
         "%,d seeds, %d failed; %,.1f simulated hours and %,d events in %,.0f s on %d threads%n",
         report.seedCount(),

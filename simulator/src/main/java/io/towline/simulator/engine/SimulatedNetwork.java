@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
+import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,7 @@ public final class SimulatedNetwork {
   private final List<BlockRule> blockRules = new ArrayList<>();
   private final List<Consumer<Message>> sendListeners = new ArrayList<>();
   private ToDoubleFunction<Message> lossProbability = _ -> 0;
+  private ToLongFunction<Message> extraDelayUs = _ -> 0;
   private double spikeProbability;
   private long latencyUs = 100;
 
@@ -76,6 +78,11 @@ public final class SimulatedNetwork {
     this.spikeProbability = spikeProbability;
   }
 
+  /** Adds a delay to each message, on top of the latency and any spike. */
+  public void setExtraDelayUs(ToLongFunction<Message> extraDelayUs) {
+    this.extraDelayUs = extraDelayUs;
+  }
+
   public BlockRule block(Predicate<Message> matcher) {
     var blockRule = new BlockRule(matcher);
     blockRules.add(blockRule);
@@ -99,6 +106,7 @@ public final class SimulatedNetwork {
   public void heal() {
     lossProbability = _ -> 0;
     spikeProbability = 0;
+    extraDelayUs = _ -> 0;
     List.copyOf(blockRules).forEach(this::unblock);
   }
 
@@ -124,6 +132,6 @@ public final class SimulatedNetwork {
     if (spikeProbability > 0 && random.nextDouble() < spikeProbability) {
       delayUs += scheduler.drawLogUniform(Scheduler.MICROS_PER_MS, MAX_SPIKE_US);
     }
-    scheduler.scheduleUs(delayUs, onArrival);
+    scheduler.scheduleUs(delayUs + extraDelayUs.applyAsLong(message), onArrival);
   }
 }

@@ -84,14 +84,18 @@ final class DiskFaults {
     if (leader != null
         && leader.getView().voterHistory().offset() < leader.getView().highWatermark()
         && leader.getView().voterSet().size() >= getMinVoterCount()) {
-      VoterSet voterSet = leader.getView().voterSet();
-      damaged.removeIf(node ->
-          !reserved.contains(node)
-              && node.hasView(view -> view.recoveryPhase() == RecoveryPhase.CURRENT)
-              && (voterSet.contains(node.getKey()) || voterSet.find(node.getId()) == null));
+      removeRecoveredNodes(leader.getView().voterSet());
     }
     // An upgrade can name a directory that was replaced an instant before.
     cluster.getNodes().stream().filter(this::isListedWithLostDirectory).forEach(damaged::add);
+  }
+
+  /** Stops counting the recovered nodes as damaged. {@code voterSet} must be committed. */
+  void removeRecoveredNodes(VoterSet voterSet) {
+    damaged.removeIf(node ->
+        !reserved.contains(node)
+            && node.hasView(view -> view.recoveryPhase() == RecoveryPhase.CURRENT)
+            && (voterSet.contains(node.getKey()) || voterSet.find(node.getId()) == null));
   }
 
   /** Returns the size below which no removal of a working voter takes the voter set. */
@@ -257,7 +261,7 @@ final class DiskFaults {
     Path path = scheduler.pickRandom(paths);
     try (DiskFile file = disk.openForWrite(path)) {
       long bitIndex = random.nextLong(file.getSize() * Byte.SIZE + 1);
-      scheduler.trace(() -> "damage " + path + " at bit " + bitIndex);
+      scheduler.trace(() -> (isBitFlip ? "flip " : "truncate ") + path + " at bit " + bitIndex);
       if (isBitFlip
           && !isEpochOfSoleBatch(ByteBuffer.wrap(disk.readAll(path)), bitIndex / Byte.SIZE)) {
         disk.flipBit(path, bitIndex);

@@ -111,15 +111,28 @@ public final class FaultInjector {
   }
 
   private void injectOn(QuorumNode node) {
-    ReplicaHost host = node.findHost();
-    FaultKind kind = scheduler.pickRandom(kinds);
-    if (!isStopped && host != null && !diskFaults.isReserved(node) && inject(kind, node, host)) {
-      scheduler.countEvent(kind.name());
-      scheduler.trace(() -> "fault " + kind + " on " + node.getId());
-    }
+    tryInject(scheduler.pickRandom(kinds), node);
   }
 
-  /** Injects one fault, and returns false if it does not apply to this node or cluster now. */
+  /** Injects {@code kind}, and returns false if it does not apply to this node or cluster now. */
+  boolean tryInject(FaultKind kind, QuorumNode node) {
+    ReplicaHost host = node.findHost();
+    if (isStopped || host == null || diskFaults.isReserved(node) || !inject(kind, node, host)) {
+      return false;
+    }
+    scheduler.countEvent(kind.name());
+    scheduler.trace(() -> "fault " + kind + " on " + node.getId());
+    return true;
+  }
+
+  boolean isStopped() {
+    return isStopped;
+  }
+
+  DiskFaults getDiskFaults() {
+    return diskFaults;
+  }
+
   private boolean inject(FaultKind kind, QuorumNode node, ReplicaHost host) {
     Machine machine = node.getMachine();
     SimulatedProcess process = host.getProcess();

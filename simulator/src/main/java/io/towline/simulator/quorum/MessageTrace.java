@@ -37,7 +37,8 @@ public final class MessageTrace {
   }
 
   private static String formatVote(VoteRequest.Partition vote) {
-    return "Vote epoch=%d preVote=%b".formatted(vote.replicaEpoch(), vote.preVote());
+    return "Vote epoch=%d preVote=%b offset=%d lastEpoch=%d"
+        .formatted(vote.replicaEpoch(), vote.preVote(), vote.lastOffset(), vote.lastOffsetEpoch());
   }
 
   private static String formatAnswer(VoteResponse.Partition answer) {

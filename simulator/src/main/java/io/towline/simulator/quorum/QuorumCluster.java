@@ -140,7 +140,7 @@ public final class QuorumCluster {
     return nodes.stream().map(QuorumCluster::describeNode).collect(Collectors.joining("\n"));
   }
 
-  VoterSet getInitialVoters() {
+  public VoterSet getInitialVoters() {
     return initialVoters;
   }
 
