@@ -45,6 +45,7 @@ final class RecoveryAttempt {
 
   private long electionGraceEndMs = Long.MAX_VALUE;
   private boolean canAcknowledge;
+  private int followedEpoch = -1;
 
   /** Later commits do not raise it, so that constant load cannot postpone the recovery. */
   private long firstLeaderHighWatermark = Long.MAX_VALUE;
@@ -186,6 +187,10 @@ final class RecoveryAttempt {
    */
   private @Nullable String catchUp(Follower follower) {
     int leaderId = follower.getLeaderId();
+    if (followedEpoch != replica.getEpoch()) {
+      followedEpoch = replica.getEpoch();
+      requests.clearDelays();
+    }
     if (!canAcknowledge) {
       probeVoters(survey::hasHealthyAnswer);
       return "waiting for voters %s to recover, because too few healthy voters confirm leader %d"

@@ -77,6 +77,11 @@ public final class RequestTracker {
     getPeer(nodeId).retryMs = clock.getNowMs() + delayMs;
   }
 
+  /** Ends the delay of every next request. */
+  public void clearDelays() {
+    peers.values().forEach(peer -> peer.retryMs = 0);
+  }
+
   /** Discards the outcome of every request in flight. */
   public void cancel() {
     isCancelled = true;
