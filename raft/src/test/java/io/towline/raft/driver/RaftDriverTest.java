@@ -54,6 +54,8 @@ class RaftDriverTest {
     quorum.startControllers();
     TestNode observer = quorum.start(10);
     quorum.start(11);
+    // A new voter abstains until it has recovered, so the leader must not stop before that.
+    quorum.waitUntilAllHaveCommittedValues();
     for (int round = 0; round < 3; round++) {
       quorum.commitValues(createValues("round" + round, 200, 3000));
       int leaderId = quorum.waitForLeader().id;
