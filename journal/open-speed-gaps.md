@@ -10,14 +10,3 @@ Figures are in docs/performance.md.
 | At 1 Gbit/s a burst took 1.45 times the link's time, target 1.25 | Bytes / bandwidth | Not profiled: it appeared in the last run. Raising the bytes in flight fourfold gave 1.1 to 1.3, and tripled the propagation p99 | A fixed 4 MiB and a fixed 1 MiB both gave 1.17 at 387e15d, on faster machines | Run 387e15d and the current commit on the same machines. The limit that follows the round trip, `sendfile` and the shorter bulk delay all came between them |
 | Bursts with TLS or 30 ms between voters are 1.1x and 0.9x, and slower than before the shorter bulk delay | 400 ms for six commits in sequence at 30 ms | observer-fan-out.md | More threads; pacing by commit time | Encrypt in the kernel |
 | Snapshot load and the codecs are 1.0 to 2.3x | | metadata-image.md, generated-codecs.md | An appending index, in-place tries | Decode on several threads |
-
-## Two failed log checks
-
-One failover run at b210653 reported four ISR changes as acknowledged but missing from the log. The phase verified the log while
-its background changes were still in flight, so changes that committed just after it read the high watermark would be reported in
-exactly this way, and ISR changes are the last to be answered. That order is fixed. The cause is inferred: the run's data was gone,
-and 57 kills with the old order did not repeat it. With the new order, 367 kills at peak load lost nothing.
-
-One `zone-failure` run of three at b210653 reported a missing ISR change too, with no election. That fix does not cover it. The
-returning brokers' own ISR changes may still be in flight when the phase verifies the log, but this was not investigated, and a
-defect of the server is not excluded.

@@ -1,7 +1,9 @@
 package io.towline.bench.quorum;
 
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.apache.kafka.common.protocol.Errors;
@@ -56,13 +58,39 @@ final class ChangeTracker {
     }
   }
 
-  /** Call this only when the view has applied the leader's whole committed log. */
-  void checkAcknowledgedChanges() {
+  /** Returns the acknowledged changes whose record has not been seen. */
+  List<Change> getUnmatchedChanges() {
     acknowledgedEarly.removeIf(change -> change.batch != null);
-    for (Change change : acknowledgedEarly) {
-      checks.reportViolation(
-          "%s was acknowledged but is not in the committed log".formatted(change));
+    return List.copyOf(acknowledgedEarly);
+  }
+
+  /**
+   * Reports each of {@code changes} that has no record. They must have been acknowledged before
+   * {@code highWatermark} was requested, and the view must have applied the log up to it.
+   */
+  void checkCommitted(List<Change> changes, long highWatermark) {
+    for (Change change : changes) {
+      if (change.batch == null) {
+        checks.reportViolation(describeMissingChange(change, highWatermark));
+      }
     }
+  }
+
+  private String describeMissingChange(Change change, long highWatermark) {
+    String message =
+        "%s was acknowledged (attemptCount=%d) before highWatermark=%d was requested from %s,"
+                .formatted(change, change.attemptCount, highWatermark, checks.getLatestLeader())
+            + " but is not in the committed log";
+    Partition partition = change.partition;
+    return partition == null
+        ? message
+        : "%s: it requested %s, and the log has isr=%s replicas=%s partitionEpoch=%d"
+            .formatted(
+                message,
+                Arrays.toString(change.brokerIds),
+                Arrays.toString(partition.isr),
+                Arrays.toString(partition.replicas),
+                partition.partitionEpoch);
   }
 
   private static void releasePartitionIfComplete(Change change) {

@@ -84,9 +84,8 @@ final class FailoverPhase {
     Simulation.sleepMillis(simulation.workload.getInt("failover.settle.ms"));
     long endNanos = System.nanoTime();
     background.cancel();
-    // Stopping the probes verifies the log, which needs every request to be answered.
-    simulation.waitUntilAnswered(background.changes);
     probes.stop();
+    simulation.waitUntilComplete(background.changes);
     var sample =
         new Sample(
             Figures.toMillis(

@@ -182,11 +182,6 @@ final class Simulation {
 
   /** Waits until each change is rejected, or acknowledged and visible on every broker. */
   void waitUntilComplete(List<Change> changes) {
-    waitUntilAnswered(changes);
-    verifyLog();
-  }
-
-  void waitUntilAnswered(List<Change> changes) {
     var answeredCount = new int[1];
     waitUntil(
         "all changes are answered",
@@ -196,13 +191,20 @@ final class Simulation {
           }
           return answeredCount[0] == changes.size();
         });
+    verifyLog();
   }
 
-  /** Compares the acknowledgements with the leader's committed log. No request may be in flight. */
+  /**
+   * Compares the acknowledgements so far with the leader's committed log. A change that is
+   * acknowledged during this call may lie above the high watermark that it reads, and is left to
+   * the next call.
+   */
   void verifyLog() {
-    waitUntilVisible(describeQuorum().highWatermark());
+    List<Change> unmatchedChanges = controlLoop.call(tracker::getUnmatchedChanges);
+    long highWatermark = describeQuorum().highWatermark();
+    waitUntilVisible(highWatermark);
     controlLoop.run(() -> {
-      tracker.checkAcknowledgedChanges();
+      tracker.checkCommitted(unmatchedChanges, highWatermark);
       log.checkContiguous();
     });
     if (!checks.getViolations().isEmpty()) {

@@ -35,11 +35,22 @@ class ChecksTest {
   @Test
   void reportsAnAcknowledgedChangeThatIsNotInTheLog() {
     tracker.recordResponse(new Change(Change.Kind.CREATE_TOPIC, 0), (short) 0, 0);
-    tracker.checkAcknowledgedChanges();
+    tracker.checkCommitted(tracker.getUnmatchedChanges(), 5);
     assertThat(checks.getViolations())
         .singleElement()
         .asString()
-        .contains("not in the committed log");
+        .contains("not in the committed log", "highWatermark=5");
+  }
+
+  @Test
+  void leavesAChangeThatIsAcknowledgedDuringACheckToTheNextCheck() {
+    var earlierChanges = tracker.getUnmatchedChanges();
+    tracker.recordResponse(new Change(Change.Kind.CREATE_TOPIC, 0), (short) 0, 0);
+    tracker.checkCommitted(earlierChanges, 5);
+    assertThat(checks.getViolations()).isEmpty();
+
+    tracker.checkCommitted(tracker.getUnmatchedChanges(), 6);
+    assertThat(checks.getViolations()).singleElement().asString().contains("highWatermark=6");
   }
 
   @Test
