@@ -108,7 +108,10 @@ within 1 s and acknowledged the removal of a voter. The client then asked the fo
 DUPLICATE_VOTER from the outdated voter set. It took that as final, so the quorum kept four voters. The controller's
 refusals already waited for a commit, but voter changes are answered in the Raft layer. Since 8fa23bf such a refusal waits
 until the unchanged voter set has committed again. The seeds do not fix the client's timing, so `VoterChangeTest` covers
-this case, and the repeated run may not have.
+this case, and the repeated run may not have. That fix left UNSUPPORTED_VERSION unconfirmed, since a static quorum's log
+cannot hold a voter set. All three refusals now commit a LeaderChange without voters, which both versions allow and which
+differs from the record of a forced recovery. An auto-joining node's AddRaftVoter and UpdateRaftVoter stay unconfirmed: the
+sender may not fetch while it waits, and the commit may need that Fetch.
 
 ## Mistakes in the checks
 

@@ -55,6 +55,18 @@ class VoterChangeTest {
   }
 
   @Test
+  void refusesChangeOfStaticQuorumOnlyWhileItCanCommit() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(3));
+    assertThat(addVoter(quorum, 3)).isEqualTo(ErrorCode.UNSUPPORTED_VERSION);
+    assertThat(removeVoter(quorum, 3)).isEqualTo(ErrorCode.UNSUPPORTED_VERSION);
+
+    quorum.network.block(message -> message.body() instanceof FetchResponse);
+
+    assertThat(removeVoter(quorum, 3))
+        .isIn(ErrorCode.REQUEST_TIMED_OUT, ErrorCode.NOT_LEADER_OR_FOLLOWER);
+  }
+
+  @Test
   void refusesUnreachableVoter() {
     var quorum = new ScriptedQuorum(ClusterSpec.create(3).withDynamicVoters(1, false));
     quorum.cluster.getNode(4).kill();

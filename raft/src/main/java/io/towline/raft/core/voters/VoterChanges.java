@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Response;
+import io.towline.protocol.control.ControlRecord;
+import io.towline.protocol.control.LeaderChangeMessage;
 import io.towline.protocol.message.common.ApiVersionsRequest;
 import io.towline.protocol.message.common.ApiVersionsResponse;
 import io.towline.protocol.message.quorum.AddRaftVoterRequest;
@@ -39,8 +41,11 @@ public final class VoterChanges {
   private static final String KRAFT_VERSION_FEATURE = "kraft.version";
   private static final long MAX_FETCH_AGE_MS = 3_600_000;
 
-  /** The reason for refusing a change. */
-  private record Refusal(ErrorCode error, String message) {}
+  /** The content of the response to a change. */
+  private record Outcome(ErrorCode error, @Nullable String message) {
+    static final Outcome SUCCESS = new Outcome(ErrorCode.NONE, null);
+    static final Outcome NOT_LEADER = new Outcome(ErrorCode.NOT_LEADER_OR_FOLLOWER, "");
+  }
 
   /** A change whose response is outstanding. */
   private static final class PendingChange {
@@ -50,9 +55,7 @@ public final class VoterChanges {
     long endOffset = Long.MAX_VALUE;
 
     /** The response once {@link #endOffset} has committed. */
-    ErrorCode error = ErrorCode.NONE;
-
-    @Nullable String message;
+    Outcome outcome = Outcome.SUCCESS;
 
     PendingChange(InboundRequest inbound, Leader leader, long deadlineMs) {
       this.inbound = inbound;
@@ -89,22 +92,10 @@ public final class VoterChanges {
   public void handleAdd(InboundRequest inbound, AddRaftVoterRequest request) {
     var key = new ReplicaKey(request.voterId(), request.voterDirectoryId());
     List<Endpoint> endpoints = Listeners.toEndpoints(request.listeners());
-    Refusal refusal = checkChange(request.clusterId(), key, endpoints);
-    if (refusal != null) {
-      respond(inbound, refusal.error, refusal.message);
+    PendingChange change = admitChange(inbound, request.clusterId(), key, endpoints);
+    if (change == null) {
       return;
     }
-    if (context.getVoterSet().find(key.nodeId()) != null) {
-      String message = VoterChangeMessages.describeDuplicateVoter(key, context.getVoterSet());
-      // An auto-joining node takes no response as final, and the commit may need its Fetch.
-      if (request.ackWhenCommitted()) {
-        refuseAfterCommit(inbound, ErrorCode.DUPLICATE_VOTER, message);
-      } else {
-        respond(inbound, ErrorCode.DUPLICATE_VOTER, message);
-      }
-      return;
-    }
-    PendingChange change = beginChange(inbound);
     // Each change has its own tracker: an expired one may still have a request in flight.
     context
         .createTracker(OutboundRequest.Lane.CONTROL)
@@ -119,16 +110,10 @@ public final class VoterChanges {
 
   public void handleRemove(InboundRequest inbound, RemoveRaftVoterRequest request) {
     var key = new ReplicaKey(request.voterId(), request.voterDirectoryId());
-    VoterSet voterSet = context.getVoterSet();
-    Refusal refusal = checkChange(request.clusterId(), key, null);
-    if (refusal != null) {
-      respond(inbound, refusal.error, refusal.message);
-    } else if (!voterSet.contains(key) || voterSet.size() == 1) {
-      String message = VoterChangeMessages.describeUnknownVoter(key, voterSet);
-      refuseAfterCommit(inbound, ErrorCode.VOTER_NOT_FOUND, message);
-    } else {
+    PendingChange change = admitChange(inbound, request.clusterId(), key, null);
+    if (change != null) {
       LOG.info("Removing voter {}", key);
-      appendVoterSet(beginChange(inbound), voterSet.without(key.nodeId()));
+      appendVoterSet(change, context.getVoterSet().without(key.nodeId()));
     }
   }
 
@@ -139,40 +124,78 @@ public final class VoterChanges {
       return;
     }
     if (change.leader.getHighWatermark() >= change.endOffset) {
-      completeChange(change, change.error, change.message);
+      completeChange(change, change.outcome);
     } else if (!change.leader.equals(replica.getRole())) {
-      completeChange(change, ErrorCode.NOT_LEADER_OR_FOLLOWER, "");
+      completeChange(change, Outcome.NOT_LEADER);
     } else if (context.clock().hasExpired(change.deadlineMs)) {
-      completeChange(change, ErrorCode.REQUEST_TIMED_OUT, "The voter change has not committed");
+      completeChange(
+          change, new Outcome(ErrorCode.REQUEST_TIMED_OUT, "The voter change has not committed"));
     }
   }
 
-  /** Checks an addition, or a removal if {@code endpoints} is null. */
-  private @Nullable Refusal checkChange(
+  /**
+   * Begins an addition, or a removal if {@code endpoints} is null.
+   *
+   * @return null if the change is refused
+   */
+  private @Nullable PendingChange admitChange(
+      InboundRequest inbound,
+      @Nullable String clusterId,
+      ReplicaKey key,
+      @Nullable List<Endpoint> endpoints) {
+    Outcome refusal = checkRequest(clusterId, key, endpoints);
+    if (refusal != null) {
+      respond(inbound, refusal);
+      return null;
+    }
+    long deadlineMs = context.clock().getNowMs() + config.timeouts().requestMs();
+    var change = new PendingChange(inbound, (Leader) replica.getRole(), deadlineMs);
+    pending = change;
+    Outcome conflict = findConflict(key, endpoints != null);
+    if (conflict != null) {
+      refuseAfterCommit(change, conflict);
+      return null;
+    }
+    return change;
+  }
+
+  /** Returns a refusal that is retriable or holds in every state of the log, or null. */
+  private @Nullable Outcome checkRequest(
       @Nullable String clusterId, ReplicaKey key, @Nullable List<Endpoint> endpoints) {
     if (RequestChecks.isOtherCluster(config, clusterId)) {
       String message = VoterChangeMessages.describeOtherCluster(clusterId, config.clusterId());
-      return new Refusal(ErrorCode.INCONSISTENT_CLUSTER_ID, message);
+      return new Outcome(ErrorCode.INCONSISTENT_CLUSTER_ID, message);
     }
     if (!(replica.getRole() instanceof Leader leader)) {
-      return new Refusal(ErrorCode.NOT_LEADER_OR_FOLLOWER, "");
+      return Outcome.NOT_LEADER;
     }
     if (!key.isComplete()) {
-      return new Refusal(
+      return new Outcome(
           ErrorCode.INVALID_REQUEST, VoterChangeMessages.describeInvalidVoter(endpoints != null));
     }
     if (endpoints != null && Endpoint.find(endpoints, config.listenerName()) == null) {
       String message =
           VoterChangeMessages.describeMissingListener(endpoints, config.listenerName());
-      return new Refusal(ErrorCode.INVALID_REQUEST, message);
+      return new Outcome(ErrorCode.INVALID_REQUEST, message);
     }
     String blockingReason = findBlockingReason(leader);
-    if (blockingReason != null) {
-      return new Refusal(ErrorCode.REQUEST_TIMED_OUT, blockingReason);
-    }
+    return blockingReason == null ? null : new Outcome(ErrorCode.REQUEST_TIMED_OUT, blockingReason);
+  }
+
+  /** Returns a refusal that depends on the local log, or null. */
+  private @Nullable Outcome findConflict(ReplicaKey key, boolean isAddition) {
+    VoterSet voterSet = context.getVoterSet();
     if (context.log().getVoterHistory().kraftVersion() == 0) {
-      String message = VoterChangeMessages.describeStaticQuorum(endpoints != null);
-      return new Refusal(ErrorCode.UNSUPPORTED_VERSION, message);
+      String message = VoterChangeMessages.describeStaticQuorum(isAddition);
+      return new Outcome(ErrorCode.UNSUPPORTED_VERSION, message);
+    }
+    if (isAddition && voterSet.find(key.nodeId()) != null) {
+      String message = VoterChangeMessages.describeDuplicateVoter(key, voterSet);
+      return new Outcome(ErrorCode.DUPLICATE_VOTER, message);
+    }
+    if (!isAddition && (!voterSet.contains(key) || voterSet.size() == 1)) {
+      String message = VoterChangeMessages.describeUnknownVoter(key, voterSet);
+      return new Outcome(ErrorCode.VOTER_NOT_FOUND, message);
     }
     return null;
   }
@@ -192,8 +215,8 @@ public final class VoterChanges {
       String reason = "it does not support kraft.version " + kraftVersion;
       completeChange(
           change,
-          ErrorCode.INVALID_REQUEST,
-          VoterChangeMessages.describeAbortedAddition(key, reason));
+          new Outcome(
+              ErrorCode.INVALID_REQUEST, VoterChangeMessages.describeAbortedAddition(key, reason)));
     } else if (!isCaughtUp(key)) {
       abortAddition(change, key, "it is lagging behind");
     } else if (change.equals(pending) && change.leader.equals(replica.getRole())) {
@@ -201,9 +224,8 @@ public final class VoterChanges {
       List<Endpoint> endpoints = Listeners.toEndpoints(request.listeners());
       var voter = new Voter(key, endpoints, range.get().minVersion(), range.get().maxVersion());
       appendVoterSet(change, context.getVoterSet().with(voter));
-      // An auto-joining node cannot fetch while it waits, and the commit may need its Fetch.
-      if (!request.ackWhenCommitted()) {
-        completeChange(change, ErrorCode.NONE, null);
+      if (!waitsForCommit(change)) {
+        completeChange(change, Outcome.SUCCESS);
       }
     }
   }
@@ -217,43 +239,54 @@ public final class VoterChanges {
 
   private void abortAddition(PendingChange change, ReplicaKey key, String reason) {
     String message = VoterChangeMessages.describeAbortedAddition(key, reason);
-    completeChange(change, ErrorCode.REQUEST_TIMED_OUT, message);
+    completeChange(change, new Outcome(ErrorCode.REQUEST_TIMED_OUT, message));
   }
 
   /**
-   * A deposed leader's voter set may be outdated. It cannot commit the unchanged set again, so it
-   * answers with a retriable error instead of this refusal.
+   * A deposed leader's log may be outdated. It cannot commit another record, so it answers with a
+   * retriable error instead of {@code conflict}.
    */
-  private void refuseAfterCommit(InboundRequest inbound, ErrorCode error, String message) {
-    PendingChange change = beginChange(inbound);
-    change.error = error;
-    change.message = message;
-    appendVoterSet(change, context.getVoterSet());
-  }
-
-  private PendingChange beginChange(InboundRequest inbound) {
-    long deadlineMs = context.clock().getNowMs() + config.timeouts().requestMs();
-    pending = new PendingChange(inbound, (Leader) replica.getRole(), deadlineMs);
-    return pending;
-  }
-
-  private void appendVoterSet(PendingChange change, VoterSet voterSet) {
-    replica.appendControlRecords(change.leader, List.of(VoterRecords.toRecord(voterSet)));
-    change.endOffset = context.log().getEnd().endOffset();
-  }
-
-  private void completeChange(PendingChange change, ErrorCode error, @Nullable String message) {
-    if (change.equals(pending)) {
-      pending = null;
-      respond(change.inbound, error, message);
+  private void refuseAfterCommit(PendingChange change, Outcome conflict) {
+    change.outcome = conflict;
+    if (waitsForCommit(change)) {
+      // LeaderChange is valid at every kraft.version, and no replica derives state from it.
+      appendRecord(
+          change, new LeaderChangeMessage((short) 0, config.localId(), List.of(), List.of()));
+    } else {
+      completeChange(change, conflict);
     }
   }
 
-  private void respond(InboundRequest inbound, ErrorCode error, @Nullable String message) {
+  /**
+   * An auto-joining node cannot fetch while it waits, and the commit may need its Fetch. It takes
+   * no response as final.
+   */
+  private static boolean waitsForCommit(PendingChange change) {
+    return !(change.inbound.request() instanceof AddRaftVoterRequest addition)
+        || addition.ackWhenCommitted();
+  }
+
+  private void appendVoterSet(PendingChange change, VoterSet voterSet) {
+    appendRecord(change, VoterRecords.toRecord(voterSet));
+  }
+
+  private void appendRecord(PendingChange change, ControlRecord record) {
+    replica.appendControlRecords(change.leader, List.of(record));
+    change.endOffset = context.log().getEnd().endOffset();
+  }
+
+  private void completeChange(PendingChange change, Outcome outcome) {
+    if (change.equals(pending)) {
+      pending = null;
+      respond(change.inbound, outcome);
+    }
+  }
+
+  private void respond(InboundRequest inbound, Outcome outcome) {
     Response response =
         inbound.request() instanceof AddRaftVoterRequest
-            ? new AddRaftVoterResponse(0, error.code(), message)
-            : new RemoveRaftVoterResponse(0, error.code(), message);
+            ? new AddRaftVoterResponse(0, outcome.error.code(), outcome.message)
+            : new RemoveRaftVoterResponse(0, outcome.error.code(), outcome.message);
     context.outbox().respond(inbound, response);
   }
 }
