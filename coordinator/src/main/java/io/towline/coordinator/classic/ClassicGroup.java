@@ -2,7 +2,6 @@ package io.towline.coordinator.classic;
 
 import io.towline.coordinator.GroupSettings;
 import io.towline.coordinator.record.ClassicGroupValue;
-import io.towline.coordinator.record.ConsumerProtocol;
 import io.towline.coordinator.record.GroupKey;
 import io.towline.coordinator.record.RecordType;
 import io.towline.coordinator.shard.Client;
@@ -23,10 +22,7 @@ import io.towline.protocol.message.group.OffsetCommitRequest;
 import io.towline.protocol.message.group.OffsetFetchRequest;
 import io.towline.protocol.message.group.SyncGroupRequest;
 import io.towline.protocol.message.group.SyncGroupResponse;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -63,10 +59,8 @@ public final class ClassicGroup implements Group {
 
   private final ShardContext context;
   private final String groupId;
-  private final ClassicMembers members = new ClassicMembers();
-
-  /** The ids that were handed out but have not joined yet, with their expiry. */
-  private final Map<String, Timers.Timer> pendingIds = new HashMap<>();
+  private final ClassicMembers members;
+  private final PendingMemberIds pendingIds;
 
   /** Ends the join phase, or removes the members that never ask for their assignment. */
   private final Timers.Timer phaseTimer;
@@ -84,6 +78,8 @@ public final class ClassicGroup implements Group {
   public ClassicGroup(ShardContext context, String groupId) {
     this.context = context;
     this.groupId = groupId;
+    members = new ClassicMembers(groupId);
+    pendingIds = new PendingMemberIds(context.getTimers(), this::completeJoinIfReady);
     phaseTimer = context.getTimers().create(this::expirePhase);
     stateTimeMs = context.getWallClockMs();
   }
@@ -106,7 +102,7 @@ public final class ClassicGroup implements Group {
   public CompletableFuture<JoinGroupResponse> join(JoinGroupRequest request, Client client) {
     boolean isNew =
         request.memberId().isEmpty()
-            || (request.groupInstanceId() == null && pendingIds.containsKey(request.memberId()));
+            || (request.groupInstanceId() == null && pendingIds.contains(request.memberId()));
     ClassicMember known =
         isNew
             ? members.findStatic(request.groupInstanceId())
@@ -136,21 +132,13 @@ public final class ClassicGroup implements Group {
     }
     if (state == State.SYNCING && member.id.equals(leaderId)) {
       long currentBytes = estimateBytes();
-      long addedBytes =
-          request.assignments().stream().mapToLong(entry -> entry.assignment().length).sum()
-              - members.list().stream().mapToLong(each -> each.assignment.length).sum();
-      context.getMemory().reserve(currentBytes, currentBytes + addedBytes);
+      context.getMemory().reserve(currentBytes, currentBytes + members.estimateAddedBytes(request));
     }
     CompletableFuture<SyncGroupResponse> response = member.beginSync();
     if (state == State.STABLE) {
       completeSync(member);
     } else if (member.id.equals(leaderId)) {
-      var assignments = new HashMap<String, byte[]>();
-      request.assignments().forEach(entry -> assignments.put(entry.memberId(), entry.assignment()));
-      members
-          .list()
-          .forEach(
-              each -> each.assignment = assignments.getOrDefault(each.id, ClassicMember.NO_BYTES));
+      members.setAssignments(request);
       setState(State.STABLE);
       persistGroup();
       members.list().forEach(this::completeSync);
@@ -171,30 +159,17 @@ public final class ClassicGroup implements Group {
 
   @Override
   public void removeMember(LeaveGroupRequest.Member identity) {
-    if (removePendingId(identity.memberId())) {
+    if (pendingIds.remove(identity.memberId())) {
       completeJoinIfReady();
       return;
     }
-    ClassicMember member =
-        identity.memberId().isEmpty() ? members.findStatic(identity.groupInstanceId()) : null;
-    evictMember(
-        member != null ? member : members.require(identity.memberId(), identity.groupInstanceId()),
-        "left");
+    evictMember(members.requireLeaving(identity), "left");
   }
 
   public DescribeGroupsResponse.Group describe() {
     boolean isStable = state == State.STABLE;
     List<DescribeGroupsResponse.Member> described =
-        toValue().members().stream()
-            .map(member ->
-                new DescribeGroupsResponse.Member(
-                    member.memberId(),
-                    member.groupInstanceId(),
-                    member.clientId(),
-                    member.clientHost(),
-                    isStable ? member.subscription() : ClassicMember.NO_BYTES,
-                    isStable ? member.assignment() : ClassicMember.NO_BYTES))
-            .toList();
+        members.getAll().stream().map(member -> member.describe(protocolName, isStable)).toList();
     return new DescribeGroupsResponseBuilder.Group()
         .setGroupId(groupId)
         .setGroupState(state.wireName)
@@ -230,10 +205,7 @@ public final class ClassicGroup implements Group {
     for (ClassicMember member : members.list()) {
       sizeBytes += member.estimateBytes() + member.assignment.length;
     }
-    for (String memberId : pendingIds.keySet()) {
-      sizeBytes += GroupMemory.ENTITY_BYTES + GroupMemory.estimateBytes(memberId);
-    }
-    return sizeBytes;
+    return sizeBytes + pendingIds.estimateBytes();
   }
 
   @Override
@@ -254,16 +226,7 @@ public final class ClassicGroup implements Group {
 
   @Override
   public Optional<Set<String>> findSubscribedTopics() {
-    var topics = new HashSet<String>();
-    for (ClassicMember member : members.list()) {
-      Optional<List<String>> subscribed =
-          ConsumerProtocol.readTopics(member.getSubscription(protocolName));
-      if (!protocolType.equals(ConsumerProtocol.TYPE) || subscribed.isEmpty()) {
-        return Optional.empty();
-      }
-      topics.addAll(subscribed.get());
-    }
-    return Optional.of(topics);
+    return members.findSubscribedTopics(protocolType, protocolName);
   }
 
   @Override
@@ -292,7 +255,7 @@ public final class ClassicGroup implements Group {
 
   @Override
   public void delete() {
-    pendingIds.values().forEach(Timers.Timer::cancel);
+    pendingIds.cancelTimers();
     members.list().forEach(member -> members.remove(member, ErrorCode.REBALANCE_IN_PROGRESS));
     phaseTimer.cancel();
     context.write(RecordType.CLASSIC_GROUP, new GroupKey(groupId), null);
@@ -301,14 +264,14 @@ public final class ClassicGroup implements Group {
   private CompletableFuture<JoinGroupResponse> joinNewMember(
       JoinGroupRequest request, Client client) {
     String memberId = request.memberId();
-    if (!removePendingId(memberId)) {
-      if (members.getCount() + pendingIds.size()
+    if (!pendingIds.remove(memberId)) {
+      if (members.getCount() + pendingIds.getCount()
           >= context.getNumber(GroupSettings.CLASSIC_MAX_SIZE)) {
         throw new ApiException(ErrorCode.GROUP_MAX_SIZE_REACHED);
       }
       memberId = generateMemberId(request, client);
       if (request.groupInstanceId() == null && client.version() >= MEMBER_ID_REQUIRED_VERSION) {
-        addPendingId(memberId, request.sessionTimeoutMs());
+        pendingIds.add(memberId, request.sessionTimeoutMs());
         return CompletableFuture.completedFuture(
             JoinGroupResponse.ofError(ErrorCode.MEMBER_ID_REQUIRED, memberId));
       }
@@ -352,8 +315,7 @@ public final class ClassicGroup implements Group {
   private CompletableFuture<JoinGroupResponse> replaceStaticMember(
       ClassicMember member, JoinGroupRequest request, Client client) {
     String previousLeaderId = leaderId;
-    Optional<Set<String>> previousTopics =
-        ConsumerProtocol.readTopics(member.getSubscription(protocolName)).map(Set::copyOf);
+    Optional<Set<String>> previousTopics = member.findSubscribedTopics(protocolType, protocolName);
     members.remove(member, ErrorCode.FENCED_INSTANCE_ID);
     boolean isLeader = member.id.equals(leaderId);
     member.id = generateMemberId(request, client);
@@ -362,10 +324,7 @@ public final class ClassicGroup implements Group {
     CompletableFuture<JoinGroupResponse> response = member.beginJoin(request, client);
     if (state == State.STABLE
         && members.selectProtocol().equals(protocolName)
-        && (!protocolType.equals(ConsumerProtocol.TYPE)
-            || previousTopics.equals(
-                ConsumerProtocol.readTopics(member.getSubscription(protocolName))
-                    .map(Set::copyOf)))) {
+        && previousTopics.equals(member.findSubscribedTopics(protocolType, protocolName))) {
       persistGroup();
       // An older client that learned that it leads would compute an assignment that nobody takes.
       boolean canSkip = client.version() >= SKIP_ASSIGNMENT_VERSION;
@@ -393,7 +352,7 @@ public final class ClassicGroup implements Group {
   private void completeJoinIfReady() {
     if (state == State.JOINING
         && initialDeadlineMs.isEmpty()
-        && pendingIds.isEmpty()
+        && pendingIds.getCount() == 0
         && members.areAllJoining()) {
       completeJoin();
     }
@@ -443,14 +402,6 @@ public final class ClassicGroup implements Group {
 
   private JoinGroupResponse createJoinResponse(
       ClassicMember recipient, String namedLeaderId, boolean skipsAssignment) {
-    List<JoinGroupResponse.Member> subscriptions =
-        !recipient.id.equals(namedLeaderId)
-            ? List.of()
-            : members.list().stream()
-                .map(member ->
-                    new JoinGroupResponse.Member(
-                        member.id, member.instanceId, member.getSubscription(protocolName)))
-                .toList();
     return new JoinGroupResponse(
         0,
         ErrorCode.NONE.code(),
@@ -460,7 +411,7 @@ public final class ClassicGroup implements Group {
         namedLeaderId,
         skipsAssignment,
         recipient.id,
-        subscriptions);
+        recipient.id.equals(namedLeaderId) ? members.listSubscriptions(protocolName) : List.of());
   }
 
   private void completeSync(ClassicMember member) {
@@ -492,26 +443,6 @@ public final class ClassicGroup implements Group {
   private void evictMember(ClassicMember member, String reason) {
     members.remove(member, ErrorCode.UNKNOWN_MEMBER_ID);
     startRebalance(member.id + " " + reason);
-  }
-
-  private void addPendingId(String memberId, int timeoutMs) {
-    Timers.Timer timer =
-        context
-            .getTimers()
-            .create(() -> {
-              removePendingId(memberId);
-              completeJoinIfReady();
-            });
-    timer.restart(timeoutMs);
-    pendingIds.put(memberId, timer);
-  }
-
-  private boolean removePendingId(String memberId) {
-    Timers.Timer timer = pendingIds.remove(memberId);
-    if (timer != null) {
-      timer.cancel();
-    }
-    return timer != null;
   }
 
   private String generateMemberId(JoinGroupRequest request, Client client) {

@@ -1,23 +1,28 @@
 package io.towline.coordinator.classic;
 
 import io.towline.coordinator.record.ClassicGroupValue;
+import io.towline.coordinator.record.ConsumerProtocol;
 import io.towline.coordinator.shard.Client;
 import io.towline.coordinator.shard.GroupMemory;
+import io.towline.coordinator.shard.MemberIndex;
 import io.towline.coordinator.shard.Timers;
 import io.towline.protocol.ErrorCode;
+import io.towline.protocol.message.group.DescribeGroupsResponse;
 import io.towline.protocol.message.group.JoinGroupRequest;
 import io.towline.protocol.message.group.JoinGroupRequest.Protocol;
 import io.towline.protocol.message.group.JoinGroupResponse;
 import io.towline.protocol.message.group.SyncGroupResponse;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A member of a classic group, with the requests in which it waits. */
-final class ClassicMember {
+final class ClassicMember implements MemberIndex.Member {
   static final byte[] NO_BYTES = new byte[0];
 
   final @Nullable String instanceId;
@@ -44,6 +49,16 @@ final class ClassicMember {
     this.id = id;
     this.instanceId = instanceId;
     sessionTimer = timers.create(() -> expiryHandler.accept(this));
+  }
+
+  @Override
+  public String getId() {
+    return id;
+  }
+
+  @Override
+  public @Nullable String getInstanceId() {
+    return instanceId;
   }
 
   void restore(ClassicGroupValue.Member stored, String protocolName) {
@@ -130,6 +145,24 @@ final class ClassicMember {
         .findFirst()
         .map(Protocol::metadata)
         .orElse(NO_BYTES);
+  }
+
+  /** Returns the subscribed topics, or nothing if the subscription is not a consumer's. */
+  Optional<Set<String>> findSubscribedTopics(String protocolType, @Nullable String protocolName) {
+    return protocolType.equals(ConsumerProtocol.TYPE)
+        ? ConsumerProtocol.readTopics(getSubscription(protocolName)).map(Set::copyOf)
+        : Optional.empty();
+  }
+
+  /** Describes the member, with its subscription and assignment only if {@code isStable}. */
+  DescribeGroupsResponse.Member describe(@Nullable String protocolName, boolean isStable) {
+    return new DescribeGroupsResponse.Member(
+        id,
+        instanceId,
+        clientId,
+        clientHost,
+        isStable ? getSubscription(protocolName) : NO_BYTES,
+        isStable ? assignment : NO_BYTES);
   }
 
   boolean hasProtocols(List<Protocol> others) {
