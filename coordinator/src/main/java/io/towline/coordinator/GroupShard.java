@@ -3,6 +3,7 @@ package io.towline.coordinator;
 import io.towline.coordinator.classic.ClassicGroup;
 import io.towline.coordinator.consumer.ClassicAdapter;
 import io.towline.coordinator.consumer.ConsumerGroup;
+import io.towline.coordinator.consumer.ConsumerGroupLoader;
 import io.towline.coordinator.consumer.ConsumerHeartbeats;
 import io.towline.coordinator.record.LatestRecords;
 import io.towline.coordinator.record.OffsetKey;
@@ -57,7 +58,7 @@ public final class GroupShard {
     records.forEach(
         RecordType.CLASSIC_GROUP,
         (key, value) -> groups.put(key.groupId(), new ClassicGroup(context, key.groupId(), value)));
-    groups.putAll(ConsumerGroup.restoreAll(context, records));
+    groups.putAll(ConsumerGroupLoader.restoreAll(context, records));
     records.forEach(
         RecordType.OFFSET,
         (key, value) -> {

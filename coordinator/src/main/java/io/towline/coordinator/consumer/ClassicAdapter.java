@@ -163,7 +163,7 @@ public final class ClassicAdapter {
 
   private static ConsumerMember requireClassic(
       ConsumerGroup group, String memberId, @Nullable String instanceId) {
-    ConsumerMember member = group.requireMember(memberId, instanceId);
+    ConsumerMember member = group.members.require(memberId, instanceId);
     if (!member.isClassic() || !Objects.equals(instanceId, member.description.instanceId())) {
       throw new ApiException(ErrorCode.UNKNOWN_MEMBER_ID);
     }

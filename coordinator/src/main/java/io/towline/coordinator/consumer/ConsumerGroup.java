@@ -3,18 +3,13 @@ package io.towline.coordinator.consumer;
 import io.towline.coordinator.GroupSettings;
 import io.towline.coordinator.record.ConsumerProtocol;
 import io.towline.coordinator.record.GroupEpochValue;
-import io.towline.coordinator.record.GroupKey;
-import io.towline.coordinator.record.LatestRecords;
-import io.towline.coordinator.record.MemberKey;
 import io.towline.coordinator.record.MemberValue;
-import io.towline.coordinator.record.RecordType;
-import io.towline.coordinator.record.TargetAssignmentValue;
 import io.towline.coordinator.record.TargetEpochValue;
 import io.towline.coordinator.shard.Client;
 import io.towline.coordinator.shard.Group;
 import io.towline.coordinator.shard.GroupMemory;
+import io.towline.coordinator.shard.MemberIndex;
 import io.towline.coordinator.shard.ShardContext;
-import io.towline.metadata.Topic;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.group.ConsumerGroupDescribeResponse;
@@ -23,23 +18,11 @@ import io.towline.protocol.message.group.LeaveGroupRequest;
 import io.towline.protocol.message.group.ListGroupsResponse;
 import io.towline.protocol.message.group.OffsetCommitRequest;
 import io.towline.protocol.message.group.OffsetFetchRequest;
-import it.unimi.dsi.fastutil.HashCommon;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.function.Function;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,16 +38,14 @@ public final class ConsumerGroup implements Group {
 
   final ShardContext context;
   final String groupId;
-  private final Map<String, ConsumerMember> members = new TreeMap<>();
-  private final Map<String, ConsumerMember> staticMembers = new HashMap<>();
+  final MemberIndex<ConsumerMember> members;
+  final RegexSubscriptions regexes;
+  final GroupWriter writer;
   private final Set<PartitionKey> heldPartitions = new HashSet<>();
-  private final RegexSubscriptions regexes;
+  private final SubscribedTopics topics;
   private int epoch = INITIAL_EPOCH;
   private int targetEpoch = INITIAL_EPOCH;
   private long metadataHash;
-
-  /** The subscribed topic names, or null if they must be collected again. */
-  private @Nullable SortedSet<String> subscribedTopics;
 
   /** The metadata offset at which {@code metadataHash} was last verified. */
   private long hashedOffset = -1;
@@ -75,50 +56,10 @@ public final class ConsumerGroup implements Group {
   public ConsumerGroup(ShardContext context, String groupId) {
     this.context = context;
     this.groupId = groupId;
+    members = new MemberIndex<>(groupId, new TreeMap<>());
     regexes = new RegexSubscriptions(context, groupId);
-  }
-
-  /** Restores the groups in {@code records}, whose members get a full session to return. */
-  public static Map<String, ConsumerGroup> restoreAll(ShardContext context, LatestRecords records) {
-    var groups = new TreeMap<String, ConsumerGroup>();
-    Function<String, ConsumerGroup> getGroup =
-        groupId -> groups.computeIfAbsent(groupId, _ -> new ConsumerGroup(context, groupId));
-    Function<MemberKey, ConsumerMember> getMember =
-        key -> getGroup.apply(key.groupId()).getOrAddMember(key.name());
-    records.forEach(
-        RecordType.GROUP_EPOCH,
-        (key, value) -> {
-          getGroup.apply(key.groupId()).epoch = value.epoch();
-          getGroup.apply(key.groupId()).metadataHash = value.metadataHash();
-        });
-    records.forEach(
-        RecordType.TARGET_EPOCH,
-        (key, value) -> {
-          getGroup.apply(key.groupId()).targetEpoch = value.assignmentEpoch();
-          getGroup.apply(key.groupId()).lastChangeMs = value.assignmentTimestamp();
-        });
-    records.forEach(
-        RecordType.REGEX,
-        (key, value) -> getGroup.apply(key.groupId()).regexes.restore(key.name(), value));
-    records.forEach(
-        RecordType.MEMBER,
-        (key, value) -> getGroup.apply(key.groupId()).setDescription(getMember.apply(key), value));
-    records.forEach(
-        RecordType.TARGET_ASSIGNMENT,
-        (key, value) ->
-            getMember.apply(key).target = PartitionKey.flatten(value.topicPartitions()));
-    records.forEach(
-        RecordType.CURRENT_ASSIGNMENT,
-        (key, value) -> getMember.apply(key).assignment.restore(value));
-    for (ConsumerGroup group : groups.values()) {
-      for (ConsumerMember member : group.members.values()) {
-        group.renewSession(member);
-        if (member.assignment.isRevoking()) {
-          member.rebalanceTimer.restart(member.description.rebalanceTimeoutMs());
-        }
-      }
-    }
-    return groups;
+    writer = new GroupWriter(context, groupId);
+    topics = new SubscribedTopics(context, members, regexes);
   }
 
   public ConsumerGroupDescribeResponse.Group describe() {
@@ -127,9 +68,9 @@ public final class ConsumerGroup implements Group {
         .setGroupState(getStateName())
         .setGroupEpoch(epoch)
         .setAssignmentEpoch(targetEpoch)
-        .setAssignorName(selectAssignor().getName())
+        .setAssignorName(topics.selectAssignor().getName())
         .setMembers(
-            members.values().stream()
+            members.getAll().stream()
                 .map(member -> member.describe(context.getMetadata()))
                 .toList())
         .build();
@@ -138,7 +79,7 @@ public final class ConsumerGroup implements Group {
   @Override
   public long estimateBytes() {
     long sizeBytes = (long) heldPartitions.size() * GroupMemory.PARTITION_BYTES;
-    for (ConsumerMember member : members.values()) {
+    for (ConsumerMember member : members.getAll()) {
       sizeBytes += member.estimateBytes();
     }
     return sizeBytes;
@@ -146,14 +87,13 @@ public final class ConsumerGroup implements Group {
 
   @Override
   public long estimateMemberBytes(String memberId, @Nullable String instanceId) {
-    ConsumerMember member =
-        instanceId == null ? members.get(memberId) : findStaticMember(instanceId);
+    ConsumerMember member = members.find(memberId, instanceId);
     return member == null ? 0 : member.estimateBytes();
   }
 
   @Override
   public boolean isEmpty() {
-    return members.isEmpty();
+    return members.getCount() == 0;
   }
 
   @Override
@@ -163,7 +103,7 @@ public final class ConsumerGroup implements Group {
 
   @Override
   public Optional<Set<String>> findSubscribedTopics() {
-    return Optional.of(getSubscribedTopics());
+    return Optional.of(topics.getNames());
   }
 
   @Override
@@ -177,7 +117,7 @@ public final class ConsumerGroup implements Group {
     if (claimedEpoch < 0 && isEmpty()) {
       return PartitionCheck.ANY;
     }
-    ConsumerMember member = requireMember(request.memberId(), null);
+    ConsumerMember member = members.require(request.memberId(), null);
     if (!member.isClassic() && version < MEMBER_EPOCH_COMMIT_VERSION) {
       throw new ApiException(ErrorCode.UNSUPPORTED_VERSION);
     }
@@ -197,7 +137,7 @@ public final class ConsumerGroup implements Group {
   public void validateFetch(OffsetFetchRequest.Group request) {
     if (request.memberId() != null || request.memberEpoch() >= 0) {
       ConsumerMember member =
-          requireMember(Objects.requireNonNullElse(request.memberId(), ""), null);
+          members.require(Objects.requireNonNullElse(request.memberId(), ""), null);
       if (request.memberEpoch() != member.assignment.getEpoch()) {
         throw createStaleEpochError(member);
       }
@@ -206,41 +146,16 @@ public final class ConsumerGroup implements Group {
 
   @Override
   public void removeMember(LeaveGroupRequest.Member identity) {
-    ConsumerMember member =
-        identity.memberId().isEmpty() ? findStaticMember(identity.groupInstanceId()) : null;
-    evict(
-        member != null ? member : requireMember(identity.memberId(), identity.groupInstanceId()),
-        "it left");
+    evict(members.requireLeaving(identity), "it left");
   }
 
   @Override
   public void delete() {
-    context.write(RecordType.TARGET_EPOCH, new GroupKey(groupId), null);
-    context.write(RecordType.GROUP_EPOCH, new GroupKey(groupId), null);
+    writer.deleteGroup();
   }
 
   int getTargetEpoch() {
     return targetEpoch;
-  }
-
-  @Nullable ConsumerMember findStaticMember(@Nullable String instanceId) {
-    return instanceId == null ? null : staticMembers.get(instanceId);
-  }
-
-  /** Returns the member, and throws if it is unknown or a newer one has its instance id. */
-  ConsumerMember requireMember(String memberId, @Nullable String instanceId) {
-    ConsumerMember member =
-        instanceId == null ? members.get(memberId) : staticMembers.get(instanceId);
-    if (member == null) {
-      throw new ApiException(
-          ErrorCode.UNKNOWN_MEMBER_ID, "Member %s is not in group %s".formatted(memberId, groupId));
-    }
-    if (!member.id.equals(memberId)) {
-      throw new ApiException(
-          ErrorCode.FENCED_INSTANCE_ID,
-          "Member %s has replaced this one as instance %s".formatted(member.id, instanceId));
-    }
-    return member;
   }
 
   /**
@@ -248,8 +163,8 @@ public final class ConsumerGroup implements Group {
    * predecessor.
    */
   ConsumerMember admitMember(String memberId, @Nullable String instanceId) {
-    ConsumerMember predecessor = findStaticMember(instanceId);
-    ConsumerMember sameId = members.get(memberId);
+    ConsumerMember predecessor = members.findStatic(instanceId);
+    ConsumerMember sameId = members.find(memberId, null);
     if (sameId != null && !Objects.equals(sameId.description.instanceId(), instanceId)) {
       throw new ApiException(
           ErrorCode.INVALID_REQUEST,
@@ -257,19 +172,19 @@ public final class ConsumerGroup implements Group {
     }
     if (predecessor == null) {
       long maxSize = context.getNumber(GroupSettings.CONSUMER_MAX_SIZE);
-      if (sameId == null && members.size() >= maxSize) {
+      if (sameId == null && members.getCount() >= maxSize) {
         throw new ApiException(
             ErrorCode.GROUP_MAX_SIZE_REACHED,
             "Group %s has group.consumer.max.size=%d members".formatted(groupId, maxSize));
       }
       return getOrAddMember(memberId);
     }
-    writeTombstones(predecessor);
-    members.remove(predecessor.id);
+    writer.deleteMember(predecessor);
+    members.remove(predecessor);
     predecessor.id = memberId;
     predecessor.assignment.suspend(0);
-    members.put(memberId, predecessor);
-    saveMember(predecessor);
+    members.add(predecessor);
+    writer.saveMember(predecessor);
     return predecessor;
   }
 
@@ -287,7 +202,7 @@ public final class ConsumerGroup implements Group {
     boolean raisesEpoch = false;
     if (!description.equals(previous)) {
       setDescription(member, description);
-      context.write(RecordType.MEMBER, new MemberKey(groupId, member.id), description);
+      writer.saveDescription(member);
       raisesEpoch =
           previous.equals(ConsumerMember.NO_DESCRIPTION)
               || !description.subscribedTopicNames().equals(previous.subscribedTopicNames())
@@ -302,11 +217,8 @@ public final class ConsumerGroup implements Group {
     renewSession(member);
     boolean hasChanged = member.assignment.reconcile(targetEpoch, member.target, owned);
     if (hasChanged) {
-      saveAssignment(member);
-      member.rebalanceTimer.cancel();
-      if (member.assignment.isRevoking()) {
-        member.rebalanceTimer.restart(description.rebalanceTimeoutMs());
-      }
+      writer.saveAssignment(member);
+      member.resetRebalanceTimer();
     }
     return hasChanged;
   }
@@ -315,7 +227,7 @@ public final class ConsumerGroup implements Group {
   void refreshTarget() {
     if (hashedOffset != context.getMetadata().endOffset()) {
       hashedOffset = context.getMetadata().endOffset();
-      if (computeMetadataHash() != metadataHash) {
+      if (topics.computeMetadataHash() != metadataHash) {
         raiseEpoch();
       }
     }
@@ -334,24 +246,16 @@ public final class ConsumerGroup implements Group {
 
   void evict(ConsumerMember member, String reason) {
     LOG.info("Group {} removes member {}: {}", groupId, member.id, reason);
-    members.remove(member.id);
-    staticMembers.remove(member.description.instanceId());
+    members.remove(member);
     member.assignment.releaseAll();
     member.sessionTimer.cancel();
     member.rebalanceTimer.cancel();
-    writeTombstones(member);
+    writer.deleteMember(member);
     raiseEpoch();
     if (isEmpty()) {
       // Its record carries the time from which the offsets age.
       computeTarget();
     }
-  }
-
-  void saveAssignment(ConsumerMember member) {
-    context.write(
-        RecordType.CURRENT_ASSIGNMENT,
-        new MemberKey(groupId, member.id),
-        member.assignment.toValue());
   }
 
   /** Continues a classic group whose members, with their partitions, were just added. */
@@ -360,118 +264,65 @@ public final class ConsumerGroup implements Group {
     targetEpoch = generation;
     saveEpoch();
     saveTargetEpoch();
-    members.values().forEach(this::saveMember);
-    members.values().forEach(this::renewSession);
+    members.getAll().forEach(writer::saveMember);
+    members.getAll().forEach(this::renewSession);
   }
 
   ConsumerMember getOrAddMember(String memberId) {
-    return members.computeIfAbsent(
-        memberId,
-        _ ->
-            new ConsumerMember(
-                memberId, new MemberAssignment(heldPartitions), context.getTimers(), this::evict));
+    ConsumerMember member = members.find(memberId, null);
+    if (member == null) {
+      member =
+          new ConsumerMember(
+              memberId, new MemberAssignment(heldPartitions), context.getTimers(), this::evict);
+      members.add(member);
+    }
+    return member;
   }
 
   void setDescription(ConsumerMember member, MemberValue description) {
+    members.remove(member);
     member.description = description;
-    if (description.instanceId() != null) {
-      staticMembers.put(description.instanceId(), member);
+    members.add(member);
+  }
+
+  void restoreEpoch(GroupEpochValue stored) {
+    epoch = stored.epoch();
+    metadataHash = stored.metadataHash();
+  }
+
+  void restoreTargetEpoch(TargetEpochValue stored) {
+    targetEpoch = stored.assignmentEpoch();
+    lastChangeMs = stored.assignmentTimestamp();
+  }
+
+  /** Starts the timeouts of the restored members. */
+  void startTimers() {
+    for (ConsumerMember member : members.getAll()) {
+      renewSession(member);
+      member.resetRebalanceTimer();
     }
   }
 
   private void raiseEpoch() {
     epoch++;
-    subscribedTopics = null;
-    regexes.retain(
-        members.values().stream().map(ConsumerMember::getRegex).collect(Collectors.toSet()));
+    topics.invalidate();
     saveEpoch();
   }
 
   private void saveEpoch() {
-    metadataHash = computeMetadataHash();
-    context.write(
-        RecordType.GROUP_EPOCH, new GroupKey(groupId), new GroupEpochValue(epoch, metadataHash));
+    metadataHash = topics.computeMetadataHash();
+    writer.saveEpoch(epoch, metadataHash);
   }
 
   private void saveTargetEpoch() {
     lastChangeMs = context.getWallClockMs();
-    context.write(
-        RecordType.TARGET_EPOCH,
-        new GroupKey(groupId),
-        new TargetEpochValue(targetEpoch, lastChangeMs));
+    writer.saveTargetEpoch(targetEpoch, lastChangeMs);
   }
 
   private void computeTarget() {
-    // Static members sort by instance id, so that a restart leaves their ranges as they are.
-    List<ConsumerMember> ordered =
-        members.values().stream()
-            .sorted(
-                Comparator.comparing(member ->
-                    Objects.requireNonNullElse(member.description.instanceId(), member.id)))
-            .toList();
-    var subscribers = new TreeMap<String, List<Integer>>();
-    for (int index = 0; index < ordered.size(); index++) {
-      for (String name : streamTopics(ordered.get(index)).distinct().toList()) {
-        subscribers.computeIfAbsent(name, _ -> new ArrayList<>()).add(index);
-      }
-    }
-    var topics = new ArrayList<Assignor.Subscribers>();
-    subscribers.forEach((name, memberIndexes) -> {
-      Topic topic = context.getMetadata().getTopic(name);
-      if (topic != null) {
-        topics.add(new Assignor.Subscribers(topic.id(), topic.partitionCount(), memberIndexes));
-      }
-    });
-    List<SortedSet<PartitionKey>> targets =
-        selectAssignor().assign(topics, ordered.stream().map(member -> member.target).toList());
-    for (int index = 0; index < ordered.size(); index++) {
-      ConsumerMember member = ordered.get(index);
-      if (!member.target.equals(targets.get(index))) {
-        member.target = targets.get(index);
-        saveTarget(member);
-      }
-    }
+    topics.assignTargets(writer::saveTarget);
     targetEpoch = epoch;
     saveTargetEpoch();
-  }
-
-  /** Returns the assignor that most members ask for, and otherwise the broker's first. */
-  private Assignor selectAssignor() {
-    return Collections.max(
-        context.getConfig().get(GroupSettings.ASSIGNORS),
-        Comparator.comparingLong(assignor ->
-            members.values().stream()
-                .filter(member -> assignor.getName().equals(member.description.serverAssignor()))
-                .count()));
-  }
-
-  private long computeMetadataHash() {
-    long hash = 0;
-    for (String name : getSubscribedTopics()) {
-      Topic topic = context.getMetadata().getTopic(name);
-      if (topic != null) {
-        hash =
-            HashCommon.mix(HashCommon.mix(hash + topic.id().high()) + topic.id().low())
-                + topic.partitionCount();
-      }
-    }
-    return hash;
-  }
-
-  private SortedSet<String> getSubscribedTopics() {
-    if (subscribedTopics == null) {
-      subscribedTopics =
-          members.values().stream()
-              .flatMap(this::streamTopics)
-              .collect(Collectors.toCollection(TreeSet::new));
-    }
-    return subscribedTopics;
-  }
-
-  private Stream<String> streamTopics(ConsumerMember member) {
-    return Stream.concat(
-        member.description.subscribedTopicNames().stream(),
-        regexes.getTopics(member.getRegex()).stream());
   }
 
   private String getStateName() {
@@ -481,29 +332,9 @@ public final class ConsumerGroup implements Group {
     if (targetEpoch < epoch) {
       return "Assigning";
     }
-    return members.values().stream().allMatch(member -> member.assignment.isReconciled(targetEpoch))
+    return members.getAll().stream().allMatch(member -> member.assignment.isReconciled(targetEpoch))
         ? "Stable"
         : "Reconciling";
-  }
-
-  private void saveMember(ConsumerMember member) {
-    context.write(RecordType.MEMBER, new MemberKey(groupId, member.id), member.description);
-    saveTarget(member);
-    saveAssignment(member);
-  }
-
-  private void saveTarget(ConsumerMember member) {
-    context.write(
-        RecordType.TARGET_ASSIGNMENT,
-        new MemberKey(groupId, member.id),
-        new TargetAssignmentValue(PartitionKey.groupByTopic(member.target)));
-  }
-
-  private void writeTombstones(ConsumerMember member) {
-    var key = new MemberKey(groupId, member.id);
-    context.write(RecordType.CURRENT_ASSIGNMENT, key, null);
-    context.write(RecordType.TARGET_ASSIGNMENT, key, null);
-    context.write(RecordType.MEMBER, key, null);
   }
 
   private static ApiException createStaleEpochError(ConsumerMember member) {

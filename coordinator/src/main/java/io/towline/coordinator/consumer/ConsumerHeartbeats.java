@@ -87,7 +87,7 @@ public final class ConsumerHeartbeats {
     ConsumerMember member =
         request.memberEpoch() == JOIN_EPOCH
             ? admitMember(group, request)
-            : group.requireMember(request.memberId(), request.instanceId());
+            : group.members.require(request.memberId(), request.instanceId());
     if (request.memberEpoch() != JOIN_EPOCH
         && !member.assignment.acceptsEpoch(request.memberEpoch(), owned)) {
       throw new ApiException(
@@ -140,7 +140,7 @@ public final class ConsumerHeartbeats {
 
   private static ConsumerMember admitMember(
       ConsumerGroup group, ConsumerGroupHeartbeatRequest request) {
-    ConsumerMember holder = group.findStaticMember(request.instanceId());
+    ConsumerMember holder = group.members.findStatic(request.instanceId());
     // A classic static member does not announce that it leaves.
     if (holder != null
         && !holder.id.equals(request.memberId())
@@ -157,13 +157,13 @@ public final class ConsumerHeartbeats {
 
   private static ConsumerGroupHeartbeatResponse handleLeave(
       ConsumerGroup group, ConsumerGroupHeartbeatRequest request) {
-    ConsumerMember member = group.requireMember(request.memberId(), request.instanceId());
+    ConsumerMember member = group.members.require(request.memberId(), request.instanceId());
     if (request.memberEpoch() == LEAVE_EPOCH) {
       group.evict(member, "it left");
     } else {
       member.assignment.suspend(STATIC_LEAVE_EPOCH);
       member.rebalanceTimer.cancel();
-      group.saveAssignment(member);
+      group.writer.saveAssignment(member);
     }
     return new ConsumerGroupHeartbeatResponseBuilder()
         .setMemberId(request.memberId())

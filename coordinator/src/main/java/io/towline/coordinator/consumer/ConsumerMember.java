@@ -2,6 +2,7 @@ package io.towline.coordinator.consumer;
 
 import io.towline.coordinator.record.MemberValue;
 import io.towline.coordinator.shard.GroupMemory;
+import io.towline.coordinator.shard.MemberIndex;
 import io.towline.coordinator.shard.Timers;
 import io.towline.metadata.MetadataView;
 import io.towline.metadata.Topic;
@@ -14,9 +15,10 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** A member of a KIP-848 group. */
-final class ConsumerMember {
+final class ConsumerMember implements MemberIndex.Member {
   static final MemberValue NO_DESCRIPTION =
       new MemberValue(null, null, "", "", List.of(), "", -1, null, null);
 
@@ -43,6 +45,24 @@ final class ConsumerMember {
     sessionTimer = timers.create(() -> expiryHandler.accept(this, "its session expired"));
     rebalanceTimer =
         timers.create(() -> expiryHandler.accept(this, "it did not rebalance in time"));
+  }
+
+  @Override
+  public String getId() {
+    return id;
+  }
+
+  @Override
+  public @Nullable String getInstanceId() {
+    return description.instanceId();
+  }
+
+  /** Restarts the rebalance timer if the member has partitions to give up, and else stops it. */
+  void resetRebalanceTimer() {
+    rebalanceTimer.cancel();
+    if (assignment.isRevoking()) {
+      rebalanceTimer.restart(description.rebalanceTimeoutMs());
+    }
   }
 
   /** Returns the subscribed regular expression, which is empty if there is none. */

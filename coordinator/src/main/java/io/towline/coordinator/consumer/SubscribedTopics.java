@@ -1,0 +1,115 @@
+package io.towline.coordinator.consumer;
+
+import io.towline.coordinator.GroupSettings;
+import io.towline.coordinator.shard.MemberIndex;
+import io.towline.coordinator.shard.ShardContext;
+import io.towline.metadata.Topic;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The topics that the members of one KIP-848 group subscribe to, and their division among them. */
+final class SubscribedTopics {
+  private final ShardContext context;
+  private final MemberIndex<ConsumerMember> members;
+  private final RegexSubscriptions regexes;
+
+  /** The topic names, or null if they must be collected again. */
+  private @Nullable SortedSet<String> names;
+
+  SubscribedTopics(
+      ShardContext context, MemberIndex<ConsumerMember> members, RegexSubscriptions regexes) {
+    this.context = context;
+    this.members = members;
+    this.regexes = regexes;
+  }
+
+  /** Discards what was derived from the previous members and subscriptions. */
+  void invalidate() {
+    names = null;
+    regexes.retain(
+        members.getAll().stream().map(ConsumerMember::getRegex).collect(Collectors.toSet()));
+  }
+
+  /** Sets the target of every member, and passes those whose target has changed. */
+  void assignTargets(Consumer<ConsumerMember> changeListener) {
+    // Static members sort by instance id, so that a restart leaves their ranges as they are.
+    List<ConsumerMember> ordered =
+        members.getAll().stream()
+            .sorted(
+                Comparator.comparing(member ->
+                    Objects.requireNonNullElse(member.description.instanceId(), member.id)))
+            .toList();
+    var subscribers = new TreeMap<String, List<Integer>>();
+    for (int index = 0; index < ordered.size(); index++) {
+      for (String name : streamTopics(ordered.get(index)).distinct().toList()) {
+        subscribers.computeIfAbsent(name, _ -> new ArrayList<>()).add(index);
+      }
+    }
+    var topics = new ArrayList<Assignor.Subscribers>();
+    subscribers.forEach((name, memberIndexes) -> {
+      Topic topic = context.getMetadata().getTopic(name);
+      if (topic != null) {
+        topics.add(new Assignor.Subscribers(topic.id(), topic.partitionCount(), memberIndexes));
+      }
+    });
+    List<SortedSet<PartitionKey>> targets =
+        selectAssignor().assign(topics, ordered.stream().map(member -> member.target).toList());
+    for (int index = 0; index < ordered.size(); index++) {
+      ConsumerMember member = ordered.get(index);
+      if (!member.target.equals(targets.get(index))) {
+        member.target = targets.get(index);
+        changeListener.accept(member);
+      }
+    }
+  }
+
+  /** Returns the assignor that most members ask for, and otherwise the broker's first. */
+  Assignor selectAssignor() {
+    return Collections.max(
+        context.getConfig().get(GroupSettings.ASSIGNORS),
+        Comparator.comparingLong(assignor ->
+            members.getAll().stream()
+                .filter(member -> assignor.getName().equals(member.description.serverAssignor()))
+                .count()));
+  }
+
+  long computeMetadataHash() {
+    long hash = 0;
+    for (String name : getNames()) {
+      Topic topic = context.getMetadata().getTopic(name);
+      if (topic != null) {
+        hash =
+            HashCommon.mix(HashCommon.mix(hash + topic.id().high()) + topic.id().low())
+                + topic.partitionCount();
+      }
+    }
+    return hash;
+  }
+
+  SortedSet<String> getNames() {
+    if (names == null) {
+      names =
+          members.getAll().stream()
+              .flatMap(this::streamTopics)
+              .collect(Collectors.toCollection(TreeSet::new));
+    }
+    return names;
+  }
+
+  private Stream<String> streamTopics(ConsumerMember member) {
+    return Stream.concat(
+        member.description.subscribedTopicNames().stream(),
+        regexes.getTopics(member.getRegex()).stream());
+  }
+}
