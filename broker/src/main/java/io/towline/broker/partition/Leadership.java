@@ -3,7 +3,9 @@ package io.towline.broker.partition;
 import io.towline.metadata.Broker;
 import io.towline.metadata.BrokerIds;
 import io.towline.metadata.Partition;
+import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.cluster.AlterPartitionRequest;
+import io.towline.protocol.message.cluster.AlterPartitionResponse;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -56,34 +58,22 @@ final class Leadership {
     commitIsr(state.isr(), state.partitionEpoch());
   }
 
-  /** Adopts a committed ISR, unless the metadata log or the controller gave a later one first. */
-  void commitIsr(int[] committedIsr, int committedPartitionEpoch) {
-    if (committedPartitionEpoch <= partitionEpoch) {
-      return;
-    }
-    long nowMs = broker.getScheduler().getNowMs();
-    for (FollowerProgress follower : followers) {
-      boolean isMember = BrokerIds.contains(committedIsr, follower.brokerId);
-      if (isMember && !isInIsr(follower.brokerId)) {
-        follower.caughtUpMs = nowMs;
-      } else if (!isMember && isInIsr(follower.brokerId)) {
-        follower.resetCaughtUpTime();
-      }
-    }
-    isr = committedIsr;
-    partitionEpoch = committedPartitionEpoch;
-    // A proposal is valid for one partition epoch: it is part of this state, or it can never be.
-    proposal = null;
-  }
-
   boolean isPending(IsrProposal candidate) {
     return candidate.equals(proposal);
   }
 
-  /** Drops the proposal, which the controller has not applied and never will. */
-  void revertProposal() {
-    proposal = null;
-    nextProposalMs = broker.getScheduler().getNowMs() + PROPOSAL_BACKOFF_MS;
+  /** Applies the controller's answer to the pending proposal. */
+  void completeProposal(AlterPartitionResponse.Partition result) {
+    ErrorCode error = ErrorCode.forCode(result.errorCode());
+    if (error == ErrorCode.INELIGIBLE_REPLICA || error == ErrorCode.OPERATION_NOT_ATTEMPTED) {
+      // The controller has not applied it and never will.
+      proposal = null;
+      nextProposalMs = broker.getScheduler().getNowMs() + PROPOSAL_BACKOFF_MS;
+    } else if (error == ErrorCode.NONE && result.leaderEpoch() == epoch) {
+      commitIsr(result.isr(), result.partitionEpoch());
+    }
+    // After any other answer an earlier attempt may have committed, so the proposal stays pending
+    // until the newer state arrives through the metadata log.
   }
 
   @Nullable FollowerProgress findFollower(int brokerId) {
@@ -167,6 +157,26 @@ final class Leadership {
       }
     }
     return null;
+  }
+
+  /** Adopts a committed ISR, unless the metadata log or the controller gave a later one first. */
+  private void commitIsr(int[] committedIsr, int committedPartitionEpoch) {
+    if (committedPartitionEpoch <= partitionEpoch) {
+      return;
+    }
+    long nowMs = broker.getScheduler().getNowMs();
+    for (FollowerProgress follower : followers) {
+      boolean isMember = BrokerIds.contains(committedIsr, follower.brokerId);
+      if (isMember && !isInIsr(follower.brokerId)) {
+        follower.caughtUpMs = nowMs;
+      } else if (!isMember && isInIsr(follower.brokerId)) {
+        follower.resetCaughtUpTime();
+      }
+    }
+    isr = committedIsr;
+    partitionEpoch = committedPartitionEpoch;
+    // A proposal is valid for one partition epoch: it is part of this state, or it can never be.
+    proposal = null;
   }
 
   private boolean canPropose(long nowMs) {

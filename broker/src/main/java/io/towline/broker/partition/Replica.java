@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.towline.metadata.Partition;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
-import io.towline.protocol.Uuid;
 import io.towline.protocol.message.cluster.AlterPartitionResponse;
 import io.towline.protocol.message.data.DescribeProducersResponse;
 import io.towline.protocol.message.fetch.FetchRequest;
@@ -26,8 +25,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * This broker's copy of one partition, as leader or follower. Any thread may call it. Its lock is
- * held for memory operations only, and callbacks run outside of it.
+ * This broker's role for one partition, and the lock under which each operation checks that role
+ * before it reaches the {@link ReplicaLog} or the {@link Leadership}. Any thread may call it. The
+ * lock is held for memory operations only, and callbacks run outside of it.
  */
 public final class Replica {
   /** The value of an expected leader epoch that skips the check. */
@@ -42,9 +42,7 @@ public final class Replica {
   private final BiConsumer<Replica, IsrProposal> proposalSender;
   private final PartitionId id;
 
-  private final OffsetWaiters durabilityWaiters = new OffsetWaiters();
-  private final OffsetWaiters commitWaiters = new OffsetWaiters();
-  private final DeadlineTimer waiterTimer = new DeadlineTimer(this::expireWaiters);
+  private final ReplicaWaiters waiters;
   private final List<ReplicaWatcher> watchers = new ArrayList<>(0);
   private volatile ReplicaLog log;
   private volatile TopicPolicy policy;
@@ -66,9 +64,9 @@ public final class Replica {
     this.log = log;
     this.policy = policy;
     this.proposalSender = proposalSender;
+    waiters = new ReplicaWaiters(this, broker);
     id = new PartitionId(log.get().getTopicId(), log.get().getPartition());
-    log.attach(this, this::handleDurableOffset);
-    log.get().setPolicy(policy.logPolicy());
+    attachLog();
   }
 
   public PartitionId getId() {
@@ -180,8 +178,7 @@ public final class Replica {
       return false;
     }
     log = copy;
-    copy.attach(this, this::handleDurableOffset);
-    copy.get().setPolicy(policy.logPolicy());
+    attachLog();
     handleDurableOffset();
     return true;
   }
@@ -237,15 +234,13 @@ public final class Replica {
       leader.recordAppend(result.baseOffset(), nowMs);
       notifyWatchers(ReplicaWatcher.Change.APPENDED);
     }
-    OffsetWaiters waiters = request.waitsForReplicas() ? commitWaiters : durabilityWaiters;
-    long deadlineMs = nowMs + request.timeoutMs();
     // A retry waits for the log end too, which keeps the waiters in order of offset.
-    waiters.add(getLog().getEndOffset(), deadlineMs, request.executor(), request.callback());
-    waiters.completeUpTo(
-        request.waitsForReplicas()
-            ? getAcknowledgeableOffset(leader)
-            : getLog().getDurableEndOffset());
-    waiterTimer.arm(scheduler, deadlineMs);
+    waiters.addAppend(request, getLog().getEndOffset(), scheduler, nowMs);
+    if (request.waitsForReplicas()) {
+      waiters.completeCommitted(getAcknowledgeableOffset(leader));
+    } else {
+      waiters.completeDurable(getLog().getDurableEndOffset());
+    }
     return result;
   }
 
@@ -264,16 +259,7 @@ public final class Replica {
 
   /** Returns the bounds of the whole log, committed or not, in any role. */
   public synchronized ReadBounds getLogBounds() {
-    PartitionLog current = getLog();
-    return closeError != ErrorCode.NONE
-        ? ReadBounds.ofError(closeError)
-        : new ReadBounds(
-            ErrorCode.NONE,
-            current.getStartOffset(),
-            current.getHighWatermark(),
-            current.getEndOffset(),
-            ANY_EPOCH,
-            FetchResponse.DivergingEpoch.NONE);
+    return closeError != ErrorCode.NONE ? ReadBounds.ofError(closeError) : log.getBounds();
   }
 
   /**
@@ -331,18 +317,10 @@ public final class Replica {
   /** Applies the controller's answer to {@code proposal}. */
   public synchronized void completeProposal(
       IsrProposal proposal, AlterPartitionResponse.Partition result) {
-    if (leadership == null || !leadership.isPending(proposal)) {
-      return;
+    if (isPending(proposal)) {
+      requireNonNull(leadership).completeProposal(result);
+      advanceHighWatermark();
     }
-    ErrorCode error = ErrorCode.forCode(result.errorCode());
-    if (error == ErrorCode.INELIGIBLE_REPLICA || error == ErrorCode.OPERATION_NOT_ATTEMPTED) {
-      leadership.revertProposal();
-    } else if (error == ErrorCode.NONE && result.leaderEpoch() == leaderEpoch) {
-      leadership.commitIsr(result.isr(), result.partitionEpoch());
-    }
-    // After any other answer an earlier attempt may have committed, so the proposal stays pending
-    // until the newer state arrives through the metadata log.
-    advanceHighWatermark();
   }
 
   /** Deletes the records before {@code offset}, or before the high watermark if it is -1. */
@@ -373,20 +351,11 @@ public final class Replica {
       int epoch, int maxBytes, Executor executor, Runnable retry) {
     PartitionLog current = getLog();
     if (isFollowing(epoch) && current.getDurableEndOffset() < current.getEndOffset()) {
-      durabilityWaiters.add(current.getEndOffset(), Long.MAX_VALUE, executor, _ -> retry.run());
+      waiters.addFetchRetry(current.getEndOffset(), executor, retry);
       return null;
     }
     // After a role change the position is only a placeholder, which no leader counts as progress.
-    int sentEpoch = isFollowing(epoch) ? epoch : Integer.MAX_VALUE;
-    return new FetchRequest.Partition(
-        id.index(),
-        sentEpoch,
-        current.getEndOffset(),
-        current.getEpochs().getLastEpoch(),
-        current.getStartOffset(),
-        maxBytes,
-        Uuid.ZERO,
-        Long.MAX_VALUE);
+    return log.getFetchPosition(isFollowing(epoch) ? epoch : Integer.MAX_VALUE, maxBytes);
   }
 
   /**
@@ -431,6 +400,11 @@ public final class Replica {
     return log.toString();
   }
 
+  private void attachLog() {
+    log.attach(this, this::handleDurableOffset);
+    getLog().setPolicy(policy.logPolicy());
+  }
+
   private boolean isFollowing(int epoch) {
     return closeError == ErrorCode.NONE && leadership == null && epoch == leaderEpoch;
   }
@@ -464,8 +438,7 @@ public final class Replica {
       resignationMs = broker.getScheduler().getNowMs();
     }
     leadership = null;
-    commitWaiters.failAll(error);
-    durabilityWaiters.failAll(error);
+    waiters.failAll(error);
     notifyWatchers(ReplicaWatcher.Change.STATE);
   }
 
@@ -476,7 +449,7 @@ public final class Replica {
   }
 
   private synchronized void handleDurableOffset() {
-    durabilityWaiters.completeUpTo(getLog().getDurableEndOffset());
+    waiters.completeDurable(getLog().getDurableEndOffset());
     advanceHighWatermark();
   }
 
@@ -495,7 +468,7 @@ public final class Replica {
               ? ReplicaWatcher.Change.COMMITTED_AT_MIN_ISR
               : ReplicaWatcher.Change.COMMITTED);
     }
-    commitWaiters.completeUpTo(getAcknowledgeableOffset(leadership));
+    waiters.completeCommitted(getAcknowledgeableOffset(leadership));
   }
 
   /**
@@ -511,12 +484,5 @@ public final class Replica {
     for (ReplicaWatcher watcher : watchers) {
       watcher.handleChange(change);
     }
-  }
-
-  private synchronized void expireWaiters() {
-    long nowMs = broker.getScheduler().getNowMs();
-    waiterTimer.arm(
-        broker.getScheduler(),
-        Math.min(commitWaiters.expire(nowMs), durabilityWaiters.expire(nowMs)));
   }
 }

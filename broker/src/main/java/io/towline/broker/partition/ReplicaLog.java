@@ -2,6 +2,7 @@ package io.towline.broker.partition;
 
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Records;
+import io.towline.protocol.Uuid;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.record.RecordBatch;
@@ -180,6 +181,30 @@ public final class ReplicaLog {
         isFollower ? endOffset : highWatermark,
         leaderEpoch,
         FetchResponse.DivergingEpoch.NONE);
+  }
+
+  /** Returns the bounds of the whole log, committed or not. */
+  ReadBounds getBounds() {
+    return new ReadBounds(
+        ErrorCode.NONE,
+        log.getStartOffset(),
+        log.getHighWatermark(),
+        log.getEndOffset(),
+        Replica.ANY_EPOCH,
+        FetchResponse.DivergingEpoch.NONE);
+  }
+
+  /** Returns a follower's request for what follows the log end. */
+  FetchRequest.Partition getFetchPosition(int leaderEpoch, int maxBytes) {
+    return new FetchRequest.Partition(
+        log.getPartition(),
+        leaderEpoch,
+        log.getEndOffset(),
+        log.getEpochs().getLastEpoch(),
+        log.getStartOffset(),
+        maxBytes,
+        Uuid.ZERO,
+        Long.MAX_VALUE);
   }
 
   /** Applies a leader's answer to a fetch at the log end, and returns whether it was usable. */

@@ -1,0 +1,52 @@
+package io.towline.broker.partition;
+
+import io.towline.protocol.ErrorCode;
+import java.util.concurrent.Executor;
+
+/** What waits for one replica's records to become durable or committed. Its lock guards this. */
+final class ReplicaWaiters {
+  private final Replica lock;
+  private final LocalBroker broker;
+  private final OffsetWaiters durabilityWaiters = new OffsetWaiters();
+  private final OffsetWaiters commitWaiters = new OffsetWaiters();
+  private final DeadlineTimer timer = new DeadlineTimer(this::expireWaiters);
+
+  ReplicaWaiters(Replica lock, LocalBroker broker) {
+    this.lock = lock;
+    this.broker = broker;
+  }
+
+  /** Answers {@code request} once its watermark reaches {@code endOffset}, or at its timeout. */
+  void addAppend(AppendRequest request, long endOffset, Scheduler scheduler, long nowMs) {
+    OffsetWaiters waiters = request.waitsForReplicas() ? commitWaiters : durabilityWaiters;
+    long deadlineMs = nowMs + request.timeoutMs();
+    waiters.add(endOffset, deadlineMs, request.executor(), request.callback());
+    timer.arm(scheduler, deadlineMs);
+  }
+
+  /** Runs {@code retry} once {@code endOffset} is durable, or at {@link #failAll}. */
+  void addFetchRetry(long endOffset, Executor executor, Runnable retry) {
+    durabilityWaiters.add(endOffset, Long.MAX_VALUE, executor, _ -> retry.run());
+  }
+
+  void completeDurable(long durableOffset) {
+    durabilityWaiters.completeUpTo(durableOffset);
+  }
+
+  void completeCommitted(long committedOffset) {
+    commitWaiters.completeUpTo(committedOffset);
+  }
+
+  void failAll(ErrorCode error) {
+    commitWaiters.failAll(error);
+    durabilityWaiters.failAll(error);
+  }
+
+  private void expireWaiters() {
+    synchronized (lock) {
+      Scheduler scheduler = broker.getScheduler();
+      long nowMs = scheduler.getNowMs();
+      timer.arm(scheduler, Math.min(commitWaiters.expire(nowMs), durabilityWaiters.expire(nowMs)));
+    }
+  }
+}
