@@ -7,17 +7,12 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -33,9 +28,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class LogStore implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(LogStore.class);
-  private static final long MAINTENANCE_INTERVAL_MS = 1000;
-  private static final long SAVE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
-  private static final long CHECKPOINT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(60);
 
   /** Appends are delayed when a slow checkpoint lets the write-ahead log grow by this factor. */
   private static final int MAX_WAL_GROWTH = 4;
@@ -44,48 +36,22 @@ public final class LogStore implements Closeable {
 
   final StoreConfig config;
   final WriteAheadLog wal;
-  final RepairQueue repairs = new RepairQueue(this::signalRepairer);
+  final RepairQueue repairs;
+  final Checkpointer checkpointer;
   private final Path directory;
   private final FileCache files;
   private final Volume volume;
   private final CommitWitness witness;
   private final List<String> damage;
   private final long recoveredBrokerEpoch;
-
-  // Changed inside the monitor, together with the entry in the write-ahead log.
-  private final Map<Path, PartitionLog> logs = new ConcurrentSkipListMap<>();
-  private final Map<Path, PartitionLog> deletedLogs = new ConcurrentSkipListMap<>();
-  private long nextLogId;
-
+  private final LogRegistry registry;
+  private final StoreWorkers workers;
   private final Queue<PartitionLog> bypassingLogs = new ConcurrentLinkedQueue<>();
 
   /** The bytes appended since the last completed write-behind pass began. */
   private final AtomicLong unwrittenBytes = new AtomicLong();
 
-  // Guarded by checkpointLock.
-  private final Object checkpointLock = new Object();
-  private WalPosition walStart;
-  private long brokerEpoch;
-  private long checkpointNanos = System.nanoTime();
-  private long saveNanos = checkpointNanos;
-  private volatile boolean isCheckpointStale;
-
-  private final Worker committer =
-      createWorker("commit", Worker.NO_INTERVAL, this::commitWriteAheadLog);
-  private final Worker cacheWriter = createWorker("write", Worker.NO_INTERVAL, this::writeBehind);
-  private final Worker maintainer =
-      createWorker("checkpoint", MAINTENANCE_INTERVAL_MS, this::runMaintenance);
-  private final Worker repairer =
-      createWorker("repair", MAINTENANCE_INTERVAL_MS, this::repairSegments);
-  private final List<Worker> flushers = new ArrayList<>();
-  private final List<Worker> workers =
-      new ArrayList<>(List.of(committer, cacheWriter, maintainer, repairer));
-
   private final CompletableFuture<IOException> failure = new CompletableFuture<>();
-  private volatile boolean isClosing;
-
-  /** When the committer began its last commit. */
-  private long commitNanos = System.nanoTime();
 
   private LogStore(
       FileCache files, Volume volume, Path directory, CommitWitness witness, StoreConfig config)
@@ -99,8 +65,9 @@ public final class LogStore implements Closeable {
     recovery.recover(volume, witness.getInitialCount(), config.threadCount());
     damage = List.copyOf(recovery.damage);
     recoveredBrokerEpoch = recovery.brokerEpoch;
-    brokerEpoch = recovery.brokerEpoch;
-    walStart = new WalPosition(new SecureRandom().nextLong(), recovery.nextSequence, 0);
+    workers = new StoreWorkers(this, config, witness);
+    repairs = new RepairQueue(workers::signalRepairer);
+    var walStart = new WalPosition(new SecureRandom().nextLong(), recovery.nextSequence, 0);
     wal =
         new WriteAheadLog(
             files.disk,
@@ -108,26 +75,13 @@ public final class LogStore implements Closeable {
             walStart,
             config.checkpointBytes() / WAL_FILL_STEP_COUNT,
             witness,
-            committer::signal);
-    for (PartitionLog log : recovery.logs.values()) {
-      logs.put(log.directory, log);
-      nextLogId = log.identity.logId() + 1;
-    }
-    for (int index = 0; index < config.threadCount(); index++) {
-      flushers.add(createWorker("flush-" + index, Worker.NO_INTERVAL, this::flushBypassingLogs));
-    }
-    workers.addAll(flushers);
-    workers.add(createWorker("witness", MAINTENANCE_INTERVAL_MS, witness::sync));
-    workers.add(
-        createWorker(
-            "retention",
-            config.retentionIntervalMs(),
-            () -> applyRetention(System.currentTimeMillis())));
-    workers.add(
-        createWorker(
-            "compaction",
-            config.compactionIntervalMs(),
-            () -> compact(System.currentTimeMillis())));
+            workers::signalCommitter);
+    registry = new LogRegistry(files, directory, wal, recovery.logs.values());
+    checkpointer = new Checkpointer(this, registry, files.disk, volume, walStart);
+    // This first checkpoint names the new write-ahead log.
+    checkpointer.saveBrokerEpoch(recoveredBrokerEpoch);
+    witness.recordCommitCount(walStart.sequence());
+    witness.sync();
   }
 
   /**
@@ -142,9 +96,6 @@ public final class LogStore implements Closeable {
     Volume volume = disk.openVolume(directory);
     try {
       var store = new LogStore(files, volume, directory, witness, config);
-      store.saveCheckpoint(false);
-      witness.recordCommitCount(store.walStart.sequence());
-      witness.sync();
       store.getLogs().forEach(log -> log.attach(store));
       return store;
     } catch (IOException e) {
@@ -156,7 +107,7 @@ public final class LogStore implements Closeable {
   }
 
   public void start() {
-    workers.forEach(Worker::start);
+    workers.start();
   }
 
   /**
@@ -191,45 +142,22 @@ public final class LogStore implements Closeable {
 
   /** Durably records the epoch that {@link #getCleanShutdownEpoch} reports in the next run. */
   public void saveBrokerEpoch(long epoch) throws IOException {
-    synchronized (checkpointLock) {
-      brokerEpoch = epoch;
-      saveCheckpoint(false);
-    }
+    checkpointer.saveBrokerEpoch(epoch);
   }
 
   public List<PartitionLog> getLogs() {
-    return List.copyOf(logs.values());
+    return List.copyOf(registry.getLogs());
   }
 
   /** Creates an empty log without I/O. Its files appear when it is first written. */
-  public synchronized PartitionLog create(Uuid topicId, String topic, int partition) {
-    var identity = new LogIdentity(nextLogId++, topicId, topic, partition);
-    Path path = directory.resolve(identity.getDirectoryName());
-    if (logs.containsKey(path)
-        || !directory.equals(path.getParent())
-        || path.endsWith(Log.METADATA_DIRECTORY_NAME)) {
-      throw new IllegalArgumentException(
-          "Cannot create topic=%s, partition=%d in %s: the name is in use or invalid"
-              .formatted(topic, partition, directory));
-    }
-    var log =
-        new PartitionLog(
-            files, path, identity, new LogLoader(files.disk, path, true, 0), deletedLogs.get(path));
-    log.attach(this);
-    logs.put(path, log);
-    wal.add(new WalEntry.Create(identity), null);
-    return log;
+  public PartitionLog create(Uuid topicId, String topic, int partition) {
+    return registry.create(this, topicId, topic, partition);
   }
 
   /** Deletes a log without I/O. Its name may be used again at once. */
-  public synchronized void delete(PartitionLog log) {
-    if (logs.remove(log.directory, log)) {
-      // The entry comes first, because a running flush may remove files once the log is detached.
-      wal.add(new WalEntry.Delete(log.identity.logId()), null);
-      log.detach();
-      deletedLogs.put(log.directory, log);
-      maintainer.signal();
-    }
+  public void delete(PartitionLog log) {
+    registry.delete(log);
+    workers.signalCheckpointer();
   }
 
   /** Removes a recovered log from the store, but keeps its files under a name ending in -stray. */
@@ -281,7 +209,7 @@ public final class LogStore implements Closeable {
     long passBytes = unwrittenBytes.get();
     long budgetBytes = config.cacheBytes() / 2;
     List<PartitionLog> cachedLogs =
-        logs.values().stream().filter(log -> log.evict(budgetBytes) > 0).toList();
+        registry.getLogs().stream().filter(log -> log.evict(budgetBytes) > 0).toList();
     var writes = new BatchedWrites(volume);
     for (PartitionLog log : cachedLogs) {
       if (log.shrinkCache(budgetBytes / cachedLogs.size())) {
@@ -289,32 +217,18 @@ public final class LogStore implements Closeable {
       }
     }
     if (unwrittenBytes.addAndGet(-passBytes) > budgetBytes) {
-      cacheWriter.signal();
+      workers.signalCacheWriter();
     }
   }
 
   /** Syncs all segments, so that the write-ahead log can start over, and removes deleted logs. */
   public void checkpoint() throws IOException {
-    synchronized (checkpointLock) {
-      ensureHealthy();
-      try {
-        WalPosition nextStart = wal.rotate();
-        purgeDeletedLogs();
-        BatchedWrites.checkpoint(getLogs(), volume);
-        walStart = nextStart;
-        saveCheckpoint(false);
-        checkpointNanos = saveNanos;
-      } catch (IOException e) {
-        // Another rotation would overwrite the file that the last checkpoint still needs.
-        fail(e);
-        throw e;
-      }
-    }
+    checkpointer.checkpoint();
   }
 
   /** Deletes the segments that each log's time and size limits no longer cover. */
   public void applyRetention(long nowMs) throws IOException {
-    for (PartitionLog log : logs.values()) {
+    for (PartitionLog log : registry.getLogs()) {
       if (Retention.apply(log, nowMs)) {
         log.flushSegments();
       }
@@ -323,12 +237,12 @@ public final class LogStore implements Closeable {
 
   /** Runs one compaction pass on each log that is due for one. */
   public void compact(long nowMs) throws IOException {
-    for (PartitionLog log : logs.values()) {
+    for (PartitionLog log : registry.getLogs()) {
       try {
         if (log.getPolicy().compacts()
-            && new Compactor(log, nowMs, config.compactionBufferBytes(), () -> isClosing)
+            && new Compactor(log, nowMs, config.compactionBufferBytes(), workers::isStopping)
                 .compact()) {
-          markCheckpointStale();
+          checkpointer.markStale();
         }
       } catch (CorruptLogException e) {
         // The failed read has queued a repair, after which a later pass continues.
@@ -339,20 +253,15 @@ public final class LogStore implements Closeable {
 
   /** Tries once to repair each segment in which a read has failed. */
   public void repairSegments() throws IOException {
-    repairs.attemptRepairs(() -> isClosing);
+    repairs.attemptRepairs(workers::isStopping);
   }
 
   /** Shuts down cleanly: syncs everything and records {@code lastBrokerEpoch}. */
   public void close(long lastBrokerEpoch) throws IOException {
-    stopWorkers();
+    workers.stop();
     try {
-      synchronized (checkpointLock) {
-        commit();
-        checkpoint();
-        brokerEpoch = lastBrokerEpoch;
-        saveCheckpoint(true);
-        witness.sync();
-      }
+      checkpointer.saveShutdown(lastBrokerEpoch);
+      witness.sync();
     } finally {
       close();
     }
@@ -361,7 +270,7 @@ public final class LogStore implements Closeable {
   /** Releases threads and files. What is not durable yet is lost, as in a crash. */
   @Override
   public void close() throws IOException {
-    stopWorkers();
+    workers.stop();
     try (volume;
         witness;
         wal) {
@@ -371,105 +280,29 @@ public final class LogStore implements Closeable {
 
   void countAppendedBytes(int sizeBytes) {
     if (unwrittenBytes.addAndGet(sizeBytes) > config.cacheBytes() / 2) {
-      cacheWriter.signal();
+      workers.signalCacheWriter();
     }
   }
 
   void scheduleFlush(PartitionLog log) {
     bypassingLogs.add(log);
-    // A busy flusher also takes the log from the queue, but only after its own sync.
-    for (Worker flusher : flushers) {
-      if (flusher.isIdle()) {
-        flusher.signal();
-        return;
-      }
-    }
-    flushers.getFirst().signal();
+    workers.signalFlusher();
   }
 
-  void markCheckpointStale() {
-    // Reading first keeps the cache line shared between the threads that call this per append.
-    if (!isCheckpointStale) {
-      isCheckpointStale = true;
-    }
-  }
-
-  private void signalRepairer() {
-    repairer.signal();
-  }
-
-  private void commitWriteAheadLog() throws IOException {
-    long startNanos = commitNanos + config.commitIntervalNanos();
-    for (commitNanos = System.nanoTime();
-        commitNanos - startNanos < 0;
-        commitNanos = System.nanoTime()) {
-      LockSupport.parkNanos(startNanos - commitNanos);
-    }
-    ensureHealthy();
-    wal.commit();
-    if (wal.getSizeBytes() >= config.checkpointBytes()) {
-      maintainer.signal();
-    }
-  }
-
-  private void flushBypassingLogs() throws IOException {
+  void flushBypassingLogs() throws IOException {
     for (PartitionLog log = bypassingLogs.poll(); log != null; log = bypassingLogs.poll()) {
       log.flushSegments();
     }
   }
 
-  private void runMaintenance() throws IOException {
-    synchronized (checkpointLock) {
-      long nowNanos = System.nanoTime();
-      purgeDeletedLogs();
-      if (wal.getSizeBytes() >= config.checkpointBytes()
-          || (wal.getSizeBytes() > 0 && nowNanos - checkpointNanos >= CHECKPOINT_INTERVAL_NANOS)) {
-        checkpoint();
-      } else if (isCheckpointStale && nowNanos - saveNanos >= SAVE_INTERVAL_NANOS) {
-        saveCheckpoint(false);
-      }
-    }
-  }
-
-  private void purgeDeletedLogs() throws IOException {
-    for (PartitionLog log : List.copyOf(deletedLogs.values())) {
-      wal.commit();
-      log.purge();
-      deletedLogs.remove(log.directory, log);
-    }
-  }
-
-  private void saveCheckpoint(boolean isClosed) throws IOException {
-    isCheckpointStale = false;
-    List<PartitionLog> current;
-    synchronized (this) {
-      current = getLogs();
-    }
-    List<Checkpoint.Entry> entries =
-        current.stream().map(PartitionLog::getCheckpointEntry).toList();
-    // A log that the checkpoint omits must not come back through an earlier Create entry.
-    wal.commit();
-    new Checkpoint(brokerEpoch, isClosed, walStart, entries).write(files.disk, directory);
-    saveNanos = System.nanoTime();
-  }
-
-  private void stopWorkers() {
-    isClosing = true;
-    workers.forEach(Worker::stop);
-  }
-
-  private Worker createWorker(String name, long intervalMs, Worker.Task task) {
-    return new Worker("store-" + name, intervalMs, task, this::fail);
-  }
-
-  private void fail(IOException error) {
+  void fail(IOException error) {
     if (!failure.isDone()) {
       LOG.error("Data directory {} failed", directory, error);
       failure.complete(error);
     }
   }
 
-  private void ensureHealthy() throws IOException {
+  void ensureHealthy() throws IOException {
     if (failure.isDone()) {
       throw new IOException("%s has failed".formatted(directory), failure.join());
     }

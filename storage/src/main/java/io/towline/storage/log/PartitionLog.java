@@ -122,7 +122,7 @@ public final class PartitionLog extends Log {
     if (offset != highWatermark) {
       highWatermark = offset;
       if (owner != null) {
-        owner.markCheckpointStale();
+        owner.checkpointer.markStale();
       }
     }
   }

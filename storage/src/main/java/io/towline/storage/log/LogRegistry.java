@@ -1,0 +1,78 @@
+package io.towline.storage.log;
+
+import io.towline.protocol.Uuid;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+
+/** Which logs a store has, and which deleted ones still have files. Thread-safe. */
+final class LogRegistry {
+  private final FileCache files;
+  private final Path directory;
+  private final WriteAheadLog wal;
+
+  // Changed inside the monitor, together with the entry in the write-ahead log.
+  private final Map<Path, PartitionLog> logs = new ConcurrentSkipListMap<>();
+  private final Map<Path, PartitionLog> deletedLogs = new ConcurrentSkipListMap<>();
+  private long nextLogId;
+
+  LogRegistry(
+      FileCache files, Path directory, WriteAheadLog wal, Collection<PartitionLog> recoveredLogs) {
+    this.files = files;
+    this.directory = directory;
+    this.wal = wal;
+    for (PartitionLog log : recoveredLogs) {
+      logs.put(log.directory, log);
+      nextLogId = Math.max(nextLogId, log.identity.logId() + 1);
+    }
+  }
+
+  /** Returns a view of the logs, which may change during an iteration. */
+  Collection<PartitionLog> getLogs() {
+    return logs.values();
+  }
+
+  /** Returns the logs, once every change that the result reflects is in the write-ahead log. */
+  synchronized List<PartitionLog> copyLogs() {
+    return List.copyOf(logs.values());
+  }
+
+  synchronized PartitionLog create(LogStore owner, Uuid topicId, String topic, int partition) {
+    var identity = new LogIdentity(nextLogId++, topicId, topic, partition);
+    Path path = directory.resolve(identity.getDirectoryName());
+    if (logs.containsKey(path)
+        || !directory.equals(path.getParent())
+        || path.endsWith(Log.METADATA_DIRECTORY_NAME)) {
+      throw new IllegalArgumentException(
+          "Cannot create topic=%s, partition=%d in %s: the name is in use or invalid"
+              .formatted(topic, partition, directory));
+    }
+    var log =
+        new PartitionLog(
+            files, path, identity, new LogLoader(files.disk, path, true, 0), deletedLogs.get(path));
+    log.attach(owner);
+    logs.put(path, log);
+    wal.add(new WalEntry.Create(identity), null);
+    return log;
+  }
+
+  synchronized void delete(PartitionLog log) {
+    if (logs.remove(log.directory, log)) {
+      // The entry comes first, because a running flush may remove files once the log is detached.
+      wal.add(new WalEntry.Delete(log.identity.logId()), null);
+      log.detach();
+      deletedLogs.put(log.directory, log);
+    }
+  }
+
+  void purgeDeletedLogs() throws IOException {
+    for (PartitionLog log : List.copyOf(deletedLogs.values())) {
+      wal.commit();
+      log.purge();
+      deletedLogs.remove(log.directory, log);
+    }
+  }
+}
