@@ -13,7 +13,7 @@ final class BatchedWrites {
   private static final int GROUP_SIZE = 128;
 
   private final Volume volume;
-  private final List<PartitionLog.PendingCheckpoint> pending = new ArrayList<>();
+  private final List<RecoveryFiles.PendingCheckpoint> pending = new ArrayList<>();
   private int writeCount;
 
   BatchedWrites(Volume volume) {
@@ -24,7 +24,7 @@ final class BatchedWrites {
   static void checkpoint(List<PartitionLog> logs, Volume volume) throws IOException {
     var writes = new BatchedWrites(volume);
     for (PartitionLog log : logs) {
-      PartitionLog.PendingCheckpoint checkpoint = log.beginCheckpoint();
+      RecoveryFiles.PendingCheckpoint checkpoint = log.recoveryFiles.beginCheckpoint();
       writes.pending.add(checkpoint);
       if (checkpoint.hasWrites()) {
         writes.countWrite();
@@ -45,8 +45,8 @@ final class BatchedWrites {
       volume.sync();
     }
     writeCount = 0;
-    for (PartitionLog.PendingCheckpoint checkpoint : pending) {
-      checkpoint.log().completeCheckpoint(checkpoint);
+    for (RecoveryFiles.PendingCheckpoint checkpoint : pending) {
+      checkpoint.log().recoveryFiles.completeCheckpoint(checkpoint);
     }
     pending.clear();
   }

@@ -14,7 +14,7 @@ final class LogReplay {
   private final long highWatermark;
   private final List<WalEntry> changes = new ArrayList<>();
   private CompactionProgress compaction;
-  private PartitionLog.@Nullable PendingCheckpoint checkpoint;
+  private RecoveryFiles.@Nullable PendingCheckpoint checkpoint;
 
   /** Null if there is no checkpoint, and the segments are taken as they are. */
   private @Nullable Revision flushed;
@@ -75,7 +75,7 @@ final class LogReplay {
     }
     changes.clear();
     batches.clear();
-    checkpoint = log.beginCheckpoint();
+    checkpoint = log.recoveryFiles.beginCheckpoint();
     log.writer.isRewriting = false;
     return log;
   }
@@ -83,7 +83,7 @@ final class LogReplay {
   /** Completes the log that {@link #recover} returned, once the volume is synced. */
   void finishReplay() throws IOException {
     PartitionLog log = Objects.requireNonNull(checkpoint).log();
-    log.completeCheckpoint(checkpoint);
+    log.recoveryFiles.completeCheckpoint(checkpoint);
     log.finishRecovery(highWatermark, compaction);
   }
 

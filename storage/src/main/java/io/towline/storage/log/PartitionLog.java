@@ -22,31 +22,14 @@ import org.jspecify.annotations.Nullable;
  * only that fact, so large volumes are written once.
  */
 public final class PartitionLog extends Log {
-  /** Between checkpoints, a bypassing log saves its index at this interval. */
-  private static final int BYPASS_UNINDEXED_BYTES = 32 << 20;
-
-  /** Replaying fewer bytes than this costs about as much as saving the state. */
-  private static final int MIN_REPLAY_BYTES = 128 << 10;
-
   private static final LogConfig NO_PREALLOCATION =
       new LogConfig(LogPolicy.RETAIN_ALL.segmentBytes(), Long.MAX_VALUE, 0, 0);
 
-  /** What {@link #beginCheckpoint} wrote; {@code changes} is null if the log is gone. */
-  record PendingCheckpoint(
-      PartitionLog log,
-      @Nullable Changes changes,
-      @Nullable StateSnapshot state,
-      long removalVersion) {
-    boolean hasWrites() {
-      return changes != null && !changes.writes().isEmpty();
-    }
-  }
-
   final LogIdentity identity;
+  final RecoveryFiles recoveryFiles = new RecoveryFiles(this);
   private volatile LogPolicy policy = LogPolicy.RETAIN_ALL;
   private volatile long highWatermark;
   private volatile Runnable durabilityListener = () -> {};
-  private volatile @Nullable Supplier<StateSnapshot> stateSupplier;
   private volatile Supplier<Map<Long, SequenceRun>> sequenceRunSupplier = Map::of;
 
   /** Null during recovery and after deletion, when changes are not recorded. */
@@ -63,19 +46,15 @@ public final class PartitionLog extends Log {
 
   // Guarded by the monitor.
   CompactionProgress compaction = CompactionProgress.NONE;
-  private @Nullable StateSnapshot recoveredState;
   private Revision flushed = Revision.INITIAL;
   private boolean isBypassing;
   private boolean isFlushScheduled;
-  private long lastRemovalVersion;
-  private long appendedBytes;
+  long lastRemovalVersion;
+  long appendedBytes;
   private long durableBytes;
-  private long nextStateBytes = MIN_REPLAY_BYTES;
-  private long checkpointVersion;
 
   // Guarded by writeLock.
-  private boolean isCheckpointing;
-  private boolean isPurged;
+  boolean isPurged;
 
   /** A deleted log whose directory this one reuses. */
   private @Nullable PartitionLog predecessor;
@@ -134,10 +113,7 @@ public final class PartitionLog extends Log {
 
   /** Sets the source of state snapshots, which a thread of the store calls without its locks. */
   public void setStateSupplier(Supplier<StateSnapshot> supplier) {
-    stateSupplier = supplier;
-    synchronized (this) {
-      recoveredState = null;
-    }
+    recoveryFiles.setStateSupplier(supplier);
   }
 
   /**
@@ -148,8 +124,8 @@ public final class PartitionLog extends Log {
   }
 
   /** Returns the saved snapshot that matches the recovered log, until a supplier is set. */
-  public synchronized Optional<StateSnapshot> getRecoveredState() {
-    return Optional.ofNullable(recoveredState);
+  public Optional<StateSnapshot> getRecoveredState() {
+    return recoveryFiles.getRecoveredState();
   }
 
   Map<Long, SequenceRun> getSequenceRuns() {
@@ -159,15 +135,12 @@ public final class PartitionLog extends Log {
   /** Restores what the checkpoint holds about the replayed log, whose segments are now durable. */
   void finishRecovery(long savedHighWatermark, CompactionProgress savedCompaction)
       throws IOException {
-    Optional<StateSnapshot> state = StateFile.load(this);
+    recoveryFiles.loadState();
     highWatermark = Math.clamp(savedHighWatermark, getStartOffset(), getEndOffset());
     synchronized (this) {
       segments.evict(0);
-      recoveredState = state.orElse(null);
       compaction = savedCompaction.truncate(getEndOffset());
       durableEndOffset = getEndOffset();
-      // Without this, a log that is restarted often would never reach the threshold.
-      nextStateBytes = getSizeBytes() < MIN_REPLAY_BYTES ? MIN_REPLAY_BYTES - getSizeBytes() : 1;
     }
   }
 
@@ -212,52 +185,6 @@ public final class PartitionLog extends Log {
 
   synchronized Checkpoint.Entry getCheckpointEntry() {
     return new Checkpoint.Entry(identity, flushed, highWatermark, compaction);
-  }
-
-  /** Writes the segments without a sync. The caller syncs the volume and completes the result. */
-  PendingCheckpoint beginCheckpoint() throws IOException {
-    Supplier<StateSnapshot> supplier = stateSupplier;
-    long removalVersion;
-    boolean isStateDue;
-    synchronized (this) {
-      removalVersion = lastRemovalVersion;
-      isStateDue = appendedBytes >= nextStateBytes;
-      if (version == checkpointVersion) {
-        segments.evict(0);
-      }
-      checkpointVersion = version;
-    }
-    StateSnapshot state = isStateDue && supplier != null ? supplier.get() : null;
-    writeLock.lock();
-    try {
-      isCheckpointing = true;
-      return new PendingCheckpoint(this, isPurged ? null : write(false), state, removalVersion);
-    } finally {
-      isCheckpointing = false;
-      writeLock.unlock();
-    }
-  }
-
-  /**
-   * Records that the writes of {@code checkpoint} are durable, and saves the indexes and the state.
-   */
-  void completeCheckpoint(PendingCheckpoint checkpoint) throws IOException {
-    Changes changes = checkpoint.changes;
-    writeLock.lock();
-    try {
-      if (changes == null || isPurged) {
-        return;
-      }
-      for (SegmentWriter.Write write : markSynced(changes)) {
-        writer.markSynced(write);
-      }
-      saveIndexes();
-      if (checkpoint.state != null) {
-        saveState(checkpoint.state, checkpoint.removalVersion);
-      }
-    } finally {
-      writeLock.unlock();
-    }
   }
 
   /** Syncs the segments. */
@@ -348,10 +275,7 @@ public final class PartitionLog extends Log {
     if (segment.sizeBytes == 0 && segment.fileBytes < 0) {
       return null;
     }
-    boolean savesIndex =
-        (syncs || isCheckpointing)
-            && segment.sizeBytes - segment.indexedBytes
-                >= (isCheckpointing ? IndexFile.MIN_UNINDEXED_BYTES : BYPASS_UNINDEXED_BYTES);
+    boolean savesIndex = recoveryFiles.isIndexDue(segment, syncs);
     return segments.collectWrite(
         segment, savesIndex ? IndexFile.encode(segment, getEpochs()) : null);
   }
@@ -390,7 +314,7 @@ public final class PartitionLog extends Log {
   }
 
   /** Returns the writes of {@code changes} that still describe a prefix of their segments. */
-  private synchronized List<SegmentWriter.Write> markSynced(Changes changes) {
+  synchronized List<SegmentWriter.Write> markSynced(Changes changes) {
     if (changes.revision().version() >= flushed.version()) {
       flushed = changes.revision();
     }
@@ -434,34 +358,5 @@ public final class PartitionLog extends Log {
       predecessor.purge();
       predecessor = null;
     }
-  }
-
-  /** Saves the outdated index of each synced segment. Requires the write lock. */
-  private void saveIndexes() throws IOException {
-    var contents = new LinkedHashMap<Segment, byte[]>();
-    synchronized (this) {
-      for (Segment segment : segments.copySegments()) {
-        if (!segment.needsSync
-            && segment.sizeBytes - segment.indexedBytes >= IndexFile.MIN_UNINDEXED_BYTES) {
-          contents.put(segment, IndexFile.encode(segment, getEpochs()));
-          segment.indexedBytes = segment.sizeBytes;
-        }
-      }
-    }
-    for (var entry : contents.entrySet()) {
-      IndexFile.write(files.disk, entry.getKey(), entry.getValue());
-    }
-  }
-
-  private void saveState(StateSnapshot state, long removalVersion) throws IOException {
-    int epoch;
-    synchronized (this) {
-      epoch = getEpochs().getEpochAt(state.endOffset() - 1);
-      if (lastRemovalVersion != removalVersion || epoch == EpochCache.NO_EPOCH) {
-        return;
-      }
-      nextStateBytes = appendedBytes + Math.max(MIN_REPLAY_BYTES, state.bytes().length);
-    }
-    StateFile.write(this, state, epoch);
   }
 }

@@ -1,0 +1,157 @@
+package io.towline.storage.log;
+
+import io.towline.protocol.Uuid;
+import io.towline.storage.EpochCache;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when one log saves the files that only shorten its recovery: the segment indexes and the
+ * {@link StateSnapshot}. Both describe synced bytes, so they follow the sync of a checkpoint.
+ */
+final class RecoveryFiles {
+  /** Between checkpoints, a bypassing log saves its index at this interval. */
+  private static final int BYPASS_UNINDEXED_BYTES = 32 << 20;
+
+  /** Replaying fewer bytes than this costs about as much as saving the state. */
+  private static final int MIN_REPLAY_BYTES = 128 << 10;
+
+  /** What {@link #beginCheckpoint} wrote; {@code changes} is null if the log is gone. */
+  record PendingCheckpoint(
+      PartitionLog log,
+      Log.@Nullable Changes changes,
+      @Nullable StateSnapshot state,
+      long removalVersion) {
+    boolean hasWrites() {
+      return changes != null && !changes.writes().isEmpty();
+    }
+  }
+
+  private final PartitionLog log;
+  private volatile @Nullable Supplier<StateSnapshot> stateSupplier;
+
+  // Guarded by the log's monitor.
+  private @Nullable StateSnapshot recoveredState;
+  private long nextStateBytes = MIN_REPLAY_BYTES;
+  private long checkpointVersion;
+
+  // Guarded by the log's writeLock.
+  private boolean isCheckpointing;
+
+  RecoveryFiles(PartitionLog log) {
+    this.log = log;
+  }
+
+  void setStateSupplier(Supplier<StateSnapshot> supplier) {
+    stateSupplier = supplier;
+    synchronized (log) {
+      recoveredState = null;
+    }
+  }
+
+  Optional<StateSnapshot> getRecoveredState() {
+    synchronized (log) {
+      return Optional.ofNullable(recoveredState);
+    }
+  }
+
+  void loadState() throws IOException {
+    Optional<StateSnapshot> state = StateFile.load(log);
+    synchronized (log) {
+      recoveredState = state.orElse(null);
+      // Without this, a log that is restarted often would never reach the threshold.
+      nextStateBytes = Math.max(1, MIN_REPLAY_BYTES - log.getSizeBytes());
+    }
+  }
+
+  /** Returns whether the write that is being collected also saves the index of {@code segment}. */
+  boolean isIndexDue(Segment segment, boolean syncs) {
+    return (syncs || isCheckpointing)
+        && segment.sizeBytes - segment.indexedBytes
+            >= (isCheckpointing ? IndexFile.MIN_UNINDEXED_BYTES : BYPASS_UNINDEXED_BYTES);
+  }
+
+  /** Writes the segments without a sync. The caller syncs the volume and completes the result. */
+  PendingCheckpoint beginCheckpoint() throws IOException {
+    Supplier<StateSnapshot> supplier = stateSupplier;
+    long removalVersion;
+    boolean isStateDue;
+    synchronized (log) {
+      removalVersion = log.lastRemovalVersion;
+      isStateDue = log.appendedBytes >= nextStateBytes;
+      if (log.version == checkpointVersion) {
+        log.evict(0);
+      }
+      checkpointVersion = log.version;
+    }
+    StateSnapshot state = isStateDue && supplier != null ? supplier.get() : null;
+    log.writeLock.lock();
+    try {
+      isCheckpointing = true;
+      return new PendingCheckpoint(log, log.isPurged ? null : log.write(false), state, removalVersion);
+    } finally {
+      isCheckpointing = false;
+      log.writeLock.unlock();
+    }
+  }
+
+  /**
+   * Records that the writes of {@code checkpoint} are durable, and saves the indexes and the state.
+   */
+  void completeCheckpoint(PendingCheckpoint checkpoint) throws IOException {
+    Log.Changes changes = checkpoint.changes;
+    log.writeLock.lock();
+    try {
+      if (changes == null || log.isPurged) {
+        return;
+      }
+      for (SegmentWriter.Write write : log.markSynced(changes)) {
+        log.writer.markSynced(write);
+      }
+      saveIndexes();
+      if (checkpoint.state != null) {
+        saveState(checkpoint.state, checkpoint.removalVersion);
+      }
+    } finally {
+      log.writeLock.unlock();
+    }
+  }
+
+  /** Saves the outdated index of each synced segment. Requires the write lock. */
+  private void saveIndexes() throws IOException {
+    var contents = new LinkedHashMap<Segment, byte[]>();
+    synchronized (log) {
+      for (Segment segment : log.segments.copySegments()) {
+        if (!segment.needsSync
+            && segment.sizeBytes - segment.indexedBytes >= IndexFile.MIN_UNINDEXED_BYTES) {
+          contents.put(segment, IndexFile.encode(segment, log.getEpochs()));
+          segment.indexedBytes = segment.sizeBytes;
+        }
+      }
+    }
+    for (var entry : contents.entrySet()) {
+      IndexFile.write(log.files.disk, entry.getKey(), entry.getValue());
+    }
+  }
+
+  private void saveState(StateSnapshot state, long removalVersion) throws IOException {
+    int epoch;
+    synchronized (log) {
+      epoch = log.getEpochs().getEpochAt(state.endOffset() - 1);
+      if (log.lastRemovalVersion != removalVersion || epoch == EpochCache.NO_EPOCH) {
+        return;
+      }
+      nextStateBytes = log.appendedBytes + Math.max(MIN_REPLAY_BYTES, state.bytes().length);
+    }
+    StateFile.write(log, state, epoch);
+  }
+}
