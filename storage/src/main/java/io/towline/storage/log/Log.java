@@ -8,8 +8,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
@@ -32,11 +30,7 @@ public sealed class Log implements Closeable permits PartitionLog {
   public static final String METADATA_DIRECTORY_NAME = "__cluster_metadata-0";
 
   private static final int MAX_OPEN_FILE_COUNT = 16;
-  private static final int SEEK_WINDOW_BYTES = 16 << 10;
   static final int SCAN_BYTES = 256 << 10;
-
-  /** The changes that one call of {@link #write} applies to the files. */
-  record Changes(Revision revision, List<Segment> deletions, List<SegmentWriter.Write> writes) {}
 
   final FileCache files;
   final Path directory;
@@ -49,12 +43,12 @@ public sealed class Log implements Closeable permits PartitionLog {
 
   final SegmentWriter writer;
   final SegmentList segments;
+  final LogFlusher flusher = new LogFlusher(this);
   private final LogConfig config;
   private final @Nullable String damage;
-  private @Nullable IOException failure;
 
   /** The lowest end offset since the running flush collected its changes. */
-  private long flushingEndOffset;
+  long flushingEndOffset;
 
   volatile long durableEndOffset;
   long version;
@@ -158,7 +152,8 @@ public sealed class Log implements Closeable permits PartitionLog {
           return segments.endOffset;
         }
         Segment segment = segments.find(offset);
-        Boundary end = offset < segments.startOffset ? null : findBoundary(segment, offset);
+        Boundary end =
+            offset < segments.startOffset ? null : SegmentReads.findBoundary(this, segment, offset);
         if (end == null || end.offset() < segments.startOffset) {
           restartAt(end == null ? offset : end.offset());
         } else {
@@ -210,7 +205,7 @@ public sealed class Log implements Closeable permits PartitionLog {
     }
     fileLock.readLock().lock();
     try {
-      return readFile(offset, maxOffset, maxBytes, minOneBatch);
+      return SegmentReads.readBatches(this, offset, maxOffset, maxBytes, minOneBatch);
     } finally {
       fileLock.readLock().unlock();
     }
@@ -250,7 +245,7 @@ public sealed class Log implements Closeable permits PartitionLog {
    * every call fails, because a later sync proves nothing about the bytes of a failed one.
    */
   public long flush() throws IOException {
-    write(true);
+    flusher.write(true);
     synchronized (this) {
       segments.evict(config.cacheBytes());
     }
@@ -260,47 +255,7 @@ public sealed class Log implements Closeable permits PartitionLog {
   /** Releases the files and removes preallocated space. Changes that were not flushed are lost. */
   @Override
   public void close() throws IOException {
-    writeLock.lock();
-    try (files) {
-      Segment last;
-      int writtenBytes;
-      synchronized (this) {
-        // A segment that was rolled after the last flush has no file yet.
-        last =
-            segments.copySegments().reversed().stream()
-                .filter(segment -> segment.fileBytes >= 0)
-                .findFirst()
-                .orElse(segments.getLast());
-        writtenBytes = last.pendingTruncation == Segment.NO_TRUNCATION ? last.writtenBytes : -1;
-      }
-      if (failure == null && writtenBytes >= 0) {
-        writer.trim(last, writtenBytes);
-      }
-    } finally {
-      failure = new IOException("%s is closed".formatted(directory));
-      writeLock.unlock();
-    }
-  }
-
-  /** Applies all earlier changes to the files, and returns them. */
-  final Changes write(boolean syncs) throws IOException {
-    writeLock.lock();
-    try {
-      if (failure != null) {
-        throw new IOException("Cannot write: " + failure.getMessage(), failure);
-      }
-      Changes changes = collectChanges(syncs);
-      try {
-        applyChanges(changes, syncs);
-      } catch (IOException e) {
-        failure = e;
-        throw e;
-      }
-      completeChanges(changes, syncs);
-      return changes;
-    } finally {
-      writeLock.unlock();
-    }
+    flusher.close();
   }
 
   int getSegmentBytes() {
@@ -346,102 +301,10 @@ public sealed class Log implements Closeable permits PartitionLog {
         segments.epochs.getEpochAt(segments.endOffset - 1));
   }
 
-  private synchronized Changes collectChanges(boolean syncs) {
-    var writes = new ArrayList<SegmentWriter.Write>(1);
-    for (Segment segment : segments.getUnsynced()) {
-      SegmentWriter.Write write = collectWrite(segment, syncs);
-      if (write != null) {
-        writes.add(write);
-      }
-      segment.needsSync = !syncs;
-    }
-    flushingEndOffset = segments.endOffset;
-    return new Changes(getRevision(), segments.takeDeletions(), writes);
-  }
-
-  private void applyChanges(Changes changes, boolean syncs) throws IOException {
-    boolean removes = !changes.deletions.isEmpty();
-    for (SegmentWriter.Write write : changes.writes) {
-      removes |= write.truncation() < write.segment().fileBytes;
-    }
-    beforeWrite(removes);
-    writer.deleteObsoleteFiles();
-    for (Segment segment : changes.deletions) {
-      writer.delete(segment);
-    }
-    for (SegmentWriter.Write write : changes.writes) {
-      writer.write(write, syncs);
-    }
-  }
-
-  private synchronized void completeChanges(Changes changes, boolean syncs) {
-    for (SegmentWriter.Write write : changes.writes) {
-      // A concurrent truncation invalidates what was written beyond it.
-      Segment segment = write.segment();
-      segment.writtenBytes = Math.min(write.endPosition(), segment.pendingTruncation);
-    }
-    if (syncs) {
-      onFlush(changes.revision);
-    }
-  }
-
   private void recordRemoval(boolean isRestart) {
     version++;
     flushingEndOffset = Math.min(flushingEndOffset, segments.endOffset);
     durableEndOffset = Math.min(durableEndOffset, segments.endOffset);
     onRemoval(isRestart);
-  }
-
-  private Boundary findBoundary(Segment segment, long offset) throws IOException {
-    if (segment.cache.contains(offset)) {
-      return segment.cache.findBoundary(offset);
-    }
-    Boundary floor = segment.findFloor(offset);
-    try (FileCache.Lease lease = files.openForRead(segment.path)) {
-      var scanner =
-          new SegmentScanner(
-              lease.file, segment.path, floor, segment.writtenBytes, SEEK_WINDOW_BYTES);
-      scanner.seek(offset);
-      return scanner.getBoundary();
-    }
-  }
-
-  private ByteBuffer readFile(long offset, long maxOffset, int maxBytes, boolean minOneBatch)
-      throws IOException {
-    Segment segment;
-    Boundary floor;
-    int limit;
-    long truncationCount;
-    long segmentEndOffset;
-    EpochCache expectedEpochs;
-    synchronized (this) {
-      Records cached = readCached(offset, maxOffset, maxBytes, minOneBatch);
-      if (cached != null) {
-        return cached.toBuffer();
-      }
-      segment = segments.find(offset);
-      floor = segment.findFloor(offset);
-      limit = segment.writtenBytes;
-      truncationCount = segments.truncationCount;
-      segmentEndOffset = segment.endOffset;
-      expectedEpochs = getEpochs();
-    }
-    try (FileCache.Lease lease = files.openForRead(segment.path)) {
-      var scanner = new SegmentScanner(lease.file, segment.path, floor, limit, SEEK_WINDOW_BYTES);
-      ByteBuffer batches;
-      try {
-        scanner.seek(offset);
-        batches = scanner.read(maxOffset, maxBytes, minOneBatch, expectedEpochs, segmentEndOffset);
-      } catch (IOException e) {
-        onReadFailure(segment, offset, e);
-        throw e;
-      }
-      synchronized (this) {
-        if (truncationCount == segments.truncationCount) {
-          segment.addReadHint(scanner.getBoundary());
-        }
-      }
-      return batches;
-    }
   }
 }

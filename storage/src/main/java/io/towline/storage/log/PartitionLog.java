@@ -1,11 +1,9 @@
 package io.towline.storage.log;
 
 import io.towline.protocol.Uuid;
-import io.towline.storage.EpochCache;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -314,7 +312,7 @@ public final class PartitionLog extends Log {
   }
 
   /** Returns the writes of {@code changes} that still describe a prefix of their segments. */
-  synchronized List<SegmentWriter.Write> markSynced(Changes changes) {
+  synchronized List<SegmentWriter.Write> markSynced(LogFlusher.Changes changes) {
     if (changes.revision().version() >= flushed.version()) {
       flushed = changes.revision();
     }
@@ -346,7 +344,7 @@ public final class PartitionLog extends Log {
     writeLock.lock();
     try {
       if (!isPurged) {
-        write(syncs);
+        flusher.write(syncs);
       }
     } finally {
       writeLock.unlock();

@@ -1,16 +1,9 @@
 package io.towline.storage.log;
 
-import io.towline.protocol.Uuid;
 import io.towline.storage.EpochCache;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.file.Path;
 import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +21,7 @@ final class RecoveryFiles {
   /** What {@link #beginCheckpoint} wrote; {@code changes} is null if the log is gone. */
   record PendingCheckpoint(
       PartitionLog log,
-      Log.@Nullable Changes changes,
+      LogFlusher.@Nullable Changes changes,
       @Nullable StateSnapshot state,
       long removalVersion) {
     boolean hasWrites() {
@@ -97,7 +90,8 @@ final class RecoveryFiles {
     log.writeLock.lock();
     try {
       isCheckpointing = true;
-      return new PendingCheckpoint(log, log.isPurged ? null : log.write(false), state, removalVersion);
+      return new PendingCheckpoint(
+          log, log.isPurged ? null : log.flusher.write(false), state, removalVersion);
     } finally {
       isCheckpointing = false;
       log.writeLock.unlock();
@@ -108,7 +102,7 @@ final class RecoveryFiles {
    * Records that the writes of {@code checkpoint} are durable, and saves the indexes and the state.
    */
   void completeCheckpoint(PendingCheckpoint checkpoint) throws IOException {
-    Log.Changes changes = checkpoint.changes;
+    LogFlusher.Changes changes = checkpoint.changes;
     log.writeLock.lock();
     try {
       if (changes == null || log.isPurged) {

@@ -1,0 +1,109 @@
+package io.towline.storage.log;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Applies the changes that a log has made in memory to its files, in order. */
+final class LogFlusher {
+  /** The changes that one call of {@link #write} applies to the files. */
+  record Changes(Revision revision, List<Segment> deletions, List<SegmentWriter.Write> writes) {}
+
+  private final Log log;
+
+  // Guarded by the log's writeLock.
+  private @Nullable IOException failure;
+
+  LogFlusher(Log log) {
+    this.log = log;
+  }
+
+  /** Applies all earlier changes to the files, and returns them. */
+  Changes write(boolean syncs) throws IOException {
+    log.writeLock.lock();
+    try {
+      if (failure != null) {
+        throw new IOException("Cannot write: " + failure.getMessage(), failure);
+      }
+      Changes changes = collectChanges(syncs);
+      try {
+        applyChanges(changes, syncs);
+      } catch (IOException e) {
+        failure = e;
+        throw e;
+      }
+      completeChanges(changes, syncs);
+      return changes;
+    } finally {
+      log.writeLock.unlock();
+    }
+  }
+
+  /** Removes preallocated space, closes the files, and makes every later write fail. */
+  void close() throws IOException {
+    log.writeLock.lock();
+    try (log.files) {
+      Segment last;
+      int writtenBytes;
+      synchronized (log) {
+        // A segment that was rolled after the last flush has no file yet.
+        last =
+            log.segments.copySegments().reversed().stream()
+                .filter(segment -> segment.fileBytes >= 0)
+                .findFirst()
+                .orElse(log.segments.getLast());
+        writtenBytes = last.pendingTruncation == Segment.NO_TRUNCATION ? last.writtenBytes : -1;
+      }
+      if (failure == null && writtenBytes >= 0) {
+        log.writer.trim(last, writtenBytes);
+      }
+    } finally {
+      failure = new IOException("%s is closed".formatted(log.directory));
+      log.writeLock.unlock();
+    }
+  }
+
+  private Changes collectChanges(boolean syncs) {
+    synchronized (log) {
+      var writes = new ArrayList<SegmentWriter.Write>(1);
+      for (Segment segment : log.segments.getUnsynced()) {
+        SegmentWriter.Write write = log.collectWrite(segment, syncs);
+        if (write != null) {
+          writes.add(write);
+        }
+        segment.needsSync = !syncs;
+      }
+      log.flushingEndOffset = log.segments.endOffset;
+      return new Changes(log.getRevision(), log.segments.takeDeletions(), writes);
+    }
+  }
+
+  private void applyChanges(Changes changes, boolean syncs) throws IOException {
+    boolean removes = !changes.deletions.isEmpty();
+    for (SegmentWriter.Write write : changes.writes) {
+      removes |= write.truncation() < write.segment().fileBytes;
+    }
+    log.beforeWrite(removes);
+    log.writer.deleteObsoleteFiles();
+    for (Segment segment : changes.deletions) {
+      log.writer.delete(segment);
+    }
+    for (SegmentWriter.Write write : changes.writes) {
+      log.writer.write(write, syncs);
+    }
+  }
+
+  private void completeChanges(Changes changes, boolean syncs) {
+    synchronized (log) {
+      for (SegmentWriter.Write write : changes.writes) {
+        // A concurrent truncation invalidates what was written beyond it.
+        Segment segment = write.segment();
+        segment.writtenBytes = Math.min(write.endPosition(), segment.pendingTruncation);
+      }
+      if (syncs) {
+        log.onFlush(changes.revision);
+      }
+    }
+  }
+}
