@@ -62,7 +62,7 @@ final class ConnectionTimeouts {
 
   private void checkIdle() {
     if (!connection.hasUnansweredRequests() && ++idleSampleCount > IDLE_SAMPLE_COUNT) {
-      LOG.debug("Closing the idle connection of {}", connection.getCaller());
+      LOG.debug("Closing the idle connection from {}", connection.getCaller().address());
       connection.close();
     } else {
       scheduleIdleCheck();
