@@ -1,5 +1,6 @@
 package io.towline.network.transport;
 
+import io.netty.channel.ChannelPipeline;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.SslHandler;
@@ -56,7 +57,8 @@ record SocketOptions(
       tlsHandler.setHandshakeTimeoutMillis(setupTimeoutMs);
       // Closing must not wait for a peer that has stopped reading.
       tlsHandler.setCloseNotifyFlushTimeoutMillis(1);
-      channel.pipeline().addLast(tlsHandler, new ChunkedWriteHandler());
+      ChannelPipeline pipeline = channel.pipeline().addLast(tlsHandler);
+      pipeline.addLast(new TlsEncryptor(pipeline.context(tlsHandler)), new ChunkedWriteHandler());
     }
   }
 }

@@ -12,6 +12,8 @@ import java.net.Socket;
 import java.net.SocketException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import javax.net.SocketFactory;
+import javax.net.ssl.SSLSocket;
 
 /** A blocking socket that sends whatever a test gives it. */
 final class RawClient implements AutoCloseable {
@@ -19,7 +21,11 @@ final class RawClient implements AutoCloseable {
   private final DataInputStream input;
 
   RawClient(int port) throws IOException {
-    socket = new Socket(InetAddress.getLoopbackAddress(), port);
+    this(port, SocketFactory.getDefault());
+  }
+
+  RawClient(int port, SocketFactory factory) throws IOException {
+    socket = factory.createSocket(InetAddress.getLoopbackAddress(), port);
     socket.setSoTimeout(TestNode.TIMEOUT_MS);
     socket.setTcpNoDelay(true);
     input = new DataInputStream(socket.getInputStream());
@@ -39,6 +45,11 @@ final class RawClient implements AutoCloseable {
     var joined = ByteBuffer.allocate(Arrays.stream(frames).mapToInt(frame -> frame.length).sum());
     Arrays.stream(frames).forEach(joined::put);
     socket.getOutputStream().write(joined.array());
+  }
+
+  /** After the first handshake, this is a key update in TLS 1.3 and a renegotiation in 1.2. */
+  void startTlsHandshake() throws IOException {
+    ((SSLSocket) socket).startHandshake();
   }
 
   ByteBuffer readFrame() throws IOException {

@@ -17,6 +17,7 @@ import io.towline.protocol.message.client.MetadataRequestBuilder;
 import io.towline.protocol.message.client.MetadataResponseBuilder;
 import io.towline.protocol.message.fetch.FetchRequestBuilder;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,6 +28,9 @@ import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -61,11 +65,50 @@ final class TlsTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "TLSv1.3, TLS_AES_256_GCM_SHA384",
+    "TLSv1.3, TLS_CHACHA20_POLY1305_SHA256",
+    "TLSv1.2, TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256",
+    "TLSv1.2, TLS_ECDHE_ECDSA_WITH_AES_256_CBC_SHA384"
+  })
+  void sendsResponsesOfAnySizeWhileKeysChange(String protocol, String cipher) throws Exception {
+    Map<String, String> config = createConfig("PEM", issueCertificate("node", TestNode.HOST));
+    config.putAll(
+        Map.of(
+            "ssl.client.auth",
+            "none",
+            "ssl.enabled.protocols",
+            protocol,
+            "ssl.cipher.suites",
+            cipher));
+    byte[] bytes = new byte[8 << 20];
+    new Random(1).nextBytes(bytes);
+    ByteBuffer content = ByteBuffer.allocateDirect(bytes.length).put(bytes);
+    SSLContext context = SSLContext.getInstance(protocol);
+    context.init(null, new TrustManager[] {authority.toTrustManager()}, null);
+    try (var node = new TestNode(config)) {
+      FileTransfer.serveRecords(
+          node, request -> new Records.Memory(content.slice(0, request.maxBytes())));
+      try (var client = new RawClient(node.start().port, context.getSocketFactory())) {
+        for (int sizeBytes : List.of(0, 1, 8_150, 16_384, 16_385, 300_000, bytes.length)) {
+          client.startTlsHandshake();
+          // The first response meets the handshake, and the last one follows it.
+          for (int count = 0; count < 3; count++) {
+            FileTransfer.verifyRecords(
+                client.send(new FetchRequestBuilder().setMaxBytes(sizeBytes).build(), 17),
+                content.slice(0, sizeBytes));
+          }
+        }
+      }
+    }
+  }
+
   @Test
   void closesOnlyTheConnectionWhoseFileRegionCannotBeRead() throws Exception {
     try (var node = new TestNode(createConfig("PEM", issueCertificate("node", TestNode.HOST)));
         var file = FileChannel.open(Files.write(directory.resolve("short"), new byte[300_000]))) {
-      FileTransfer.serveRegion(node, new Records.File(file, 0, 400_000));
+      FileTransfer.serveRecords(node, _ -> new Records.File(file, 0, 400_000));
       RequestSender sender = node.start().createSender();
       assertThat(
               TestNode.getFailure(
