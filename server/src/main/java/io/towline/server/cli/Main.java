@@ -2,13 +2,6 @@ package io.towline.server.cli;
 
 import io.towline.config.ConfigException;
 import io.towline.config.ConfigFile;
-import io.towline.server.demo.DemoCommand;
-import io.towline.server.format.FormatCommand;
-import io.towline.server.format.RandomUuidCommand;
-import io.towline.server.inspect.PreflightCommand;
-import io.towline.server.inspect.StatusCommand;
-import io.towline.server.local.UpCommand;
-import io.towline.server.training.TrainCommand;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -17,33 +10,9 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.util.Objects;
-import picocli.AutoComplete;
-import picocli.CommandLine;
-import picocli.CommandLine.Command;
 
 /** The entry point of {@code towline}. */
-@Command(
-    name = "towline",
-    description = "A Kafka-compatible broker cluster on one pull-based Raft log.",
-    mixinStandardHelpOptions = true,
-    scope = CommandLine.ScopeType.INHERIT,
-    usageHelpWidth = 100,
-    versionProvider = Main.class,
-    footer = {"", "Example:", "  towline up"},
-    subcommands = {
-      UpCommand.class,
-      DemoCommand.class,
-      FormatCommand.class,
-      RandomUuidCommand.class,
-      ServerCommand.class,
-      StatusCommand.class,
-      PreflightCommand.class,
-      QuorumCommand.class,
-      LogCommand.class,
-      TrainCommand.class,
-      AutoComplete.GenerateCompletion.class
-    })
-public final class Main implements CommandLine.IVersionProvider {
+public final class Main {
   /** The exit status of a failed check or operation. */
   public static final int EXIT_FAILURE = 1;
 
@@ -55,19 +24,12 @@ public final class Main implements CommandLine.IVersionProvider {
     if (arguments.length == 2 && arguments[0].equals("server") && !arguments[1].startsWith("-")) {
       System.exit(runServer(Path.of(arguments[1])));
     }
-    System.exit(createCommandLine().execute(arguments));
+    System.exit(runCommand(arguments));
   }
 
-  public static CommandLine createCommandLine() {
-    return new CommandLine(new Main())
-        .setExpandAtFiles(false)
-        .setExecutionExceptionHandler(
-            (failure, command, _) -> reportFailure(failure, command.getErr()));
-  }
-
-  @Override
-  public String[] getVersion() {
-    return new String[] {"towline " + Main.class.getPackage().getImplementationVersion()};
+  /** Runs a command in this process and returns its exit status. */
+  public static int runCommand(String... arguments) {
+    return TowlineCommand.createParser(arguments).execute(arguments);
   }
 
   /**
@@ -92,7 +54,7 @@ public final class Main implements CommandLine.IVersionProvider {
     }
   }
 
-  private static int reportFailure(Exception failure, PrintWriter errorOutput) throws Exception {
+  static int reportFailure(Exception failure, PrintWriter errorOutput) throws Exception {
     String message =
         switch (failure) {
           case ConfigException _, CommandException _ -> failure.getMessage();

@@ -11,7 +11,6 @@ import io.towline.raft.LogPosition;
 import io.towline.raft.RaftListener;
 import io.towline.raft.core.wire.MetadataPartition;
 import io.towline.server.client.QuorumClient.Leader;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -77,7 +76,7 @@ public final class RemoteLogReader {
   }
 
   private void fetchSnapshot(Leader leader, FetchResponse.SnapshotId id) throws IOException {
-    var content = new ByteArrayOutputStream();
+    ByteBuffer content = ByteBuffer.allocate(0);
     FetchSnapshotResponse.Partition chunk;
     do {
       var request =
@@ -85,7 +84,7 @@ public final class RemoteLogReader {
               0,
               leader.epoch(),
               new SnapshotId(id.endOffset(), id.epoch()),
-              content.size(),
+              content.position(),
               Uuid.ZERO);
       FetchSnapshotResponse response =
           quorum
@@ -102,10 +101,12 @@ public final class RemoteLogReader {
       RequestException.requireSuccess("FetchSnapshot", response.errorCode());
       chunk = response.topics().getFirst().partitions().getFirst();
       RequestException.requireSuccess("FetchSnapshot", chunk.errorCode());
-      ByteBuffer bytes = chunk.unalignedRecords().toBuffer();
-      content.write(bytes.array(), bytes.arrayOffset() + bytes.position(), bytes.remaining());
-    } while (content.size() < chunk.size());
+      if (content.capacity() == 0) {
+        content = ByteBuffer.allocate(Math.toIntExact(chunk.size()));
+      }
+      content.put(chunk.unalignedRecords().toBuffer());
+    } while (content.hasRemaining());
     position = new LogPosition(id.endOffset(), id.epoch());
-    listener.handleSnapshotChunk(position, ByteBuffer.wrap(content.toByteArray()), true, true);
+    listener.handleSnapshotChunk(position, content.flip(), true, true);
   }
 }

@@ -79,6 +79,9 @@ public final class LogDumpCommand implements Callable<Integer> {
   }
 
   private static void dumpPath(RecordPrinter printer, Path path) throws IOException {
+    if (Files.notExists(path)) {
+      throw new ConfigException(path + ": no such file or directory");
+    }
     for (Path file : Files.isDirectory(path) ? listSegments(path) : List.of(path)) {
       try {
         if (file.toString().endsWith(".checkpoint")) {

@@ -31,6 +31,7 @@ import picocli.CommandLine.Option;
     footer = {"", "Example:", "  towline status --bootstrap-controller controller-1:9093 --watch"})
 public final class StatusCommand implements Callable<Integer> {
   private static final Duration WATCH_INTERVAL = Duration.ofSeconds(1);
+  private static final int MAX_LISTED_BROKERS = 10;
   private static final String CLEAR_SCREEN = "\033[H\033[2J";
 
   @Mixin private QuorumOptions quorumOptions = new QuorumOptions();
@@ -121,9 +122,12 @@ public final class StatusCommand implements Callable<Integer> {
         .add(
             "Brokers: %,d registered, %,d active and caught up"
                 .formatted(status.brokers().size(), status.brokers().size() - unhealthy.size()));
-    unhealthy.forEach(broker ->
+    unhealthy.stream().limit(MAX_LISTED_BROKERS).forEach(broker ->
         lines.add(
             "  %-6d %-14s %s".formatted(broker.id(), broker.state(), formatLag(broker.lag()))));
+    if (unhealthy.size() > MAX_LISTED_BROKERS) {
+      lines.add("  and %,d more; --json lists all".formatted(unhealthy.size() - MAX_LISTED_BROKERS));
+    }
     var partitions = status.partitions();
     return lines
         .add(

@@ -3,9 +3,11 @@ package io.towline.server.inspect;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.towline.metadata.MetadataImage;
+import io.towline.metadata.Topic;
 import io.towline.metadata.log.ImageRecords;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.metadata.MetadataRecord;
+import io.towline.protocol.metadata.PartitionRecord;
 import io.towline.protocol.metadata.RegisterBrokerRecord;
 import io.towline.protocol.metadata.RegisterControllerRecord;
 import io.towline.protocol.record.RecordBatch;
@@ -21,6 +23,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
@@ -41,7 +44,8 @@ final class StoredMetadata {
    */
   record Comparison(long endOffset, int recordCount, SortedSet<String> differingTypes) {}
 
-  private record RecordText(String type, String json) {}
+  /** A record in a form that compares by value, which the arrays of a decoded one do not. */
+  private record RecordValue(String type, Object content) {}
 
   private final Path directory;
   private final List<LogPosition> snapshots;
@@ -87,12 +91,12 @@ final class StoredMetadata {
       if (start.equals(latest) || log.getEndOffset() < latest.endOffset()) {
         return Optional.empty();
       }
-      Set<RecordText> stored = listRecords(replay(log, latest, latest.endOffset()));
-      Set<RecordText> replayed = listRecords(replay(log, start, latest.endOffset()));
+      Set<RecordValue> stored = listRecords(replay(log, latest, latest.endOffset()));
+      Set<RecordValue> replayed = listRecords(replay(log, start, latest.endOffset()));
       SortedSet<String> differingTypes =
           Stream.concat(stored.stream(), replayed.stream())
               .filter(record -> !stored.contains(record) || !replayed.contains(record))
-              .map(RecordText::type)
+              .map(RecordValue::type)
               .collect(Collectors.toCollection(TreeSet::new));
       return Optional.of(new Comparison(latest.endOffset(), stored.size(), differingTypes));
     }
@@ -129,10 +133,19 @@ final class StoredMetadata {
     return reader.getImage();
   }
 
-  private static Set<RecordText> listRecords(MetadataImage image) {
+  private static Set<RecordValue> listRecords(MetadataImage image) {
     return ImageRecords.list(image).stream()
-        .map(record -> new RecordText(record.getClass().getSimpleName(), formatCanonically(record)))
+        .map(record -> new RecordValue(record.getClass().getSimpleName(), getComparableContent(image, record)))
         .collect(Collectors.toSet());
+  }
+
+  /** Partitions are most of the records, so they are compared without formatting. */
+  private static Object getComparableContent(MetadataImage image, MetadataRecord record) {
+    if (record instanceof PartitionRecord partition) {
+      Topic topic = Objects.requireNonNull(image.getTopic(partition.topicId()));
+      return List.of(topic.id(), partition.partitionId(), topic.requirePartition(partition.partitionId()));
+    }
+    return formatCanonically(record);
   }
 
   /** Stock writes the endpoints and features of a registration in hash order. */

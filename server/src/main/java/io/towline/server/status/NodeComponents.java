@@ -39,7 +39,7 @@ public record NodeComponents(
         return Optional.of("not in the voter set");
       }
       if (!quorum.isCaughtUp() || !publisher.getLatestUpdate().isCaughtUp()) {
-        return Optional.of("catching up with leader " + quorum.leaderId());
+        return Optional.of("behind or disconnected from leader " + quorum.leaderId());
       }
     }
     // A broker serves its partitions through elections, so the quorum's state does not count.

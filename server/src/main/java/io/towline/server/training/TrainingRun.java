@@ -84,6 +84,7 @@ final class TrainingRun implements AutoCloseable {
     restartNode(quorum.describeQuorum().leader().id());
     restartNode(layout.getBrokerIds().getFirst());
     Retry.runUntilSuccess(TIMEOUT, () -> changeTopic(0));
+    runCommand("status");
     runCommand("status", "--json");
     runCommand("log", "dump");
   }
@@ -91,7 +92,7 @@ final class TrainingRun implements AutoCloseable {
   private void runCommand(String... words) throws IOException {
     var arguments = new ArrayList<>(List.of(words));
     arguments.add("--config=" + layout.getConfigFile(layout.getControllerIds().getFirst()));
-    int exitStatus = Main.createCommandLine().execute(arguments.toArray(String[]::new));
+    int exitStatus = Main.runCommand(arguments.toArray(String[]::new));
     if (exitStatus != 0) {
       throw new IOException("towline %s exited with status %d".formatted(arguments, exitStatus));
     }

@@ -42,7 +42,7 @@ class StoredMetadataTest {
         partition.resolve("00000000000000000001-0000000001.checkpoint"));
 
     assertThat(new StoredMetadata(directory).compareLatestSnapshot().orElseThrow().differingTypes())
-        .contains("RegisterBrokerRecord");
+        .contains("RegisterBrokerRecord", "PartitionRecord");
   }
 
   @Test
