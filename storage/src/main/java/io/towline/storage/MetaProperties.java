@@ -82,7 +82,8 @@ public record MetaProperties(String clusterId, int nodeId, Uuid directoryId) {
           read(disk, directory)
               .orElseThrow(() ->
                   new ConfigException(
-                      "%s has no %s. Check the path and that its volume is mounted. For a new node or disk, run 'towline format'.".formatted(directory, FILE_NAME)));
+                      "%s has no %s. Check the path and that its volume is mounted. For a new node or disk, run 'towline format'."
+                          .formatted(directory, FILE_NAME)));
       identities.put(directory, identity);
       if (identity.nodeId != nodeId) {
         throw new ConfigException(

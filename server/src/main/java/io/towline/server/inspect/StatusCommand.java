@@ -122,11 +122,14 @@ public final class StatusCommand implements Callable<Integer> {
         .add(
             "Brokers: %,d registered, %,d active and caught up"
                 .formatted(status.brokers().size(), status.brokers().size() - unhealthy.size()));
-    unhealthy.stream().limit(MAX_LISTED_BROKERS).forEach(broker ->
-        lines.add(
-            "  %-6d %-14s %s".formatted(broker.id(), broker.state(), formatLag(broker.lag()))));
+    unhealthy.stream()
+        .limit(MAX_LISTED_BROKERS)
+        .forEach(broker ->
+            lines.add(
+                "  %-6d %-14s %s".formatted(broker.id(), broker.state(), formatLag(broker.lag()))));
     if (unhealthy.size() > MAX_LISTED_BROKERS) {
-      lines.add("  and %,d more; --json lists all".formatted(unhealthy.size() - MAX_LISTED_BROKERS));
+      lines.add(
+          "  and %,d more; --json lists all".formatted(unhealthy.size() - MAX_LISTED_BROKERS));
     }
     var partitions = status.partitions();
     return lines

@@ -135,7 +135,8 @@ final class StoredMetadata {
 
   private static Set<RecordValue> listRecords(MetadataImage image) {
     return ImageRecords.list(image).stream()
-        .map(record -> new RecordValue(record.getClass().getSimpleName(), getComparableContent(image, record)))
+        .map(record ->
+            new RecordValue(record.getClass().getSimpleName(), getComparableContent(image, record)))
         .collect(Collectors.toSet());
   }
 
@@ -143,7 +144,8 @@ final class StoredMetadata {
   private static Object getComparableContent(MetadataImage image, MetadataRecord record) {
     if (record instanceof PartitionRecord partition) {
       Topic topic = Objects.requireNonNull(image.getTopic(partition.topicId()));
-      return List.of(topic.id(), partition.partitionId(), topic.requirePartition(partition.partitionId()));
+      return List.of(
+          topic.id(), partition.partitionId(), topic.requirePartition(partition.partitionId()));
     }
     return formatCanonically(record);
   }

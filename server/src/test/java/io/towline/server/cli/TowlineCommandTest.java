@@ -39,7 +39,8 @@ class TowlineCommandTest {
 
   @Test
   void nestedSubcommandInheritsHelpOption() {
-    assertThat(runCommand(0, "quorum", "safe-to-stop", "--help")).contains("--bootstrap-controller");
+    assertThat(runCommand(0, "quorum", "safe-to-stop", "--help"))
+        .contains("--bootstrap-controller");
   }
 
   @Test
@@ -72,7 +73,8 @@ class TowlineCommandTest {
   private static String runCommand(int expectedStatus, String... arguments) {
     var output = new StringWriter();
     var writer = new PrintWriter(output);
-    int status = TowlineCommand.createParser(arguments).setOut(writer).setErr(writer).execute(arguments);
+    int status =
+        TowlineCommand.createParser(arguments).setOut(writer).setErr(writer).execute(arguments);
     assertThat(status).as("%s", output).isEqualTo(expectedStatus);
     return output.toString();
   }
