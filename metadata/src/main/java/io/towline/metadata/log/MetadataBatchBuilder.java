@@ -3,7 +3,6 @@ package io.towline.metadata.log;
 import io.towline.metadata.feature.MetadataVersion;
 import io.towline.protocol.WireWriter;
 import io.towline.protocol.metadata.MetadataRecord;
-import io.towline.protocol.record.Compression;
 import io.towline.protocol.record.RecordBatchBuilder;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -19,10 +18,6 @@ public final class MetadataBatchBuilder {
     var builder = new MetadataBatchBuilder();
     records.forEach(record -> builder.append(record, version, timestampMs));
     return builder.build();
-  }
-
-  public void setCompression(Compression compression) {
-    batch.setCompression(compression);
   }
 
   /** Appends {@code record} in the record version that {@code version} selects. */

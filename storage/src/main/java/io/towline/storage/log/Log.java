@@ -135,11 +135,6 @@ public sealed class Log implements Closeable permits PartitionLog {
     }
   }
 
-  /** Starts a leader's epoch at the end offset, before it has a batch. This is not persisted. */
-  public final synchronized void assignEpoch(int epoch) {
-    segments.epochs = segments.epochs.assign(epoch, segments.endOffset);
-  }
-
   /**
    * Removes every batch that has a record at or after {@code offset}, and returns the new end
    * offset. Reads the disk if that batch is no longer cached.

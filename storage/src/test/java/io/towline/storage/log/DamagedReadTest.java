@@ -35,7 +35,7 @@ class DamagedReadTest {
     int position;
     try (LogStore store = TestLogs.openStore(root, 1)) {
       PartitionLog log = store.create(TestLogs.TOPIC_ID, "events", 0);
-      log.assignEpoch(3);
+      TestLogs.startEpoch(log, 3);
       for (int count = 0; count < BATCH_COUNT; count++) {
         TestLogs.append(log, count, "a=" + "v".repeat(1000));
       }

@@ -87,7 +87,7 @@ class LogStoreTest {
     LogStore store = TestLogs.openStore(root, 1);
     PartitionLog log = store.create(TestLogs.TOPIC_ID, "events", 0);
     log.setStateSupplier(() -> new StateSnapshot(log.getEndOffset(), new byte[] {9}));
-    log.assignEpoch(3);
+    TestLogs.startEpoch(log, 3);
     for (int count = 0; count < 300; count++) {
       TestLogs.append(log, count, "a=" + "v".repeat(1000));
     }
@@ -105,7 +105,7 @@ class LogStoreTest {
       assertThat(recovered.findByTimestamp(200, 300)).hasValue(new TimestampedOffset(200, 200, 3));
       assertThat(recovered.getRecoveredState().orElseThrow().endOffset()).isEqualTo(300);
       recovered.truncate(299);
-      recovered.assignEpoch(4);
+      TestLogs.startEpoch(recovered, 4);
       TestLogs.append(recovered, 0, "a=1");
       reopened.commit();
     }

@@ -124,7 +124,7 @@ class SegmentRepairTest {
 
   private static PartitionLog writeLog(LogStore owner, String topic, int epoch) {
     PartitionLog created = owner.create(TestLogs.TOPIC_ID, topic, 0);
-    created.assignEpoch(epoch);
+    TestLogs.startEpoch(created, epoch);
     for (int count = 0; count < BATCH_COUNT; count++) {
       TestLogs.append(created, count, "a=" + "v".repeat(1000), "b=" + "%03d".formatted(count));
     }

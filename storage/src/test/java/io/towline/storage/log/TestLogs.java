@@ -47,6 +47,13 @@ final class TestLogs {
     append(log, new RecordBatchBuilder(), timestamp, records);
   }
 
+  /** Makes the following appends use {@code epoch}. */
+  static void startEpoch(Log log, int epoch) {
+    synchronized (log) {
+      log.segments.epochs = log.getEpochs().assign(epoch, log.getEndOffset());
+    }
+  }
+
   static List<RecordBatch> readBatches(Log log) throws IOException {
     var batches = new ArrayList<RecordBatch>();
     log.forEachBatch(0, bytes -> batches.add(RecordBatch.wrap(bytes)));
