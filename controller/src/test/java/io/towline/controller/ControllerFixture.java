@@ -39,6 +39,7 @@ import io.towline.protocol.message.cluster.BrokerRegistrationRequestBuilder;
 import io.towline.protocol.message.topic.CreateTopicsRequest;
 import io.towline.protocol.metadata.MetadataRecord;
 import io.towline.protocol.metadata.NoOpRecord;
+import io.towline.protocol.metadata.RegisteredEndpoint;
 import io.towline.protocol.record.RecordBatch;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
@@ -251,10 +252,8 @@ public final class ControllerFixture {
         .setIncarnationId(Uuid.generate(random))
         .setRack(null)
         .setLogDirs(List.of(getDirectoryId(brokerId, 0)))
-        .setListeners(
-            List.of(
-                new BrokerRegistrationRequest.Listener("PLAINTEXT", "localhost", 9092, (short) 0)))
-        .setFeatures(Feature.listForBrokerRegistration());
+        .setListeners(List.of(new RegisteredEndpoint("PLAINTEXT", "localhost", 9092, (short) 0)))
+        .setFeatures(Feature.getSupportedRanges());
   }
 
   public static Uuid getDirectoryId(int brokerId, int index) {

@@ -100,7 +100,7 @@ public final class ControllerThreadBenchmark {
   }
 
   private void startBroker(int brokerId) {
-    var features = Feature.listForBrokerRegistration();
+    var features = Feature.getSupportedRanges();
     controller.execute(
         new BrokerRegistrationRequest(
             brokerId,

@@ -8,6 +8,7 @@ import io.towline.protocol.Uuid;
 import io.towline.protocol.message.cluster.BrokerHeartbeatRequest;
 import io.towline.protocol.message.cluster.BrokerRegistrationRequest;
 import io.towline.protocol.message.cluster.BrokerRegistrationResponse;
+import io.towline.protocol.metadata.RegisteredEndpoint;
 import io.towline.testkit.Cluster;
 import io.towline.testkit.PortBlock;
 import io.towline.testkit.WireConnection;
@@ -69,9 +70,9 @@ final class SimulatedBrokers implements AutoCloseable {
                 cluster.getClusterId(),
                 Uuid.generate(random),
                 List.of(
-                    new BrokerRegistrationRequest.Listener(
+                    new RegisteredEndpoint(
                         "BROKER", PortBlock.HOST, port, SecurityProtocol.PLAINTEXT.id())),
-                Feature.listForBrokerRegistration(),
+                Feature.getSupportedRanges(),
                 /* rack= */ null,
                 false,
                 List.of(Uuid.generate(random)),

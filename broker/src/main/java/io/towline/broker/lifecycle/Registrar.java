@@ -101,15 +101,8 @@ public final class Registrar {
         config.get(NodeSettings.NODE_ID),
         clusterId,
         incarnationId,
-        endpoints.stream()
-            .map(endpoint ->
-                new BrokerRegistrationRequest.Listener(
-                    endpoint.listenerName(),
-                    endpoint.host(),
-                    endpoint.port(),
-                    endpoint.protocol().id()))
-            .toList(),
-        Feature.listForBrokerRegistration(),
+        endpoints.stream().map(Endpoint::toRegistered).toList(),
+        Feature.getSupportedRanges(),
         config.find(LifecycleSettings.RACK).orElse(null),
         false,
         directoryIds.stream().sorted().toList(),

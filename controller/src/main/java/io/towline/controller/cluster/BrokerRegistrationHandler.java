@@ -64,18 +64,8 @@ public final class BrokerRegistrationHandler
     context.requireClusterAccess(AclOperation.CLUSTER_ACTION);
     MetadataView image = changes.getImage();
     Broker previous = image.getBroker(request.brokerId());
-    List<SupportedFeature> features =
-        request.features().stream()
-            .map(feature ->
-                new SupportedFeature(
-                    feature.name(), feature.minSupportedVersion(), feature.maxSupportedVersion()))
-            .toList();
-    List<RegisteredEndpoint> endpoints =
-        request.listeners().stream()
-            .map(listener ->
-                new RegisteredEndpoint(
-                    listener.name(), listener.host(), listener.port(), listener.securityProtocol()))
-            .toList();
+    List<SupportedFeature> features = request.features();
+    List<RegisteredEndpoint> endpoints = request.listeners();
     try {
       checkIdentity(request, previous, changes.getMonotonicMs());
       checkDirectories(request, image);

@@ -37,19 +37,8 @@ public final class ControllerRegistrar implements MetadataListener {
             nodeId,
             incarnationId,
             false,
-            endpoints.stream()
-                .map(endpoint ->
-                    new ControllerRegistrationRequest.Listener(
-                        endpoint.listenerName(),
-                        endpoint.host(),
-                        endpoint.port(),
-                        endpoint.protocol().id()))
-                .toList(),
-            Feature.getSupportedRanges().stream()
-                .map(range ->
-                    new ControllerRegistrationRequest.Feature(
-                        range.name(), range.minSupportedVersion(), range.maxSupportedVersion()))
-                .toList());
+            endpoints.stream().map(Endpoint::toRegistered).toList(),
+            Feature.getSupportedRanges());
   }
 
   /** Registers whenever the log shows no incarnation, or another. The next update is the retry. */

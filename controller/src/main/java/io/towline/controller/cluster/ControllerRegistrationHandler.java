@@ -11,7 +11,6 @@ import io.towline.protocol.message.cluster.ControllerRegistrationRequest;
 import io.towline.protocol.message.cluster.ControllerRegistrationResponse;
 import io.towline.protocol.metadata.RegisterControllerRecord;
 import io.towline.protocol.metadata.RegisteredEndpoint;
-import io.towline.protocol.metadata.SupportedFeature;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -31,26 +30,11 @@ public final class ControllerRegistrationHandler
         changes.getImage(),
         MetadataVersion::supportsControllerRegistration,
         "controller registration");
-    List<RegisteredEndpoint> endpoints =
-        request.listeners().stream()
-            .map(listener ->
-                new RegisteredEndpoint(
-                    listener.name(), listener.host(), listener.port(), listener.securityProtocol()))
-            .toList();
+    List<RegisteredEndpoint> endpoints = request.listeners();
     RegisteredEndpoints.validateEndpoints(endpoints);
     changes.append(
         new RegisterControllerRecord(
-            request.controllerId(),
-            request.incarnationId(),
-            false,
-            endpoints,
-            request.features().stream()
-                .map(feature ->
-                    new SupportedFeature(
-                        feature.name(),
-                        feature.minSupportedVersion(),
-                        feature.maxSupportedVersion()))
-                .toList()));
+            request.controllerId(), request.incarnationId(), false, endpoints, request.features()));
     return new ControllerRegistrationResponse(0, ErrorCode.NONE.code(), "");
   }
 

@@ -12,7 +12,7 @@ import io.towline.metadata.MetadataImage;
 import io.towline.network.Connection;
 import io.towline.network.ConnectionException;
 import io.towline.node.follower.MetadataUpdate;
-import io.towline.protocol.message.cluster.BrokerRegistrationRequest;
+import io.towline.protocol.metadata.RegisteredEndpoint;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -97,8 +97,7 @@ class BrokerExitDetectorTest {
   }
 
   private void registerDuplicate(int port) {
-    var listener =
-        new BrokerRegistrationRequest.Listener("PLAINTEXT", "localhost", port, (short) 0);
+    var listener = new RegisteredEndpoint("PLAINTEXT", "localhost", port, (short) 0);
     detector.handleDuplicateRegistration(
         new ControllerFixture().beginRegistration(1).setListeners(List.of(listener)).build());
   }

@@ -20,6 +20,8 @@ import io.towline.protocol.message.cluster.UnregisterControllerRequest;
 import io.towline.protocol.metadata.BrokerRegistrationChangeRecord;
 import io.towline.protocol.metadata.PartitionChangeRecord;
 import io.towline.protocol.metadata.RegisterBrokerRecord;
+import io.towline.protocol.metadata.RegisteredEndpoint;
+import io.towline.protocol.metadata.SupportedFeature;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -66,17 +68,13 @@ class BrokerLifecycleTest {
             register(
                 controller
                     .beginRegistration(4)
-                    .setListeners(
-                        List.of(new BrokerRegistrationRequest.Listener("A", "a", 1, (short) 9)))))
+                    .setListeners(List.of(new RegisteredEndpoint("A", "a", 1, (short) 9)))))
         .isEqualTo(ErrorCode.INVALID_REGISTRATION);
     assertThat(register(controller.beginRegistration(4).setFeatures(List.of())))
         .isEqualTo(ErrorCode.INVALID_REGISTRATION);
     for (int maxLevel : new int[] {21, 33}) {
       // 21 is too old; with 33, the features that are not listed count as 0 to 0.
-      var features =
-          List.of(
-              new BrokerRegistrationRequest.Feature(
-                  "metadata.version", (short) 7, (short) maxLevel));
+      var features = List.of(new SupportedFeature("metadata.version", (short) 7, (short) maxLevel));
       assertThat(register(controller.beginRegistration(4).setFeatures(features)))
           .isEqualTo(ErrorCode.UNSUPPORTED_VERSION);
     }

@@ -8,13 +8,13 @@ import io.towline.metadata.feature.MetadataVersion;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.cluster.AllocateProducerIdsRequest;
-import io.towline.protocol.message.cluster.BrokerRegistrationRequest;
 import io.towline.protocol.message.topic.CreateTopicsRequest;
 import io.towline.protocol.message.topic.CreateTopicsResponse;
 import io.towline.protocol.message.topic.DeleteTopicsRequest;
 import io.towline.protocol.message.topic.ElectLeadersRequest;
 import io.towline.protocol.message.topic.ListPartitionReassignmentsRequest;
 import io.towline.protocol.metadata.NoOpRecord;
+import io.towline.protocol.metadata.RegisteredEndpoint;
 import io.towline.protocol.metadata.RemoveTopicRecord;
 import io.towline.protocol.metadata.TopicRecord;
 import java.util.List;
@@ -197,9 +197,8 @@ class ControllerEngineTest {
   void recordAboveTheBatchLimitIsRefusedEvenIfTheOperationMaySplit() {
     var listeners =
         IntStream.range(0, 300)
-            .mapToObj(index ->
-                new BrokerRegistrationRequest.Listener(
-                    "L" + index, "h".repeat(30_000), 9092, (short) 0))
+            .mapToObj(
+                index -> new RegisteredEndpoint("L" + index, "h".repeat(30_000), 9092, (short) 0))
             .toList();
     var response = controller.call(controller.beginRegistration(4).setListeners(listeners).build());
     assertThat(response.errorCode()).isEqualTo(ErrorCode.POLICY_VIOLATION.code());

@@ -1,6 +1,5 @@
 package io.towline.metadata.feature;
 
-import io.towline.protocol.message.cluster.BrokerRegistrationRequest;
 import io.towline.protocol.metadata.SupportedFeature;
 import java.util.Arrays;
 import java.util.List;
@@ -38,15 +37,6 @@ public enum Feature {
     return Arrays.stream(values())
         .map(feature ->
             new SupportedFeature(feature.featureName, feature.minLevel, feature.maxLevel))
-        .toList();
-  }
-
-  /** Returns every feature's range for a broker's registration request. */
-  public static List<BrokerRegistrationRequest.Feature> listForBrokerRegistration() {
-    return Arrays.stream(values())
-        .map(feature ->
-            new BrokerRegistrationRequest.Feature(
-                feature.featureName, feature.minLevel, feature.maxLevel))
         .toList();
   }
 

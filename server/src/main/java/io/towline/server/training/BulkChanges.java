@@ -63,7 +63,7 @@ final class BulkChanges {
             .setClusterId(clusterId.toString())
             .setIncarnationId(Uuid.generate(random))
             .setLogDirs(List.of(Uuid.generate(random)))
-            .setFeatures(Feature.listForBrokerRegistration())
+            .setFeatures(Feature.getSupportedRanges())
             .build();
     brokerEpochs[index] = client.send(controller, request).brokerEpoch();
   }

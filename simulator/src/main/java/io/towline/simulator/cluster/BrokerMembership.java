@@ -8,6 +8,7 @@ import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.cluster.BrokerHeartbeatRequest;
 import io.towline.protocol.message.cluster.BrokerRegistrationRequest;
+import io.towline.protocol.metadata.RegisteredEndpoint;
 import io.towline.simulator.quorum.QuorumCluster;
 import io.towline.simulator.quorum.ReplicaHost;
 import java.util.List;
@@ -41,12 +42,12 @@ final class BrokerMembership {
             QuorumCluster.CLUSTER_ID,
             Uuid.generate(host.getCluster().getScheduler().getRandom()),
             List.of(
-                new BrokerRegistrationRequest.Listener(
+                new RegisteredEndpoint(
                     SimulatedBroker.LISTENER_NAME,
                     host.getNode().getMachine().getHostName(),
                     9092,
                     SecurityProtocol.PLAINTEXT.id())),
-            Feature.listForBrokerRegistration(),
+            Feature.getSupportedRanges(),
             null,
             false,
             List.of(directoryId),

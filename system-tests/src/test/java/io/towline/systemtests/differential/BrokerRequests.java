@@ -16,6 +16,7 @@ import io.towline.protocol.message.cluster.BrokerRegistrationRequest;
 import io.towline.protocol.message.cluster.ControllerRegistrationRequest;
 import io.towline.protocol.message.cluster.UnregisterBrokerRequest;
 import io.towline.protocol.message.cluster.UnregisterControllerRequest;
+import io.towline.protocol.metadata.RegisteredEndpoint;
 import io.towline.protocol.metadata.SupportedFeature;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -42,11 +43,11 @@ final class BrokerRequests {
                 || choices.controller.hasShutDown(brokerId))
             // Only stock ends a shutdown's wait when its broker repeats the registration.
             && (previous.isFenced() || !previous.isInControlledShutdown());
-    List<BrokerRegistrationRequest.Feature> features = new ArrayList<>();
+    List<SupportedFeature> features = new ArrayList<>();
     for (SupportedFeature range : Feature.getSupportedRanges()) {
       if (!choices.isOneIn(60)) {
         features.add(
-            new BrokerRegistrationRequest.Feature(
+            new SupportedFeature(
                 range.name(),
                 range.minSupportedVersion(),
                 (short) (range.maxSupportedVersion() - (choices.isOneIn(60) ? 1 : 0))));
@@ -63,9 +64,7 @@ final class BrokerRequests {
             isSameProcess
                 ? previous.incarnationId()
                 : new Uuid(CHOSEN_ID_HIGH, choices.random.nextInt(1 << 30)),
-            List.of(
-                new BrokerRegistrationRequest.Listener(
-                    "BROKER", "broker.invalid", brokerId, (short) 0)),
+            List.of(new RegisteredEndpoint("BROKER", "broker.invalid", brokerId, (short) 0)),
             features,
             choices.pick(null, "east", "west"),
             choices.isOneIn(60),
@@ -185,12 +184,7 @@ final class BrokerRequests {
   }
 
   static Call changeMembership(RequestChoices choices) {
-    List<ControllerRegistrationRequest.Feature> features =
-        Feature.getSupportedRanges().stream()
-            .map(range ->
-                new ControllerRegistrationRequest.Feature(
-                    range.name(), range.minSupportedVersion(), range.maxSupportedVersion()))
-            .toList();
+    List<SupportedFeature> features = Feature.getSupportedRanges();
     return switch (choices.random.nextInt(4)) {
       case 0 ->
           choices.callDirectly(
@@ -198,9 +192,7 @@ final class BrokerRequests {
                   2,
                   new Uuid(CHOSEN_ID_HIGH, 2),
                   false,
-                  List.of(
-                      new ControllerRegistrationRequest.Listener(
-                          "CONTROLLER", "controller.invalid", 1, (short) 0)),
+                  List.of(new RegisteredEndpoint("CONTROLLER", "controller.invalid", 1, (short) 0)),
                   features));
       case 1 -> choices.callAsClient(new UnregisterControllerRequest(choices.pick(1, 2, 3)));
       default -> unregisterBroker(choices);

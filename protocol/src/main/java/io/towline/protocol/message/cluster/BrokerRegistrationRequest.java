@@ -5,6 +5,8 @@ import io.towline.protocol.Field;
 import io.towline.protocol.Request;
 import io.towline.protocol.Schema;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.metadata.RegisteredEndpoint;
+import io.towline.protocol.metadata.SupportedFeature;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,17 +16,10 @@ public record BrokerRegistrationRequest(
     int brokerId,
     String clusterId,
     Uuid incarnationId,
-    List<Listener> listeners,
-    List<Feature> features,
+    List<RegisteredEndpoint> listeners,
+    List<SupportedFeature> features,
     @Nullable String rack,
     @Field(since = 1) boolean isMigratingZkBroker,
     @Field(since = 2) List<Uuid> logDirs,
     @Field(since = 3, defaultValue = "-1") long previousBrokerEpoch)
-    implements Request<BrokerRegistrationResponse> {
-  /** An advertised address. */
-  public record Listener(
-      String name, String host, @Field(uint16 = true) int port, short securityProtocol) {}
-
-  /** The levels of one feature that the broker supports. */
-  public record Feature(String name, short minSupportedVersion, short maxSupportedVersion) {}
-}
+    implements Request<BrokerRegistrationResponse> {}
