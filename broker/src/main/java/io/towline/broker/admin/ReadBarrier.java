@@ -5,10 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.towline.broker.lifecycle.WatchedImage;
 import io.towline.node.ControllerChannel;
 import io.towline.protocol.ErrorCode;
-import io.towline.protocol.message.quorum.DescribeQuorumRequest;
 import io.towline.protocol.message.quorum.DescribeQuorumResponse;
-import io.towline.raft.core.wire.MetadataPartition;
-import java.util.List;
+import io.towline.raft.core.wire.QuorumRequests;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -22,12 +20,6 @@ import org.jspecify.annotations.Nullable;
 final class ReadBarrier {
   /** A broker that lags further answers anyway, since the change itself has succeeded. */
   private static final int TIMEOUT_MS = 5000;
-
-  private static final DescribeQuorumRequest QUERY =
-      new DescribeQuorumRequest(
-          List.of(
-              new DescribeQuorumRequest.Topic(
-                  MetadataPartition.TOPIC_NAME, List.of(new DescribeQuorumRequest.Partition(0)))));
 
   private final ControllerChannel channel;
 
@@ -66,7 +58,7 @@ final class ReadBarrier {
     }
     channel
         .send(
-            QUERY,
+            QuorumRequests.DESCRIBE_QUORUM,
             response ->
                 findPartition(response)
                     .filter(partition ->

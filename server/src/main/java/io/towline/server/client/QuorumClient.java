@@ -5,11 +5,11 @@ import io.towline.protocol.Uuid;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchRequestBuilder;
 import io.towline.protocol.message.fetch.FetchResponse;
-import io.towline.protocol.message.quorum.DescribeQuorumRequest;
 import io.towline.protocol.message.quorum.DescribeQuorumResponse;
 import io.towline.protocol.message.quorum.Listener;
 import io.towline.raft.LogPosition;
 import io.towline.raft.core.wire.MetadataPartition;
+import io.towline.raft.core.wire.QuorumRequests;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -94,19 +94,13 @@ public final class QuorumClient implements AutoCloseable {
 
   /** Describes the quorum, waiting a few seconds for an election to end. */
   public Description describeQuorum() throws IOException {
-    var request =
-        new DescribeQuorumRequest(
-            List.of(
-                new DescribeQuorumRequest.Topic(
-                    MetadataPartition.TOPIC_NAME,
-                    List.of(new DescribeQuorumRequest.Partition(0)))));
     return Retry.runUntilSuccess(
         LEADER_TIMEOUT,
         () -> {
           Leader leader = findLeader();
           DescribeQuorumResponse response;
           try {
-            response = client.send(leader.address(), request);
+            response = client.send(leader.address(), QuorumRequests.DESCRIBE_QUORUM);
           } catch (RequestException e) {
             throw new RequestException(
                 "Found no working quorum leader. Node %d, which led epoch %d, does not answer at %s"
