@@ -41,8 +41,7 @@ import org.slf4j.LoggerFactory;
  */
 final class LeaderFetcher {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderFetcher.class);
-  private static final long MIN_BACKOFF_MS = 2;
-  private static final long MAX_BACKOFF_MS = 1_000;
+  private static final long MAX_THROTTLE_STEP_MS = 1_000;
   private static final int TIMEOUT_MS = 30_000;
 
   /** Earlier versions lack topic ids. */
@@ -58,7 +57,7 @@ final class LeaderFetcher {
     /** The position that the leader's session holds, or null if it does not hold the partition. */
     FetchRequest.@Nullable Partition position;
 
-    long backoffMs;
+    final Backoff backoff = new Backoff();
 
     Entry(Replica replica, int leaderEpoch) {
       this.replica = replica;
@@ -87,7 +86,7 @@ final class LeaderFetcher {
   private int sessionEpoch;
   private boolean isInFlight;
   private int unsyncedCount;
-  private long reconnectBackoffMs;
+  private final Backoff reconnectBackoff = new Backoff();
   private long reconnectMs = Long.MIN_VALUE;
 
   LeaderFetcher(
@@ -117,7 +116,7 @@ final class LeaderFetcher {
     entries.put(replica.getId(), entry);
     changed.add(entry);
     // A broker that has just been elected is probably reachable again.
-    reconnectBackoffMs = 0;
+    reconnectBackoff.reset();
     reconnectMs = Long.MIN_VALUE;
     Broker leader = broker.getImage().getBroker(leaderId);
     if (leader != null && leader.epoch() != connectedBrokerEpoch) {
@@ -261,7 +260,7 @@ final class LeaderFetcher {
         handleFailure(ErrorCode.forCode(response.errorCode()).name());
       }
     } else {
-      reconnectBackoffMs = 0;
+      reconnectBackoff.reset();
       response
           .responses()
           .forEach(topic ->
@@ -297,20 +296,18 @@ final class LeaderFetcher {
       problem = e.toString();
     }
     // Most errors mean that one of the two brokers is a few milliseconds behind in metadata.
-    long backoffMs = Math.clamp(entry.backoffMs * 2, MIN_BACKOFF_MS, MAX_BACKOFF_MS);
-    if (backoffMs == MAX_BACKOFF_MS && entry.backoffMs < MAX_BACKOFF_MS) {
+    if (entry.backoff.increaseDelay()) {
       LOG.warn(
           "Cannot replicate {} from broker {}, and will keep trying: {}",
           entry.replica,
           leaderId,
           problem);
     }
-    entry.backoffMs = backoffMs;
-    delayEntry(entry, backoffMs);
+    delayEntry(entry, entry.backoff.getDelayMs());
   }
 
   private void recordProgress(Entry entry, FetchRequest.Partition position, int byteCount) {
-    entry.backoffMs = 0;
+    entry.backoff.reset();
     PartitionLog log = entry.replica.getLog();
     if (byteCount > 0 && isThrottled(entry)) {
       broker.getFollowerThrottle().recordBytes(byteCount);
@@ -328,7 +325,7 @@ final class LeaderFetcher {
     long delayMs = isThrottled(entry) ? broker.getFollowerThrottle().getDelayMs() : 0;
     if (delayMs > 0) {
       // The wait is cut into steps, since the operator may raise the rate meanwhile.
-      delayEntry(entry, Math.min(delayMs, MAX_BACKOFF_MS));
+      delayEntry(entry, Math.min(delayMs, MAX_THROTTLE_STEP_MS));
     }
     return delayMs > 0;
   }
@@ -351,12 +348,10 @@ final class LeaderFetcher {
   }
 
   private void handleFailure(String reason) {
-    long backoffMs = Math.clamp(reconnectBackoffMs * 2, MIN_BACKOFF_MS, MAX_BACKOFF_MS);
-    if (backoffMs == MAX_BACKOFF_MS && reconnectBackoffMs < MAX_BACKOFF_MS) {
+    if (reconnectBackoff.increaseDelay()) {
       LOG.warn("Cannot fetch from broker {}, and will keep trying: {}", leaderId, reason);
     }
-    reconnectBackoffMs = backoffMs;
-    reconnectMs = scheduler.getNowMs() + backoffMs;
+    reconnectMs = scheduler.getNowMs() + reconnectBackoff.getDelayMs();
     // The next connection takes the leader's address from the metadata again.
     disconnect();
     resetSession();
