@@ -31,3 +31,23 @@ In an earlier series of three runs, against 2.10 s: huge pages 2.79 s, those wit
 by value took it from 7.08 to 5.70 s, together with A. Most of the rest is the replay of the whole log, which is its purpose.
 
 Not built: reading partition counts from the leader's HTTP endpoint. It is on loopback by default, and stock has none.
+
+## Result
+
+Seconds, median (worst) of three alternating runs on 16 reserved cores of a machine whose other cores were busy. Both builds have a
+cache. *Small* has three brokers and no topic; *large* is the quorum above, idle, with little log after its snapshot.
+
+| Command | Cluster | Before | After | Stock 4.4.0's nearest tool |
+|---|---|---|---|---|
+| `status` | Small | 1.15 (1.16) | 0.80 (0.89) | 2.06 (2.18), `describe --status`, which reads no partitions |
+| | Large | 1.66 (1.66) | 1.14 (1.29) | 2.16 (2.27) |
+| `quorum safe-to-stop` | Small | 1.21 (1.24) | 0.90 (0.90) | |
+| | Large | 1.68 (1.68) | 1.28 (1.40) | |
+| `log dump` | Small | 1.24 (1.28) | 0.94 (0.97) | 1.44 (1.86), `kafka-dump-log` on the segment |
+| | Large | 2.58 (2.77) | 1.98 (2.25) | 2.94 (3.34), on the snapshot |
+| `preflight` | Small | 1.29 (1.43) | 0.92 (0.95) | |
+| | Large | 7.29 (7.32) | 5.65 (6.07) | |
+| `format` | | 1.02 (1.06) | 0.72 (0.76) | 1.95 (2.27) |
+| `random-uuid` | | 0.85 (0.91) | 0.64 (0.66) | 1.39 (1.52) |
+
+Over half of `status` is still the start of the JVM and the parser.
