@@ -44,6 +44,11 @@ leader just after its last acknowledgement, and the record stayed unreadable: th
 
 The follower's next request in the session is the confirmation, so nothing changes on the wire.
 
+That relies on a follower's removing a partition from the session when it cannot apply a response. Reading the code found
+a hole: if the sync of another partition outlasted the 2 ms backoff, the retry cancelled the removal, and the leader
+acknowledged a record whose commit the follower did not know. A retry now waits until the removal has been sent.
+`failedFetchDoesNotConfirmTheHighWatermark` reproduces it.
+
 ## A leader that lost power
 
 Its machine never closes the connection, so a follower's poll waited for its 30 s timeout even after

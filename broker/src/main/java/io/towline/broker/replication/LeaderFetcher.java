@@ -142,7 +142,7 @@ final class LeaderFetcher {
       return;
     }
     long nowMs = scheduler.getNowMs();
-    while (!delays.isEmpty() && delays.element().untilMs <= nowMs) {
+    while (!delays.isEmpty() && canResume(delays.element(), nowMs)) {
       Entry entry = delays.remove().entry;
       if (entry.equals(entries.get(entry.replica.getId())) && !delayIfThrottled(entry)) {
         changed.add(entry);
@@ -162,8 +162,16 @@ final class LeaderFetcher {
       sendRequest(
           delays.isEmpty()
               ? limits.maxWaitMs()
-              : (int) Math.min(limits.maxWaitMs(), nextDelayEndMs - nowMs));
+              : Math.clamp(nextDelayEndMs - nowMs, 0, limits.maxWaitMs()));
     }
+  }
+
+  /**
+   * A delayed partition must leave the leader's session before it returns. Otherwise the leader
+   * would assume that this follower has the high watermark of a response that it did not apply.
+   */
+  private boolean canResume(Delay delay, long nowMs) {
+    return delay.untilMs <= nowMs && !forgotten.contains(delay.entry.replica.getId());
   }
 
   private boolean hasSessionEntry() {

@@ -13,6 +13,7 @@ import io.towline.metadata.ConfigResource;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.data.DeleteRecordsRequest;
 import io.towline.protocol.message.data.DeleteRecordsResponse;
+import io.towline.protocol.message.fetch.FetchResponseBuilder;
 import io.towline.protocol.metadata.BrokerRegistrationChangeRecord;
 import io.towline.protocol.metadata.BrokerRegistrationChangeRecordBuilder;
 import io.towline.protocol.metadata.ConfigRecord;
@@ -20,6 +21,7 @@ import io.towline.protocol.metadata.RemoveTopicRecord;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -295,6 +297,44 @@ class ReplicationTest {
     for (ScriptedBroker broker : List.of(first, second, third)) {
       assertThat(broker.readLog()).containsExactly("new");
     }
+  }
+
+  @Test
+  void failedFetchDoesNotConfirmTheHighWatermark() throws IOException {
+    var brokers = ScriptedCluster.createWithTopic(2);
+    ScriptedBroker leader = brokers.getBroker(1);
+    ScriptedBroker follower = brokers.getBroker(2);
+    brokers.setTopicConfig("min.insync.replicas", "3");
+    brokers.getBroker(3).isDiskStalled = true;
+    var acknowledgement = leader.produce(-1, Batches.createBatch("a"));
+    brokers.runFor(ScriptedCluster.EXCHANGE_MS);
+    // While the follower syncs partition 1, the record of partition 0 commits.
+    follower.isDiskStalled = true;
+    brokers.awaitResponse(leader.produce(1, 1, Batches.createBatch("b")));
+    brokers.getBroker(3).isDiskStalled = false;
+    brokers.awaitResponse(leader.produce(1, 1, Batches.createBatch("c")));
+
+    // The next response fails for partition 0, and the sync of "c" outlasts the backoff.
+    follower.responseEditor =
+        partition ->
+            partition.partitionIndex() == 1
+                ? partition
+                : new FetchResponseBuilder.Partition()
+                    .setErrorCode(ErrorCode.KAFKA_STORAGE_ERROR.code())
+                    .build();
+    follower.getReplica(1).getStore().commit();
+    brokers.runFor(ScriptedCluster.EXCHANGE_MS);
+    follower.isDiskStalled = false;
+    brokers.runFor(ScriptedCluster.EXCHANGE_MS);
+
+    assertThat(leader.getReplica(0).getLog().getHighWatermark()).isOne();
+    assertThat(follower.getReplica(0).getLog().getHighWatermark()).isZero();
+    assertThat(acknowledgement).isNotDone();
+
+    follower.responseEditor = UnaryOperator.identity();
+    brokers.runFor(4 * ScriptedCluster.EXCHANGE_MS);
+    assertThat(brokers.awaitError(acknowledgement)).isEqualTo(ErrorCode.NONE);
+    assertThat(follower.getReplica(0).getLog().getHighWatermark()).isOne();
   }
 
   @Test

@@ -42,6 +42,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +59,10 @@ final class ScriptedBroker {
   boolean isIsolated;
   boolean isMetadataDelayed;
   int followerFetchCount;
+
+  /** Changes each partition of the fetch responses that this broker receives. */
+  UnaryOperator<FetchResponse.Partition> responseEditor = UnaryOperator.identity();
+
   private final ScriptedCluster cluster;
   private final Config config;
   private @Nullable DataPlane plane;
@@ -219,8 +224,10 @@ final class ScriptedBroker {
             Futures.handleResult(
                 leader.fetch((FetchRequest) request, CALLER),
                 (response, _) -> {
-                  ByteBuffer encoded =
-                      FetchResponseCodec.INSTANCE.encode(requireNonNull(response), (short) 17);
+                  requireNonNull(response)
+                      .responses()
+                      .forEach(topic -> topic.partitions().replaceAll(responseEditor));
+                  ByteBuffer encoded = FetchResponseCodec.INSTANCE.encode(response, (short) 17);
                   if (canReach(leader)) {
                     ownScheduler.execute(() -> result.complete(codec.decode(encoded, (short) 17)));
                   }
