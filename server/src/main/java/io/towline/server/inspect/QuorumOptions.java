@@ -62,6 +62,11 @@ public final class QuorumOptions {
     return connectAsNode(LOCAL_CLUSTER_CONFIG);
   }
 
+  /** Returns the contents of {@code --config}, or null. */
+  public @Nullable Config findNodeConfig() {
+    return nodeConfigFile == null ? null : ConfigFile.load(nodeConfigFile);
+  }
+
   /** Returns the controllers that a node's configuration lists. */
   static List<InetSocketAddress> getControllerAddresses(Config config) {
     List<InetSocketAddress> addresses =

@@ -1,11 +1,7 @@
 package io.towline.server.inspect;
 
-import io.towline.config.Config;
 import io.towline.config.ConfigException;
-import io.towline.config.NodeSettings;
 import io.towline.metadata.MetadataImage;
-import io.towline.metadata.config.EffectiveConfigs;
-import io.towline.metadata.config.TopicConfigs;
 import io.towline.protocol.message.quorum.DescribeQuorumResponse.ReplicaState;
 import io.towline.server.cli.Main;
 import io.towline.server.client.QuorumClient;
@@ -14,9 +10,10 @@ import io.towline.server.client.RequestException;
 import io.towline.server.client.Retry;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -95,18 +92,17 @@ public final class SafeToStopCommand implements Callable<Integer> {
   }
 
   private void requireRedundantReplicas(MetadataImage image) throws RequestException {
-    var configs =
-        new EffectiveConfigs(
-            new Config("defaults", Map.of(NodeSettings.NODE_ID.name(), Integer.toString(nodeId))));
-    List<String> names =
-        image.getPartitionsOfBroker(nodeId).stream()
-            .filter(entry ->
-                entry.partition().isInIsr(nodeId)
-                    && entry.partition().isr().length
-                        <= configs.getTopicValue(
-                            image, entry.topic().name(), TopicConfigs.MIN_INSYNC_REPLICAS))
-            .map(entry -> entry.topic().name() + "-" + entry.index())
-            .toList();
+    var minimumIsr = new MinimumIsr(image, quorumOptions.findNodeConfig());
+    var names = new ArrayList<String>();
+    for (var entry : image.getPartitionsOfBroker(nodeId)) {
+      if (entry.partition().isInIsr(nodeId)) {
+        int[] remainingIds =
+            IntStream.of(entry.partition().isr()).filter(id -> id != nodeId).toArray();
+        if (!minimumIsr.isReachedBy(entry.topic().name(), remainingIds)) {
+          names.add(entry.topic().name() + "-" + entry.index());
+        }
+      }
+    }
     if (!names.isEmpty()) {
       throw new RequestException(
           "%,d partitions would refuse acks=all writes, such as %s."
