@@ -58,7 +58,11 @@ public final class DiskLosses {
       return false;
     }
     scheduler.countEvent(eventName);
-    scheduler.scheduleMs(scheduler.drawLogUniform(1, maxDowntimeMs), node::start);
+    scheduleRestart(node);
     return true;
+  }
+
+  void scheduleRestart(QuorumNode node) {
+    scheduler.scheduleMs(scheduler.drawLogUniform(1, maxDowntimeMs), node::start);
   }
 }

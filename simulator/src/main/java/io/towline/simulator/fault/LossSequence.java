@@ -20,6 +20,7 @@ import java.util.random.RandomGenerator;
  */
 final class LossSequence {
   private static final int POLL_INTERVAL_MS = 50;
+  private static final int STALL_STEP_COUNT = 4;
 
   private final QuorumCluster cluster;
   private final FaultInjector faults;
@@ -29,6 +30,7 @@ final class LossSequence {
   private final RandomGenerator random;
   private final Deque<SimulatedNetwork.BlockRule> blockRules = new ArrayDeque<>();
   private final long maxStepMs;
+  private boolean isLeaderStalled;
 
   LossSequence(QuorumCluster cluster, FaultInjector faults, DiskLosses losses, SlowLinks links) {
     this.cluster = cluster;
@@ -37,7 +39,7 @@ final class LossSequence {
     this.links = links;
     scheduler = cluster.getScheduler();
     random = scheduler.getRandom();
-    maxStepMs = scheduler.drawLogUniform(200, 2000);
+    maxStepMs = scheduler.drawLogUniform(300, 1500);
   }
 
   /** Runs one sequence on the next leader, and then starts again. */
@@ -56,8 +58,8 @@ final class LossSequence {
                 this::disconnectFollowers,
                 this::damageBestFollower,
                 _ -> reconnectFollower(),
-                this::removeLeader,
-                this::blockBestFollower));
+                this::blockBestFollower,
+                this::removeLeader));
     if (random.nextInt(3) == 0) {
       Collections.swap(steps, random.nextInt(steps.size()), random.nextInt(steps.size()));
     }
@@ -86,12 +88,17 @@ final class LossSequence {
         () -> runSteps(leader, steps));
   }
 
-  /** Leaves the leader a bare majority, or one voter fewer. */
+  /** Leaves the leader a bare majority of disks, or one fewer. Its own may be stalled. */
   private void disconnectFollowers(QuorumNode leader) {
     List<QuorumNode> followers = listFollowers(leader);
-    followers.stream()
-        .limit(followers.size() / 2 + (random.nextInt(3) == 0 ? 0L : 1L))
-        .forEach(follower -> disconnect(leader, follower));
+    int unavailableCount = followers.size() / 2 + (random.nextInt(4) == 0 ? 0 : 1);
+    isLeaderStalled = random.nextBoolean();
+    if (isLeaderStalled) {
+      scheduler.trace(() -> leader.getId() + ": disk stall");
+      leader.getMachine().stallDisk(STALL_STEP_COUNT * maxStepMs);
+      unavailableCount--;
+    }
+    followers.subList(0, Math.max(0, unavailableCount)).forEach(follower -> disconnect(leader, follower));
   }
 
   private void damageBestFollower(QuorumNode leader) {
@@ -109,16 +116,25 @@ final class LossSequence {
   }
 
   private void removeLeader(QuorumNode leader) {
-    if (random.nextInt(4) == 0 || !losses.tryInject(leader, "disk lost on the leader")) {
-      faults.tryInject(
-          scheduler.pickRandom(List.of(FaultKind.KILL, FaultKind.POWER_LOSS, FaultKind.PAUSE)),
-          leader);
+    // A power loss takes the records that a stalled disk has not synced.
+    if (!isLeaderStalled && losses.tryInject(leader, "disk lost on the leader")) {
+      return;
+    }
+    if (random.nextInt(8) == 0) {
+      faults.tryInject(FaultKind.PAUSE, leader);
+    } else if (faults.tryInject(FaultKind.POWER_LOSS, leader)) {
+      losses.scheduleRestart(leader);
     }
   }
 
   /** Gives the shorter logs a chance to win the election. */
   private void blockBestFollower(QuorumNode leader) {
-    links.blockLinks(findBestFollower(leader));
+    QuorumNode follower = findBestFollower(leader);
+    if (random.nextInt(4) == 0) {
+      links.blockLinks(follower);
+    } else {
+      links.blockVoteRequests(follower);
+    }
   }
 
   private void disconnect(QuorumNode leader, QuorumNode follower) {

@@ -55,7 +55,7 @@ final class SlowLinks {
     random = scheduler.getRandom();
     blockedTraffic =
         Stream.generate(() -> scheduler.pickRandom(List.of(Traffic.values()))).limit(2).toList();
-    maxDelayUs = scheduler.drawLogUniform(300_000, 5_000_000);
+    maxDelayUs = scheduler.drawLogUniform(1_000_000, 5_000_000);
     maxIntervalMs = scheduler.drawLogUniform(1000, 6000);
     slowMessageProbability = random.nextBoolean() ? random.nextDouble(0.5) : 0;
   }
@@ -70,10 +70,19 @@ final class SlowLinks {
     double probability = random.nextDouble(0.3, 0.9);
     for (QuorumNode peer : cluster.getNodes()) {
       if (!peer.equals(node) && random.nextDouble() < probability) {
-        SimulatedNetwork.BlockRule blockRule = blockLink(node, peer);
-        scheduler.scheduleUs(drawDelayUs(), () -> cluster.getNetwork().unblock(blockRule));
+        scheduleUnblock(blockLink(node, peer));
       }
     }
+  }
+
+  void blockVoteRequests(QuorumNode node) {
+    scheduler.trace(() -> node.getId() + ": block its Vote requests");
+    scheduleUnblock(cluster.getNetwork().block(
+        message -> message.sourceId() == node.getId() && message.body() instanceof VoteRequest));
+  }
+
+  private void scheduleUnblock(SimulatedNetwork.BlockRule blockRule) {
+    scheduler.scheduleUs(drawDelayUs(), () -> cluster.getNetwork().unblock(blockRule));
   }
 
   /** Blocks both directions, one of them, or only the records that {@code node} sends. */
