@@ -51,13 +51,13 @@ class ElectionTest {
         .isEqualTo(
             """
             1: kill
-            2->1 Vote epoch=1 preVote=true
-            2->3 Vote epoch=1 preVote=true
+            2->1 Vote epoch=1 preVote=true offset=1 lastEpoch=1
+            2->3 Vote epoch=1 preVote=true offset=1 lastEpoch=1
             2: PROSPECTIVE epoch=1
             3->2 VoteResponse granted=true epoch=1 leader=1
             2: CANDIDATE epoch=2
-            2->1 Vote epoch=2 preVote=false
-            2->3 Vote epoch=2 preVote=false
+            2->1 Vote epoch=2 preVote=false offset=1 lastEpoch=1
+            2->3 Vote epoch=2 preVote=false offset=1 lastEpoch=1
             3: UNATTACHED epoch=2
             3->2 VoteResponse granted=true epoch=2 leader=-1
             2: LEADER epoch=2
