@@ -109,7 +109,21 @@ final class DirectoryLoader {
             snapshotControlBatches,
             logControlBatches,
             witness);
+    advanceWitness(witness, stored.log().end());
     return new MetadataDirectory(disk, config, log, snapshots, witnessFile, stored);
+  }
+
+  /**
+   * A crash can leave the log ahead of its witness, and the first Fetch acknowledges all of it. A
+   * recovering voter writes its witness before any message anyway.
+   */
+  private void advanceWitness(@Nullable Witness witness, LogPosition logEnd) throws IOException {
+    if (witness != null
+        && witness.status() == Witness.Status.CURRENT
+        && witness.logEnd().compareTo(logEnd) < 0) {
+      witnessFile.write(
+          new Witness(witness.epoch(), witness.votedId(), logEnd, witness.status()), true);
+    }
   }
 
   /**
