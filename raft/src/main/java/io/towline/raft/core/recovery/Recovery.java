@@ -83,10 +83,9 @@ public final class Recovery {
     }
     String status = attempt.poll();
     if (status == null) {
-      LOG.info("Recovered in epoch {} at {}", replica.getEpoch(), context.log().getEnd());
       attempt = null;
-      context.disk().submit(new DiskTask.SetWitnessStatus(Witness.Status.CURRENT));
-      replica.setRecoveryPhase(RecoveryPhase.CURRENT, null);
+      context.disk().write(new DiskTask.SetWitnessStatus(Witness.Status.CURRENT), this::reportRecovery);
+      replica.setRecoveryPhase(RecoveryPhase.CURRENT, "syncing the witness");
       replica.getTimer().startRanked(replica.getRank());
       return;
     }
@@ -95,6 +94,17 @@ public final class Recovery {
     if (context.clock().getNowMs() >= nextLogMs) {
       nextLogMs = context.clock().getNowMs() + LOG_INTERVAL_MS;
       LOG.warn("Still recovering, and not voting: {}", status);
+    }
+  }
+
+  /**
+   * Runs once a restart would no longer repeat the recovery, because an operator who sees this node
+   * ready may replace the next one's disk.
+   */
+  private void reportRecovery() {
+    if (replica.getRecoveryPhase() == RecoveryPhase.CURRENT) {
+      LOG.info("Recovered in epoch {} at {}", replica.getEpoch(), context.log().getEnd());
+      replica.setRecoveryPhase(RecoveryPhase.CURRENT, null);
     }
   }
 }
