@@ -133,11 +133,23 @@ Seeds 666,076 and 716,566 made no progress: the operator recovered a stock voter
 not send the reserved directory id. Inferring the decision from the epoch was rejected above, because its error loses data
 silently. The command and the runbook now say to start that one controller with Towline, and the simulated operator does so.
 
-## Open failures
+## A denser search
 
-Seeds 0 to 999,999 at 8fa23bf, in 16 ranges that each stop at their first failure: 917,080 ran, and four failed. Runs of 300,000 and
-400,000 seeds on earlier commits had shown none of them. The causes below are read from the traces, and no fix has been tried.
+Losses at one seed in a million mean that the next design error goes unseen, so the `disk-loss` scenario aims its faults. The
+measure was how often it lost a record with the survey that trusted early log ends.
 
-| Seed | Failure | Reading |
-|---|---|---|
-| 851047 | **A committed record is lost with two of three voters damaged** | The leader's log is damaged near its end, and it restarts as current at offset 12 of 15, without recovering. Why its witness did not show the loss is not known |
+| Faults | Failing seeds |
+|---|---|
+| `quorum`: independent faults | 1 of 917,000 |
+| A disk loss right after an acknowledgement, vote or commit, each with its own probability; slow links | 0 of 12,000 |
+| One such trigger at a time; links that are blocked and heal one by one | 0 of 16,000 |
+| Also sequences: cut off followers, damage the best follower, reconnect one, damage the leader | 4 of 100,000 |
+| The sequences also stall the leader's disk, and hold back the best follower's Vote requests | 28 of 20,000 |
+
+More losses alone did not help: they use up the minority at harmless moments. A history needs about five coincidences, and
+only choosing each victim from the quorum's state makes them likely. The price is a bias toward histories like the known
+ones, so the triggers stay in half of the runs, and `quorum` stays as it is.
+
+It found that a voter was ready before its witness said so. A crash then made it recover again, after the next disk had been
+damaged, and the quorum waited for an operator. Delaying the whole end of the recovery until that sync made a new voter fetch
+anonymously for one more round; now only the log line and readiness wait.

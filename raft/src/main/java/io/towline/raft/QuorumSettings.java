@@ -186,6 +186,17 @@ public final class QuorumSettings {
               "The directory in which a node records how far its directories have advanced, to detect that one was rolled back. Put it on another volume. Default: towline in XDG_STATE_HOME or ~/.local/state.")
           .map(Path::of);
 
+  /**
+   * Closes the interval in which a power loss can hide lost records from the witness. Off because
+   * the second sync adds 70% to the disk time of a commit. Turn it on if the metadata disk may drop
+   * synced writes on a power loss. See journal/witness-sync.md.
+   */
+  public static final Setting<Boolean> WITNESS_SYNC_ALWAYS =
+      Setting.defineBoolean(
+          "towline.quorum.witness.sync.always",
+          false,
+          "Whether a voter syncs its witness before every acknowledgement, instead of within 100 ms. It then also detects synced records that its disk lost together with the power, at the cost of a second sync in each commit.");
+
   private static final Pattern ADDRESS = Pattern.compile("(?:\\w+://)?\\[?([\\w.:%-]+)]?:(\\d+)");
   private static final int MAX_PORT = 65_535;
 

@@ -6,7 +6,6 @@ import io.towline.simulator.fault.FaultInjector;
 import io.towline.simulator.fault.FaultKind;
 import io.towline.simulator.quorum.QuorumCluster;
 import io.towline.simulator.quorum.Workload;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
@@ -22,16 +21,16 @@ public final class DiskLossScenario implements Scenario {
   public void run(Scheduler scheduler, boolean isTracing) {
     RandomGenerator random = scheduler.getRandom();
     QuorumCluster cluster = RandomQuorum.start(scheduler, VOTER_COUNTS, isTracing);
+    cluster.setWitnessAlwaysSynced(random.nextBoolean());
     Workload.start(cluster, (int) scheduler.drawLogUniform(30, 400), random.nextDouble(0.2));
     // No disk may be lost until the new voters have recovered.
     scheduler.runUntil(() -> cluster.hasConverged(1), START_TIMEOUT_MS);
-    var kinds = new ArrayList<>(FaultKind.drawSubset(random));
-    if (random.nextInt(8) == 0) {
-      kinds.add(FaultKind.MAJORITY_WIPED);
-    }
     FaultInjector faults =
         FaultInjector.start(
-            cluster, kinds, (int) scheduler.drawLogUniform(300, 5000), random.nextDouble(0.05));
+            cluster,
+            FaultKind.drawSubset(random),
+            (int) scheduler.drawLogUniform(300, 5000),
+            random.nextDouble(0.05));
     DiskLosses.start(cluster, faults);
     scheduler.runFor(random.nextInt(3000, 12_000));
     RandomQuorum.checkProgress(cluster, faults);

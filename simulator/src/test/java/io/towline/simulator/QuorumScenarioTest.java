@@ -30,8 +30,7 @@ class QuorumScenarioTest {
             "voter removed",
             "kraft.version upgraded",
             "mixed quorum",
-            "recovered from a wiped majority",
-            "waited instead of losing commits");
+            "recovered from a wiped majority");
   }
 
   @Test

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 public record DirectoryConfig(
     Path metadataDirectory,
     Path witnessDirectory,
+    boolean isWitnessAlwaysSynced,
     LogConfig logConfig,
     long retentionBytes,
     long retentionMs) {
@@ -24,6 +25,7 @@ public record DirectoryConfig(
     return new DirectoryConfig(
         NodeSettings.getMetadataDirectory(config),
         QuorumSettings.getWitnessDirectory(config),
+        config.get(QuorumSettings.WITNESS_SYNC_ALWAYS),
         // The core keeps its own tail in memory, so the log needs no cache.
         new LogConfig(
             config.get(QuorumSettings.SEGMENT_BYTES),

@@ -202,7 +202,7 @@ public final class MetadataDirectory implements RaftStore, Closeable {
 
   @Override
   public void writeWitness(Witness witness, boolean isSynced) throws IOException {
-    witnessFile.write(witness, isSynced);
+    witnessFile.write(witness, isSynced || config.isWitnessAlwaysSynced());
   }
 
   @Override

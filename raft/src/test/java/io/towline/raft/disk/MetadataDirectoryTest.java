@@ -284,6 +284,7 @@ class MetadataDirectoryTest {
         new DirectoryConfig(
             root.resolve("data"),
             root.resolve("witness"),
+            false,
             new LogConfig(1 << 20, Long.MAX_VALUE, 0, 0),
             retentionBytes,
             -1),

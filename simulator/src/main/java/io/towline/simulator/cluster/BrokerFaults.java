@@ -7,7 +7,6 @@ import io.towline.metadata.MetadataImage;
 import io.towline.simulator.disk.MemoryDisk;
 import io.towline.simulator.engine.Scheduler;
 import io.towline.simulator.quorum.QuorumNode;
-import io.towline.storage.disk.DiskFile;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -90,13 +89,7 @@ final class BrokerFaults {
       backups.remove(node.getId());
     } else {
       // A rollback that a power loss also hides from the witness is a documented limit.
-      node.changeDisk(
-          "sync witness",
-          disk -> {
-            try (DiskFile witness = disk.openForWrite(SimulatedBroker.WITNESS_FILE)) {
-              witness.sync();
-            }
-          });
+      node.getMachine().getDisk().writeBack(SimulatedBroker.WITNESS_FILE);
       node.restore(backup);
     }
     scheduleRestart(node);

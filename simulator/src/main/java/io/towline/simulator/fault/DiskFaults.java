@@ -94,7 +94,8 @@ final class DiskFaults {
   void removeRecoveredNodes(VoterSet voterSet) {
     damaged.removeIf(node ->
         !reserved.contains(node)
-            && node.hasView(view -> view.recoveryPhase() == RecoveryPhase.CURRENT)
+            && node.hasView(view ->
+                view.recoveryPhase() == RecoveryPhase.CURRENT && view.recoveryStatus() == null)
             && (voterSet.contains(node.getKey()) || voterSet.find(node.getId()) == null));
   }
 
@@ -106,9 +107,8 @@ final class DiskFaults {
 
   void losePower(QuorumNode node) {
     ReplicaHost host = node.findHost();
-    // A lost write within the witness's last second is indistinguishable from a torn tail.
-    if (host != null && reserved.contains(node)) {
-      host.syncWitness();
+    if (reserved.contains(node)) {
+      node.excludeOutdatedWitness();
     }
     if (host != null || !reserved.contains(node)) {
       node.losePower();
@@ -149,6 +149,10 @@ final class DiskFaults {
       default -> throw new IllegalArgumentException("kind=" + kind + " is not a disk fault");
     }
     if (node.findHost() == null) {
+      if (cluster.isWitnessAlwaysSynced() && random.nextBoolean()) {
+        scheduler.countEvent("disk lost together with the power");
+        node.losePower();
+      }
       restarter.accept(node);
     }
     return true;
@@ -216,7 +220,7 @@ final class DiskFaults {
     }
     for (QuorumNode node : voters.subList(0, voters.size() / 2 + 1)) {
       damaged.add(node);
-      if (random.nextInt(4) == 0) {
+      if (random.nextInt(4) == 0 && !mayHaveOutdatedWitness(node)) {
         node.changeDisk("damage a file", disk -> damageFile(disk, random.nextBoolean()));
       } else {
         wipeDisk(node);
@@ -225,6 +229,11 @@ final class DiskFaults {
     }
     hasWipedMajority = true;
     return true;
+  }
+
+  /** A node that is down may have lost power, and with it the last second of its witness. */
+  private boolean mayHaveOutdatedWitness(QuorumNode node) {
+    return node.findHost() == null && !cluster.isWitnessAlwaysSynced();
   }
 
   private void injectWhileRunning(QuorumNode node, Runnable fault, int windowMs) {

@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 
 /**
  * Makes voters lose data when that is most likely to break a promise, and restarts them quickly.
- * {@link DiskFaults} still limits the loss to a minority at a time.
+ * The limits of {@link DiskFaults} still apply.
  */
 public final class DiskLosses {
   private static final List<FaultKind> LOSS_KINDS =
@@ -30,7 +30,7 @@ public final class DiskLosses {
     this.cluster = cluster;
     this.faults = faults;
     scheduler = cluster.getScheduler();
-    kinds = Stream.generate(() -> scheduler.pickRandom(LOSS_KINDS)).limit(3).toList();
+    kinds = Stream.generate(this::drawKind).limit(3).toList();
     maxDowntimeMs = scheduler.drawLogUniform(5, 1000);
   }
 
@@ -64,5 +64,12 @@ public final class DiskLosses {
 
   void scheduleRestart(QuorumNode node) {
     scheduler.scheduleMs(scheduler.drawLogUniform(1, maxDowntimeMs), node::start);
+  }
+
+  /** A wiped majority is rare, because nothing happens after it until the operator acts. */
+  private FaultKind drawKind() {
+    return scheduler.getRandom().nextInt(20) == 0
+        ? FaultKind.MAJORITY_WIPED
+        : scheduler.pickRandom(LOSS_KINDS);
   }
 }

@@ -98,7 +98,9 @@ final class LossSequence {
       leader.getMachine().stallDisk(STALL_STEP_COUNT * maxStepMs);
       unavailableCount--;
     }
-    followers.subList(0, Math.max(0, unavailableCount)).forEach(follower -> disconnect(leader, follower));
+    followers
+        .subList(0, Math.max(0, unavailableCount))
+        .forEach(follower -> disconnect(leader, follower));
   }
 
   private void damageBestFollower(QuorumNode leader) {

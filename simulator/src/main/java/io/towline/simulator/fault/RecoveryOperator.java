@@ -4,7 +4,6 @@ import io.towline.raft.core.model.QuorumView;
 import io.towline.raft.core.model.VoterSet;
 import io.towline.simulator.quorum.QuorumCluster;
 import io.towline.simulator.quorum.QuorumNode;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -58,8 +57,14 @@ public final class RecoveryOperator {
     cluster.startAll();
   }
 
+  /** A spare controller of a static quorum is no candidate, because it can win no election. */
   private QuorumNode findLatestLog() {
-    return Collections.max(controllers, Comparator.comparing(node -> node.getView().log().end()));
+    return controllers.stream()
+        .filter(node ->
+            node.hasView(view ->
+                view.voterHistory().kraftVersion() > 0 || view.voterSet().contains(node.getKey())))
+        .max(Comparator.comparing(node -> node.getView().log().end()))
+        .orElseThrow();
   }
 
   private boolean lacksHealthyMajority(VoterSet voterSet) {

@@ -77,8 +77,11 @@ final class SlowLinks {
 
   void blockVoteRequests(QuorumNode node) {
     scheduler.trace(() -> node.getId() + ": block its Vote requests");
-    scheduleUnblock(cluster.getNetwork().block(
-        message -> message.sourceId() == node.getId() && message.body() instanceof VoteRequest));
+    scheduleUnblock(
+        cluster
+            .getNetwork()
+            .block(message ->
+                message.sourceId() == node.getId() && message.body() instanceof VoteRequest));
   }
 
   private void scheduleUnblock(SimulatedNetwork.BlockRule blockRule) {

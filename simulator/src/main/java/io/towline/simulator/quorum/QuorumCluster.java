@@ -45,6 +45,7 @@ public final class QuorumCluster {
   private final SimulatedProcess client;
   private Consumer<QuorumNode> exitListener = _ -> {};
   private Consumer<QuorumNode> electionListener = _ -> {};
+  private boolean isWitnessAlwaysSynced;
 
   /** Creates the nodes. {@code applicationFactory} builds the state machine of each process. */
   public QuorumCluster(
@@ -87,6 +88,15 @@ public final class QuorumCluster {
 
   public QuorumNode getNode(int nodeId) {
     return nodes.get(nodeId - 1);
+  }
+
+  /** Sets {@code towline.quorum.witness.sync.always} for the processes that start from now on. */
+  public void setWitnessAlwaysSynced(boolean isWitnessAlwaysSynced) {
+    this.isWitnessAlwaysSynced = isWitnessAlwaysSynced;
+  }
+
+  public boolean isWitnessAlwaysSynced() {
+    return isWitnessAlwaysSynced;
   }
 
   public void startAll() {
@@ -179,6 +189,7 @@ public final class QuorumCluster {
     return new DirectoryConfig(
         QuorumNode.METADATA_DIRECTORY,
         QuorumNode.WITNESS_DIRECTORY,
+        isWitnessAlwaysSynced,
         new LogConfig(SEGMENT_BYTES, Long.MAX_VALUE, 1024, 0),
         spec.retentionBytes(),
         -1);

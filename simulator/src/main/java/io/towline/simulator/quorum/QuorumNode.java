@@ -161,11 +161,7 @@ public final class QuorumNode {
 
   /** Kills the process, and applies a change that may make it forget its promises. */
   public void changeDisk(String description, DiskChange change) {
-    // Otherwise a later power loss could hide the change from the witness, which is a known limit.
-    ReplicaHost running = findHost();
-    if (running != null) {
-      running.syncWitness();
-    }
+    excludeOutdatedWitness();
     kill();
     trace(description);
     cluster.getChecker().recordDiskLoss(getId());
@@ -173,6 +169,16 @@ public final class QuorumNode {
       change.apply(machine.getDisk());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /**
+   * Keeps a power loss from hiding a disk fault from the witness, which is a documented limit
+   * unless the witness is always synced.
+   */
+  public void excludeOutdatedWitness() {
+    if (!cluster.isWitnessAlwaysSynced()) {
+      machine.getDisk().writeBack(WITNESS_DIRECTORY);
     }
   }
 

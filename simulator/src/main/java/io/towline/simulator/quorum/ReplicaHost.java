@@ -147,15 +147,6 @@ public final class ReplicaHost implements RaftEffects, ReplicatedLog {
     }
   }
 
-  /** Makes the witness durable, as its periodic sync does. */
-  public void syncWitness() {
-    try {
-      diskWorker.syncWitness();
-    } catch (IOException e) {
-      node.halt(e);
-    }
-  }
-
   @Override
   public void sendRequest(OutboundRequest outbound) {
     String hostName = outbound.endpoint().host();

@@ -8,9 +8,13 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** A replacement in one production source file. Whitespace in {@code original} is ignored. */
-record Mutation(Class<?> target, String original, String replacement) {
+record Mutation(String className, String original, String replacement) {
+  Mutation(Class<?> target, String original, String replacement) {
+    this(target.getName(), original, replacement);
+  }
+
   Path getSourcePath() {
-    String relativePath = target.getName().replace('.', '/') + ".java";
+    String relativePath = className.replace('.', '/') + ".java";
     String module = Path.of(relativePath).getName(2).toString();
     return Path.of(System.getProperty("towline.root"), module, "src/main/java", relativePath);
   }
@@ -23,7 +27,9 @@ record Mutation(Class<?> target, String original, String replacement) {
             .mapToObj(character -> Pattern.quote(Character.toString(character)))
             .collect(Collectors.joining("\\s*"));
     Matcher matcher = Pattern.compile(pattern).matcher(source);
-    assertThat(matcher.results().count()).as("occurrences of '%s' in %s", original, target).isOne();
+    assertThat(matcher.results().count())
+        .as("occurrences of '%s' in %s", original, className)
+        .isOne();
     return matcher.reset().replaceFirst(Matcher.quoteReplacement(replacement));
   }
 }

@@ -9,6 +9,8 @@ import io.towline.raft.core.model.Witness;
 import io.towline.raft.core.recovery.Recovery;
 import io.towline.raft.core.state.Leader;
 import io.towline.raft.core.state.Replica;
+import io.towline.raft.disk.MetadataDirectory;
+import io.towline.simulator.DiskLossScenario;
 import io.towline.simulator.QuorumScenario;
 import io.towline.simulator.Scenario;
 import io.towline.simulator.check.SafetyViolation;
@@ -89,10 +91,6 @@ class PlantedBugTest {
               "Durable|One leader|Cannot truncate",
               new Mutation(Recovery.class, "WitnessCheck.findRecoveryReason(stored)", "null")),
           new PlantedBug(
-              "elect with a reformatted majority",
-              "Durable: .* lacks the committed",
-              new Mutation(Witness.class, "this == DAMAGED || this == EMPTY", "this == DAMAGED")),
-          new PlantedBug(
               "drop one append and accept the next",
               "Durable: append",
               new Mutation(
@@ -114,27 +112,62 @@ class PlantedBugTest {
                   "highWatermark = leader.getHighWatermark();",
                   "highWatermark = Math.max(highWatermark, leader.getHighWatermark());")));
 
-  /** Returns the first safety violation among the seeds, or an empty string. */
+  /** The {@code quorum} scenario needs from 10,000 to over a million seeds for each of these. */
+  private static final List<PlantedBug> DISK_LOSS_BUGS =
+      List.of(
+          new PlantedBug(
+              "elect with a reformatted majority",
+              "Durable: .* lacks the committed",
+              new Mutation(Witness.class, "this == DAMAGED || this == EMPTY", "this == DAMAGED")),
+          new PlantedBug(
+              "trust a log end from the epoch floor",
+              "Durable: .* lacks the committed",
+              new Mutation(
+                  "io.towline.raft.core.recovery.Survey",
+                  "if (!isAboveEpochFloor(epoch))",
+                  "if (false)")),
+          new PlantedBug(
+              "acknowledge before the witness is synced",
+              "Durable: .* lacks the committed",
+              new Mutation(MetadataDirectory.class, "|| config.isWitnessAlwaysSynced()", "")));
+
   public static final class SeedSearch implements Supplier<String> {
     @Override
     public String get() {
-      Scenario safetyOnly =
-          (scheduler, isTracing) -> {
-            try {
-              new QuorumScenario().run(scheduler, isTracing);
-            } catch (IllegalStateException e) {
-              // A bug may also stall or halt a node, which shows less than a broken promise does.
-              if (e instanceof SafetyViolation) {
-                throw e;
-              }
-            }
-          };
-      return PlantedBug.findFailure("quorum", safetyOnly, MAX_SEED_COUNT);
+      return findSafetyViolation("quorum", new QuorumScenario());
+    }
+  }
+
+  public static final class DiskLossSeedSearch implements Supplier<String> {
+    @Override
+    public String get() {
+      return findSafetyViolation("disk-loss", new DiskLossScenario());
     }
   }
 
   @Test
   void catchesEveryPlantedBug(@TempDir Path directory) throws Exception {
     PlantedBug.assertCaught(BUGS, SeedSearch.class, directory);
+  }
+
+  @Test
+  void diskLossScenarioCatchesRareBugs(@TempDir Path directory) throws Exception {
+    PlantedBug.assertCaught(DISK_LOSS_BUGS, DiskLossSeedSearch.class, directory);
+  }
+
+  /** Returns the first safety violation among the seeds, or an empty string. */
+  private static String findSafetyViolation(String scenarioName, Scenario scenario) {
+    Scenario safetyOnly =
+        (scheduler, isTracing) -> {
+          try {
+            scenario.run(scheduler, isTracing);
+          } catch (IllegalStateException e) {
+            // A bug may also stall or halt a node, which shows less than a broken promise does.
+            if (e instanceof SafetyViolation) {
+              throw e;
+            }
+          }
+        };
+    return PlantedBug.findFailure(scenarioName, safetyOnly, MAX_SEED_COUNT);
   }
 }

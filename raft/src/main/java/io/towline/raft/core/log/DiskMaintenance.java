@@ -8,7 +8,7 @@ import java.util.random.RandomGenerator;
 /** Submits the periodic disk tasks: log retention, and the sync of a changed witness. */
 public final class DiskMaintenance {
   private static final int RETENTION_INTERVAL_MS = 60_000;
-  private static final int WITNESS_SYNC_INTERVAL_MS = 1000;
+  private static final int WITNESS_SYNC_INTERVAL_MS = 100;
 
   private final ReplicaLog log;
   private final DiskQueue disk;

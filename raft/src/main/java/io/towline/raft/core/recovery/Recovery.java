@@ -84,7 +84,9 @@ public final class Recovery {
     String status = attempt.poll();
     if (status == null) {
       attempt = null;
-      context.disk().write(new DiskTask.SetWitnessStatus(Witness.Status.CURRENT), this::reportRecovery);
+      context
+          .disk()
+          .write(new DiskTask.SetWitnessStatus(Witness.Status.CURRENT), this::reportRecovery);
       replica.setRecoveryPhase(RecoveryPhase.CURRENT, "syncing the witness");
       replica.getTimer().startRanked(replica.getRank());
       return;

@@ -1,0 +1,128 @@
+package io.towline.simulator.quorum;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.protocol.record.RecordBatch;
+import io.towline.raft.disk.MetadataPaths;
+import io.towline.simulator.disk.MemoryDisk;
+import io.towline.storage.disk.DiskFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Faults at the moments at which a witness could be behind what its voter has reported. */
+class OutdatedWitnessTest {
+  /** A power loss keeps an unsynced write with a probability of one half. */
+  private static final int SEED_COUNT = 10;
+
+  enum Loss {
+    TRUNCATION,
+    RESTORE,
+    LOST_WRITE
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void alwaysSyncedWitnessDetectsLossThatAccompaniesPowerLoss(Loss loss) {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      var quorum = new ScriptedQuorum(ClusterSpec.create(3), seed);
+      quorum.cluster.setWitnessAlwaysSynced(true);
+      quorum.cluster.getNodes().forEach(QuorumNode::kill);
+      quorum.cluster.startAll();
+      quorum.waitForConvergence();
+      QuorumNode leader = quorum.getLeader();
+      QuorumNode holder = quorum.getFollowers().getFirst();
+      QuorumNode lagging = quorum.getFollowers().getLast();
+      lagging.kill();
+
+      commitAndLoseRecord(quorum, leader, loss);
+      holder.kill();
+      leader.start();
+      lagging.start();
+
+      LostDiskTest.assertNoElectionUntilRestart(quorum, holder);
+    }
+  }
+
+  /** A crash between the sync of the log and the write of the witness leaves the witness behind. */
+  @Test
+  void restartedVoterAcknowledgesNoRecordThatItsWitnessLacks() {
+    for (int operationCount = 0; operationCount < 3; operationCount++) {
+      var quorum = new ScriptedQuorum(ClusterSpec.create(3));
+      QuorumNode leader = quorum.getLeader();
+      QuorumNode restarted = quorum.getFollowers().getFirst();
+      QuorumNode lagging = quorum.getFollowers().getLast();
+      lagging.kill();
+      quorum.runFor(1500);
+      long commitOffset = quorum.getCommitOffset();
+      MemoryDisk.Backup backup = restarted.createBackup(QuorumNode.METADATA_DIRECTORY);
+      restarted.getMachine().getDisk().failAfterOperations(operationCount);
+      quorum.appendRecord(leader);
+      quorum.waitUntil(() -> restarted.findHost() == null);
+
+      restarted.getMachine().stallDisk(200);
+      restarted.start();
+      quorum.runFor(100);
+      restarted.kill();
+      restarted.restore(backup);
+      leader.kill();
+      restarted.start();
+
+      assertThat(restarted.getView().recoveryPhase().isRecovering())
+          .as("recovering, after %d operations", operationCount)
+          .isEqualTo(quorum.getCommitOffset() > commitOffset);
+      lagging.start();
+      quorum.runFor(5000);
+      leader.start();
+      quorum.waitForConvergence();
+    }
+  }
+
+  @Test
+  void recoveredVoterStaysRecoveredAfterPowerLoss() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(3));
+    QuorumNode wiped = quorum.getFollowers().getFirst();
+    wiped.reformat(false);
+    wiped.start();
+    quorum.waitUntil(() -> wiped.getView().recoveryStatus() == null);
+
+    wiped.losePower();
+    wiped.start();
+
+    assertThat(wiped.getView().recoveryPhase().isRecovering()).isFalse();
+  }
+
+  private static void commitAndLoseRecord(ScriptedQuorum quorum, QuorumNode node, Loss loss) {
+    long endOffset = node.getView().log().endOffset();
+    MemoryDisk.Backup backup = node.createBackup(QuorumNode.METADATA_DIRECTORY);
+    if (loss == Loss.LOST_WRITE) {
+      quorum.cluster.getChecker().recordDiskLoss(node.getId());
+      node.getHost().getStore().loseNextSync();
+    }
+    quorum.commitRecord();
+    node.losePower();
+    if (loss == Loss.TRUNCATION) {
+      node.changeDisk("truncate the log", disk -> truncateInsideBatch(disk, endOffset));
+    } else if (loss == Loss.RESTORE) {
+      node.restore(backup);
+    }
+  }
+
+  private static void truncateInsideBatch(MemoryDisk disk, long baseOffset) throws IOException {
+    Path path =
+        MetadataPaths.getPartitionDirectory(QuorumNode.METADATA_DIRECTORY)
+            .resolve("00000000000000000000.log");
+    ByteBuffer content = ByteBuffer.wrap(disk.readAll(path));
+    int position = 0;
+    while (RecordBatch.wrap(content, position).baseOffset() < baseOffset) {
+      position += RecordBatch.wrap(content, position).sizeBytes();
+    }
+    try (DiskFile file = disk.openForWrite(path)) {
+      file.truncate((long) position + RecordBatch.HEADER_BYTES);
+      file.sync();
+    }
+  }
+}
