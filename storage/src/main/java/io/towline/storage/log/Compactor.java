@@ -152,7 +152,7 @@ final class Compactor {
   private boolean rewriteRun(List<Segment> run, RecordFilter filter) throws IOException {
     long baseOffset = run.getFirst().baseOffset;
     long endOffset = run.getLast().endOffset;
-    filter.findLastEmptyBatches(new BatchCursor(log, baseOffset, endOffset), endOffset, isCanceled);
+    filter.findLastEmptyBatches(new BatchCursor(log, baseOffset, endOffset), isCanceled);
     var batches = new BatchCursor(log, baseOffset, endOffset);
     return new SegmentRewrite(log, run, truncationCount)
         .replaceSegments(() -> readKeptBatch(batches, endOffset, filter));

@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
-import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** Learns the latest offset of each key, then decides which records a compaction pass keeps. */
@@ -18,23 +17,13 @@ final class RecordFilter {
   /** The heap that a key takes beyond its bytes. */
   private static final int KEY_OVERHEAD_BYTES = 96;
 
-  /** Bounds {@code emptyBatches} to 16 MiB. */
-  private static final int MAX_MARKED_OFFSET_COUNT = 1 << 27;
-
   private final Object2LongOpenHashMap<ByteBuffer> latestOffsets = new Object2LongOpenHashMap<>();
 
   /** By producer id, the offset of the last batch in the current segments that keeps no record. */
   private final Long2LongOpenHashMap lastEmptyOffsets = new Long2LongOpenHashMap();
 
-  /**
-   * The batches that are known to keep no record, so that they are decoded only once. The index is
-   * the distance of the base offset from {@code runEndOffset}.
-   */
-  private final BitSet emptyBatches = new BitSet();
-
   private final long expiredTombstoneOffset;
   private final Map<Long, SequenceRun> sequenceRuns;
-  private long runEndOffset;
   private long sizeBytes;
   private boolean hasKeptTombstone;
 
@@ -54,6 +43,7 @@ final class RecordFilter {
 
   /** Learns the keys of a batch. Batches must be added in offset order. */
   void addBatch(RecordBatch batch) {
+
     if (batch.isControl()) {
       return;
     }
@@ -71,11 +61,9 @@ final class RecordFilter {
     }
   }
 
-  /** Prepares {@link #filterBatch} for {@code batches}, which will form one segment up to {@code endOffset}. */
-  void findLastEmptyBatches(BatchCursor batches, long endOffset, BooleanSupplier isCanceled) throws IOException {
+  /** Prepares {@link #filterBatch} for {@code batches}, which will form one segment. */
+  void findLastEmptyBatches(BatchCursor batches, BooleanSupplier isCanceled) throws IOException {
     lastEmptyOffsets.clear();
-    emptyBatches.clear();
-    runEndOffset = endOffset;
     if (sequenceRuns.isEmpty()) {
       return;
     }
@@ -85,9 +73,6 @@ final class RecordFilter {
       RecordBatch batch = RecordBatch.wrap(bytes);
       if (sequenceRuns.containsKey(batch.producerId()) && !keepsAnyRecord(batch)) {
         lastEmptyOffsets.put(batch.producerId(), batch.baseOffset());
-        if (getDistanceFromEnd(batch) < MAX_MARKED_OFFSET_COUNT) {
-          emptyBatches.set(getDistanceFromEnd(batch));
-        }
       }
     }
   }
@@ -101,9 +86,6 @@ final class RecordFilter {
   @Nullable ByteBuffer filterBatch(RecordBatch batch, boolean keepsHeader) {
     if (batch.isControl()) {
       return batch.toBuffer();
-    }
-    if (emptyBatches.get(getDistanceFromEnd(batch))) {
-      return filterHeader(batch, keepsHeader);
     }
     RecordBatch plain =
         batch.compression() == Compression.NONE
@@ -138,10 +120,6 @@ final class RecordFilter {
     RecordBatch result = RecordBatch.wrap(kept);
     result.setMaxTimestamp(maxTimestamp, batch.isLogAppendTime());
     return result.recompress(batch.compression(), Integer.MAX_VALUE).toBuffer();
-  }
-
-  private int getDistanceFromEnd(RecordBatch batch) {
-    return (int) Math.min(runEndOffset - batch.baseOffset(), MAX_MARKED_OFFSET_COUNT);
   }
 
   private boolean keepsAnyRecord(RecordBatch batch) {
