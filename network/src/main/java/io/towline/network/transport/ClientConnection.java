@@ -1,7 +1,6 @@
 package io.towline.network.transport;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -16,9 +15,6 @@ import io.towline.network.ConnectionException;
 import io.towline.network.ConnectionException.Reason;
 import io.towline.network.Futures;
 import io.towline.network.VersionRange;
-import io.towline.network.sasl.SaslClientConfig;
-import io.towline.network.sasl.SaslClientExchange;
-import io.towline.network.sasl.SaslFailure;
 import io.towline.network.tls.TlsContext;
 import io.towline.protocol.ApiKey;
 import io.towline.protocol.ErrorCode;
@@ -27,12 +23,9 @@ import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.protocol.WireWriter;
 import io.towline.protocol.message.common.ApiVersionsRequest;
-import io.towline.protocol.message.common.SaslAuthenticateRequest;
-import io.towline.protocol.message.common.SaslHandshakeRequest;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLHandshakeException;
@@ -53,13 +46,13 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
   private static final int MAX_HANDSHAKE_FRAME_BYTES = 1 << 20;
   private static final int MAX_FRAME_BYTES = 1 << 30;
-  private static final double REAUTHENTICATION_FRACTION = 0.85;
 
   private final NettyClient client;
   private final String host;
   private final int port;
   private final EventLoop eventLoop;
   private final Consumer<ConnectionException> failureListener;
+  private final ClientLogin login;
   private final FrameReader input = new FrameReader(UNLIMITED);
   private final ArrayDeque<Call<?>> heldCalls = new ArrayDeque<>(2);
   private final ArrayDeque<Call<?>> sentCalls = new ArrayDeque<>(2);
@@ -68,8 +61,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private Map<ApiKey, VersionRange> peerVersions = Map.of(ApiKey.API_VERSIONS, VersionRange.ALL);
   private boolean isReady;
   private boolean hasFailed;
-  private boolean hasSessionDeadline;
-  private long reauthenticationTimeNanos;
 
   ClientConnection(
       NettyClient client,
@@ -82,6 +73,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     this.port = port;
     this.eventLoop = eventLoop;
     this.failureListener = failureListener;
+    login = new ClientLogin(this, client.sasl(), this::releaseHeldCalls);
   }
 
   void open() {
@@ -100,9 +92,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   }
 
   void submit(Call<?> call) {
-    if (isReady && hasSessionDeadline && System.nanoTime() - reauthenticationTimeNanos > 0) {
+    if (isReady && login.isReauthenticationDue()) {
       isReady = false;
-      authenticate();
+      login.authenticate();
     }
     if (isReady) {
       write(call);
@@ -140,6 +132,25 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     while (!sentCalls.isEmpty()) {
       sentCalls.removeFirst().fail(failure);
     }
+  }
+
+  void fail(Reason reason, String problem) {
+    fail(new ConnectionException(reason, "Connection to %s:%d: %s".formatted(host, port, problem)));
+  }
+
+  <R extends Response> void sendHandshake(
+      Request<R> request, VersionRange versions, Consumer<R> handler) {
+    var call = new Call<>(request, versions, client.options().setupTimeoutMs());
+    call.getFuture()
+        .thenAccept(handler)
+        .exceptionally(failure -> {
+          fail(
+              Reason.AUTHENTICATION_FAILED,
+              "%s failed: %s"
+                  .formatted(call.api(), requireNonNull(failure.getCause()).getMessage()));
+          return null;
+        });
+    write(call);
   }
 
   @Override
@@ -221,7 +232,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
           Map<ApiKey, VersionRange> ranges = VersionRange.readRanges(response);
           if (response.errorCode() == ErrorCode.NONE.code()) {
             peerVersions = ranges;
-            authenticate();
+            login.authenticate();
           } else if (response.errorCode() == ErrorCode.UNSUPPORTED_VERSION.code()
               && versions.equals(VersionRange.ALL)) {
             negotiateVersions(ranges.getOrDefault(ApiKey.API_VERSIONS, new VersionRange(0, 0)));
@@ -231,69 +242,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
                 "ApiVersions returned " + ErrorCode.forCode(response.errorCode()));
           }
         });
-  }
-
-  private void authenticate() {
-    SaslClientConfig sasl = client.sasl();
-    if (sasl == null) {
-      releaseHeldCalls();
-      return;
-    }
-    String mechanism = sasl.getMechanism().saslName();
-    sendHandshake(
-        new SaslHandshakeRequest(mechanism),
-        VersionRange.atLeast(1),
-        response -> {
-          if (response.errorCode() == ErrorCode.NONE.code()) {
-            SaslClientExchange exchange = sasl.startExchange();
-            sendToken(exchange, exchange.createFirstToken());
-          } else {
-            fail(
-                Reason.AUTHENTICATION_FAILED,
-                "SaslHandshake for %s returned %s; the peer offers %s"
-                    .formatted(
-                        mechanism, ErrorCode.forCode(response.errorCode()), response.mechanisms()));
-          }
-        });
-  }
-
-  private void sendToken(SaslClientExchange exchange, byte[] token) {
-    sendHandshake(
-        new SaslAuthenticateRequest(token),
-        VersionRange.ALL,
-        response -> {
-          if (response.errorCode() != ErrorCode.NONE.code()) {
-            throw new SaslFailure(
-                ErrorCode.forCode(response.errorCode()) + ": " + response.errorMessage());
-          }
-          Optional<byte[]> nextToken = exchange.evaluate(response.authBytes());
-          if (nextToken.isPresent()) {
-            sendToken(exchange, nextToken.get());
-            return;
-          }
-          hasSessionDeadline = response.sessionLifetimeMs() > 0;
-          reauthenticationTimeNanos =
-              System.nanoTime()
-                  + (long)
-                      (MILLISECONDS.toNanos(response.sessionLifetimeMs())
-                          * REAUTHENTICATION_FRACTION);
-          releaseHeldCalls();
-        });
-  }
-
-  private <R extends Response> void sendHandshake(
-      Request<R> request, VersionRange versions, Consumer<R> handler) {
-    var call = new Call<>(request, versions, client.options().setupTimeoutMs());
-    call.getFuture()
-        .thenAccept(handler)
-        .exceptionally(failure -> {
-          fail(
-              Reason.AUTHENTICATION_FAILED,
-              "%s failed: %s"
-                  .formatted(call.api(), requireNonNull(failure.getCause()).getMessage()));
-          return null;
-        });
-    write(call);
   }
 
   private void releaseHeldCalls() {
@@ -333,9 +281,5 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     sentCalls.add(call);
     requireNonNull(output).endFrame(writer);
     requireNonNull(channel).flush();
-  }
-
-  private void fail(Reason reason, String problem) {
-    fail(new ConnectionException(reason, "Connection to %s:%d: %s".formatted(host, port, problem)));
   }
 }
