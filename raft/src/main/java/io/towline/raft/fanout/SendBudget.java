@@ -1,6 +1,7 @@
 package io.towline.raft.fanout;
 
 import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when one thread may send its next reply with records. A delayed reply carries whatever
@@ -9,7 +10,8 @@ import java.util.ArrayDeque;
  * <p>The limit on the reply rate leaves the processors to commits when those are frequent. The
  * limit on bytes in flight keeps the queue at the leader's link short for voters. A reply stops
  * counting when TCP has delivered it, not when the observer has processed it, so slow brokers do
- * not look like a slow link.
+ * not look like a slow link. It also stops counting when a later reply has been delivered: it then
+ * waits for a retransmission or for its own path, and the leader's link would idle meanwhile.
  *
  * <p>Bytes in flight beyond bandwidth times round trip only queue. So nearby observers get a part
  * of the configured limit, or what the thread sends in {@value #QUEUE_DELAY_MS} ms if the link is
@@ -21,6 +23,9 @@ final class SendBudget {
 
   /** Replies to unreachable observers are never acknowledged. */
   private static final long TRANSFER_TIMEOUT_MS = 200;
+
+  /** Replies that are sent within this time of each other often arrive out of order. */
+  private static final long REORDERING_WINDOW_MS = 20;
 
   /** A receiver may delay its acknowledgement of the last segment, which is at most this large. */
   private static final int DELAYED_ACK_BYTES = 9000;
@@ -48,13 +53,13 @@ final class SendBudget {
 
   private static final double MS_PER_SECOND = 1000;
 
-  private record Transfer(
-      ObserverSession session, int requestCount, int sizeBytes, long deadlineMs) {}
+  private record Transfer(ObserverSession session, int requestCount, int sizeBytes, long sentMs) {}
 
   private final long limitBytes;
   private final ArrayDeque<Transfer> transfers = new ArrayDeque<>();
   private final double replyIntervalMs;
   private long inFlightBytes;
+  private @Nullable Transfer newestDelivered;
   private double limitFraction = 1;
   private double bytesPerMs;
   private long rateUpdateMs;
@@ -75,7 +80,11 @@ final class SendBudget {
             (long) ((double) limitBytes * limitFraction), estimateSentBytes(QUEUE_DELAY_MS, nowMs));
     for (int count = transfers.size(); count > 0 && inFlightBytes >= allowedBytes; count--) {
       Transfer transfer = transfers.removeFirst();
-      if (isFinished(transfer, nowMs)) {
+      boolean isDelivered = isDelivered(transfer);
+      if (isDelivered && (newestDelivered == null || transfer.sentMs > newestDelivered.sentMs)) {
+        newestDelivered = transfer;
+      }
+      if (isDelivered || isOvertaken(transfer) || nowMs >= transfer.sentMs + TRANSFER_TIMEOUT_MS) {
         inFlightBytes -= transfer.sizeBytes;
       } else {
         transfers.addLast(transfer);
@@ -103,9 +112,7 @@ final class SendBudget {
         Math.max(nextReplyMs, (double) (nowMs - MAX_CREDIT_MS))
             + replyIntervalMs * (isLarge ? LARGE_REPLY_WEIGHT : 1);
     if (isLarge) {
-      transfers.addLast(
-          new Transfer(
-              session, session.requestCount.get(), sizeBytes, nowMs + TRANSFER_TIMEOUT_MS));
+      transfers.addLast(new Transfer(session, session.requestCount.get(), sizeBytes, nowMs));
       inFlightBytes += sizeBytes;
       updateRate(nowMs);
       bytesPerMs += sizeBytes / RATE_AVERAGING_MS;
@@ -119,9 +126,15 @@ final class SendBudget {
     }
   }
 
-  private static boolean isFinished(Transfer transfer, long nowMs) {
+  /** A much smaller reply proves nothing, because it finishes first on a fairly shared link. */
+  private boolean isOvertaken(Transfer transfer) {
+    return newestDelivered != null
+        && newestDelivered.sentMs >= transfer.sentMs + REORDERING_WINDOW_MS
+        && newestDelivered.sizeBytes >= transfer.sizeBytes / 2;
+  }
+
+  private static boolean isDelivered(Transfer transfer) {
     return transfer.session.requestCount.get() != transfer.requestCount
-        || nowMs >= transfer.deadlineMs
         || (!transfer.session.isReplyQueued
             && transfer.session.connection.getUnacknowledgedBytes() <= DELAYED_ACK_BYTES);
   }

@@ -96,6 +96,19 @@ class SendBudgetTest {
     assertThat(budget.hasCapacity(200)).isTrue();
   }
 
+  @ParameterizedTest
+  @CsvSource({"20, 30000, true", "19, 30000, false", "20, 29999, false"})
+  void lostReplyStopsCountingWhenLaterOneOfSimilarSizeIsDelivered(
+      long laterSentMs, int laterSizeBytes, boolean expectedCapacity) {
+    var laterSession = new ObserverSession(connection, 0);
+    budget.addTransfer(session, 60_000, 0);
+    budget.addTransfer(laterSession, laterSizeBytes, laterSentMs);
+    laterSession.requestCount.incrementAndGet();
+    budget.addTransfer(laterSession, 60_000, 30);
+    var _ = budget.hasCapacity(40);
+    assertThat(budget.hasCapacity(40 + SendBudget.RETRY_MS)).isEqualTo(expectedCapacity);
+  }
+
   @Test
   void limitRisesWithSendRateAndFallsBackWhenIdle() {
     var fastBudget = new SendBudget(100_000, 1_000_000);
