@@ -42,6 +42,10 @@ public class ManualLog implements ReplicatedLog {
     throw new AssertionError("Unexpected snapshot " + snapshotId);
   }
 
+  public RecordBatch getLastUncommittedBatch() {
+    return RecordBatch.wrap(uncommittedBatches.getLast());
+  }
+
   public int getUncommittedBytes() {
     return uncommittedBatches.stream().mapToInt(ByteBuffer::remaining).sum();
   }

@@ -27,6 +27,7 @@ final class BatchEncoder {
   private final IntArrayList stagedEnds = new IntArrayList();
   private int longestStagedBytes;
   private int longestValueBytes;
+  private long batchTimestampMs;
   private ByteBuffer stagedBuffer = ByteBuffer.allocate(0);
 
   BatchEncoder(boolean isCompressionEnabled) {
@@ -67,7 +68,11 @@ final class BatchEncoder {
         .limit(stagedEnds.getInt(index))
         .position(index == 0 ? 0 : stagedEnds.getInt(index - 1));
     longestValueBytes = Math.max(longestValueBytes, stagedBuffer.remaining());
-    batch.append(timestampMs, null, stagedBuffer);
+    // Stock halts on a record whose timestamp differs from that of the first one in its batch.
+    if (batch.recordCount() == 0) {
+      batchTimestampMs = timestampMs;
+    }
+    batch.append(batchTimestampMs, null, stagedBuffer);
   }
 
   int getBatchRecordCount() {

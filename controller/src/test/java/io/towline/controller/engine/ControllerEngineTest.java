@@ -296,12 +296,30 @@ class ControllerEngineTest {
     assertThat(controller.takeBatches()).hasSize(4).containsOnly(List.of(new NoOpRecord()));
   }
 
+  private static ControllerFixture startCompressingController() {
+    return new ControllerFixture(
+            MetadataVersion.LATEST, Map.of(EngineSettings.COMPRESSION.name(), "true"))
+        .startBrokers(1, 2, 3);
+  }
+
+  @Test
+  void recordsOfALingeringBatchShareOneTimestamp() {
+    var compressing = startCompressingController();
+    compressing.log.setObserverBacklogBytes(10 << 20);
+    for (String name : List.of("a", "b")) {
+      var _ = compressing.submit(buildCreation(name, 1, 3));
+      compressing.poll();
+      compressing.pause(20);
+    }
+    compressing.poll();
+    var batch = compressing.log.getLastUncommittedBatch();
+    assertThat(batch.recordCount()).isEqualTo(4);
+    assertThat(batch.maxTimestamp()).isEqualTo(batch.baseTimestamp());
+  }
+
   @Test
   void compressedBatchesReplayToTheSameState() {
-    var compressing =
-        new ControllerFixture(
-                MetadataVersion.LATEST, Map.of(EngineSettings.COMPRESSION.name(), "true"))
-            .startBrokers(1, 2, 3);
+    var compressing = startCompressingController();
     var _ = compressing.submit(buildCreation("a", 1_000, 3));
     compressing.poll();
     assertThat(compressing.log.getUncommittedBytes()).isLessThan(30_000);
