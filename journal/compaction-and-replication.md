@@ -25,7 +25,23 @@ nothing in a batch without records. The count comes from the replica's producer 
 when its producer expires, by the broker's clock.
 
 The cost is 61 bytes for each known producer and segment, and one more read of the rewritten segments to
-find the last empty header. That read was not timed.
+find the last empty header.
+
+That read was timed later: one pass over 1,000,000 records of 100 bytes, in batches of 10 from 10 producers, on tmpfs,
+four alternating runs with and without known producers. It is the CPU cost only; a read from a cold disk was not timed.
+
+| Codec | Keys | With the read (s) | Without (s) |
+|---|---|---|---|
+| None | 10,000 | 1.2 to 2.2 | 0.7 to 1.5 |
+| None | 1,000,000 | 3.0 to 4.2 | 2.4 to 4.0 |
+| LZ4 | 10,000 | 4.4 to 5.3 | 3.1 to 3.5 |
+| LZ4 | 1,000,000 | 7.2 to 8.7 | 6.1 to 8.0 |
+
+It adds about half to a pass that removes nearly everything, and about 15% to one that keeps two thirds. It stays, because
+only later batches show whether an empty header is the last, and the pass runs on a background thread. 88139e4 remembered
+the empty batches, so that the rewrite did not decode them again. With 250,000 records and 2,500 keys, three alternating runs
+took 146 to 292 ms instead of 288 to 318 ms, and with LZ4 663 to 744 ms instead of 751 to 848 ms. With 250,000 keys there
+was no gain. That did not justify a second rule for dropping records, so f7f07b0 removed it.
 
 ## Epochs
 
