@@ -8,7 +8,6 @@ import io.towline.raft.core.fetch.Fetcher;
 import io.towline.raft.core.model.Witness;
 import io.towline.raft.core.recovery.Recovery;
 import io.towline.raft.core.state.Leader;
-import io.towline.raft.core.state.Replica;
 import io.towline.raft.disk.MetadataDirectory;
 import io.towline.simulator.DiskLossScenario;
 import io.towline.simulator.QuorumScenario;
@@ -57,7 +56,7 @@ class PlantedBugTest {
               "send before the vote is durable",
               "One leader",
               new Mutation(
-                  Replica.class,
+                  "io.towline.raft.core.state.ElectionWriter",
                   ".outbox().persist(new DiskTask.WriteElection(",
                   ".disk().submit(new DiskTask.WriteElection(")),
           new PlantedBug(
@@ -108,7 +107,7 @@ class PlantedBugTest {
               "send stock a lower high watermark",
               "Fatal to stock .* high watermark",
               new Mutation(
-                  Replica.class,
+                  "io.towline.raft.core.state.QuorumViews",
                   "highWatermark = leader.getHighWatermark();",
                   "highWatermark = Math.max(highWatermark, leader.getHighWatermark());")));
 

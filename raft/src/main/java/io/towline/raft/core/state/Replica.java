@@ -11,7 +11,6 @@ import io.towline.raft.core.model.QuorumView;
 import io.towline.raft.core.model.RaftConfig;
 import io.towline.raft.core.model.RecoveryPhase;
 import io.towline.raft.core.model.ReplicaKey;
-import io.towline.raft.core.model.RoleName;
 import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.model.VoterHistory;
 import io.towline.raft.core.model.Witness;
@@ -31,16 +30,12 @@ import org.slf4j.LoggerFactory;
 /** The epoch, vote and role of the local node. Every transition is a method of this class. */
 public final class Replica {
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
-  private static final int MAX_WRITE_DELAY_MS = 600;
 
   private final ReplicaContext context;
   private final RaftConfig config;
   private final ReplicaLog log;
   private final ElectionTimer timer;
-  private ElectionState election;
-  private ElectionState writtenElection;
-  private boolean isWriteDeferred;
-  private long delayedWriteMs;
+  private final ElectionWriter electionWriter;
   private Role role = new Role.Unattached();
   private RequestTracker roleRequests;
   private RecoveryPhase recoveryPhase = RecoveryPhase.CURRENT;
@@ -56,10 +51,10 @@ public final class Replica {
     log = context.log();
     timer = new ElectionTimer(context.clock(), context.random(), config.timeouts());
     roleRequests = context.createTracker(OutboundRequest.Lane.CONTROL);
-    election = stored;
-    writtenElection = stored;
+    electionWriter = new ElectionWriter(context, stored);
     if (stored.epoch() < log.getEnd().epoch()) {
-      persist(new ElectionState(log.getEnd().epoch(), ElectionState.NO_LEADER, null));
+      electionWriter.persist(
+          new ElectionState(log.getEnd().epoch(), ElectionState.NO_LEADER, null));
     } else if (stored.leaderId() == config.localId()) {
       role = new Role.Resigned(List.of(), Set.of(), new HashSet<>(), new HashSet<>());
     } else {
@@ -72,11 +67,11 @@ public final class Replica {
   }
 
   public ElectionState getElection() {
-    return election;
+    return electionWriter.getState();
   }
 
   public int getEpoch() {
-    return election.epoch();
+    return getElection().epoch();
   }
 
   public ElectionTimer getTimer() {
@@ -132,7 +127,7 @@ public final class Replica {
   public int getRank() {
     int rank = 0;
     for (Voter voter : context.getVoterSet().voters()) {
-      if (voter.nodeId() < config.localId() && voter.nodeId() != election.leaderId()) {
+      if (voter.nodeId() < config.localId() && voter.nodeId() != getElection().leaderId()) {
         rank++;
       }
     }
@@ -178,24 +173,24 @@ public final class Replica {
       return;
     }
     int leaderId = hint.leaderId();
-    boolean isNewEpoch = hint.epoch() > election.epoch();
-    if (hint.epoch() < election.epoch() || (leaderId < 0 && !isNewEpoch)) {
+    boolean isNewEpoch = hint.epoch() > getEpoch();
+    if (hint.epoch() < getEpoch() || (leaderId < 0 && !isNewEpoch)) {
       return;
     }
     // An observer or a recovering voter starts from epoch 0, and must reach any quorum's epoch.
     if (config.canVote()
         && !recoveryPhase.isRecovering()
-        && RequestChecks.isEpochExcessive(election.epoch(), hint.epoch())) {
+        && RequestChecks.isEpochExcessive(getEpoch(), hint.epoch())) {
       LOG.error(
           "Ignoring epoch {} of a peer: it is too far above epoch {}", hint.epoch(), getEpoch());
       return;
     }
-    if (!isNewEpoch && election.leaderId() >= 0 && election.leaderId() != leaderId) {
+    if (!isNewEpoch && getElection().leaderId() >= 0 && getElection().leaderId() != leaderId) {
       LOG.error(
-          "Ignoring leader {} of epoch {}: local state is {}", leaderId, getEpoch(), election);
+          "Ignoring leader {} of epoch {}: local state is {}", leaderId, getEpoch(), getElection());
       return;
     }
-    if (leaderId == config.localId() && (isNewEpoch || election.leaderId() != leaderId)) {
+    if (leaderId == config.localId() && (isNewEpoch || getElection().leaderId() != leaderId)) {
       beginRecovery(
           "a peer knows this node as the leader of epoch " + hint.epoch(), Witness.Status.DAMAGED);
     }
@@ -223,9 +218,7 @@ public final class Replica {
   /** Records a successful response from the leader, which ends any suspicion. */
   public void confirmLeader(Follower follower) {
     follower.recordResponse();
-    if (context.clock().getNowMs() >= delayedWriteMs) {
-      writeElection();
-    }
+    electionWriter.writeIfDue();
     timer.reset();
     if (role instanceof Role.Prospective) {
       setRole(follower);
@@ -246,9 +239,9 @@ public final class Replica {
   }
 
   public void becomeCandidate(String reason) {
-    int epoch = Math.addExact(election.epoch(), 1);
+    int epoch = Math.addExact(getEpoch(), 1);
     LOG.info("Starting the election of epoch {} at {}: {}", epoch, log.getEnd(), reason);
-    persist(new ElectionState(epoch, ElectionState.NO_LEADER, config.localKey()));
+    electionWriter.persist(new ElectionState(epoch, ElectionState.NO_LEADER, config.localKey()));
     long expiryMs = context.clock().getMonotonicMs() + timer.startElectionTimeout();
     setRole(new Role.Candidate(createTally(), expiryMs));
   }
@@ -262,17 +255,13 @@ public final class Replica {
 
   /** Runs {@code transitions}, which must send and append nothing, with one write for them all. */
   public <T> T persistOnce(Supplier<T> transitions) {
-    isWriteDeferred = true;
-    T result = transitions.get();
-    isWriteDeferred = false;
-    writeElection();
-    return result;
+    return electionWriter.persistOnce(transitions);
   }
 
   public void grantVote(ReplicaKey candidate) {
-    if (election.votedKey() == null) {
-      LOG.info("Voting for node {} in epoch {}", candidate.nodeId(), election.epoch());
-      persist(new ElectionState(election.epoch(), ElectionState.NO_LEADER, candidate));
+    if (getElection().votedKey() == null) {
+      LOG.info("Voting for node {} in epoch {}", candidate.nodeId(), getEpoch());
+      electionWriter.persist(new ElectionState(getEpoch(), ElectionState.NO_LEADER, candidate));
       setRole(new Role.Unattached());
       timer.startElectionTimeout();
     }
@@ -281,15 +270,16 @@ public final class Replica {
   /** Treats the vote in the current epoch as used, because it may have been forgotten. */
   public void closeEpoch() {
     // A known leader already rules out a vote, and epoch 0 has no election.
-    if (election.epoch() > 0 && election.leaderId() < 0) {
-      persist(new ElectionState(election.epoch(), ElectionState.NO_LEADER, config.localKey()));
+    if (getEpoch() > 0 && getElection().leaderId() < 0) {
+      electionWriter.persist(
+          new ElectionState(getEpoch(), ElectionState.NO_LEADER, config.localKey()));
     }
   }
 
   /** Takes the leadership; the caller appends the first record of the epoch. */
   public Leader becomeLeader() {
-    LOG.info("Elected leader of epoch {} at {}", election.epoch(), log.getEnd());
-    persist(new ElectionState(election.epoch(), config.localId(), null));
+    LOG.info("Elected leader of epoch {} at {}", getEpoch(), log.getEnd());
+    electionWriter.persist(new ElectionState(getEpoch(), config.localId(), null));
     var leader = new Leader(config.localKey(), log.getEnd().endOffset());
     timer.reset();
     setRole(leader);
@@ -305,7 +295,7 @@ public final class Replica {
 
   /** Gives up the leadership, naming {@code successorId} first unless it is -1. */
   public void resign(Leader leader, int successorId, String reason) {
-    LOG.info("Resigning as leader of epoch {}: {}", election.epoch(), reason);
+    LOG.info("Resigning as leader of epoch {}: {}", getEpoch(), reason);
     Set<Integer> followerIds =
         leader.getOtherVoters().stream()
             .filter(VoterProgress::hasFetched)
@@ -318,72 +308,30 @@ public final class Replica {
 
   /** Returns the current state: the same object for as long as nothing in it changes. */
   public QuorumView getView() {
-    Follower follower = findFollower();
-    List<Endpoint> endpoints = follower == null ? List.of() : follower.getLeaderEndpoints();
-    long highWatermark = log.getHighWatermark();
-    boolean isCaughtUp =
-        follower != null
-            && follower.hasLeaderContact()
-            && recoveryPhase == RecoveryPhase.CURRENT
-            && follower.getLeaderHighWatermark() >= 0
-            && follower.getLeaderHighWatermark() <= highWatermark;
-    if (role instanceof Leader leader) {
-      highWatermark = leader.getHighWatermark();
-      isCaughtUp = highWatermark >= 0;
-    }
-    if (role instanceof Leader || role instanceof Role.Resigned) {
-      endpoints = config.localEndpoints();
-    }
-    var current =
-        new QuorumView(
-            getRoleName(),
-            election,
-            endpoints,
-            isLeaderAvailable(),
-            highWatermark,
-            log.getView(),
-            log.getVoterHistory(),
-            isCaughtUp,
-            recoveryPhase,
-            recoveryStatus);
+    QuorumView current = QuorumViews.createView(context, this, recoveryStatus);
     if (view == null || !view.equals(current)) {
       view = current;
     }
     return view;
   }
 
-  private RoleName getRoleName() {
-    return switch (role) {
-      case Role.Unattached _ -> RoleName.UNATTACHED;
-      case Role.Prospective _ -> RoleName.PROSPECTIVE;
-      case Role.Candidate _ -> RoleName.CANDIDATE;
-      case Role.Resigned _ -> RoleName.RESIGNED;
-      case Follower _ -> RoleName.FOLLOWER;
-      case Leader _ -> RoleName.LEADER;
-    };
-  }
-
   private void becomeUnattached(int epoch) {
     // A higher epoch means that an election is in progress, which gets time to finish.
     timer.startDeferred(getRank());
-    persist(new ElectionState(epoch, ElectionState.NO_LEADER, null));
+    electionWriter.persist(new ElectionState(epoch, ElectionState.NO_LEADER, null));
     setRole(new Role.Unattached());
   }
 
   private void becomeFollower(int epoch, int leaderId, List<Endpoint> endpoints) {
     LOG.info("Following leader {} in epoch {}", leaderId, epoch);
     // Stock would resume a stored vote for itself as a candidacy.
-    boolean isVoteKept = epoch == election.epoch() && election.getVotedId() != config.localId();
-    var next = new ElectionState(epoch, leaderId, isVoteKept ? election.votedKey() : null);
+    boolean isVoteKept = epoch == getEpoch() && getElection().getVotedId() != config.localId();
+    var next = new ElectionState(epoch, leaderId, isVoteKept ? getElection().votedKey() : null);
     if (next.getVotedId() == leaderId) {
       // The stored vote already holds every promise, so this write waits for the first commits.
-      // A random delay keeps a majority from writing at once.
-      election = next;
-      delayedWriteMs =
-          context.clock().getNowMs()
-              + context.random().nextInt(MAX_WRITE_DELAY_MS / 2, MAX_WRITE_DELAY_MS);
+      electionWriter.persistLater(next);
     } else {
-      persist(next);
+      electionWriter.persist(next);
     }
     timer.reset();
     setRole(new Follower(leaderId, endpoints, context.createTracker(OutboundRequest.Lane.FETCH)));
@@ -410,23 +358,5 @@ public final class Replica {
     }
     roleRequests.cancel();
     roleRequests = context.createTracker(OutboundRequest.Lane.CONTROL);
-  }
-
-  private void persist(ElectionState next) {
-    election = next;
-    if (!isWriteDeferred) {
-      writeElection();
-    }
-  }
-
-  private void writeElection() {
-    if (!election.equals(writtenElection)) {
-      writtenElection = election;
-      VoterHistory history = log.getVoterHistory();
-      context
-          .outbox()
-          .persist(
-              new DiskTask.WriteElection(election, history.kraftVersion(), history.voterSet()));
-    }
   }
 }

@@ -1,0 +1,58 @@
+package io.towline.raft.core.state;
+
+import io.towline.raft.core.log.ReplicaLog;
+import io.towline.raft.core.model.Endpoint;
+import io.towline.raft.core.model.QuorumView;
+import io.towline.raft.core.model.RecoveryPhase;
+import io.towline.raft.core.model.RoleName;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Describes the state of a {@link Replica} as an immutable value that any thread may read. */
+final class QuorumViews {
+  private QuorumViews() {}
+
+  static QuorumView createView(
+      ReplicaContext context, Replica replica, @Nullable String recoveryStatus) {
+    Role role = replica.getRole();
+    ReplicaLog log = context.log();
+    Follower follower = replica.findFollower();
+    List<Endpoint> endpoints = follower == null ? List.of() : follower.getLeaderEndpoints();
+    long highWatermark = log.getHighWatermark();
+    boolean isCaughtUp =
+        follower != null
+            && follower.hasLeaderContact()
+            && replica.getRecoveryPhase() == RecoveryPhase.CURRENT
+            && follower.getLeaderHighWatermark() >= 0
+            && follower.getLeaderHighWatermark() <= highWatermark;
+    if (role instanceof Leader leader) {
+      highWatermark = leader.getHighWatermark();
+      isCaughtUp = highWatermark >= 0;
+    }
+    if (role instanceof Leader || role instanceof Role.Resigned) {
+      endpoints = context.config().localEndpoints();
+    }
+    return new QuorumView(
+        getRoleName(role),
+        replica.getElection(),
+        endpoints,
+        replica.isLeaderAvailable(),
+        highWatermark,
+        log.getView(),
+        log.getVoterHistory(),
+        isCaughtUp,
+        replica.getRecoveryPhase(),
+        recoveryStatus);
+  }
+
+  private static RoleName getRoleName(Role role) {
+    return switch (role) {
+      case Role.Unattached _ -> RoleName.UNATTACHED;
+      case Role.Prospective _ -> RoleName.PROSPECTIVE;
+      case Role.Candidate _ -> RoleName.CANDIDATE;
+      case Role.Resigned _ -> RoleName.RESIGNED;
+      case Follower _ -> RoleName.FOLLOWER;
+      case Leader _ -> RoleName.LEADER;
+    };
+  }
+}
