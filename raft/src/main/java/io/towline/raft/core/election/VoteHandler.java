@@ -22,17 +22,17 @@ import io.towline.raft.core.wire.MetadataPartition;
 import io.towline.raft.core.wire.RequestChecks;
 import java.util.List;
 import org.slf4j.Logger;
+import io.towline.raft.core.runtime.WarningTimer;
 import org.slf4j.LoggerFactory;
 
 /** Answers requests for votes and pre-votes. */
 public final class VoteHandler {
   private static final Logger LOG = LoggerFactory.getLogger(VoteHandler.class);
-  private static final int WARNING_INTERVAL_MS = 10_000;
 
   private final ReplicaContext context;
   private final Replica replica;
   private final Recovery recovery;
-  private long nextWarningMs;
+  private final WarningTimer warningTimer = new WarningTimer();
 
   public VoteHandler(ReplicaContext context, Replica replica, Recovery recovery) {
     this.context = context;
@@ -82,8 +82,7 @@ public final class VoteHandler {
         || context.getVoterSet().find(vote.replicaId()) != null) {
       return false;
     }
-    if (context.clock().getNowMs() >= nextWarningMs) {
-      nextWarningMs = context.clock().getNowMs() + WARNING_INTERVAL_MS;
+    if (warningTimer.tryAcquire(context.clock())) {
       LOG.warn(
           "Ignoring the election of node {} in epoch {}: its controller.quorum.voters differs from this node's, which has {}",
           vote.replicaId(),

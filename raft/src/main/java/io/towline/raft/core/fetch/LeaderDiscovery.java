@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import org.slf4j.Logger;
+import io.towline.raft.core.runtime.WarningTimer;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -28,7 +29,6 @@ public final class LeaderDiscovery {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderDiscovery.class);
   private static final int INTERVAL_MS = 100;
   private static final int FIRST_RETRY_MS = 2;
-  private static final int WARNING_INTERVAL_MS = 10_000;
   private static final int FIRST_BOOTSTRAP_ID = -2;
 
   private record Target(int nodeId, Endpoint endpoint) {}
@@ -39,7 +39,7 @@ public final class LeaderDiscovery {
   private int targetIndex;
   private int retryMs = FIRST_RETRY_MS;
   private long nextRequestMs;
-  private long nextWarningMs;
+  private final WarningTimer warningTimer = new WarningTimer();
 
   public LeaderDiscovery(ReplicaContext context, Replica replica) {
     this.context = context;
@@ -127,8 +127,7 @@ public final class LeaderDiscovery {
     retryMs = Math.min(2 * retryMs, INTERVAL_MS);
     if (hint != null) {
       replica.observeLeader(hint);
-    } else if (context.clock().getNowMs() >= nextWarningMs) {
-      nextWarningMs = context.clock().getNowMs() + WARNING_INTERVAL_MS;
+    } else if (warningTimer.tryAcquire(context.clock())) {
       LOG.warn(
           "{} refuses Fetch with {} (local cluster.id={})",
           target.endpoint,
