@@ -190,6 +190,12 @@ class DriverFaultTest {
   void transfersLeadershipToNamedVoter() {
     TestNode leader = quorum.waitForLeader();
     TestNode target = requireNonNull(quorum.nodes.get(leader.id % 3 + 1));
+    // The leader refuses a target that has not fetched yet, and needs only the third voter to lead.
+    waitUntil(
+        "every voter has fetched",
+        () ->
+            leader.driver.describeQuorum().join().currentVoters().stream()
+                .allMatch(voter -> voter.logEndOffset() >= 0));
     var partition =
         new EndQuorumEpochRequest.Partition(
             0,

@@ -10,6 +10,7 @@ import io.towline.raft.core.model.QuorumView;
 import io.towline.raft.core.model.ReplicaKey;
 import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.recovery.Recovery;
+import io.towline.raft.core.runtime.WarningTimer;
 import io.towline.raft.core.state.ElectionTimer;
 import io.towline.raft.core.state.Follower;
 import io.towline.raft.core.state.Leader;
@@ -22,7 +23,6 @@ import io.towline.raft.core.wire.MetadataPartition;
 import io.towline.raft.core.wire.RequestChecks;
 import java.util.List;
 import org.slf4j.Logger;
-import io.towline.raft.core.runtime.WarningTimer;
 import org.slf4j.LoggerFactory;
 
 /** Answers requests for votes and pre-votes. */

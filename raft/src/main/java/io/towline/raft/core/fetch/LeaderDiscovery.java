@@ -8,6 +8,7 @@ import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.RecoveryPhase;
 import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.runtime.RequestTracker;
+import io.towline.raft.core.runtime.WarningTimer;
 import io.towline.raft.core.state.Follower;
 import io.towline.raft.core.state.Leader;
 import io.towline.raft.core.state.Replica;
@@ -18,7 +19,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import org.slf4j.Logger;
-import io.towline.raft.core.runtime.WarningTimer;
 import org.slf4j.LoggerFactory;
 
 /**
