@@ -42,6 +42,8 @@ public final class ControllerEngine {
   /** The slowest tenth cannot hold writes back. The median would let half fall behind. */
   private static final int TYPICAL_PERCENTILE = 90;
 
+  private static final int[] QUINTILE_MIDPOINTS = {10, 30, 50, 70, TYPICAL_PERCENTILE};
+
   /** Producers wait for some small changes, so this many brokers, up to half, cannot slow them. */
   private static final int MIN_IGNORED_BROKER_COUNT = 5;
 
@@ -209,7 +211,10 @@ public final class ControllerEngine {
       return nowMs;
     }
     // Nothing signals the observers' progress, so paced work polls for it.
-    return bulkQueue.isEmpty() && normalQueue.isEmpty() && !isLingering
+    return bulkQueue.isEmpty()
+            && normalQueue.isEmpty()
+            && !isLingering
+            && !pacer.hasOperationInFlight(nowMs)
         ? Math.min(nextTaskMs, getIdleDeadlineMs(active))
         : nowMs + 1;
   }
@@ -284,25 +289,31 @@ public final class ControllerEngine {
 
   /** Returns whether one was waiting and the pacer admitted it. */
   private boolean executeBulkOperation(WritePipeline active, Instants time) {
-    if (bulkQueue.isEmpty() || isQuorumBehind(active)) {
-      return false;
+    long nowMs = time.monotonicMs();
+    if (!bulkQueue.isEmpty() || pacer.hasOperationInFlight(nowMs)) {
+      pacer.sampleDelivery(nowMs, () -> active.getCommittedBytes() - getMeanBacklogBytes());
     }
-    long observerBacklogBytes = log.getObserverBacklogBytes(TYPICAL_PERCENTILE);
-    if (!pacer.canAdmit(
-        time.monotonicMs(),
-        bulkQueue.element().arrivalMs(),
-        active.getAppendedBytes(),
-        active.getUncommittedBytes() + observerBacklogBytes)) {
+    if (bulkQueue.isEmpty()
+        || isQuorumBehind(active)
+        || !pacer.canAdmit(nowMs, bulkQueue.element().arrivalMs(), active.getAppendedBytes())) {
       return false;
     }
     executeOperation(active, bulkQueue.remove(), time);
     active.flush(time);
-    pacer.recordAdmission(
-        time.monotonicMs(),
-        active.getAppendedBytes(),
-        active.getUncommittedBytes() + observerBacklogBytes,
-        active.getBrokerCount());
+    pacer.recordAdmission(nowMs, active.getAppendedBytes());
     return true;
+  }
+
+  /**
+   * Estimates the committed bytes that a broker lacks on average. Unlike a single percentile, this
+   * falls steadily during a round of replies, and so predicts the round's end.
+   */
+  private long getMeanBacklogBytes() {
+    long sumBytes = 0;
+    for (int percentile : QUINTILE_MIDPOINTS) {
+      sumBytes += log.getObserverBacklogBytes(percentile);
+    }
+    return sumBytes / QUINTILE_MIDPOINTS.length;
   }
 
   private void executeOperation(WritePipeline active, QueuedOperation queued, Instants time) {

@@ -13,9 +13,9 @@ public final class EngineSettings {
   public static final Setting<Integer> BULK_DELAY_MS =
       Setting.defineInt(
           "towline.controller.bulk.delay.ms",
-          4,
           0,
-          "How long large requests may hold up a small change on its way to 300 brokers or fewer; for more, the time grows in proportion. They are admitted at a rate that keeps this target; a higher value finishes a burst with less CPU.");
+          0,
+          "How long the records of a large request may queue behind earlier ones on their way to the brokers. With 0, each is admitted so that it commits as the previous one arrives. A higher value finishes a burst sooner and with less CPU, and delays small changes by about as much.");
 
   public static final Setting<Integer> MAX_BACKLOG_MS =
       Setting.defineInt(

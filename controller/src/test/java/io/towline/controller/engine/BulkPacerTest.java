@@ -2,6 +2,7 @@ package io.towline.controller.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -14,8 +15,9 @@ class BulkPacerTest {
   /**
    * Offers operations without pause to a log that commits after a delay and drains at a fixed rate.
    */
-  private static Outcome runBurst(long bytesPerMs, int commitMs, int operationBytes) {
-    var pacer = new BulkPacer(TARGET_DELAY_MS);
+  private static Outcome runBurst(
+      int targetDelayMs, long bytesPerMs, int commitMs, int operationBytes) {
+    var pacer = new BulkPacer(targetDelayMs);
     var appendedByTime = new long[DURATION_MS];
     long appendedBytes = 0;
     long deliveredBytes = 0;
@@ -25,9 +27,11 @@ class BulkPacerTest {
       pacer.recordCommit(nowMs, commitMs, committedBytes);
       deliveredBytes = Math.min(committedBytes, deliveredBytes + bytesPerMs);
       maxQueuedBytes = Math.max(maxQueuedBytes, committedBytes - deliveredBytes);
-      while (pacer.canAdmit(nowMs, -1, appendedBytes, appendedBytes - deliveredBytes)) {
+      long positionBytes = deliveredBytes;
+      pacer.sampleDelivery(nowMs, () -> positionBytes);
+      while (pacer.canAdmit(nowMs, -1, appendedBytes)) {
         appendedBytes += operationBytes;
-        pacer.recordAdmission(nowMs, appendedBytes, appendedBytes - deliveredBytes, 300);
+        pacer.recordAdmission(nowMs, appendedBytes);
       }
       appendedByTime[nowMs] = appendedBytes;
     }
@@ -44,10 +48,30 @@ class BulkPacerTest {
     "20000, 60, 13000"
   })
   void keepsTheLinkFullAndItsQueueShort(long bytesPerMs, int commitMs, int operationBytes) {
-    Outcome outcome = runBurst(bytesPerMs, commitMs, operationBytes);
+    Outcome outcome = runBurst(TARGET_DELAY_MS, bytesPerMs, commitMs, operationBytes);
     assertThat(outcome.linkUtilization()).isGreaterThan(0.95);
     assertThat(outcome.maxQueueingMs())
         .isLessThan(
             2 * TARGET_DELAY_MS + (operationBytes + BulkPacer.MIN_WINDOW_BYTES) / bytesPerMs);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20000, 5, 130000", "20000, 30, 130000", "20000, 10, 470000"})
+  void overlapsCommitAndDeliveryWithoutATargetDelay(
+      long bytesPerMs, int commitMs, int operationBytes) {
+    assertThat(runBurst(0, bytesPerMs, commitMs, operationBytes).linkUtilization())
+        .isGreaterThan(0.9);
+  }
+
+  @Test
+  void admitsNothingBehindAnOverdueCommitUntilTheMaximumPause() {
+    var pacer = new BulkPacer(0);
+    pacer.recordCommit(0, 10, 0);
+    pacer.sampleDelivery(0, () -> 0);
+    long appendedBytes = BulkPacer.MIN_WINDOW_BYTES;
+    pacer.recordAdmission(0, appendedBytes);
+    assertThat(pacer.canAdmit(29, 0, appendedBytes)).isTrue();
+    assertThat(pacer.canAdmit(30, 0, appendedBytes)).isFalse();
+    assertThat(pacer.canAdmit(BulkPacer.MAX_PAUSE_MS, 0, appendedBytes)).isTrue();
   }
 }

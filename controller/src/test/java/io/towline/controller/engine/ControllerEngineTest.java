@@ -120,6 +120,7 @@ class ControllerEngineTest {
     assertThat(controller.call(controller.beginHeartbeat(1).build()).errorCode()).isZero();
     assertThat(bulk).isNotDone();
     controller.log.setObserverBacklogBytes(0);
+    controller.pause(1);
     assertThat(getError(controller.awaitResponse(bulk))).isEqualTo(ErrorCode.NONE);
   }
 
