@@ -23,8 +23,8 @@ final class FetchResponder implements ObserverLoop.Responder {
   /** Copying less than this is cheaper than a reference count and a gathering write. */
   private static final int MIN_SHARED_BYTES = 4096;
 
-  /** A file region takes three system calls in place of one, which pays from this size on. */
-  private static final int MIN_FILE_REGION_BYTES = 32 << 10;
+  /** A file region takes three TCP transmissions in place of one, which pays from this size on. */
+  private static final int MIN_FILE_REGION_BYTES = 128 << 10;
 
   /** An observer that is further behind on a new connection starts on a catch-up thread. */
   private static final int MAX_JOINING_LAG_BYTES = 1 << 20;
