@@ -29,24 +29,26 @@ something else is durable before A's copy counts, or no voter may trust its log 
 | Treat every torn tail as damage | The same whenever a write is torn, and a lost write leaves no torn tail |
 | Record the preallocated size of the segment in the witness | Catches this seed's truncation, but no lost write or restore. Each trim and roll would have to update the witness first. Not built |
 | Sync the log and the witness in parallel | An ordinary power loss can leave the witness ahead, so being ahead by one sync proves nothing. Not built |
-| Sync the witness after the log, before each acknowledgement | Covers every case. A switch, `towline.quorum.witness.sync.always` |
-| Sync it within 100 ms instead of 1 s (the default) | A tenth of the exposure |
+| Sync the witness after the log, before each acknowledgement (chosen) | Covers every case |
+| Sync it within 100 ms instead of 1 s | A tenth of the exposure. `towline.quorum.witness.sync.always=false` |
 
 ## Cost
 
-Five processes on one virtual disk of a busy host each wrote 150 bytes and synced, every 5 ms, with a second write and sync in
-every other round. The time until three had finished, in microseconds, in two runs of 1,500 rounds of each kind:
+`hollowmere` on an otherwise idle 32-core AMD EPYC, with voters on 14 cores and all logs and witnesses on one disk. Three
+alternating runs of each, with 9 s of steady load and 2 s of saturation:
 
-| | p50 | p99 |
-|---|---|---|
-| Log only | 1,156; 1,077 | 1,863; 1,890 |
-| Log, then witness | 1,998; 1,851 | 4,663; 2,901 |
+| Witness sync | Steady commit p50, ms | p99, ms | Saturation, 1,000 changes/s |
+|---|---|---|---|
+| Within 1 s (10c9f61) | 1.67; 1.48; 1.38 | 4.35; 4.12; 3.73 | 101; 104; 114 |
+| Within 100 ms (f525150) | 1.64; 1.46; 1.32 | 4.15; 3.81; 3.29 | 107; 113; 122 |
+| Always | 2.18; 1.80; 2.04 | 4.79; 4.13; 4.59 | 99; 110; 98 |
 
-`hollowmere` on that host was too noisy to show it: the steady commit p99 was 15.4 to 16.9 ms without the switch and 10.1 to
-12.6 ms with it.
+The shorter interval shows no cost. By the medians, syncing always adds 40% to the p50 and 20% to the p99, and takes 13% of the
+throughput. A first comparison on a busy host had it winning all three runs, at a p99 of 10 to 17 ms; we did not trust that.
 
-The switch is off because it needs two faults on one voter, and the likeliest pair, a device that drops synced writes when the
-power fails, also takes the witness unless that is on another device.
+At f525150 the default was 100 ms, since the loss needs two faults on one voter. That left a known way to lose committed changes,
+and the simulator passed only because it avoided those faults. Safety comes before speed, so we pay the price, and the `quorum`
+scenario now lets disk faults coincide with a power loss.
 
 ## A second gap
 

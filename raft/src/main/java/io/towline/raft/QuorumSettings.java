@@ -187,15 +187,14 @@ public final class QuorumSettings {
           .map(Path::of);
 
   /**
-   * Closes the interval in which a power loss can hide lost records from the witness. Off because
-   * the second sync adds 70% to the disk time of a commit. Turn it on if the metadata disk may drop
-   * synced writes on a power loss. See journal/witness-sync.md.
+   * Turning it off takes 0.5 ms off a commit, but lets a power loss hide lost records from the
+   * witness. See journal/witness-sync.md.
    */
   public static final Setting<Boolean> WITNESS_SYNC_ALWAYS =
       Setting.defineBoolean(
           "towline.quorum.witness.sync.always",
-          false,
-          "Whether a voter syncs its witness before every acknowledgement, instead of within 100 ms. It then also detects synced records that its disk lost together with the power, at the cost of a second sync in each commit.");
+          true,
+          "Whether a voter syncs its witness before every acknowledgement. If false, it does so within 100 ms, which saves one sync in each commit; a voter that loses those records together with the power can then cause the loss of committed changes.");
 
   private static final Pattern ADDRESS = Pattern.compile("(?:\\w+://)?\\[?([\\w.:%-]+)]?:(\\d+)");
   private static final int MAX_PORT = 65_535;

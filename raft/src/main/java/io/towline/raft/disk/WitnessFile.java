@@ -42,6 +42,9 @@ public final class WitnessFile implements Closeable {
   private long sequence;
   private int nextSlotIndex;
 
+  /** The latest content, if it is known to be durable. */
+  private @Nullable Witness syncedContent;
+
   /** Names the witness of {@code identity} in {@code directory}, without touching the disk. */
   public WitnessFile(Disk disk, Path directory, MetaProperties identity) {
     this.disk = disk;
@@ -80,6 +83,10 @@ public final class WitnessFile implements Closeable {
 
   /** Replaces the content; with {@code isSynced} the new content survives a power loss. */
   public void write(Witness witness, boolean isSynced) throws IOException {
+    if (witness.equals(syncedContent)) {
+      return;
+    }
+    syncedContent = null;
     ByteBuffer slot =
         ByteBuffer.allocate(SLOT_BYTES)
             .putInt(FORMAT_VERSION)
@@ -94,12 +101,14 @@ public final class WitnessFile implements Closeable {
     opened.write(slot, (long) nextSlotIndex * SLOT_SPACING_BYTES);
     if (isSynced) {
       opened.sync();
+      syncedContent = witness;
       nextSlotIndex = 1 - nextSlotIndex;
     }
   }
 
   /** Durably removes the witness, so that the voter recovers from its peers. */
   public void delete() throws IOException {
+    syncedContent = null;
     close();
     if (disk.exists(path)) {
       disk.delete(path);

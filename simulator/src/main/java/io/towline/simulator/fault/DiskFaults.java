@@ -231,7 +231,7 @@ final class DiskFaults {
     return true;
   }
 
-  /** A node that is down may have lost power, and with it the last second of its witness. */
+  /** A node that is down may have lost power, and with it the unsynced update of its witness. */
   private boolean mayHaveOutdatedWitness(QuorumNode node) {
     return node.findHost() == null && !cluster.isWitnessAlwaysSynced();
   }

@@ -1,7 +1,9 @@
 package io.towline.simulator.quorum;
 
+import io.towline.config.Config;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
+import io.towline.raft.QuorumSettings;
 import io.towline.raft.RaftListener;
 import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.QuorumView;
@@ -18,6 +20,7 @@ import io.towline.simulator.engine.SimulatedProcess;
 import io.towline.storage.log.LogConfig;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -45,7 +48,8 @@ public final class QuorumCluster {
   private final SimulatedProcess client;
   private Consumer<QuorumNode> exitListener = _ -> {};
   private Consumer<QuorumNode> electionListener = _ -> {};
-  private boolean isWitnessAlwaysSynced;
+  private boolean isWitnessAlwaysSynced =
+      new Config("defaults", Map.of()).get(QuorumSettings.WITNESS_SYNC_ALWAYS);
 
   /** Creates the nodes. {@code applicationFactory} builds the state machine of each process. */
   public QuorumCluster(

@@ -106,6 +106,9 @@ class DamagedDiskTest {
   void powerLossAfterSnapshotReplacedLongerLogIsNotDamage() {
     for (int seed = 0; seed < 10; seed++) {
       var quorum = new ScriptedQuorum(ClusterSpec.create(3), seed);
+      quorum.cluster.setWitnessAlwaysSynced(false);
+      quorum.cluster.getNodes().forEach(QuorumNode::kill);
+      quorum.cluster.startAll();
       QuorumNode deposed = quorum.getLeader();
       quorum.waitForConvergence();
       quorum.isolate(deposed);

@@ -26,12 +26,9 @@ class OutdatedWitnessTest {
 
   @ParameterizedTest
   @EnumSource
-  void alwaysSyncedWitnessDetectsLossThatAccompaniesPowerLoss(Loss loss) {
+  void detectsLossThatAccompaniesPowerLoss(Loss loss) {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       var quorum = new ScriptedQuorum(ClusterSpec.create(3), seed);
-      quorum.cluster.setWitnessAlwaysSynced(true);
-      quorum.cluster.getNodes().forEach(QuorumNode::kill);
-      quorum.cluster.startAll();
       quorum.waitForConvergence();
       QuorumNode leader = quorum.getLeader();
       QuorumNode holder = quorum.getFollowers().getFirst();
