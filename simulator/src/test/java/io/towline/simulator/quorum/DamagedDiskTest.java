@@ -102,11 +102,12 @@ class DamagedDiskTest {
     quorum.waitForConvergence();
   }
 
-  @Test
-  void powerLossAfterSnapshotReplacedLongerLogIsNotDamage() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void powerLossAfterSnapshotReplacedLongerLogIsNotDamage(boolean isWitnessAlwaysSynced) {
     for (int seed = 0; seed < 10; seed++) {
       var quorum = new ScriptedQuorum(ClusterSpec.create(3), seed);
-      quorum.cluster.setWitnessAlwaysSynced(false);
+      quorum.cluster.setWitnessAlwaysSynced(isWitnessAlwaysSynced);
       quorum.cluster.getNodes().forEach(QuorumNode::kill);
       quorum.cluster.startAll();
       QuorumNode deposed = quorum.getLeader();
