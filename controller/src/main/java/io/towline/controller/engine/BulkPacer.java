@@ -51,6 +51,7 @@ final class BulkPacer {
   private record Delivery(Sample start, long endBytes, long transitMs) {}
 
   private final long targetDelayMs;
+  private final long voterFetchBytes;
   private final ArrayDeque<Admission> uncommittedAdmissions = new ArrayDeque<>();
   private final ArrayDeque<Delivery> deliveries = new ArrayDeque<>();
   private Sample sample = new Sample(0, 0);
@@ -60,6 +61,7 @@ final class BulkPacer {
   /** The brokers' position when the window was last adjusted. */
   private long adjustedAtBytes;
 
+  private long committedBytes;
   private long minCommitMs = Long.MAX_VALUE;
 
   /** The latest times to execute and commit an operation that had no other one ahead of it. */
@@ -70,8 +72,15 @@ final class BulkPacer {
   private double drainMs;
   private long lastAdmissionMs = Long.MIN_VALUE;
 
-  BulkPacer(long targetDelayMs) {
+  /**
+   * Creates a pacer without measurements.
+   *
+   * @param voterFetchBytes what a voter fetches at once. A small change behind more uncommitted
+   *     bytes would need another round trip
+   */
+  BulkPacer(long targetDelayMs, long voterFetchBytes) {
     this.targetDelayMs = targetDelayMs;
+    this.voterFetchBytes = voterFetchBytes;
   }
 
   /** Returns whether a recently admitted operation has not reached the brokers yet. */
@@ -107,8 +116,11 @@ final class BulkPacer {
    * @param appendedBytes the size of all batches so far
    */
   boolean canAdmit(long nowMs, long arrivalMs, long appendedBytes) {
-    return (appendedBytes - sample.positionBytes() <= windowBytes && !isCommitOverdue(nowMs))
-        || nowMs - Math.max(lastAdmissionMs, arrivalMs) >= MAX_PAUSE_MS;
+    boolean hasCapacity =
+        appendedBytes - sample.positionBytes() <= windowBytes
+            && appendedBytes - committedBytes <= voterFetchBytes
+            && !isCommitOverdue(nowMs);
+    return hasCapacity || nowMs - Math.max(lastAdmissionMs, arrivalMs) >= MAX_PAUSE_MS;
   }
 
   /** Notes an admitted operation; {@code appendedBytes} includes its records. */
@@ -123,6 +135,7 @@ final class BulkPacer {
 
   /** Notes the commit of a batch that took {@code latencyMs} and ends at {@code committedBytes}. */
   void recordCommit(long nowMs, long latencyMs, long committedBytes) {
+    this.committedBytes = committedBytes;
     nextSampleMs = nowMs;
     minCommitMs = Math.min(minCommitMs, latencyMs);
     while (!uncommittedAdmissions.isEmpty()

@@ -8,6 +8,7 @@ import io.towline.metadata.MetadataImage;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.metadata.NoOpRecord;
+import io.towline.raft.QuorumSettings;
 import io.towline.raft.ReplicatedLog;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -56,6 +57,7 @@ public final class ControllerEngine {
   private final RandomGenerator random;
   private final long maxIdleMs;
   private final long bulkDelayMs;
+  private final long voterFetchBytes;
   private final long maxBacklogMs;
   private final boolean isCompressionEnabled;
   private final ArrayDeque<QueuedOperation> urgentQueue = new ArrayDeque<>();
@@ -79,7 +81,8 @@ public final class ControllerEngine {
     this.random = random;
     maxIdleMs = config.get(EngineSettings.MAX_IDLE_INTERVAL_MS);
     bulkDelayMs = config.get(EngineSettings.BULK_DELAY_MS);
-    pacer = new BulkPacer(bulkDelayMs);
+    voterFetchBytes = config.get(QuorumSettings.FETCH_MAX_BYTES);
+    pacer = new BulkPacer(bulkDelayMs, voterFetchBytes);
     maxBacklogMs = config.get(EngineSettings.MAX_BACKLOG_MS);
     limiter = new BacklogLimiter(maxBacklogMs, 0);
     isCompressionEnabled = config.get(EngineSettings.COMPRESSION);
@@ -131,7 +134,7 @@ public final class ControllerEngine {
     started.flush(time);
     schedule.restart(time.monotonicMs());
     lastPollMs = time.monotonicMs();
-    pacer = new BulkPacer(bulkDelayMs);
+    pacer = new BulkPacer(bulkDelayMs, voterFetchBytes);
     limiter = new BacklogLimiter(maxBacklogMs, time.monotonicMs());
     pipeline = started;
   }

@@ -17,7 +17,7 @@ class BulkPacerTest {
    */
   private static Outcome runBurst(
       int targetDelayMs, long bytesPerMs, int commitMs, int operationBytes) {
-    var pacer = new BulkPacer(targetDelayMs);
+    var pacer = new BulkPacer(targetDelayMs, Long.MAX_VALUE);
     var appendedByTime = new long[DURATION_MS];
     long appendedBytes = 0;
     long deliveredBytes = 0;
@@ -64,8 +64,17 @@ class BulkPacerTest {
   }
 
   @Test
+  void admitsNothingWhileMoreThanOneVoterFetchIsUncommitted() {
+    var pacer = new BulkPacer(0, 1_000);
+    pacer.sampleDelivery(0, () -> 0);
+    assertThat(pacer.canAdmit(0, 0, 1_001)).isFalse();
+    pacer.recordCommit(1, 1, 1);
+    assertThat(pacer.canAdmit(1, 0, 1_001)).isTrue();
+  }
+
+  @Test
   void admitsNothingBehindAnOverdueCommitUntilTheMaximumPause() {
-    var pacer = new BulkPacer(0);
+    var pacer = new BulkPacer(0, Long.MAX_VALUE);
     pacer.recordCommit(0, 10, 0);
     pacer.sampleDelivery(0, () -> 0);
     long appendedBytes = BulkPacer.MIN_WINDOW_BYTES;
