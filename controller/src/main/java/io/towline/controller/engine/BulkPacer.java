@@ -101,6 +101,10 @@ final class BulkPacer {
       return;
     }
     nextSampleMs = nowMs + 1;
+    // A delivery that may have ended while nothing was sampled would understate the rate.
+    if (nowMs - sample.timeMs() > MAX_PAUSE_MS) {
+      deliveries.clear();
+    }
     long positionBytes = deliveredBytes.getAsLong();
     // A faster increase would admit the whole difference at once.
     long maxWindowBytes = windowBytes + Math.max(0, positionBytes - adjustedAtBytes);

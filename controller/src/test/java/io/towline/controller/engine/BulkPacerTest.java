@@ -73,6 +73,21 @@ class BulkPacerTest {
   }
 
   @Test
+  void idleTimeDoesNotCountTowardTheDrainRate() {
+    var pacer = new BulkPacer(0, Long.MAX_VALUE);
+    pacer.sampleDelivery(0, () -> 0);
+    pacer.recordAdmission(0, 100_000);
+    pacer.recordCommit(10, 10, 100_000);
+
+    long startMs = 3_600_000;
+    pacer.sampleDelivery(startMs, () -> 100_000);
+    pacer.recordAdmission(startMs, 200_000);
+    pacer.recordCommit(startMs + 10, 10, 200_000);
+    pacer.sampleDelivery(startMs + 20, () -> 200_000);
+    assertThat(pacer.canAdmit(startMs + 20, startMs, 250_000)).isTrue();
+  }
+
+  @Test
   void admitsNothingBehindAnOverdueCommitUntilTheMaximumPause() {
     var pacer = new BulkPacer(0, Long.MAX_VALUE);
     pacer.recordCommit(0, 10, 0);
