@@ -179,3 +179,93 @@ median. Runs of 16 bursts in this order, on a host whose other load varied:
 
 Two more runs at 4 ms gave 52 and 31 ms, with 2.24 and 1.53 s. Four fan-out threads, other reply rates and a target of 2 ms were
 no better, within noise that exceeded their effect. The default is 4 ms: the headline comes before the CPU time.
+
+## Overlapping commit and delivery
+
+With 30 ms between voters a burst was slower than on stock, and several other shapes gained less than twofold. A trace of the window
+showed one cause: it stayed below one request, so a request was executed, committed and delivered, its completions were committed and
+delivered, and only then did the next begin. That is two rounds of replies for each of 25 requests. On two cores the reply rate limits a
+round to 45 ms, which predicts 2,250 ms; 2,182 were measured. The window had two faults:
+
+- It was compared with the backlog of the 90th percentile, which stays at a whole request until a round is nearly over. No smaller
+  window could start the next commit early. The **mean** backlog falls steadily during a round.
+- It was sized from bytes over the whole time since admission. That is the throughput that the old window allowed, not the capacity, so a
+  round longer than the target shrank it without end. It is now the **drain rate after the commit**, times the commit time plus the target.
+
+The suspected limit of 1 MiB for a voter's Fetch was not the cause: without pacing, that burst took 525 ms, and 471 with 8 MB.
+
+### Method
+
+The host was shared, and two to three times slower than in docs/performance.md, so only figures within one table compare. A throwaway
+build switched variants between the bursts of one run, in random order. Stock was not run. Policies were first compared in a
+discrete-event model of the rounds, which reproduced the old pacer on two cores and at 1 Gbit/s. It has no contention for processors, and
+was wrong by a factor of two for `hollowmere`. Its burst durations, with the propagation p99 in parentheses, in milliseconds:
+
+| Policy, in the model | 30 ms between voters: first burst; second | Two cores | 1 Gbit/s | 25 creations of 4,000 partitions |
+|---|---|---|---|---|
+| Old | 1,733; 1,664 | 2,063 (49) | 19,750 (597) | 624 |
+| Half a round trip more of target | 972; 632 | 2,025 (49) | 19,835 (598) | 630 |
+| That, and a target of one round | 845; 440 | 1,066 (91) | 19,703 (597) | 629 |
+| Half a round trip, and one request for each delivery time | 425; 391 | 1,142 (58) | 19,027 (**1,146**) | 349 |
+| Half a round trip, and the mean backlog | 845; 389 | 1,604 (49) | 18,984 (603) | 340 |
+| **The mean backlog and the drain rate** | 408; 366 | 1,550 (49) | 19,084 (611) | 342 |
+
+### What each part gains
+
+`hollowmere`, 10 bursts a row on 10 cores, then 12 a row on 14 cores:
+
+| Variant | Visible, ms | Leader CPU, s | Commit p50; p99, ms | Propagation p50; p99, ms |
+|---|---|---|---|---|
+| Old | 858 | 4.1 | 10; 47 | 26; 74 |
+| Old, with batches held open for 2 ms during a burst | 823 | 3.8 | 10; 51 | 24; 79 |
+| New, with the *latest* commit time, target 1 ms | 531 | 2.4 | 25; 89 | 55; 143 |
+| That, with the 2 ms | 511 | 2.2 | 30; 112 | 53; 154 |
+| And no admission behind an overdue commit | 594 | 2.6 | 24; 85 | 49; 141 |
+| 14 cores: old | 556 | 3.4 | 10; 50 | 24; 65 |
+| Old, with the 2 ms | 587 | 3.6 | 9.2; 40 | 25; 71 |
+| New, with the *lowest* recent commit time, target 0 | 464 | 3.0 | 9.2; 35 | 30; 93 |
+| That, with the 2 ms | 487 | 2.9 | 11; 38 | 28; 63 |
+| Half the window | 691 | 4.3 | 7.4; 33 | 21; 72 |
+| Target 3 ms | 479 | 2.8 | 15; 65 | 34; 102 |
+
+- **The latest commit time was a feedback loop.** Overlap slows the commit, which widened the window. The lowest of 16 is used.
+- **The linger was rejected.** It wrote a quarter of the batches and saved 8% of the CPU in one run and nothing in the other. It did
+  expose a released defect (metadata-compression.md).
+- **The controller has little CPU to give.** Its thread is 10% of the leader in a burst, and the largest item, the partition indexes,
+  1.5%. Sharing one image builder among operations could save about 1%, and was not built. Fewer rounds are what saves CPU, since each
+  also costs 300 AlterPartition requests.
+- **Slow rounds get a longer target**, a third of their excess over 10 ms, in place of the scaling by broker count. With 1,000 brokers
+  (4 bursts each) the old pacer took 2,125 ms and 11.2 s of CPU at a propagation p99 of 133 ms; the new one 1,606, 8.0 and 99; and
+  twice that addition 1,532, 7.4 and 160. On two cores the noise exceeded the effect: 3,281 ms before, and 2,724, 3,440 and 2,248 with
+  none, one and two times the addition.
+
+With 30 ms between voters the queue then moved to the commit. Seven bursts a row:
+
+| Limit | Visible, ms | Commit p99, ms | Propagation p99, ms |
+|---|---|---|---|
+| None | 418 | 191 | 238 |
+| **1 MiB uncommitted**, which is one voter's Fetch | 472 | 143 | 173 |
+| 768 KiB; 512 KiB uncommitted | 514; 672 | 161; 163 | 186; 187 |
+| A window of 1 MiB; 1,400 KiB | 566; 449 | 162; 189 | 206; 263 |
+
+### Before and after
+
+Commit f3cd81c, with a target of 0 and without that last limit. Milliseconds, with the range of three alternating runs where one is given:
+
+| Workload | Burst visible | Propagation p99 | Create the partitions |
+|---|---|---|---|
+| `round-trip-30ms` | 1,655 (1,581–1,803) → 603 (558–707) | 136 (134–142) → 335 (325–343) | 3,010 (2,948–3,068) → 1,969 (1,846–1,992) |
+| `hollowmere` | 945 (930–978) → 863 (834–991) | 75 (72–110) → 103 (79–104) | 2,161 (2,123–2,254) → 1,957 (1,430–2,045) |
+| `mixed-towline-leader`, 6 bursts each | 1,518 → 1,224 | 86 → 99 | |
+| `tiny-topics`, 6 bursts each | 1,136 → 855 | 81 → 79 | |
+| 1 Gbit/s on separate machines, one run | 18,200 → 17,900 | 551 to 611 → 642 | |
+
+**The shared host misled about the target.** On an idle one, 0 made a `hollowmere` burst longer than before (359 and 397 ms against
+324) at a better headline (32 and 44 ms against 53). observer-fan-out.md has the tuning on that host.
+
+### Why creation gains less
+
+It is not superlinear. Every broker receives every record, so `tenfold` moves 33 times the bytes, 143 GB, in 17 times the time: 8 GB/s
+through loopback sockets. The model gives the overlap 14% there, which was not measured. At 120,000 partitions the JVMs are two seconds
+old: on 16 cores, half of all samples were in the compilers, 11% in the fan-out, 9% in collections (two thirds of that in first touches
+of memory) and 2% in the controller thread.
