@@ -211,6 +211,11 @@ final class DiskFaults {
     ClusterSpec spec = cluster.getSpec();
     var voters = new ArrayList<>(cluster.getNodes().subList(0, spec.voters().size()));
     Collections.shuffle(voters, random);
+    // In the worst case the shortest logs survive, and no witness proves the loss.
+    boolean isWorstCase = random.nextBoolean();
+    if (isWorstCase) {
+      voters.sort(QuorumNode.LOG_END_ORDER.reversed());
+    }
     if (spec.spareCount() > 0
         || voters.size() < 3
         || spec.voters().stream().anyMatch(voter -> voter != Implementation.TOWLINE)
@@ -220,7 +225,10 @@ final class DiskFaults {
     }
     for (QuorumNode node : voters.subList(0, voters.size() / 2 + 1)) {
       damaged.add(node);
-      if (random.nextInt(4) == 0 && !mayHaveOutdatedWitness(node)) {
+      if (isWorstCase) {
+        node.deleteWitness();
+        wipeDisk(node);
+      } else if (random.nextInt(4) == 0 && !mayHaveOutdatedWitness(node)) {
         node.changeDisk("damage a file", disk -> damageFile(disk, random.nextBoolean()));
       } else {
         wipeDisk(node);

@@ -1,6 +1,5 @@
 package io.towline.simulator.fault;
 
-import io.towline.raft.LogPosition;
 import io.towline.simulator.engine.Scheduler;
 import io.towline.simulator.engine.SimulatedNetwork;
 import io.towline.simulator.quorum.QuorumCluster;
@@ -8,7 +7,6 @@ import io.towline.simulator.quorum.QuorumNode;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
@@ -145,10 +143,7 @@ final class LossSequence {
 
   /** Returns a controller with the latest log, other than {@code leader}. */
   private QuorumNode findBestFollower(QuorumNode leader) {
-    return Collections.max(
-        listFollowers(leader),
-        Comparator.comparing(
-            node -> node.findHost() == null ? LogPosition.ORIGIN : node.getView().log().end()));
+    return Collections.max(listFollowers(leader), QuorumNode.LOG_END_ORDER);
   }
 
   /** Returns the other voters in a random order, or all other controllers if it knows none. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.towline.config.ConfigException;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.record.RecordBatchBuilder;
+import io.towline.raft.LogPosition;
 import io.towline.raft.core.log.VoterRecords;
 import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.QuorumView;
@@ -19,6 +20,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,11 @@ import org.jspecify.annotations.Nullable;
 public final class QuorumNode {
   public static final Path METADATA_DIRECTORY = Path.of("/metadata");
   public static final Path WITNESS_DIRECTORY = Path.of("/witness");
+
+  /** A node that is down counts as having an empty log. */
+  public static final Comparator<QuorumNode> LOG_END_ORDER =
+      Comparator.comparing(
+          node -> node.findHost() == null ? LogPosition.ORIGIN : node.getView().log().end());
 
   private final QuorumCluster cluster;
   private final Machine machine;
