@@ -47,7 +47,7 @@ Commit `0430adf` is a prototype that keeps a copy of the window in a deleted fil
 | `sendfile` from a copy | 250, 249, 258, 242 | 1.58, 1.47, 1.57, 1.42 | 51, 42, 43, 45 |
 | The same with `TCP_CORK` around the three writes | 372, 421 | 2.37, 2.48 | 38, 38 |
 
-Corking was expected to save two wake-ups a reply. It lost badly, and the cause was not found. The prototype writes files on the
+Corking was expected to save two wake-ups a reply. It lost badly, [because of BBR's pacing timer](burst-fan-out-cost.md#copying-or-sendfile). The prototype writes files on the
 fan-out threads, which a stalled disk would block. The final design (`ActiveSegment`) sends from the log's own last segment, with
 positions computed from the in-memory tail. It never waits for the leader's write: batches that are not synced yet, replies
 below 32 KiB and TLS connections use the shared window as before.
@@ -164,6 +164,8 @@ One or two runs each on the quiet machine, with 6 threads. Stock was not run bes
 
 Under TLS the JDK's provider and its copies are 28% of the fan-out threads. BoringSSL in the server could save a part of that,
 but would change which key stores and cipher names work, so it was not tried.
+
+Later work on these shapes is in [burst-fan-out-cost.md](burst-fan-out-cost.md).
 
 ## The generator
 

@@ -32,6 +32,11 @@ public class ManualLog implements ReplicatedLog {
   }
 
   @Override
+  public int getFanOutLoad() {
+    return 0;
+  }
+
+  @Override
   public long getObserverBacklogBytes(int percentile) {
     return observerBacklogBytes;
   }

@@ -158,7 +158,7 @@ public final class QuorumSettings {
           "towline.quorum.observer.replies.per.second",
           20_000,
           1000,
-          "The sustained rate at which each fan-out thread answers observers; a reply above 2 KiB counts three times. Above it, commits share replies, which saves processor time and delays propagation by a few milliseconds.");
+          "The sustained rate at which each fan-out thread answers observers; a reply above 2 KiB counts four times. Above it, commits share replies, which saves processor time and delays propagation by a few milliseconds.");
 
   public static final Setting<Integer> FAN_OUT_SLICE_MS =
       Setting.defineInt(

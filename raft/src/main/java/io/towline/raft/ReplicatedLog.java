@@ -26,6 +26,12 @@ public interface ReplicatedLog {
   long getObserverBacklogBytes(int percentile);
 
   /**
+   * Returns the number of observers for each thread that answers them, to which the processor time
+   * of a round of replies is proportional. An observer that uses TLS counts twice.
+   */
+  int getFanOutLoad();
+
+  /**
    * Writes a snapshot from data batches, adding its header, voters and footer. Blocks the calling
    * thread.
    */

@@ -115,6 +115,11 @@ final class InstantController implements ReplicatedLog {
   }
 
   @Override
+  public int getFanOutLoad() {
+    return 0;
+  }
+
+  @Override
   public long getObserverBacklogBytes(int percentile) {
     return 0;
   }

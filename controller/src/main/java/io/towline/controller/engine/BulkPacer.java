@@ -27,6 +27,15 @@ final class BulkPacer {
 
   private static final long SLOW_ROUND_DIVISOR = 3;
 
+  /**
+   * The shortest round carries few bytes, so it hides their cost to loaded fan-out threads. Above
+   * this load, each further {@link #FAN_OUT_LOAD_PER_MS} adds a millisecond to the target. See
+   * journal/burst-fan-out-cost.md.
+   */
+  private static final int LIGHT_FAN_OUT_LOAD = 40;
+
+  private static final int FAN_OUT_LOAD_PER_MS = 8;
+
   /** On a slow link the bytes decide, and a longer queue would gain nothing. */
   private static final long MAX_SLOW_ROUND_DELAY_MS = 30;
 
@@ -68,6 +77,7 @@ final class BulkPacer {
   private final SlidingMinimum unqueuedCommitMs = new SlidingMinimum();
 
   private final SlidingMinimum roundMs = new SlidingMinimum();
+  private long loadDelayMs;
   private double drainedBytes;
   private double drainMs;
   private long lastAdmissionMs = Long.MIN_VALUE;
@@ -81,6 +91,11 @@ final class BulkPacer {
   BulkPacer(long targetDelayMs, long voterFetchBytes) {
     this.targetDelayMs = targetDelayMs;
     this.voterFetchBytes = voterFetchBytes;
+  }
+
+  /** Adopts a value of {@code ReplicatedLog.getFanOutLoad}. */
+  void setFanOutLoad(int load) {
+    loadDelayMs = Math.max(0, load - LIGHT_FAN_OUT_LOAD) / FAN_OUT_LOAD_PER_MS;
   }
 
   /** Returns whether a recently admitted operation has not reached the brokers yet. */
@@ -174,9 +189,8 @@ final class BulkPacer {
     drainMs = drainMs * DECAY_FACTOR + (double) durationMs;
     roundMs.addSample(durationMs);
     long slowRoundDelayMs =
-        Math.clamp(
-            (roundMs.getMinimum() - FAST_ROUND_MS) / SLOW_ROUND_DIVISOR,
-            0,
+        Math.min(
+            Math.max(0, roundMs.getMinimum() - FAST_ROUND_MS) / SLOW_ROUND_DIVISOR + loadDelayMs,
             MAX_SLOW_ROUND_DELAY_MS);
     long budgetMs = finished.transitMs() + targetDelayMs + slowRoundDelayMs;
     long budgetBytes = (long) (drainedBytes / drainMs * (double) budgetMs);

@@ -303,6 +303,7 @@ public final class ControllerEngine {
     }
     executeOperation(active, bulkQueue.remove(), time);
     active.flush(time);
+    pacer.setFanOutLoad(log.getFanOutLoad());
     pacer.recordAdmission(nowMs, active.getAppendedBytes());
     return true;
   }

@@ -16,8 +16,7 @@ class BulkPacerTest {
    * Offers operations without pause to a log that commits after a delay and drains at a fixed rate.
    */
   private static Outcome runBurst(
-      int targetDelayMs, long bytesPerMs, int commitMs, int operationBytes) {
-    var pacer = new BulkPacer(targetDelayMs, Long.MAX_VALUE);
+      BulkPacer pacer, long bytesPerMs, int commitMs, int operationBytes) {
     var appendedByTime = new long[DURATION_MS];
     long appendedBytes = 0;
     long deliveredBytes = 0;
@@ -48,7 +47,9 @@ class BulkPacerTest {
     "20000, 60, 13000"
   })
   void keepsTheLinkFullAndItsQueueShort(long bytesPerMs, int commitMs, int operationBytes) {
-    Outcome outcome = runBurst(TARGET_DELAY_MS, bytesPerMs, commitMs, operationBytes);
+    Outcome outcome =
+        runBurst(
+            new BulkPacer(TARGET_DELAY_MS, Long.MAX_VALUE), bytesPerMs, commitMs, operationBytes);
     assertThat(outcome.linkUtilization()).isGreaterThan(0.95);
     assertThat(outcome.maxQueueingMs())
         .isLessThan(
@@ -59,8 +60,19 @@ class BulkPacerTest {
   @CsvSource({"20000, 5, 130000", "20000, 30, 130000", "20000, 10, 470000"})
   void overlapsCommitAndDeliveryWithoutATargetDelay(
       long bytesPerMs, int commitMs, int operationBytes) {
-    assertThat(runBurst(0, bytesPerMs, commitMs, operationBytes).linkUtilization())
+    assertThat(
+            runBurst(new BulkPacer(0, Long.MAX_VALUE), bytesPerMs, commitMs, operationBytes)
+                .linkUtilization())
         .isGreaterThan(0.9);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0", "40, 0", "120, 10", "10000, 30"})
+  void fanOutLoadActsAsABoundedTargetDelay(int load, int expectedDelayMs) {
+    var pacer = new BulkPacer(0, Long.MAX_VALUE);
+    pacer.setFanOutLoad(load);
+    assertThat(runBurst(pacer, 200_000, 1, 130_000).maxQueueingMs())
+        .isBetween(expectedDelayMs - 2L, expectedDelayMs + 2L);
   }
 
   @Test

@@ -281,6 +281,11 @@ class LogFollowerTest {
     }
 
     @Override
+    public int getFanOutLoad() {
+      return 0;
+    }
+
+    @Override
     public long getObserverBacklogBytes(int percentile) {
       return 0;
     }

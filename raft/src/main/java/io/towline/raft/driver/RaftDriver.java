@@ -191,6 +191,11 @@ public final class RaftDriver implements RaftNode {
   }
 
   @Override
+  public int getFanOutLoad() {
+    return fanOut == null ? 0 : fanOut.getLoad();
+  }
+
+  @Override
   public long getObserverBacklogBytes(int percentile) {
     return fanOut == null ? 0 : fanOut.getBacklogBytes(percentile);
   }

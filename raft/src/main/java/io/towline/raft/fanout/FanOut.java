@@ -171,6 +171,11 @@ public final class FanOut {
     return sessions.getBacklogBytes(view, percentile);
   }
 
+  /** Implements {@link ReplicatedLog#getFanOutLoad}. */
+  public int getLoad() {
+    return sessions.getLoadPerLoop();
+  }
+
   public void handleFetch(Exchange<FetchRequest, FetchResponse> exchange) {
     FetchCall call =
         FetchCall.parse(exchange.request(), exchange.version(), exchange.listenerName());
@@ -180,7 +185,7 @@ public final class FanOut {
       handOverToVoterPath(exchange);
       return;
     }
-    ObserverSession session = sessions.recordRequest(exchange.connection());
+    ObserverSession session = sessions.recordRequest(exchange);
     FetchDecision decision =
         fetchPolicy.decideResponse(current, call, session.lastSentHighWatermark, true);
     boolean needsCatchUp =
@@ -213,7 +218,7 @@ public final class FanOut {
       handOverToVoterPath(exchange);
       return;
     }
-    ObserverSession session = sessions.recordRequest(exchange.connection());
+    ObserverSession session = sessions.recordRequest(exchange);
     session.isLive = false;
     session.isRestoring = true;
     CatchUpLoop loop = catchUpLoops.get(session.loopIndex);

@@ -2,6 +2,7 @@ package io.towline.raft.fanout;
 
 import io.netty.util.AttributeKey;
 import io.towline.network.Connection;
+import io.towline.network.Exchange;
 import io.towline.raft.MonotonicClock;
 import io.towline.raft.core.model.QuorumView;
 import java.util.Arrays;
@@ -25,7 +26,11 @@ final class ObserverSessions {
 
   private static final int REQUESTS_PER_ROUND_TRIP_SAMPLE = 256;
 
+  /** The processor time of an encrypted reply, relative to that of a plaintext one. */
+  private static final int TLS_LOAD = 2;
+
   private final int loopCount;
+  private final AtomicInteger totalLoad = new AtomicInteger();
   private final AtomicInteger nextLoopIndex = new AtomicInteger();
   private final List<ObserverSession> sessions = new CopyOnWriteArrayList<>();
 
@@ -33,11 +38,12 @@ final class ObserverSessions {
     this.loopCount = loopCount;
   }
 
-  /** Counts a request on {@code connection}, and returns its session. */
-  ObserverSession recordRequest(Connection connection) {
+  /** Counts the request of {@code exchange}, and returns the session of its connection. */
+  ObserverSession recordRequest(Exchange<?, ?> exchange) {
+    Connection connection = exchange.connection();
     ObserverSession session = connection.attributes().attr(SESSION).get();
     if (session == null) {
-      session = createSession(connection);
+      session = createSession(connection, exchange.listener().protocol().usesTls() ? TLS_LOAD : 1);
     }
     if (session.requestCount.getAndIncrement() % REQUESTS_PER_ROUND_TRIP_SAMPLE == 0) {
       session.minRoundTripMicros =
@@ -45,6 +51,10 @@ final class ObserverSessions {
     }
     session.answeredMs = ObserverSession.NEVER;
     return session;
+  }
+
+  int getLoadPerLoop() {
+    return totalLoad.get() / loopCount;
   }
 
   /** Returns the committed bytes that the live observer at {@code percentile} lacks. */
@@ -95,12 +105,16 @@ final class ObserverSessions {
     }
   }
 
-  private ObserverSession createSession(Connection connection) {
+  private ObserverSession createSession(Connection connection, int load) {
     var session =
         new ObserverSession(connection, Math.floorMod(nextLoopIndex.getAndIncrement(), loopCount));
     connection.attributes().attr(SESSION).set(session);
     sessions.add(session);
-    connection.addCloseListener(() -> sessions.remove(session));
+    totalLoad.addAndGet(load);
+    connection.addCloseListener(() -> {
+      sessions.remove(session);
+      totalLoad.addAndGet(-load);
+    });
     return session;
   }
 }

@@ -196,6 +196,11 @@ public final class ReplicaHost implements RaftEffects, ReplicatedLog {
   }
 
   @Override
+  public int getFanOutLoad() {
+    return 0;
+  }
+
+  @Override
   public long getObserverBacklogBytes(int percentile) {
     return 0;
   }
