@@ -38,6 +38,7 @@ public final class Report {
     QuorumLogCheck.checkHistory(history, report);
     BrokerViewCheck.checkHistory(history, report);
     RecordCheck.checkHistory(history, report);
+    EndOffsetCheck.checkHistory(history, report);
     RegisterCheck.checkHistory(history, report);
     return report;
   }

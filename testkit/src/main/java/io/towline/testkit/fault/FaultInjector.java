@@ -53,12 +53,16 @@ final class FaultInjector {
   /** Injects every kind of fault once, in random order. */
   void runRound() throws IOException {
     var kinds = new ArrayList<>(List.of(FaultKind.values()));
+    if (!isControllerRole) {
+      // A broker that crashes without its witness counts as a lost disk, and one at a time is
+      // covered.
+      kinds.remove(FaultKind.DELETE_WITNESSES);
+    }
     Collections.shuffle(kinds, random);
     for (FaultKind kind : kinds) {
       Waits.sleep(Duration.ofMillis(random.nextInt(MAX_GAP_MS)));
       cluster.requireNoCrash();
-      List<Node> faultedNodes =
-          kind == FaultKind.KILL_ALL ? nodes : List.of(chooseFaultedNode(kind));
+      List<Node> faultedNodes = kind.hitsAllNodes() ? nodes : List.of(chooseFaultedNode(kind));
       long startMicros = history.getTimeMicros();
       try {
         injectFault(kind, faultedNodes);
@@ -126,17 +130,26 @@ final class FaultInjector {
         Waits.sleep(duration);
         Files.delete(stallFile);
       }
-      case WIPE_DISK -> wipeDisk(faultedNode);
+      case WIPE_DISK -> wipeDisk(faultedNode, faultedNodes);
+      case KILL_ALL_AND_WIPE -> wipeDisk(faultedNode, nodes);
+      case DELETE_WITNESSES -> deleteWitnesses();
       case RESTORE_DISK -> restoreDisk(faultedNode, duration);
     }
   }
 
-  private void wipeDisk(Node node) throws IOException {
-    stopNodes(List.of(node), Node::kill);
+  private void wipeDisk(Node node, List<Node> killedNodes) throws IOException {
+    stopNodes(killedNodes, Node::kill);
     runShell(node, random.nextBoolean() ? "rm -r data" : "rm -rf data witness");
     node.formatStorage();
-    startNodes(List.of(node));
+    startNodes(killedNodes);
     waitForRecovery(node);
+  }
+
+  private void deleteWitnesses() throws IOException {
+    stopNodes(nodes, Node::kill);
+    nodes.forEach(node -> runShell(node, "rm -rf witness"));
+    startNodes(nodes);
+    nodes.stream().filter(node -> !node.getDistribution().isStock()).forEach(this::waitForRecovery);
   }
 
   private void restoreDisk(Node node, Duration age) throws IOException {

@@ -44,7 +44,7 @@ public final class HarnessCommand {
   int runLocalCluster(
       @Parameters(paramLabel = "DIRECTORY", description = "A new directory for all files.")
           Path directory,
-      @Option(names = "--rounds", defaultValue = "10", description = "Rounds of 24 faults.")
+      @Option(names = "--rounds", defaultValue = "10", description = "Rounds of 27 faults.")
           int roundCount,
       @Option(
               names = "--stock-controllers",

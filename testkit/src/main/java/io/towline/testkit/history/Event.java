@@ -102,6 +102,10 @@ public sealed interface Event {
   /** The start offset that a partition's leader reported, once it is above 0. */
   record LogStart(String partition, long offset, long timeMicros) implements Event {}
 
+  /** The end offset for consumers that a broker reported as the leader of {@code leaderEpoch}. */
+  record EndOffset(String partition, int brokerId, int leaderEpoch, long offset, long timeMicros)
+      implements Event {}
+
   /** A record that a consumer returned. A reader's events are in the order of its polls. */
   record Consumed(
       String reader,

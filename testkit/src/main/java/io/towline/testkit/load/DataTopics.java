@@ -8,6 +8,7 @@ import io.towline.testkit.history.HistoryWriter;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -18,6 +19,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
+import org.jspecify.annotations.Nullable;
 
 /** The partitions, configs and record format of each {@link DataTopic}. */
 final class DataTopics {
@@ -49,9 +51,10 @@ final class DataTopics {
     admin.createTopics(topics).all().get();
   }
 
-  /** Returns the header that identifies a record. A tombstone has no value that could do so. */
-  static Header createIdHeader(int producerId, long sequence) {
-    return new RecordHeader(ID_HEADER, (producerId + " " + sequence).getBytes(UTF_8));
+  /** Returns the header that identifies a record, a tombstone too, and holds its value's hash. */
+  static Header createIdHeader(int producerId, long sequence, @Nullable String value) {
+    String fields = producerId + " " + sequence + " " + Objects.hashCode(value);
+    return new RecordHeader(ID_HEADER, fields.getBytes(UTF_8));
   }
 
   /** Records the result of one poll. */
@@ -60,6 +63,9 @@ final class DataTopics {
     for (ConsumerRecord<String, String> record : records) {
       String[] fields =
           new String(record.headers().lastHeader(ID_HEADER).value(), UTF_8).split(" ", -1);
+      if (Integer.parseInt(fields[2]) != Objects.hashCode(record.value())) {
+        history.appendFailure(reader, "The value's hash is not " + fields[2] + " in " + record);
+      }
       history.append(
           new Consumed(
               reader,

@@ -59,8 +59,8 @@ final class RecordProducer implements Client {
     String key = "key-" + Client.drawSkewed(KEY_COUNT);
     long sequence = nextSequence++;
     boolean isTombstone = random.nextInt(RECORDS_PER_TOMBSTONE) == 0;
-    String value = isTombstone ? null : "x".repeat(Client.drawSkewed(MAX_VALUE_LENGTH));
-    List<Header> headers = List.of(DataTopics.createIdHeader(producerId, sequence));
+    String value = isTombstone ? null : sequence + "x".repeat(Client.drawSkewed(MAX_VALUE_LENGTH));
+    List<Header> headers = List.of(DataTopics.createIdHeader(producerId, sequence, value));
     long startMicros = history.getTimeMicros();
     var _ =
         producer.send(

@@ -11,11 +11,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.QuorumInfo;
 import org.apache.kafka.common.TopicPartition;
 
 /** Runs every kind of client against a new cluster, and then reads the cluster's final state. */
@@ -97,6 +99,7 @@ public final class Recorder implements AutoCloseable {
       int lastIndex =
           Waits.retryUntilSuccess("a commit", () -> sequenceWriter.writeEntry().orElseThrow());
       sequenceReaders.forEach(reader -> reader.recordFinalView(lastIndex));
+      waitForControllers();
       reassigner.recordFinalReplicas();
       Map<TopicPartition, Long> endOffsets = tailReader.readToEnd();
       for (TopicPartition partition : DataTopics.listPartitions(DataTopic.PLAIN)) {
@@ -122,6 +125,22 @@ public final class Recorder implements AutoCloseable {
     finalClients.forEach(Client::close);
   }
 
+  /** Waits until every controller is a voter that has fetched what is committed now. */
+  private void waitForControllers() {
+    try (Admin admin = target.createAdmin()) {
+      Callable<QuorumInfo> query = () -> admin.describeMetadataQuorum().quorumInfo().get();
+      long highWatermark = Waits.retryUntilSuccess("the quorum's state", query).highWatermark();
+      Waits.waitUntil(
+          "every controller to reach offset " + highWatermark,
+          () ->
+              query.call().voters().stream()
+                  .filter(voter -> voter.logEndOffset() >= highWatermark)
+                  .map(QuorumInfo.ReplicaState::replicaId)
+                  .toList()
+                  .containsAll(target.controllers().keySet()));
+    }
+  }
+
   private List<Client> createLoadClients() {
     var clients = new ArrayList<Client>();
     var operationCount = new AtomicInteger();
@@ -131,6 +150,7 @@ public final class Recorder implements AutoCloseable {
         .controllers()
         .keySet()
         .forEach(id -> clients.add(new QuorumObserver(id, target, history)));
+    target.brokers().keySet().forEach(id -> clients.add(new EndOffsetReader(id, target, history)));
     IntStream.range(0, PRODUCER_COUNT)
         .forEach(id -> clients.add(new RecordProducer(id, target, history)));
     return clients;

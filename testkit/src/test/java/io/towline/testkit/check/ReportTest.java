@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.towline.testkit.history.Event;
 import io.towline.testkit.history.Event.Completion;
 import io.towline.testkit.history.Event.Consumed;
+import io.towline.testkit.history.Event.EndOffset;
 import io.towline.testkit.history.Event.Failure;
 import io.towline.testkit.history.Event.FetchedBatch;
 import io.towline.testkit.history.Event.LogStart;
@@ -56,6 +57,7 @@ class ReportTest {
           new SequenceView(101, 3, Set.of(1), true, 100),
           createProduced(PLAIN, 0, 0),
           createConsumed(FINAL, PLAIN, 0, 0),
+          new EndOffset(PLAIN, 101, 2, 1, 10),
           new RegisterWrite("offset/0", "1", true, true, 0, 10),
           new RegisterRead("offset/0", "1", 20, 30),
           new Completion(100 * SECOND));
@@ -161,6 +163,15 @@ class ReportTest {
     assertViolation("broker view is committed", new SequenceView(102, 2, Set.of(), false, 10));
     assertViolation("broker view only grows", new SequenceView(101, 1, Set.of(), false, 110));
     assertViolation("acknowledged change survives", new SequenceWrite(3, true, 6, 7));
+  }
+
+  @Test
+  void rejectsSecondPartitionLeaderAndDecreasingEndOffset() {
+    assertValid(new EndOffset(PLAIN, 102, 1, 0, 20), new EndOffset(PLAIN, 102, 3, 1, 30));
+    assertViolation("one partition leader per epoch", new EndOffset(PLAIN, 102, 2, 1, 20));
+    assertViolation("end offset only grows", new EndOffset(PLAIN, 101, 2, 0, 20));
+    assertViolation("end offset only grows", new EndOffset(PLAIN, 102, 3, 0, 20));
+    assertViolation("end offset only grows", new EndOffset(PLAIN, 102, 1, 2, 20));
   }
 
   @Test
