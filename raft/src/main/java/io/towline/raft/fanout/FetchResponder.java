@@ -1,5 +1,7 @@
 package io.towline.raft.fanout;
 
+import static java.util.Objects.requireNonNull;
+
 import io.towline.protocol.Records;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.raft.MonotonicClock;
@@ -37,6 +39,7 @@ final class FetchResponder implements ObserverLoop.Responder {
   private final MetadataDirectory directory;
   private final SnapshotRefresh snapshotRefresh;
   private final ActiveSegment activeSegment;
+  private final SmallReplyCache smallReplies;
   private final SharedWindow window = new SharedWindow();
   private final ChunkCache chunks = new ChunkCache();
 
@@ -48,6 +51,7 @@ final class FetchResponder implements ObserverLoop.Responder {
       MetadataDirectory directory,
       SnapshotRefresh snapshotRefresh) {
     policy = new FetchPolicy(config);
+    smallReplies = new SmallReplyCache(policy);
     isStrict = config.isStrict();
     this.views = views;
     this.voterPath = voterPath;
@@ -67,6 +71,7 @@ final class FetchResponder implements ObserverLoop.Responder {
   }
 
   void releaseUnusedBuffers() {
+    smallReplies.clear();
     chunks.clearIfUnused();
   }
 
@@ -157,22 +162,24 @@ final class FetchResponder implements ObserverLoop.Responder {
   }
 
   private void sendFromTail(PendingFetch fetch, QuorumView view, long toOffset, SendBudget budget) {
-    Records batches = readTail(fetch, view.log(), toOffset);
+    long sizeBytes = view.log().tail().getSizeBytes(fetch.call().fetchOffset(), toOffset);
+    // Strict replies may hold uncommitted records, which must not enter a shared buffer.
+    FetchResponse response =
+        isStrict || sizeBytes < MIN_SHARED_BYTES
+            ? smallReplies.getResponse(view, fetch.call(), toOffset)
+            : policy.buildResponse(
+                view, fetch.call(), readTail(fetch, view.log(), toOffset, sizeBytes));
+    Records batches = requireNonNull(response.responses().getFirst().partitions().getFirst().records());
     fetch.session().servedNanos = System.nanoTime();
     budget.addTransfer(fetch.session(), batches.sizeBytes(), MonotonicClock.getMs());
-    sendBatches(fetch, view, batches);
+    sendResponse(fetch, response, view.highWatermark());
   }
 
-  /** Returns the batches from the cheapest source: the segment's file, off-heap memory or heap. */
-  private Records readTail(PendingFetch fetch, LogView log, long toOffset) {
+  /** Returns the batches from the cheaper source: the segment's file or off-heap memory. */
+  private Records readTail(PendingFetch fetch, LogView log, long toOffset, long sizeBytes) {
     long fromOffset = fetch.call().fetchOffset();
     int maxBytes = policy.getReadBytes(fetch.call());
     LogTail tail = log.tail();
-    long sizeBytes = tail.getSizeBytes(fromOffset, toOffset);
-    // Strict replies may hold uncommitted records, which must not enter a shared buffer.
-    if (isStrict || sizeBytes < MIN_SHARED_BYTES) {
-      return new Records.Memory(tail.read(fromOffset, toOffset, maxBytes));
-    }
     if (sizeBytes >= MIN_FILE_REGION_BYTES
         && sizeBytes <= maxBytes
         && !fetch.exchange().listener().protocol().usesTls()) {
