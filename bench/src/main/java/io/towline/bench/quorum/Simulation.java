@@ -13,6 +13,9 @@ import org.apache.kafka.common.message.DescribeQuorumResponseData;
 
 /** Wires the threads and simulated brokers together, and gives the phases their blocking waits. */
 final class Simulation {
+  /** For the control, probe and decoder threads, and the JVM's own. */
+  private static final int OTHER_PROCESSOR_COUNT = 4;
+
   static final int FIRST_BROKER_ID = 10_000;
   private static final int POLL_INTERVAL_MS = 5;
 
@@ -59,6 +62,12 @@ final class Simulation {
     admin = new AdminClient(this, () -> checks.getLatestLeader().id());
     for (int index = 0; index < workload.getInt("observer.thread.count"); index++) {
       observerLoops.add(new EventLoop("observer-" + index, checks));
+    }
+    // Linux may queue several waking threads on one processor, unless they are real-time threads.
+    // Those do not preempt each other, so each needs a processor.
+    if (Runtime.getRuntime().availableProcessors()
+        >= observerLoops.size() + requestLoops.size() + OTHER_PROCESSOR_COUNT) {
+      observerLoops.forEach(loop -> loop.execute(probeScheduling::applyToCurrentThread));
     }
     for (int index = 0; index < workload.getInt("broker.count"); index++) {
       brokers.add(

@@ -169,7 +169,8 @@ final class FetchResponder implements ObserverLoop.Responder {
             ? smallReplies.getResponse(view, fetch.call(), toOffset)
             : policy.buildResponse(
                 view, fetch.call(), readTail(fetch, view.log(), toOffset, sizeBytes));
-    Records batches = requireNonNull(response.responses().getFirst().partitions().getFirst().records());
+    Records batches =
+        requireNonNull(response.responses().getFirst().partitions().getFirst().records());
     fetch.session().servedNanos = System.nanoTime();
     budget.addTransfer(fetch.session(), batches.sizeBytes(), MonotonicClock.getMs());
     sendResponse(fetch, response, view.highWatermark());

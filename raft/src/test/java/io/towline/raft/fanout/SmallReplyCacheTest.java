@@ -30,12 +30,25 @@ class SmallReplyCacheTest {
       List.of(new Endpoint("FIRST", "localhost", 1), new Endpoint("SECOND", "localhost", 2));
   private static final FetchPolicy POLICY =
       new FetchPolicy(
-          new RaftConfig("cluster", new ReplicaKey(1, Uuid.ZERO), ENDPOINTS, "FIRST", VoterSet.EMPTY,
-              List.of(), true, false, false, 1000, 1000, 1000, RaftConfig.Timeouts.DEFAULTS));
+          new RaftConfig(
+              "cluster",
+              new ReplicaKey(1, Uuid.ZERO),
+              ENDPOINTS,
+              "FIRST",
+              VoterSet.EMPTY,
+              List.of(),
+              true,
+              false,
+              false,
+              1000,
+              1000,
+              1000,
+              RaftConfig.Timeouts.DEFAULTS));
 
   private final QuorumView view = createView(3);
   private final SmallReplyCache cache = new SmallReplyCache(POLICY);
-  private final FetchResponse first = cache.getResponse(view, createCall(100, 18, "FIRST", 0, 1000), 3);
+  private final FetchResponse first =
+      cache.getResponse(view, createCall(100, 18, "FIRST", 0, 1000), 3);
 
   @Test
   void observersAtOneOffsetShareTheReply() {
@@ -61,15 +74,26 @@ class SmallReplyCacheTest {
 
   @Test
   void newViewGetsItsOwnReply() {
-    FetchResponse response = cache.getResponse(createView(4), createCall(100, 18, "FIRST", 0, 1000), 3);
+    FetchResponse response =
+        cache.getResponse(createView(4), createCall(100, 18, "FIRST", 0, 1000), 3);
 
-    assertThat(response.responses().getFirst().partitions().getFirst().highWatermark()).isEqualTo(4);
+    assertThat(response.responses().getFirst().partitions().getFirst().highWatermark())
+        .isEqualTo(4);
   }
 
   private static FetchCall createCall(
       int nodeId, int version, String listenerName, long fetchOffset, int maxBytes) {
-    return new FetchCall((short) version, listenerName, "cluster", true, new ReplicaKey(nodeId, Uuid.ZERO), 1,
-        new LogPosition(fetchOffset, 1), fetchOffset, maxBytes, 500);
+    return new FetchCall(
+        (short) version,
+        listenerName,
+        "cluster",
+        true,
+        new ReplicaKey(nodeId, Uuid.ZERO),
+        1,
+        new LogPosition(fetchOffset, 1),
+        fetchOffset,
+        maxBytes,
+        500);
   }
 
   private static QuorumView createView(long highWatermark) {
@@ -77,8 +101,16 @@ class SmallReplyCacheTest {
     for (long offset = 0; offset < highWatermark; offset++) {
       tail = tail.append(offset, offset + 1, buildBatch(offset, 1, "value"));
     }
-    return new QuorumView(RoleName.LEADER, new ElectionState(1, 1, null), ENDPOINTS, true, highWatermark,
+    return new QuorumView(
+        RoleName.LEADER,
+        new ElectionState(1, 1, null),
+        ENDPOINTS,
+        true,
+        highWatermark,
         new LogView(0, new LogPosition(highWatermark, 1), EpochCache.EMPTY, List.of(), tail),
-        VoterHistory.createStatic(VoterSet.EMPTY), true, RecoveryPhase.CURRENT, null);
+        VoterHistory.createStatic(VoterSet.EMPTY),
+        true,
+        RecoveryPhase.CURRENT,
+        null);
   }
 }
