@@ -3,8 +3,11 @@ package io.towline.simulator.quorum;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.protocol.message.fetch.FetchRequest;
+import io.towline.protocol.message.quorum.AddRaftVoterResponse;
+import io.towline.protocol.message.quorum.EndQuorumEpochResponse;
 import io.towline.protocol.message.quorum.VoteRequest;
 import io.towline.raft.core.model.RecoveryPhase;
+import io.towline.simulator.disk.MemoryDisk;
 import io.towline.simulator.engine.SimulatedNetwork;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -60,6 +63,33 @@ class ForgottenAcknowledgementTest {
     quorum.runFor(20_000);
 
     assertThat(wiped.getView().recoveryPhase()).isEqualTo(RecoveryPhase.CATCHING_UP);
+    assertThat(quorum.getEpoch()).isEqualTo(epoch);
+  }
+
+  @Test
+  void restoredVoterDoesNotDeposeLeaderThatItsVoterSetLacks() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(3).withDynamicVoters(1, false));
+    QuorumNode restored = quorum.getFollowers().getFirst();
+    QuorumNode added = quorum.cluster.getNode(4);
+    quorum.waitForConvergence();
+    MemoryDisk.Backup backup = restored.createBackup(QuorumNode.METADATA_DIRECTORY);
+    quorum.runFor(100);
+    quorum.call(quorum.getLeader(), AdminRequests.buildAddition(added), AddRaftVoterResponse.class);
+    quorum.call(
+        quorum.getLeader(),
+        AdminRequests.buildTransfer(quorum.getEpoch(), added.getId()),
+        EndQuorumEpochResponse.class);
+    quorum.waitUntil(() -> added.equals(quorum.cluster.findLeader()));
+    quorum.waitForConvergence();
+    int epoch = quorum.getEpoch();
+
+    restored.restore(backup);
+    quorum.network.block(message ->
+        message.sourceId() == added.getId() && message.destinationId() == restored.getId());
+    restored.start();
+    quorum.runFor(20_000);
+
+    assertThat(restored.getView().voterSet().contains(added.getKey())).isFalse();
     assertThat(quorum.getEpoch()).isEqualTo(epoch);
   }
 

@@ -168,7 +168,11 @@ final class RecoveryAttempt {
           }
           short errorCode = response.responses().getFirst().partitions().getFirst().errorCode();
           boolean isRecovering = errorCode == ErrorCode.BROKER_NOT_AVAILABLE.code();
-          boolean isLeading = !isRecovering && hint.leaderId() == voterId;
+          // A leader that an old voter set lacks is not probed, so its followers answer for it.
+          boolean isLeading =
+              hint.leaderId() == voterId
+                  ? !isRecovering
+                  : hint.leaderId() >= 0 && context.getVoterSet().find(hint.leaderId()) == null;
           if ((isRecovering && survey.hasEpoch(voterId)) || (isAfterGrace && isLeading)) {
             requests.delayNextRequest(voterId, PUBLICATION_INTERVAL_MS);
           }
