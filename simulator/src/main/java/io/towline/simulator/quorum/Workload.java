@@ -13,6 +13,7 @@ public final class Workload {
   private final Scheduler scheduler;
   private final int meanIntervalMs;
   private final double snapshotProbability;
+  private long maxUncommittedCount = Long.MAX_VALUE;
   private boolean isStopped;
 
   private Workload(QuorumCluster cluster, int meanIntervalMs, double snapshotProbability) {
@@ -28,6 +29,11 @@ public final class Workload {
     var workload = new Workload(cluster, meanIntervalMs, snapshotProbability);
     workload.runRound();
     return workload;
+  }
+
+  /** Skips a leader that has more uncommitted records than this, as the controller's limit does. */
+  public void setMaxUncommittedCount(long maxUncommittedCount) {
+    this.maxUncommittedCount = maxUncommittedCount;
   }
 
   public void stop() {
@@ -46,8 +52,12 @@ public final class Workload {
     if (isStopped) {
       return;
     }
+    long commitOffset = cluster.getChecker().getCommitOffset();
     for (QuorumNode node : cluster.getNodes()) {
-      if (node.hasView(view -> view.role() == RoleName.LEADER)) {
+      if (node.hasView(
+          view ->
+              view.role() == RoleName.LEADER
+                  && view.log().endOffset() - commitOffset <= maxUncommittedCount)) {
         appendBurst(node);
       }
     }
