@@ -197,7 +197,7 @@ The suspected limit of 1 MiB for a voter's Fetch was not the cause: without paci
 ### Method
 
 The host was shared, and two to three times slower than in docs/performance.md, so only figures within one table compare. A throwaway
-build switched variants between the bursts of one run, in random order. Stock was not run. Policies were first compared in a
+build switched variants between the bursts of one run, in random order. Policies were first compared in a
 discrete-event model of the rounds, which reproduced the old pacer on two cores and at 1 Gbit/s. It has no contention for processors, and
 was wrong by a factor of two for `hollowmere`. Its burst durations, with the propagation p99 in parentheses, in milliseconds:
 
@@ -260,12 +260,25 @@ Commit f3cd81c, with a target of 0 and without that last limit. Milliseconds, wi
 | `tiny-topics`, 6 bursts each | 1,136 → 855 | 81 → 79 | |
 | 1 Gbit/s on separate machines, one run | 18,200 → 17,900 | 551 to 611 → 642 | |
 
+`round-trip-30ms` at 77ad22d, which has that limit, beside tuned stock. Three alternating runs, with the logs on tmpfs:
+
+| Figure | Stock | Towline | Ratio |
+|---|---|---|---|
+| Burst visible, ms | 1,981 (1,906–2,097) | 517 (513–523) | 3.8 |
+| Propagation p99, ms | 1,066 (1,004–1,075) | 201 (192–243) | 5.3 |
+| Commit p99, ms | 1,191 (1,178–1,241) | 173 (155–179) | 6.9 |
+| Leader CPU, s | 8.2 (8.2–9.5) | 2.4 (2.2–2.4) | 3.5 |
+| Create the partitions, ms | 4,052 (3,873–4,960) | 1,927 (1,852–2,005) | 2.1 |
+
+The busy host slows stock more, since Towline mostly waits for round trips. Against stock's 1,223 ms on a quieter host the burst's ratio would be 2.4.
+
 **The shared host misled about the target.** On an idle one, 0 made a `hollowmere` burst longer than before (359 and 397 ms against
 324) at a better headline (32 and 44 ms against 53). observer-fan-out.md has the tuning on that host.
 
 ### Why creation gains less
 
 It is not superlinear. Every broker receives every record, so `tenfold` moves 33 times the bytes, 143 GB, in 17 times the time: 8 GB/s
-through loopback sockets. The model gives the overlap 14% there, which was not measured. At 120,000 partitions the JVMs are two seconds
+through loopback sockets. The overlap took it from 22.9 s (22.6–23.7) to 19.2 s (18.2–20.3) in three alternating runs.
+At 120,000 partitions the JVMs are two seconds
 old: on 16 cores, half of all samples were in the compilers, 11% in the fan-out, 9% in collections (two thirds of that in first touches
 of memory) and 2% in the controller thread.

@@ -34,7 +34,8 @@ offered: stock's reader fails at its block boundaries.
 
 The linger had a second such defect, which was released. Each record took the time of its own operation, and stock halts on a
 timestamp delta other than 0. It needs a backlog, which the test below never has; an experiment with a linger in a mixed quorum
-found it. A batch now has the time of its first record.
+found it. A batch now has the time of its first record. In a reduced `mixed-towline-leader` with compression on, the stock 4.4.0 voter
+halted under fb7660a and passed under 77ad22d.
 
 `MetadataCompressionTest` runs a broker of 4.4.0, 4.0.2 and 3.9.1 under a compressing Towline controller, including the long
 record. It then starts that release's controller on the compressed log and restarts the broker from its own copy.
