@@ -19,6 +19,7 @@ public final class Leadership {
   public static Node moveTo(Cluster cluster, Predicate<Node> isTarget) {
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
       cluster.waitUntilCaughtUp();
+      waitForStockReplay(cluster);
       Node leader = cluster.findLeader();
       if (isTarget.test(leader)) {
         return leader;
@@ -37,5 +38,18 @@ public final class Leadership {
       leader.start();
     }
     throw new AssertionError("No target became the leader in " + MAX_ATTEMPTS + " elections");
+  }
+
+  /**
+   * Stock fetches before it has replayed its own log. A SIGTERM then closes the log under that
+   * replay, which stock reports as a fatal fault. Its last publisher starts after the replay.
+   */
+  private static void waitForStockReplay(Cluster cluster) {
+    for (Node node : cluster.getControllers()) {
+      if (node.isStarted() && node.getDistribution().isStock()) {
+        cluster.waitUntil(
+            "the replay on " + node, () -> node.readLog().contains("initializing AclPublisher"));
+      }
+    }
   }
 }
