@@ -167,12 +167,6 @@ public final class QuorumSettings {
           0,
           "The scheduler time slice of the threads that answer observers, which lets the commit path preempt them. 0 keeps the default policy.");
 
-  public static final Setting<Boolean> FAN_OUT_PINNING =
-      Setting.defineBoolean(
-          "towline.quorum.fan.out.pinning",
-          true,
-          "Whether each thread that answers live observers stays on its own processor while replies are small and that processor is otherwise idle. The JIT compiler then uses the other processors. It has no effect under a CPU quota, with one such thread, or with fewer than two processors for each.");
-
   /**
    * {@code real_time} lowers the steady commit p99 from 3.6 to 2.9 ms. It is off by default because
    * it needs a privilege, and under saturation it can starve other processes. Turn it on when the

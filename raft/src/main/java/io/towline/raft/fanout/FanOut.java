@@ -27,6 +27,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /**
  * Answers observers' Fetch and FetchSnapshot requests without the Raft thread, and passes voters'
@@ -116,13 +117,12 @@ public final class FanOut {
               new SendBudget(inFlightBytes / threadCount, replyRate)));
     }
     int sliceMs = config.get(QuorumSettings.FAN_OUT_SLICE_MS);
-    ThreadScheduling scheduling =
-        sliceMs > 0 ? ThreadScheduling.createBulk(sliceMs) : ThreadScheduling.INHERITED;
-    // This also starts the threads. One that a pinned thread started would inherit its processor.
-    loops.forEach(loop -> loop.eventLoop().execute(scheduling::applyToCurrentThread));
-    catchUpLoops.forEach(loop -> loop.eventLoop().execute(scheduling::applyToCurrentThread));
-    if (config.get(QuorumSettings.FAN_OUT_PINNING)) {
-      catchUpEventLoops.execute(() -> ProcessorPinning.assignProcessors(loops));
+    if (sliceMs > 0) {
+      Stream.concat(
+              loops.stream().map(ObserverLoop::eventLoop),
+              catchUpLoops.stream().map(CatchUpLoop::eventLoop))
+          .forEach(eventLoop ->
+              eventLoop.execute(ThreadScheduling.createBulk(sliceMs)::applyToCurrentThread));
     }
     var _ =
         catchUpEventLoops.scheduleWithFixedDelay(

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The waiting fetches of one fan-out thread: parked ones wait for records, and throttled ones for
- * the {@link SendBudget}. Its non-private methods are thread-safe.
+ * the {@link SendBudget}. Only {@link #wake} and {@link #submit} are thread-safe.
  */
 final class ObserverLoop {
   /** Answers fetches from the current view. */
@@ -42,9 +42,6 @@ final class ObserverLoop {
   /** With the usual 500 ms wait, leaves half of an observer's 2 s timeout for the transfer. */
   private static final long MAX_THROTTLE_MS = 500;
 
-  /** Above this rate of large replies, throughput matters more than the start of a round. */
-  private static final long MAX_PINNED_BYTES_PER_MS = 10_000;
-
   private final EventLoop eventLoop;
   private final Responder responder;
   private final SendBudget budget;
@@ -57,7 +54,6 @@ final class ObserverLoop {
 
   private long timerDeadlineMs = Long.MAX_VALUE;
   private boolean isRetryScheduled;
-  private volatile @Nullable ProcessorPinning pinning;
 
   ObserverLoop(EventLoop eventLoop, Responder responder, SendBudget budget) {
     this.eventLoop = eventLoop;
@@ -67,10 +63,6 @@ final class ObserverLoop {
 
   EventLoop eventLoop() {
     return eventLoop;
-  }
-
-  void setPinning(ProcessorPinning pinning) {
-    this.pinning = pinning;
   }
 
   /**
@@ -111,9 +103,6 @@ final class ObserverLoop {
     if (!fetch.session().connection.isOpen()) {
       fetch.exchange().closeConnection();
       return;
-    }
-    if (pinning != null) {
-      pinning.prepareForFetch(budget.estimateSentBytes(1, nowMs) < MAX_PINNED_BYTES_PER_MS);
     }
     switch (responder.tryAnswer(
         fetch, nowMs < fetch.deadlineMs(), canSendRecords ? budget : null)) {
