@@ -40,6 +40,9 @@ public final class ThreadScheduling {
   /** Leaves the thread as it is. */
   public static final ThreadScheduling INHERITED = new ThreadScheduling(UNCHANGED, 0);
 
+  /** The kernel's default policy and slice. */
+  public static final ThreadScheduling NORMAL = new ThreadScheduling(SCHED_OTHER, 0);
+
   /** A quarter of the usual slice, for a thread whose latency matters. */
   public static final ThreadScheduling SHORT_SLICE = new ThreadScheduling(SCHED_OTHER, 700_000);
 
@@ -59,7 +62,7 @@ public final class ThreadScheduling {
     return new ThreadScheduling(SCHED_BATCH, TimeUnit.MILLISECONDS.toNanos(sliceMs));
   }
 
-  /** Parses the lower-case name of one of the constants. */
+  /** Parses the value of a scheduling setting. */
   public static ThreadScheduling parse(String name) {
     return switch (name) {
       case "inherited" -> INHERITED;

@@ -63,16 +63,18 @@ final class Simulation {
     for (int index = 0; index < workload.getInt("observer.thread.count"); index++) {
       observerLoops.add(new EventLoop("observer-" + index, checks));
     }
-    // Linux may queue several waking threads on one processor, unless they are real-time threads.
-    // Those do not preempt each other, so each needs a processor.
-    if (Runtime.getRuntime().availableProcessors()
-        >= observerLoops.size() + requestLoops.size() + OTHER_PROCESSOR_COUNT) {
-      observerLoops.forEach(loop -> loop.execute(probeScheduling::applyToCurrentThread));
-    }
     for (int index = 0; index < workload.getInt("broker.count"); index++) {
       brokers.add(
           new Broker(
               FIRST_BROKER_ID + index, observerLoops.get(index % observerLoops.size()), this));
+    }
+  }
+
+  /** Does nothing on few processors, because real-time threads do not preempt each other. */
+  void setObserverScheduling(ThreadScheduling scheduling) {
+    if (Runtime.getRuntime().availableProcessors()
+        >= observerLoops.size() + requestLoops.size() + OTHER_PROCESSOR_COUNT) {
+      observerLoops.forEach(loop -> loop.run(scheduling::applyToCurrentThread));
     }
   }
 
