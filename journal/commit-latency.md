@@ -114,6 +114,95 @@ default settings.**
 | Busy polling | Not built. The tail is a shortage of processors at one instant, which spinning adds to |
 | io_uring | Not repeated. It was no better in steady state (observer-fan-out.md), and it removes no wake-up from this path |
 
+## A second attempt at the tail
+
+The targets are a commit p99 of 3.0 ms and a propagation p99 of 6.8 ms. **Both are still missed.** The trace was rebuilt and extended to the
+fan-out. Until "The second sync" below, the witness was not synced before each acknowledgement. Stock was not run.
+
+### Causes
+
+Each of the slowest 1.5% of probes is assigned to the stage that exceeded its median most. Ranges are over three sets of 2,500 to 3,900
+probes at fb7660a, one of them with two collector threads.
+
+| Stage | p50, µs | Share of the slowest, % |
+|---|---|---|
+| Commit: until the leader has read the request | 220 | 18 to 31 |
+| Execution and append | 95 | 12 to 21 |
+| Until the deciding follower writes | 280 | 16 to 29 |
+| Its `write` and `fdatasync` | 530 | 6 to 13 |
+| Acknowledgement and response | 280 | 19 to 24 |
+| Propagation: the commit | 1,340 | 10 to 23 |
+| Until the last fan-out thread starts its round | 1,010 | 8 to 23 |
+| The round | 600 | 0 to 16 |
+| Until the generator has read the last reply | 400 to 850 | 43 to 81 |
+
+- Of the slowest commits, 48 to 54% arrived during another commit (20% of all do), and 11 to 25% overlapped a collection on the leader (0.4% of
+  all). Topic creations were 7 to 14% (5% of all). Collections take 2 to 5 ms; followers have at most one in 40 s.
+- **Half of the propagation tail or more was the generator.** This kernel (`sched_vcpu_pack=15`) queues threads that wake together on few
+  processors. That affects the generator's observer threads and the leader's fan-out threads alike.
+
+### Options
+
+A script switched options every 0.4 s within a run. Each row has 2,800 to 4,000 probes, in microseconds. Compare rows of one series only.
+The p99 of the unchanged server varies by 800 between series, so the p97 is the better guide.
+
+| Series | Option | Commit p50; p97; p99 | Propagation p50; p97; p99 |
+|---|---|---|---|
+| 1 | Unchanged | 1,573; 2,835; 3,470 | 3,623; 6,247; 7,235 |
+| | No reply to a voter that only lacks the high watermark | 1,586; 2,800; 3,660 | 3,563; 6,004; 6,994 |
+| | The Raft thread polls until the commit | 1,541; 2,942; 4,595 | 3,513; 6,222; 7,865 |
+| | Fan-out yields before each fetch | 1,464; 2,454; 3,567 | 3,695; 6,308; 7,818 |
+| | Compiler, replay and other threads in `SCHED_BATCH` | 1,539; 2,822; 3,301 | 3,569; 5,821; 7,694 |
+| | Commit threads on 6 processors of their own | 1,480; 2,504; 3,448 | 3,594; 6,226; 7,789 |
+| | Each fan-out thread pinned | 1,570; 2,865; 3,427 | 3,708; 6,856; 9,004 |
+| | Each fan-out and commit thread pinned | 1,352; 2,337; 2,909 | 3,801; 7,217; 8,476 |
+| | `real_time` | 1,328; 2,198; 2,975 | 3,425; 5,629; 7,029 |
+| 2 | Unchanged | 1,649; 3,166; 4,287 | 4,028; 8,009; 9,318 |
+| | The generator's observer threads pinned, as in the next three | 1,664; 3,138; 3,632 | 3,790; 6,063; 7,451 |
+| | Fan-out pinned | 1,643; 3,210; 4,112 | 2,990; 6,222; 8,206 |
+| | Pinned, and yielding without a limit | 1,500; 2,504; 3,651 | 3,190; 47,086; 65,698 |
+| | Pinned; each change goes first to two followers, in turns | 1,721; 3,432; 4,448 | 3,030; 6,604; 8,282 |
+| 3 | Shared small replies, as in the rest | 1,654; 2,982; 3,767 | 4,085; 7,561; 9,738 |
+| | **The generator's observer threads in `SCHED_FIFO`**, as in the rest | 1,713; 3,268; 3,967 | 3,891; 6,147; 7,535 |
+| | Yielding for 5% of the time at most | 1,616; 2,794; 3,483 | 3,950; 6,418; 8,421 |
+| | Yielding; two processors reserved for the JIT compiler | 1,612; 2,727; 3,172 | 3,906; 5,960; 6,941 |
+| | The same, and fan-out pinned | 1,517; 2,513; 3,251 | 3,079; 5,268; 6,726 |
+| | Fan-out pinned; compiler and commit threads on other processors | 1,625; 3,038; 4,285 | 2,828; 4,983; 6,211 |
+| | `real_time` | 1,403; 2,334; 3,032 | 3,517; 5,549; 6,617 |
+
+- **Kept: observers share a small reply** (`SmallReplyCache`). The leader collects 16 times in 30 s instead of 20. Its effect on the p99 is below
+  the noise. The other garbage of a Fetch is about 30 small objects, none above 12%.
+- **Kept: the generator's observer threads use `generator.scheduling` in the steady phase**, for every system. That corrects the measurement, and
+  is no gain of the server. The generator's last stage fell from 777 to 45 µs, and the leader's round grew from 597 to 936.
+- **Pinning was built (commit `7b18cd4`) and removed.** A pinned thread cannot leave a busy processor, so it unpinned itself when its yields took
+  over 10% of the time. In three alternating runs the propagation p99 was 9.0, 7.4 and 8.4 ms with it and 9.7, 7.4 and 8.3 without. A later
+  run showed at most 2 of 7 threads pinned. With a limit of 50% all stayed pinned, and on a noisy host the p99 was 14.6, 11.5 and 8.0 ms against
+  11.6 and 9.6; the commit p99 was 5.9, 5.9 and 4.3 against 7.8 and 6.1.
+- Two collector threads instead of 11 left the shortest pauses at 2 ms, and made four of 13 last 7 to 10 ms. One run.
+
+### The second sync
+
+A voter now syncs its witness after its log ([witness-sync.md](witness-sync.md)). Three alternating runs with the ineffective pinning above, in ms:
+
+| `towline.quorum.witness.sync.always` | Commit p50 | Commit p99 | Propagation p99 |
+|---|---|---|---|
+| `true`, the default | 2.54; 2.19; 2.15 | 5.3; 4.8; 4.8 | 9.0; 7.4; 8.4 |
+| `false` | 1.85; 1.74; 1.77 | 4.3; 3.8; 3.9 | 7.9; 7.4; 7.5 |
+
+No way of writing made that sync cheaper. A C program overwrote one allocated block of each file every 19 ms, 200 times, on a busy host:
+
+| Method | p50, µs | Voluntary context switches |
+|---|---|---|
+| `pwrite` and `fdatasync`, as today | 753 | 3.0 |
+| `O_DSYNC` | 879 | 3.0 |
+| `O_DIRECT` and `fdatasync`; with `O_DSYNC` | 855; 803 | 3.0 |
+| `mmap` and `msync` | 862 | 3.0 |
+| `pwrite` and `fdatasync` directly after another pair | 453 | 2.3 |
+
+The inference from the last row: the three waits are the data, the inode and the flush. This ext4 has no journal, and writes the inode
+whenever the modification time has changed, which in a tight loop happens only once per tick. Neither `lazytime` nor a journal was measured.
+With two such syncs the floor is about 1.6 ms, and a change that arrives at the start of another's round needs about 2.8 ms.
+
 ## A probe during a burst
 
 Its p99 was 32 to 35 ms before the hand-offs were removed and 35 to 36 after: in a burst the engine is never idle, so little runs

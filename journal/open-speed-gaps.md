@@ -4,7 +4,7 @@ Figures are in docs/performance.md.
 
 | Gap | Floor | Profile | Tried | What to try next |
 |---|---|---|---|---|
-| Steady commit p99 is 8.4x, target 10x, and propagation 4.7x, target 5x (9.4x and 5.2x in another series) | 1.1 ms at p50; 2.9 ms at p99 with every wait for a processor removed | commit-latency.md: five syncs on one disk, run-queue waits, one collection every 1.4 s | Five hand-offs removed, short slices, yielding, processor sets, ZGC, `O_DIRECT`. `real_time` scheduling gave 2.9 ms, but needs a privilege | Less garbage for each observer's Fetch |
+| Steady commit p99 is about 5 ms, target 3.0, and propagation 8.3, target 6.8. Without the witness's sync in each commit they are 3.9 and 7.5 | 1.6 ms at p50, and 2.8 ms for a change that waits for another's round | commit-latency.md: two syncs in sequence, threads that wake together and share a processor, the JIT compiler, one collection every 1.9 s | Five hand-offs removed, short slices, shared replies, yielding, pinning, polling, two followers at a time, ZGC, `O_DIRECT`, `O_DSYNC`, `msync`. Without the second sync, `real_time` scheduling gave 3.0 and 6.6 ms, but needs a privilege | Processors reserved for the compiler, with yielding (3.2 and 6.9 ms without the second sync); a file system whose `fdatasync` skips the inode |
 | Burst leader CPU is 2.6x, target 3x | 0.85 s with a copy (observer-fan-out.md) | Fan-out 55%, network 13%, controller 10%, Raft 6% | `sendfile`, io_uring, corking, reply rates, thread counts. A linger, and overlapping commit and delivery (controller-bulk-pacing.md). The overlap with fewer, larger rounds gave 1.5 s, without stock beside it | Measure it beside stock |
 | At ten times the scale a burst is 2.1x and its CPU 1.9x, target 3x | 480 ms and 2.9 s with a copy | The fan-out threads are 95% busy, mostly in the kernel | The same, and a delay that grows with the brokers | Fewer bytes: compression is built, and off by default |
 | At 1 Gbit/s over a path that drops packets, a burst takes 1.5 times plain TCP's time, target 1.25, and propagation is 19.7x, target 20x. A clean link meets both | Bytes / bandwidth | limited-link.md: a standing queue of 25 to 40 ms, and 3 to 14% retransmitted | Limits of 1 to 8 MiB, a shared limit, one thread, no `sendfile`, CUBIC, not counting overtaken replies | Find why a plain sender with the same bytes in flight gets more from that path |
