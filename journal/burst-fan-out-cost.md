@@ -44,7 +44,7 @@ No one delay suits all three: 6 ms already costs `hollowmere` its headline. The 
 added too little. So the default is 3 ms with a weight of 4, plus 1 ms for every 8 observers beyond 40 on a fan-out thread, where TLS
 counts twice. That gives 3, 13 and 15 ms. The line is fitted to these three shapes.
 
-**The cost is the probes' delay.** With TLS it is 1.5 to 2 times as long on the quiet machine, and about 3 times on the busy one.
+**The cost is the probes' delay.** With TLS it is 1.5 to 2 times as long on the quiet machine.
 
 ## One buffer for each TLS flush (chosen)
 
@@ -74,6 +74,21 @@ Sender CPU per reply in µs: C, 300 loopback sockets, 5 senders and 4 receivers,
 - **Why corking had lost:** BBR arms a high-resolution pacing timer for these segments, and in a virtual machine that timer was
   a third of the profile. Changing the algorithm after `accept` did not remove the cost. It is the operator's choice, so the server leaves it.
 - One copy of the file for each thread, against contention on page reference counts, saved 0 to 15%. It was not built.
+
+## All changes together
+
+Three alternating runs on the busy machine (load average up to 100, shared disk), voters on 10 cores, without stock. The later
+build also has the new pacer and the witness sync before each acknowledgement. `tls` had 60,000 partitions.
+
+| Workload | Build | Visible, ms | Leader CPU, s | Propagation p99, ms | Commit p99, ms |
+|---|---|---|---|---|---|
+| `hollowmere` | fb7660a | 833, 951, 861 | 3.7, 4.2, 3.8 | 67, 53, 77 | 41, 34, 48 |
+| | 2bb8aad | 580, 720, 680 | 2.4, 2.9, 2.8 | 99, 151, 148 | 83, 124, 89 |
+| `tls` | fb7660a | 1,618, 1,705, 1,561 | 7.5, 7.9, 7.2 | 84, 98, 104 | 42, 38, 29 |
+| | 2bb8aad without 77ad22d and 2208b6a | 1,118, 1,062, 1,216 | 4.8, 4.5, 5.4 | 274, 217, 355 | 105, 79, 104 |
+
+**On a busy machine both p99 figures more than doubled.** One run of `hollowmere` at 2bb8aad with a delay of 0 and the former rate of
+large replies gave 729 ms, 3.0 s, 116 ms and 90 ms, so those two explain only a part. The rest was not separated.
 
 ## Rejected
 
