@@ -123,7 +123,8 @@ that. `ForgottenAcknowledgementTest` has both histories.
 
 With no leader, nothing else raises the epoch, so the recovering voter does. It first asks every voter whether it leads, or a
 voter that cannot reach the leader would depose it. One `disk-loss` seed of 500,000 showed that this must include a leader that
-its old voter set lacks. A start with no witnesses and no leader takes 250 ms longer. A new cluster
+its old voter set lacks. That rule alone waited forever for a leader that had removed itself and stopped, because its followers keep
+naming it; a follower's pre-vote now ends the wait. A start with no witnesses and no leader takes 250 ms longer. A new cluster
 does not, because its floor is epoch 0. Its last voter often sees epoch 1, though, and now has to recover through the leader.
 A driver test that stopped the leader right after the first commit then hung in 2 of 14 runs: that voter was still waiting out the
 100 ms between its requests. A new leader now ends that wait, and the voter recovers 4 to 24 ms after the first commit.

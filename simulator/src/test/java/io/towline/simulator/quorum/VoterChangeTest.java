@@ -6,6 +6,7 @@ import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.message.quorum.AddRaftVoterRequest;
 import io.towline.protocol.message.quorum.AddRaftVoterResponse;
+import io.towline.protocol.message.quorum.EndQuorumEpochRequest;
 import io.towline.protocol.message.quorum.RemoveRaftVoterRequest;
 import io.towline.protocol.message.quorum.RemoveRaftVoterResponse;
 import io.towline.protocol.message.quorum.UpdateRaftVoterRequest;
@@ -14,6 +15,8 @@ import io.towline.raft.core.model.Voter;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Dynamic quorums. */
 class VoterChangeTest {
@@ -100,6 +103,29 @@ class VoterChangeTest {
 
     assertThat(getVoterIds(quorum)).containsExactly(2, 3);
     assertThat(quorum.cluster.getNode(1).getView().role()).isEqualTo(RoleName.FOLLOWER);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void votersRecoverAfterLeaderRemovedItselfAndStopped(int recoveringCount) {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(3).withDynamicVoters(0, false));
+    QuorumNode removed = quorum.getLeader();
+    List<QuorumNode> recovering = quorum.getFollowers().subList(0, recoveringCount);
+    quorum.runFor(1000);
+    quorum.commitRecord();
+    quorum.network.block(message -> message.body() instanceof EndQuorumEpochRequest);
+    assertThat(removeVoter(quorum, removed.getId())).isEqualTo(ErrorCode.NONE);
+    removed.kill();
+    for (QuorumNode node : recovering) {
+      node.kill();
+      node.deleteWitness();
+    }
+    quorum.network.heal();
+
+    recovering.forEach(QuorumNode::start);
+    quorum.commitRecord();
+
+    assertThat(getVoterIds(quorum)).containsExactly(2, 3);
   }
 
   /** KAFKA-16530, KAFKA-16531. */

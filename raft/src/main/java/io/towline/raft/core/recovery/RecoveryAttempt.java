@@ -98,6 +98,10 @@ final class RecoveryAttempt {
 
   void observeVoteRequest(VoteRequest.Partition vote) {
     survey.recordVoteRequest(vote);
+    // The sender's answers to probes still name the leader that it has lost.
+    if (vote.preVote() && vote.replicaEpoch() == replica.getEpoch() && survey.hasEpochFloor()) {
+      survey.recordNonLeader(vote.replicaId());
+    }
   }
 
   /** Returns whether the candidate holds every record that this node may have acknowledged. */

@@ -26,7 +26,7 @@ final class Survey {
     /** Whether it answered, not recovering, after every forgotten candidacy had expired. */
     boolean hasAnswerAfterExpiry;
 
-    /** Whether it answered, not leading, after the election of the epoch floor had time to end. */
+    /** Whether it sent a pre-vote, or did not lead once the epoch floor's election could end. */
     boolean isNonLeader;
 
     /** A position at or above its log end in some epoch above the epoch floor. */
@@ -58,7 +58,9 @@ final class Survey {
   }
 
   void recordNonLeader(int voterId) {
-    getPeer(voterId).isNonLeader = true;
+    if (context.getVoterSet().find(voterId) != null) {
+      getPeer(voterId).isNonLeader = true;
+    }
   }
 
   /** Takes the epoch floor from the answers so far, which must cover every vote. */
