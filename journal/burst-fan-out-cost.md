@@ -41,8 +41,8 @@ On a quiet machine:
 | | 15, 3 | 16,400 | 445 | 3.51 | 87; 12 |
 
 No one delay suits all three: 6 ms already costs `hollowmere` its headline. The pacer's own measure, the shortest recent round,
-added too little. So the default is 3 ms with a weight of 4, plus 1 ms for every 8 observers beyond 40 on a fan-out thread, where TLS
-counts twice. That gives 3, 13 and 15 ms. The line is fitted to these three shapes.
+added too little. So the default is 3 ms with a weight of 4, plus 1 ms for every 7 observers beyond 60 on a fan-out thread, where TLS
+counts twice. That gives 3, 11 and 14 ms. The line is fitted to these three shapes.
 
 **The cost is the probes' delay.** With TLS it is 1.5 to 2 times as long on the quiet machine.
 
@@ -87,8 +87,18 @@ build also has the new pacer and the witness sync before each acknowledgement. `
 | `tls` | fb7660a | 1,618, 1,705, 1,561 | 7.5, 7.9, 7.2 | 84, 98, 104 | 42, 38, 29 |
 | | 2bb8aad without 77ad22d and 2208b6a | 1,118, 1,062, 1,216 | 4.8, 4.5, 5.4 | 274, 217, 355 | 105, 79, 104 |
 
-**On a busy machine both p99 figures more than doubled.** One run of `hollowmere` at 2bb8aad with a delay of 0 and the former rate of
-large replies gave 729 ms, 3.0 s, 116 ms and 90 ms, so those two explain only a part. The rest was not separated.
+**On a busy machine both p99 figures more than doubled.** With a delay of 0 and the former rate of large replies, two runs of
+`hollowmere` at 2bb8aad still had 116 and 197 ms, and 90 and 188 ms. With logs and witnesses on tmpfs, one run each:
+
+| Build | Visible, ms | Leader CPU, s | Propagation p99, ms | Commit p99, ms |
+|---|---|---|---|---|
+| fb7660a | 579 | 2.4 | 37 | 25 |
+| 2bb8aad with a delay of 0 and the former rate | 614 | 3.1 | 60 | 34 |
+| 2bb8aad | 410 | 2.1 | 116 | 48 |
+
+So the loaded disk and the larger rounds both contribute. 2bb8aad added 1 ms for every 8 observers beyond 40, which is 2 ms in this
+shape. The line now starts at 60, so that it adds nothing here; that change was not timed. One run of `tenfold` at 2bb8aad on the same
+10 cores gave 1,289 ms, 6.5 s, 346 ms and 107 ms.
 
 ## Rejected
 

@@ -32,9 +32,9 @@ final class BulkPacer {
    * this load, each further {@link #FAN_OUT_LOAD_PER_MS} adds a millisecond to the target. See
    * journal/burst-fan-out-cost.md.
    */
-  private static final int LIGHT_FAN_OUT_LOAD = 40;
+  private static final int LIGHT_FAN_OUT_LOAD = 60;
 
-  private static final int FAN_OUT_LOAD_PER_MS = 8;
+  private static final int FAN_OUT_LOAD_PER_MS = 7;
 
   /** On a slow link the bytes decide, and a longer queue would gain nothing. */
   private static final long MAX_SLOW_ROUND_DELAY_MS = 30;

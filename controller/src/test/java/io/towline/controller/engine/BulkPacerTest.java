@@ -67,7 +67,7 @@ class BulkPacerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 0", "40, 0", "120, 10", "10000, 30"})
+  @CsvSource({"0, 0", "60, 0", "130, 10", "10000, 30"})
   void fanOutLoadActsAsABoundedTargetDelay(int load, int expectedDelayMs) {
     var pacer = new BulkPacer(0, Long.MAX_VALUE);
     pacer.setFanOutLoad(load);
