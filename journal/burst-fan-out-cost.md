@@ -100,6 +100,21 @@ So the loaded disk and the larger rounds both contribute. 2bb8aad added 1 ms for
 shape. The line now starts at 60, so that it adds nothing here; that change was not timed. One run of `tenfold` at 2bb8aad on the same
 10 cores gave 1,289 ms, 6.5 s, 346 ms and 107 ms.
 
+## The default is 2 ms
+
+The same machine with no other work, voters on 14 cores, 8 bursts a run. It is 1.5 times slower than the quiet one. The first row
+alternated with 2bb8aad, whose propagation p99 was 58, 90 and 95 ms; the next three alternated with each other, at 79cd7f3.
+
+| Build | Visible, ms | Leader CPU, s | Propagation p99, ms | Commit p99, ms |
+|---|---|---|---|---|
+| fb7660a, which has no witness sync | 423, 442, 497 | 2.7, 2.9, 3.2 | 46, 54, 65 | 40, 43, 59 |
+| Delay 0 | 427, 482 | 2.6, 2.7 | 55, 81 | 47, 66 |
+| Delay 2 | 442, 460 | 2.6, 2.8 | 68, 91 | 49, 66 |
+| Delay 3 | 405, 471 | 2.5, 2.6 | 71, 107 | 57, 65 |
+| Stock, one run of 4 bursts | 1,543 | 8.3 | 860 | 1,011 |
+
+Here the delay gains nothing and 3 ms misses the headline's 10x; on the quiet machine 0 misses the burst's 3x. 2 ms lies between.
+
 ## Rejected
 
 | Variant | Result |

@@ -13,7 +13,7 @@ public final class EngineSettings {
   public static final Setting<Integer> BULK_DELAY_MS =
       Setting.defineInt(
           "towline.controller.bulk.delay.ms",
-          3,
+          2,
           0,
           "How long the records of a large request may queue behind earlier ones on their way to the brokers. With 0, each is admitted so that it commits as the previous one arrives. A higher value finishes a burst sooner and with less CPU, and delays small changes by about as much.");
 
