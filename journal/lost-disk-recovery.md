@@ -155,3 +155,11 @@ ones, so the triggers stay in half of the runs, and `quorum` stays as it is.
 It found that a voter was ready before its witness said so. A crash then made it recover again, after the next disk had been
 damaged, and the quorum waited for an operator. Delaying the whole end of the recovery until that sync made a new voter fetch
 anonymously for one more round; now only the log line and readiness wait.
+
+Its seed 56,018 at f802ec7 lost records with one damaged disk. Replacing a voter of three passes through a set of two. A bit flip cut the
+leader's log back to that set, and the other member lagged there too, so the survey was complete without the voter that had been added
+and held the commits. We had documented this as a limit of small quorums, and missed that every quorum of three is once that small. From three
+voters on, any change needs a second old member, whose log then shows it. A voter that knows of a loss no longer trusts a survey of two.
+
+Seed 133,962 only overloaded the quorum: the workload appended three times as fast as the smallest Fetch size replicates. Once the faults
+stop, this scenario now limits the uncommitted records to 100.

@@ -2,6 +2,7 @@ package io.towline.simulator.quorum;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.protocol.message.quorum.AddRaftVoterResponse;
 import io.towline.raft.core.model.RecoveryPhase;
 import io.towline.raft.core.model.RoleName;
 import io.towline.simulator.disk.MemoryDisk;
@@ -126,6 +127,27 @@ class LostMajorityTest {
     quorum.cluster.startAll();
 
     assertWaitsForOperator(quorum, quorum.cluster.getNode(1));
+  }
+
+  @Test
+  void voterRestoredToQuorumOfTwoDoesNotElectLaggingPeer() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(2).withDynamicVoters(1, false));
+    QuorumNode restored = quorum.getLeader();
+    QuorumNode lagging = quorum.getFollowers().getFirst();
+    QuorumNode added = quorum.cluster.getNode(3);
+    quorum.waitForConvergence();
+    quorum.runFor(100);
+    MemoryDisk.Backup backup = restored.createBackup(QuorumNode.METADATA_DIRECTORY);
+    lagging.kill();
+    quorum.call(restored, AdminRequests.buildAddition(added), AddRaftVoterResponse.class);
+    quorum.commitRecord();
+
+    added.kill();
+    restored.restore(backup);
+    restored.start();
+    lagging.start();
+
+    LostDiskTest.assertNoElectionUntilRestart(quorum, added);
   }
 
   /** Stock's directories have no witness either. */

@@ -249,8 +249,19 @@ final class RecoveryAttempt {
     if (cause == Witness.Status.DAMAGED && !survey.hasHealthyVoterInEveryMajority()) {
       return false;
     }
+    // The lost records may have added a third voter, which then committed with this node alone.
+    if (isLossKnown()
+        && context.log().getVoterHistory().kraftVersion() > 0
+        && context.getVoterSet().size() == 2) {
+      return false;
+    }
     return survey.hasIntactLogInEveryMajority()
         || (isLogEmpty() && LogPosition.ORIGIN.equals(survey.findLogFloor()));
+  }
+
+  /** Returns whether a node whose log is incomplete cannot be a new one. */
+  private boolean isLossKnown() {
+    return replica.getRecoveryCause() == Witness.Status.DAMAGED || !isLogEmpty();
   }
 
   private boolean isLogEmpty() {
@@ -266,8 +277,7 @@ final class RecoveryAttempt {
     leaveEpochFloor();
     probeVoters(survey::hasEpoch);
     // A node that knows of lost records reports no log end, so that no other survey completes.
-    boolean isLossKnown = replica.getRecoveryCause() == Witness.Status.DAMAGED || !isLogEmpty();
-    if (!isTrusted && isLossKnown) {
+    if (!isTrusted && isLossKnown()) {
       return "waiting for a leader, because this node has lost data and too few healthy voters answer; if none can come back, run towline quorum recover";
     }
     sendToVoters(survey::hasEpoch, this::publishLogEnd);
