@@ -160,6 +160,8 @@ Its seed 56,018 at f802ec7 lost records with one damaged disk. Replacing a voter
 leader's log back to that set, and the other member lagged there too, so the survey was complete without the voter that had been added
 and held the commits. We had documented this as a limit of small quorums, and missed that every quorum of three is once that small. From three
 voters on, any change needs a second old member, whose log then shows it. A voter that knows of a loss no longer trusts a survey of two.
+The same seed then deleted that voter's witness, and failed again. Distrusting every survey of two would stop the swap of a real quorum of
+two, so without proof the voter waits only if its bootstrap servers name a third controller.
 
 Seed 133,962 only overloaded the quorum: the workload appended three times as fast as the smallest Fetch size replicates. Once the faults
 stop, this scenario now limits the uncommitted records to 100.

@@ -129,8 +129,9 @@ class LostMajorityTest {
     assertWaitsForOperator(quorum, quorum.cluster.getNode(1));
   }
 
-  @Test
-  void voterRestoredToQuorumOfTwoDoesNotElectLaggingPeer() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void voterRestoredToQuorumOfTwoDoesNotElectLaggingPeer(boolean isWitnessLost) {
     var quorum = new ScriptedQuorum(ClusterSpec.create(2).withDynamicVoters(1, false));
     QuorumNode restored = quorum.getLeader();
     QuorumNode lagging = quorum.getFollowers().getFirst();
@@ -144,6 +145,9 @@ class LostMajorityTest {
 
     added.kill();
     restored.restore(backup);
+    if (isWitnessLost) {
+      restored.deleteWitness();
+    }
     restored.start();
     lagging.start();
 

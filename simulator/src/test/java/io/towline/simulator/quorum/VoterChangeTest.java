@@ -106,15 +106,17 @@ class VoterChangeTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
+  @ValueSource(ints = {2, 3})
   void votersRecoverAfterLeaderRemovedItselfAndStopped(int recoveringCount) {
-    var quorum = new ScriptedQuorum(ClusterSpec.create(3).withDynamicVoters(0, false));
+    var quorum = new ScriptedQuorum(ClusterSpec.create(4).withDynamicVoters(0, false));
     QuorumNode removed = quorum.getLeader();
     List<QuorumNode> recovering = quorum.getFollowers().subList(0, recoveringCount);
     quorum.runFor(1000);
     quorum.commitRecord();
     quorum.network.block(message -> message.body() instanceof EndQuorumEpochRequest);
     assertThat(removeVoter(quorum, removed.getId())).isEqualTo(ErrorCode.NONE);
+    // The commit needs only two of the three remaining voters.
+    quorum.runFor(20);
     removed.kill();
     for (QuorumNode node : recovering) {
       node.kill();
@@ -125,7 +127,7 @@ class VoterChangeTest {
     recovering.forEach(QuorumNode::start);
     quorum.commitRecord();
 
-    assertThat(getVoterIds(quorum)).containsExactly(2, 3);
+    assertThat(getVoterIds(quorum)).hasSize(3).doesNotContain(removed.getId());
   }
 
   /** KAFKA-16530, KAFKA-16531. */

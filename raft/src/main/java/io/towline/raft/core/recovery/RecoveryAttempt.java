@@ -242,26 +242,37 @@ final class RecoveryAttempt {
    */
   private boolean canTrustSurvey() {
     Witness.Status cause = replica.getRecoveryCause();
-    if (!cause.isLogIncomplete() || survey.hasForcedLog()) {
+    if (survey.hasForcedLog()) {
+      return true;
+    }
+    if (mayHaveForgottenThirdVoter()) {
+      return false;
+    }
+    if (!cause.isLogIncomplete()) {
       return true;
     }
     // After a proven loss, a peer without a witness may have been rolled back by the same event.
     if (cause == Witness.Status.DAMAGED && !survey.hasHealthyVoterInEveryMajority()) {
       return false;
     }
-    // The lost records may have added a third voter, which then committed with this node alone.
-    if (isLossKnown()
-        && context.log().getVoterHistory().kraftVersion() > 0
-        && context.getVoterSet().size() == 2) {
-      return false;
-    }
     return survey.hasIntactLogInEveryMajority()
         || (isLogEmpty() && LogPosition.ORIGIN.equals(survey.findLogFloor()));
   }
 
-  /** Returns whether a node whose log is incomplete cannot be a new one. */
-  private boolean isLossKnown() {
-    return replica.getRecoveryCause() == Witness.Status.DAMAGED || !isLogEmpty();
+  /**
+   * A quorum of two can add a voter and commit with it, unknown to the other member. Without proof
+   * of a loss, that is suspected only if the configuration names more controllers.
+   */
+  private boolean mayHaveForgottenThirdVoter() {
+    return context.log().getVoterHistory().kraftVersion() > 0
+        && context.getVoterSet().size() == 2
+        && !mayBeNew()
+        && (replica.getRecoveryCause().isLogIncomplete()
+            || context.config().bootstrapServers().size() > 2);
+  }
+
+  private boolean mayBeNew() {
+    return replica.getRecoveryCause() != Witness.Status.DAMAGED && isLogEmpty();
   }
 
   private boolean isLogEmpty() {
@@ -277,7 +288,7 @@ final class RecoveryAttempt {
     leaveEpochFloor();
     probeVoters(survey::hasEpoch);
     // A node that knows of lost records reports no log end, so that no other survey completes.
-    if (!isTrusted && isLossKnown()) {
+    if (!isTrusted && !mayBeNew()) {
       return "waiting for a leader, because this node has lost data and too few healthy voters answer; if none can come back, run towline quorum recover";
     }
     sendToVoters(survey::hasEpoch, this::publishLogEnd);
