@@ -17,6 +17,7 @@ import io.towline.raft.RaftNode;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -114,9 +115,14 @@ public final class BrokerLifecycle implements AutoCloseable {
 
   /** Blocks until the broker is unfenced and serving. {@link #close} makes it throw. */
   public void start() throws IOException, InterruptedException {
+    Map<Path, Uuid> directoryIds = member.getDirectoryIds();
+    long previousEpoch = member.getPreviousEpoch();
+    var pending = new PendingRegistration(Collections.min(directoryIds.keySet()));
     long epoch =
         registrar.register(
-            List.copyOf(member.getDirectoryIds().values()), member.getPreviousEpoch());
+            pending.reserveIncarnationId(previousEpoch),
+            List.copyOf(directoryIds.values()),
+            previousEpoch);
     var started = new Heartbeats(config, epoch, channel, new Report());
     synchronized (this) {
       checkOpen();
@@ -124,6 +130,7 @@ public final class BrokerLifecycle implements AutoCloseable {
       started.start();
       state = State.RECOVERY;
       member.start(epoch);
+      pending.delete();
       applier.start(image -> hasEpoch(image, epoch), member::applyMetadata, this::handleApplied);
     }
     waitUntil(image -> hasEpoch(image, epoch));

@@ -8,12 +8,10 @@ import io.towline.config.NodeSettings;
 import io.towline.metadata.feature.Feature;
 import io.towline.network.Endpoint;
 import io.towline.node.ControllerChannel;
-import io.towline.node.IncarnationIds;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.cluster.BrokerRegistrationRequest;
 import io.towline.protocol.message.cluster.BrokerRegistrationResponse;
-import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -29,7 +27,6 @@ public final class Registrar {
   private final String clusterId;
   private final List<Endpoint> endpoints;
   private final ControllerChannel channel;
-  private final Uuid incarnationId = IncarnationIds.generate(new SecureRandom());
 
   public Registrar(
       Config config, String clusterId, List<Endpoint> endpoints, ControllerChannel channel) {
@@ -45,9 +42,9 @@ public final class Registrar {
    * @param previousEpoch the epoch up to which the directories hold every acknowledged record, or
    *     -1
    */
-  public long register(List<Uuid> directoryIds, long previousEpoch)
+  public long register(Uuid incarnationId, List<Uuid> directoryIds, long previousEpoch)
       throws BrokerStartException, InterruptedException {
-    BrokerRegistrationRequest request = createRequest(directoryIds, previousEpoch);
+    BrokerRegistrationRequest request = createRequest(incarnationId, directoryIds, previousEpoch);
     long deadlineNanos =
         System.nanoTime()
             + MILLISECONDS.toNanos(config.get(LifecycleSettings.REGISTRATION_TIMEOUT_MS));
@@ -96,7 +93,8 @@ public final class Registrar {
     }
   }
 
-  private BrokerRegistrationRequest createRequest(List<Uuid> directoryIds, long previousEpoch) {
+  private BrokerRegistrationRequest createRequest(
+      Uuid incarnationId, List<Uuid> directoryIds, long previousEpoch) {
     return new BrokerRegistrationRequest(
         config.get(NodeSettings.NODE_ID),
         clusterId,

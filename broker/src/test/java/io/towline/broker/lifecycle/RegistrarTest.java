@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.config.Config;
 import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Uuid;
 import io.towline.protocol.message.cluster.BrokerRegistrationRequest;
 import io.towline.protocol.message.cluster.BrokerRegistrationResponse;
 import java.util.List;
@@ -20,7 +21,7 @@ final class RegistrarTest {
       new Registrar(
           new Config("test", Map.of("node.id", "1")), "local-cluster", List.of(), channel);
   private final FutureTask<Long> registration =
-      new FutureTask<>(() -> registrar.register(List.of(), 5));
+      new FutureTask<>(() -> registrar.register(new Uuid(7, 7), List.of(), 5));
 
   @Test
   void retriesWithOneIncarnationWhileThePreviousLeaseLasts() throws Exception {
