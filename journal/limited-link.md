@@ -72,3 +72,23 @@ ms before and 961 after. Its propagation p99 went from 62 to 78 ms, and in a sec
 
 On the fast leader, dc7dd64 took 18.1 to 18.5 s in two runs, with a propagation p50 of 365 ms and a p99 of 551 and 611. 08e3e1c, whose pacer
 overlaps requests, took 17.6 to 18.3 s in three, with a p50 of 503 to 601 ms and a p99 of 642 to 882. Other changes lie between the two.
+
+## Fewer and larger rounds
+
+A third group of machines, after further changes to the pacer and the fan-out, whose separate effects were not measured here. Plain TCP on
+300 connections carried 604, 997, 484, 997 and 999 Mbit/s from the five voters, and the fifth was made the leader: by `quorum transfer`, and
+for stock by an election timeout of 15 s on the others. Every run, in order:
+
+| Commit | System | Propagation p99, ms | Commit p99, ms | Bursts, s |
+|---|---|---|---|---|
+| ec1e294 | Towline | 790 | 75 | 17.9; 18.2 |
+| | Stock | 17,727 | 12,042 | 22.1; 22.6 |
+| a83dc35 | Towline | 751; 755; 581 | 86; 82; 64 | 17.9 to 18.0 |
+| | Stock | 19,399; 18,694; 20,480 | 12,853; 13,476; 15,483 | 20.4 to 32.4 |
+| | Compression | 722; 728; 596 | 516; 327; 358 | 5.2 to 5.8 |
+| abe5fc3 | Towline | 602; 650; 643 | 69; 87; 116 | 17.8 to 18.1 |
+| | Stock | 17,367; 21,414; 19,399 | 12,182; 14,828; 17,187 | 20.8 to 30.5 |
+| | Compression | 992; 773; 600 | 476; 398; 347 | 5.2 to 5.9 |
+
+The last two commits differ only in recovery, so the step from a median of 751 ms to 643 is noise. In stock's last run, the second voter
+took over during the load phase. Plain TCP carried 1,001 Mbit/s before each series, and 929 and 927 right after; we did not look for the cause.
