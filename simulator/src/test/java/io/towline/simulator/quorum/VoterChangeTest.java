@@ -10,6 +10,7 @@ import io.towline.protocol.message.quorum.EndQuorumEpochRequest;
 import io.towline.protocol.message.quorum.RemoveRaftVoterRequest;
 import io.towline.protocol.message.quorum.RemoveRaftVoterResponse;
 import io.towline.protocol.message.quorum.UpdateRaftVoterRequest;
+import io.towline.protocol.message.quorum.VoteRequest;
 import io.towline.raft.core.model.RoleName;
 import io.towline.raft.core.model.Voter;
 import java.util.ArrayList;
@@ -113,10 +114,14 @@ class VoterChangeTest {
     List<QuorumNode> recovering = quorum.getFollowers().subList(0, recoveringCount);
     quorum.runFor(1000);
     quorum.commitRecord();
-    quorum.network.block(message -> message.body() instanceof EndQuorumEpochRequest);
+    int removedLeaderEpoch = quorum.getEpoch();
+    // The followers name the removed leader only until they elect a successor.
+    quorum.network.block(message ->
+        message.body() instanceof EndQuorumEpochRequest || message.body() instanceof VoteRequest);
     assertThat(removeVoter(quorum, removed.getId())).isEqualTo(ErrorCode.NONE);
     // The commit needs only two of the three remaining voters.
     quorum.runFor(20);
+    assertThat(quorum.getEpoch()).isEqualTo(removedLeaderEpoch);
     removed.kill();
     for (QuorumNode node : recovering) {
       node.kill();
