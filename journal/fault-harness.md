@@ -49,6 +49,12 @@ check on real processes, written from the requirements and the docs instead of t
 | 28 machines | b210653 | Static; mixed | 139, stopped for the fix | 603,571; 593,001 | Pass |
 | The same run | b210653 | Dynamic | Failed at the 43rd | | **A deposed leader refused a voter addition** |
 | 28 machines, the same seeds | 8fa23bf | As at c21dfed | 214 | 811,066; 787,015; 813,240 | Pass |
+| 30 machines | 17bf9bd | Static; mixed; dynamic with TLS and quorum changes | 56; 56; 56 | 381,355; 366,114; 364,645 | Pass |
+| One overloaded machine | The harness of a2f2935, before that commit | The three of `RandomFaultTest` | Two runs aborted | | **A broker could not register, and exited** |
+| The same seeds, each on an idle machine | e8ce571 with that harness | The same | 54 each | 117,978; 143,534; 116,884 | Pass |
+| 30 machines | e8ce571 with that harness | As at 17bf9bd | 56; 56; 51 | 663,329; 641,234; 637,557 | Pass |
+| 30 machines | a83dc35 | Static; dynamic | 56; 53 | 545,419; 484,967 | Pass |
+| The same run | a83dc35 | Mixed | 55 | 354,237 | **12 partitions stayed offline** |
 
 The ten virtual machines were five voters, four brokers and the recorder. The three clusters ran side by side, so each
 fault hit all of them: 207 random ones, including power loss on one or two voters, on all voters and on all brokers, and
@@ -63,6 +69,11 @@ again: offsets, order, each compacted key's last value, leaders and metadata. It
 found 193 records of the dynamic cluster's expiring topic at two offsets. All were acknowledged at least 38 s after they
 were sent, when retention had deleted the first copy. That is the documented limit; the harness exempted 6,871 such late
 records in this run.
+
+With 30 machines, each cluster also has its own recorder, and each server one core. From 17bf9bd on, a voter is also wiped
+together with a power loss on the leader or on all voters, and all witnesses are deleted with a restart of all voters. Such
+a compound fault counts once. A lost disk is skipped unless the role's other nodes were just seen healthy, so the clusters'
+counts differ. They come from each machine's own record, except that partitions, slow links and slow disks count when applied.
 
 At 3111516, 20 pauses of 8 s on followers changed no epoch, and a Towline and a stock broker each caught up from
 3 million records behind. At ae18ac4 they did so again, and their whole metadata equaled the leader's.
@@ -113,8 +124,28 @@ cannot hold a voter set. All three refusals now commit a LeaderChange without vo
 differs from the record of a forced recovery. An auto-joining node's AddRaftVoter and UpdateRaftVoter stay unconfirmed: the
 sender may not fetch while it waits, and the commit may need that Fetch.
 
+**Two crashes of all brokers left partitions offline, with intact disks.** After a power loss, all four brokers registered.
+The leader appended the registrations and was stopped 0.2 s later, before it answered. They committed, but the brokers were
+killed before a retry got through. Their next processes claimed the epochs from before the power loss, so the controller
+took each restart as unclean and emptied the ISR and the ELR. `docs/controller.md` named this limit; the guarantees did not.
+The final reads never ran, so the report also listed missing records and five skips of superseded ones. After an
+unclean election, a consumer read all 144,591 acknowledged records of the plain topic; the compacted ones were not read.
+Since cabde00 a broker keeps its incarnation id until it has stored the new epoch, so the controller sees a retry.
+
+**A deposed partition leader reports an old end offset.** With a broker cut off from the controllers for 16 s, 48 of
+91,364 end offsets in the static cluster and 412 of 76,796 in the dynamic one lacked an acknowledged record. None came from a
+leader that showed the record later in the same epoch. The guarantees now name this limit. It is not fixed.
+
+**Starved voters with TLS elect nobody.** At a load average near 80, on 16 shared cores, a JVM took 15 to 30 s to start. After a
+kill of all controllers, a starting broker reached its registration timeout of 60 s and exited, in two of three runs. With TLS,
+five listening voters had no leader for 33 s. Their logs show abandoned handshakes and new connections, which we infer kept
+them busy. Nothing was changed; the same seeds pass on idle machines.
+
 ## Mistakes in the checks
 
+- A second mapping of promises to rules found none for a partition's leadership, its end offset, a record's value or a voter
+  that never catches up. A wiped voter also always found a leader. a2f2935 adds these checks and two faults without a leader.
+  Only the first two have a bad history in `ReportTest`.
 - A group that stopped reading for good passed. Each group must now read to the end.
 - In a mixed quorum, the admin workload excused "unknown topic" whenever stock led a moment later, and then left that
   topic out of its final check. It now deletes directly on the controllers, so it knows which kind answered.
@@ -135,3 +166,7 @@ Clock jumps and bit flips on real processes, and stock brokers under faults. A b
 `delete.retention.ms`, or restored from so old a copy, can keep a deleted value; the runs stay below that. A record of the
 expiring topic that was answered after its retention is exempt from the rules on duplicates and order. The shim cannot stall `syncfs`, which the
 broker calls through the foreign function API.
+
+No rule requires a record to be fetchable while its leader is still down, only after the recovery. No client reads metadata
+from a controller that is catching up. The runs have five voters, or four during a voter change, and never restore a broker's
+witness.
