@@ -66,3 +66,19 @@ Keeping ten batches would only move the limit. An entry now counts the contiguou
 has seen, and answers an older retry within them with `DUPLICATE_SEQUENCE_NUMBER`. That is safe only
 if truncation leaves the count exact, and the same wrong guess was in the truncation code. So an
 entry now keeps every batch back to a committed one.
+
+## A registration without a response
+
+A fault run on separate machines at a83dc35 left 12 partitions offline with every disk intact. The leader appended all four brokers'
+registrations and resigned before it answered, and the brokers were killed. Each then reported the epoch before that registration, which
+means lost records, so the ISR and the ELR became empty. We had documented this window as too short to matter. It lasts as long as the
+quorum has no leader.
+
+| Option | Why not |
+|---|---|
+| The controller accepts any older epoch from a broker that was never unfenced | The metadata does not keep the epoch before, and a stock leader would not do it |
+| Derive the incarnation id from the previous epoch | A restored copy would pass as a retry |
+| Store a random id until the new epoch is durable (chosen) | One more sync at start-up. It needs nothing new from the controller |
+
+With several log directories, a crash between their writes of the new epoch still counts as a loss. The simulator models registration
+instead of running it, so only `InterruptedRegistrationTest` and the fault harness cover this.
