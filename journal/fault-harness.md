@@ -55,6 +55,7 @@ check on real processes, written from the requirements and the docs instead of t
 | 30 machines | e8ce571 with that harness | As at 17bf9bd | 56; 56; 51 | 663,329; 641,234; 637,557 | Pass |
 | 30 machines | a83dc35 | Static; dynamic | 56; 53 | 545,419; 484,967 | Pass |
 | The same run | a83dc35 | Mixed | 55 | 354,237 | **12 partitions stayed offline** |
+| 30 machines, that seed and a new one | cabde00 | As at 17bf9bd | 112; 112; 104 | 936,219; 870,916; 900,286 | Pass |
 
 The ten virtual machines were five voters, four brokers and the recorder. The three clusters ran side by side, so each
 fault hit all of them: 207 random ones, including power loss on one or two voters, on all voters and on all brokers, and
@@ -74,6 +75,23 @@ With 30 machines, each cluster also has its own recorder, and each server one co
 together with a power loss on the leader or on all voters, and all witnesses are deleted with a restart of all voters. Such
 a compound fault counts once. A lost disk is skipped unless the role's other nodes were just seen healthy, so the clusters'
 counts differ. They come from each machine's own record, except that partitions, slow links and slow disks count when applied.
+
+| Sum of the three clusters | 17bf9bd | e8ce571 | a83dc35 | cabde00 |
+|---|---|---|---|---|
+| Power loss on one or two voters; on all | 11; 9 | 9; 3 | 9; 4 | 18; 10 |
+| The same with a wiped voter | 7; 5 | 9; 9 | 9; 9 | 18; 16 |
+| Power loss on one or two brokers; on all; on all with one wiped | 9; 6; 0 | 9; 6; 3 | 9; 6; 3 | 18; 12; 6 |
+| Witnesses deleted after a power loss; after a stop of all voters | 4; 6 | 6; 5 | 5; 6 | 10; 12 |
+| Wiped disk; restored disk | 12; 9 | 8; 7 | 7; 9 | 15; 17 |
+| Kill; clean stop; pause | 21; 12; 15 | 20; 13; 14 | 20; 12; 14 | 41; 23; 28 |
+| Partition; one-way partition | 12; 9 | 12; 9 | 12; 9 | 24; 18 |
+| Slow link; slow disk, two in five just before a power loss | 6; 15 | 6; 15 | 6; 15 | 12; 30 |
+| All faults | 168 | 163 | 164 | 328 |
+| Answered topic operations | 33,359 | 76,630 | 53,056 | 91,414 |
+| Acknowledged offset commits | 67,849 | 154,960 | 98,981 | 179,150 |
+
+At cabde00, no node exited by itself and no Towline node logged an error. Nine of the 18 power losses beside a wiped voter hit
+the leader. The longest gaps between acknowledged records were 14 s (static), 16 s (mixed) and 46 s (dynamic).
 
 At 3111516, 20 pauses of 8 s on followers changed no epoch, and a Towline and a stock broker each caught up from
 3 million records behind. At ae18ac4 they did so again, and their whole metadata equaled the leader's.
@@ -130,7 +148,8 @@ killed before a retry got through. Their next processes claimed the epochs from 
 took each restart as unclean and emptied the ISR and the ELR. `docs/controller.md` named this limit; the guarantees did not.
 The final reads never ran, so the report also listed missing records and five skips of superseded ones. After an
 unclean election, a consumer read all 144,591 acknowledged records of the plain topic; the compacted ones were not read.
-Since cabde00 a broker keeps its incarnation id until it has stored the new epoch, so the controller sees a retry.
+Since cabde00 a broker keeps its incarnation id until it has stored the new epoch, so the controller sees a retry. The seed
+does not fix the timing: in the repeated run, one broker registered twice under one id across a kill, and never all four.
 
 **A deposed partition leader reports an old end offset.** With a broker cut off from the controllers for 16 s, 48 of
 91,364 end offsets in the static cluster and 412 of 76,796 in the dynamic one lacked an acknowledged record. None came from a
