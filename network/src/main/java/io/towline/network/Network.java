@@ -3,11 +3,15 @@ package io.towline.network;
 import io.netty.channel.EventLoopGroup;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings.Role;
+import io.towline.config.resource.ResourceBudget;
 import java.util.concurrent.CompletableFuture;
 
 /** A process's event loops and security contexts, from which its servers and clients are made. */
 public interface Network extends AutoCloseable {
   Listeners listeners();
+
+  /** The memory and the file descriptors of this node. */
+  ResourceBudget resources();
 
   /** The event loops that serve accepted connections and, by default, outbound ones. */
   EventLoopGroup eventLoops();

@@ -10,6 +10,7 @@ import io.netty.util.concurrent.FastThreadLocalThread;
 import io.towline.config.Config;
 import io.towline.config.ConfigException;
 import io.towline.config.NodeSettings.Role;
+import io.towline.config.resource.ResourceBudget;
 import io.towline.network.Authorizer;
 import io.towline.network.Client;
 import io.towline.network.Listeners;
@@ -38,6 +39,7 @@ public final class NettyNetwork implements Network {
 
   private final Config config;
   private final Listeners listeners;
+  private final ResourceBudget resources = ResourceBudget.createForProcess();
   private final SocketOptions options;
   private final NetworkSecurity security;
   private final EventLoopGroup eventLoops;
@@ -81,6 +83,11 @@ public final class NettyNetwork implements Network {
   @Override
   public Listeners listeners() {
     return listeners;
+  }
+
+  @Override
+  public ResourceBudget resources() {
+    return resources;
   }
 
   @Override

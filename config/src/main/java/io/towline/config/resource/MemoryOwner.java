@@ -1,0 +1,30 @@
+package io.towline.config.resource;
+
+/**
+ * The users of memory whose demand depends on clients. The rest of the heap holds the metadata
+ * image, replicas and fixed buffers, and leaves the collector free regions.
+ */
+public enum MemoryOwner {
+  /** Requests and responses of clients, and decompression. */
+  CLIENT_TRAFFIC(4, true),
+  /** Requests and responses of the quorum, of heartbeats and of replication. */
+  CLUSTER_TRAFFIC(8, true),
+  /** Recent record batches of all data directories. */
+  BATCH_CACHE(8, false),
+  /** The sequence numbers of idempotent producers in all partitions. */
+  PRODUCER_STATE(8, false),
+  /** Consumer groups and their offsets. */
+  GROUP_STATE(8, false);
+
+  private final int shareDivisor;
+  private final boolean usesDirectMemory;
+
+  MemoryOwner(int shareDivisor, boolean usesDirectMemory) {
+    this.shareDivisor = shareDivisor;
+    this.usesDirectMemory = usesDirectMemory;
+  }
+
+  long computeLimitBytes(long heapBytes, long directBytes) {
+    return (usesDirectMemory ? Math.min(heapBytes, directBytes) : heapBytes) / shareDivisor;
+  }
+}

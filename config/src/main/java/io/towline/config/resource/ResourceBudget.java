@@ -1,0 +1,71 @@
+package io.towline.config.resource;
+
+import com.sun.management.HotSpotDiagnosticMXBean;
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
+
+/** The memory and the file descriptors of one node, by owner. Thread-safe. */
+public final class ResourceBudget {
+  /** For the JVM, event loops, the HTTP listener, the metadata log and write-ahead logs. */
+  private static final int MAX_FIXED_DESCRIPTORS = 640;
+
+  private static final int MAX_PEER_DESCRIPTORS = 4096;
+
+  private final Map<MemoryOwner, MemoryPool> pools = new EnumMap<>(MemoryOwner.class);
+  private final int sharedDescriptorCount;
+  private volatile int segmentDescriptorCount;
+
+  public ResourceBudget(long heapBytes, long directBytes, int descriptorCount) {
+    for (MemoryOwner owner : MemoryOwner.values()) {
+      pools.put(owner, new MemoryPool(owner.computeLimitBytes(heapBytes, directBytes)));
+    }
+    sharedDescriptorCount = descriptorCount - Math.min(descriptorCount / 2, MAX_FIXED_DESCRIPTORS);
+  }
+
+  /** Creates a budget from -Xmx, -XX:MaxDirectMemorySize and RLIMIT_NOFILE. */
+  public static ResourceBudget createForProcess() {
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    long directBytes =
+        Long.parseLong(
+            ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+                .getVMOption("MaxDirectMemorySize")
+                .getValue());
+    long descriptorCount =
+        ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+            .getMaxFileDescriptorCount();
+    // MaxDirectMemorySize=0, the default, means the size of the heap.
+    return new ResourceBudget(
+        heapBytes,
+        directBytes == 0 ? heapBytes : directBytes,
+        Math.clamp(descriptorCount, 0, Integer.MAX_VALUE));
+  }
+
+  public MemoryPool getPool(MemoryOwner owner) {
+    return Objects.requireNonNull(pools.get(owner));
+  }
+
+  /**
+   * Sets aside descriptors for the open segment files of all data directories together, in place of
+   * any earlier reservation.
+   *
+   * @return {@code requestedCount}, or a quarter of the shared descriptors if that is less
+   */
+  public int reserveSegmentDescriptors(long requestedCount) {
+    int count = Math.clamp(requestedCount, 1, Math.max(1, sharedDescriptorCount / 4));
+    segmentDescriptorCount = count;
+    return count;
+  }
+
+  /** Returns the number of descriptors that only connections between nodes may use. */
+  public int getPeerDescriptorCount() {
+    return Math.min(sharedDescriptorCount / 8, MAX_PEER_DESCRIPTORS);
+  }
+
+  /** Returns the number of descriptors that remain for the connections of clients. */
+  public int getClientDescriptorCount() {
+    return sharedDescriptorCount - segmentDescriptorCount - getPeerDescriptorCount();
+  }
+}

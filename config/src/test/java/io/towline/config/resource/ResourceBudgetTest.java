@@ -1,0 +1,44 @@
+package io.towline.config.resource;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+
+class ResourceBudgetTest {
+  @Test
+  void leavesAQuarterOfTheHeapUnassigned() {
+    ResourceBudget budget = ResourceBudget.createForProcess();
+    long assignedBytes =
+        Arrays.stream(MemoryOwner.values())
+            .mapToLong(owner -> budget.getPool(owner).getLimitBytes())
+            .sum();
+    assertThat(assignedBytes).isBetween(1L, Runtime.getRuntime().maxMemory() / 4 * 3);
+  }
+
+  @Test
+  void sizesTrafficByTheSmallerOfHeapAndDirectMemory() {
+    var budget = new ResourceBudget(8000, 800, 1024);
+    assertThat(budget.getPool(MemoryOwner.CLIENT_TRAFFIC).getLimitBytes()).isEqualTo(200);
+    assertThat(budget.getPool(MemoryOwner.BATCH_CACHE).getLimitBytes()).isEqualTo(1000);
+  }
+
+  @Test
+  void refusesAReservationBeyondTheLimit() {
+    var pool = new MemoryPool(100);
+    assertThat(pool.tryReserve(60)).isTrue();
+    assertThat(pool.tryReserve(41)).isFalse();
+    pool.forceReserve(50);
+    assertThat(pool.getFreeBytes()).isEqualTo(-10);
+    pool.release(60);
+    assertThat(pool.tryReserve(50)).isTrue();
+  }
+
+  @Test
+  void assignsClientsTheDescriptorsThatSegmentsAndPeersLeave() {
+    var budget = new ResourceBudget(1, 1, 4096);
+    assertThat(budget.reserveSegmentDescriptors(4096)).isEqualTo(864);
+    assertThat(budget.getPeerDescriptorCount()).isEqualTo(432);
+    assertThat(budget.getClientDescriptorCount()).isEqualTo(4096 - 640 - 864 - 432);
+  }
+}
