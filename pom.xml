@@ -276,6 +276,9 @@
           <configuration>
             <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx3g</argLine>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+            <environmentVariables>
+              <TOWLINE_TEST_MEMORY_DIR>${project.build.directory}/memory</TOWLINE_TEST_MEMORY_DIR>
+            </environmentVariables>
             <systemPropertyVariables>
               <towline.root>${maven.multiModuleProjectDirectory}</towline.root>
               <towline.output.directory>${output.directory}</towline.output.directory>

@@ -14,6 +14,10 @@
       <artifactId>towline-protocol</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.towline</groupId>
+      <artifactId>towline-storage</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.apache.kafka</groupId>
       <artifactId>kafka-clients</artifactId>
     </dependency>

@@ -3,6 +3,7 @@ package io.towline.raft;
 import io.towline.config.Config;
 import io.towline.config.Setting;
 import io.towline.network.ThreadScheduling;
+import io.towline.storage.StorageSettings;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -179,13 +180,6 @@ public final class QuorumSettings {
               "The Linux scheduling policy of a controller's threads on the commit path: short_slice, real_time (SCHED_FIFO, which needs CAP_SYS_NICE) or inherited.")
           .map(ThreadScheduling::parse);
 
-  public static final Setting<Path> WITNESS_DIR =
-      Setting.defineString(
-              "towline.witness.dir",
-              null,
-              "The directory in which a node records how far its directories have advanced, to detect that one was rolled back. Put it on another volume. Default: towline in XDG_STATE_HOME or ~/.local/state.")
-          .map(Path::of);
-
   /**
    * Turning it off takes 0.5 ms off a commit, but lets a power loss hide lost records from the
    * witness. See journal/witness-sync.md.
@@ -204,7 +198,7 @@ public final class QuorumSettings {
   public static Path getWitnessDirectory(Config config) {
     String stateHome = Objects.requireNonNullElse(System.getenv("XDG_STATE_HOME"), "");
     return config
-        .find(WITNESS_DIR)
+        .find(StorageSettings.WITNESS_DIR)
         .orElseGet(() ->
             stateHome.isEmpty()
                 ? Path.of(System.getProperty("user.home"), ".local", "state", "towline")

@@ -3,9 +3,11 @@ package io.towline.server;
 import io.towline.config.Config;
 import io.towline.config.ConfigException;
 import io.towline.config.NodeSettings;
-import io.towline.raft.QuorumSettings;
 import io.towline.storage.MetaProperties;
+import io.towline.storage.StorageSettings;
 import io.towline.storage.disk.LocalDisk;
+import io.towline.storage.witness.MemoryWitnesses;
+import io.towline.storage.witness.WitnessLocation;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -37,7 +39,7 @@ public final class NodeDirectories implements Closeable {
     requireNoStockPartitions(config);
     // Reading first gives an unformatted directory its own message, and leaves no lock file in it.
     MetaProperties.readAll(LocalDisk.INSTANCE, directories, nodeId);
-    requireWritableWitnessDirectory(config);
+    prepareWitnessDirectories(config);
     for (Path directory : directories) {
       locks.add(LocalDisk.INSTANCE.lockDirectory(directory));
     }
@@ -64,20 +66,42 @@ public final class NodeDirectories implements Closeable {
     }
   }
 
-  /** Returns the witness directory if this user can write or create it. Changes nothing. */
-  public static Path requireWritableWitnessDirectory(Config config) {
-    Path directory = QuorumSettings.getWitnessDirectory(config).toAbsolutePath();
+  /** Creates what the node's witnesses need, and throws unless this user can write them. */
+  public static void prepareWitnessDirectories(Config config) throws IOException {
+    for (WitnessLocation location : requireWritableWitnessLocations(config)) {
+      if (location instanceof WitnessLocation.Memory) {
+        MemoryWitnesses.createRoot();
+      }
+    }
+  }
+
+  /** Returns each directory's witness location if this user can write them. Changes nothing. */
+  public static List<WitnessLocation> requireWritableWitnessLocations(Config config)
+      throws IOException {
+    var locations = new ArrayList<WitnessLocation>();
+    for (Path directory : NodeSettings.getAllDirectories(config)) {
+      WitnessLocation location = WitnessLocation.choose(config, directory);
+      requireWritable(config, location.directory().toAbsolutePath());
+      locations.add(location);
+    }
+    // A path that is unusable on any device is a mistake, even though memory would replace it.
+    config
+        .find(StorageSettings.WITNESS_DIR)
+        .ifPresent(directory -> requireWritable(config, directory.toAbsolutePath()));
+    return locations;
+  }
+
+  private static void requireWritable(Config config, Path directory) {
     Path existingPath = directory;
     while (!Files.exists(existingPath)) {
       existingPath = Objects.requireNonNull(existingPath.getParent());
     }
     if (!Files.isDirectory(existingPath) || !Files.isWritable(existingPath)) {
       throw config.createError(
-          QuorumSettings.WITNESS_DIR,
+          StorageSettings.WITNESS_DIR,
           "user %s cannot write %s. Create it for that user, or choose another directory."
               .formatted(System.getProperty("user.name"), directory));
     }
-    return directory;
   }
 
   MetaProperties getMetadataIdentity() {

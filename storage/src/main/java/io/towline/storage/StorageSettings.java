@@ -1,6 +1,7 @@
 package io.towline.storage;
 
 import io.towline.config.Setting;
+import java.nio.file.Path;
 
 /** The keys that tune a broker's data directories. */
 public final class StorageSettings {
@@ -66,6 +67,13 @@ public final class StorageSettings {
           32L << 20,
           1,
           "The heap for the keys of one compaction pass, per data directory. More keys take more passes.");
+
+  public static final Setting<Path> WITNESS_DIR =
+      Setting.defineString(
+              "towline.witness.dir",
+              null,
+              "The directory in which a node records how far its directories have advanced, to detect that one was rolled back. It is used only if it is on another device than the data; never restore it from a backup. Default: memory, so that after a reboot the node must verify its data with its peers.")
+          .map(Path::of);
 
   private StorageSettings() {}
 }

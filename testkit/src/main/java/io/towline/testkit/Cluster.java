@@ -1,5 +1,6 @@
 package io.towline.testkit;
 
+import io.towline.storage.witness.MemoryWitnesses;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -174,6 +175,7 @@ public final class Cluster implements AutoCloseable {
     getNodes().forEach(Node::close);
     admin.close(Duration.ZERO);
     ports.close();
+    MemoryWitnesses.deleteAll(directory);
   }
 
   /** Waits until the quorum has committed a record. It needs no broker. */

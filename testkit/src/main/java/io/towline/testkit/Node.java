@@ -1,5 +1,6 @@
 package io.towline.testkit;
 
+import io.towline.storage.witness.MemoryWitnesses;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -153,6 +154,11 @@ public final class Node {
   /** Sends SIGKILL and waits for the exit. */
   public void kill() {
     detachProcess().close();
+  }
+
+  /** Deletes the witnesses that the stopped node has in memory, as a reboot of its host does. */
+  public void deleteMemoryWitnesses() throws IOException {
+    MemoryWitnesses.deleteAll(directory);
   }
 
   /** Sends SIGTERM and waits for the exit. */

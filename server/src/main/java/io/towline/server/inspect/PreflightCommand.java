@@ -94,9 +94,9 @@ public final class PreflightCommand implements Callable<Integer> {
         });
   }
 
-  private void checkWitness(Config config) {
-    findings.reportSuccess(
-        NodeDirectories.requireWritableWitnessDirectory(config) + " is writable");
+  private void checkWitness(Config config) throws IOException {
+    NodeDirectories.requireWritableWitnessLocations(config)
+        .forEach(location -> findings.reportSuccess(location.directory() + " is writable"));
   }
 
   private void checkReplay(Config config) throws IOException {

@@ -5,7 +5,9 @@ import io.towline.server.cli.CommandException;
 import io.towline.server.client.BrokerClient;
 import io.towline.server.client.RequestException;
 import io.towline.server.client.Retry;
+import io.towline.storage.witness.MemoryWitnesses;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -70,8 +72,18 @@ public final class LocalCluster implements AutoCloseable {
   @Override
   public synchronized void close() {
     isClosed = true;
+    // After a refused start, the witnesses may belong to another process's cluster.
+    if (processes.isEmpty()) {
+      return;
+    }
     stopNodes(layout.getBrokerIds());
     stopNodes(layout.getControllerIds());
+    try {
+      // The next start runs every node, so they can verify each other without witnesses.
+      MemoryWitnesses.deleteAll(layout.directory());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private synchronized void startNode(int nodeId) throws IOException {
