@@ -4,6 +4,7 @@ import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyP
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
@@ -64,6 +65,11 @@ class ArchitectureTest {
         .onlyDependOnClassesThat(
             resideOutsideOfPackage("io.towline..").or(resideInAnyPackage(allowedPackages)))
         .check(shippedClasses);
+  }
+
+  @Test
+  void hasNoCycleBetweenStoragePackages() {
+    slices().matching("io.towline.storage.(*)..").should().beFreeOfCycles().check(shippedClasses);
   }
 
   @Test

@@ -1,7 +1,7 @@
 package io.towline.broker.directory;
 
 import io.towline.protocol.Uuid;
-import io.towline.storage.log.LogStore;
+import io.towline.storage.store.LogStore;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 

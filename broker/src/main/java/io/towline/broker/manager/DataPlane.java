@@ -23,7 +23,7 @@ import io.towline.config.NodeSettings;
 import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Partition;
-import io.towline.storage.log.LogStore;
+import io.towline.storage.store.LogStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.slf4j.Logger;

@@ -4,8 +4,8 @@ import io.towline.protocol.EmptyArrays;
 import io.towline.protocol.WireReader;
 import io.towline.protocol.WireWriter;
 import io.towline.protocol.record.RecordBatch;
-import io.towline.storage.log.EmptyBatches;
-import io.towline.storage.log.SequenceRun;
+import io.towline.storage.batch.EmptyBatches;
+import io.towline.storage.batch.SequenceRun;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

@@ -19,7 +19,7 @@ import io.towline.protocol.acl.ResourceType;
 import io.towline.protocol.message.data.ProduceRequest;
 import io.towline.protocol.message.data.ProduceResponse;
 import io.towline.protocol.record.RecordBatch;
-import io.towline.storage.log.LogStore;
+import io.towline.storage.store.LogStore;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

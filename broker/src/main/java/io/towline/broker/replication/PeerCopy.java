@@ -14,7 +14,7 @@ import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchRequestBuilder;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.storage.log.PartitionLog;
-import io.towline.storage.log.RemoteCopy;
+import io.towline.storage.recovery.RemoteCopy;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

@@ -7,10 +7,10 @@ package io.towline.storage.log;
  * @param tombstoneOffset the tombstones below this offset were compacted by {@code
  *     tombstoneTimeMs}; 0 if there are none
  */
-record CompactionProgress(long cleanOffset, long tombstoneOffset, long tombstoneTimeMs) {
-  static final CompactionProgress NONE = new CompactionProgress(0, 0, 0);
+public record CompactionProgress(long cleanOffset, long tombstoneOffset, long tombstoneTimeMs) {
+  public static final CompactionProgress NONE = new CompactionProgress(0, 0, 0);
 
-  CompactionProgress truncate(long endOffset) {
+  public CompactionProgress truncate(long endOffset) {
     return new CompactionProgress(
         Math.min(cleanOffset, endOffset), Math.min(tombstoneOffset, endOffset), tombstoneTimeMs);
   }

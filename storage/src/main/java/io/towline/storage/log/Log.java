@@ -3,7 +3,15 @@ package io.towline.storage.log;
 import io.towline.protocol.Records;
 import io.towline.protocol.Uuid;
 import io.towline.storage.EpochCache;
+import io.towline.storage.batch.Boundary;
+import io.towline.storage.cache.FileCache;
+import io.towline.storage.cache.TailCache;
 import io.towline.storage.disk.Disk;
+import io.towline.storage.segment.LogLoader;
+import io.towline.storage.segment.Segment;
+import io.towline.storage.segment.SegmentList;
+import io.towline.storage.segment.SegmentWriter;
+import io.towline.storage.wal.Revision;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -30,7 +38,7 @@ public sealed class Log implements Closeable permits PartitionLog {
   public static final String METADATA_DIRECTORY_NAME = "__cluster_metadata-0";
 
   private static final int MAX_OPEN_FILE_COUNT = 16;
-  static final int SCAN_BYTES = 256 << 10;
+  public static final int SCAN_BYTES = 256 << 10;
 
   final FileCache files;
   final Path directory;
@@ -57,8 +65,8 @@ public sealed class Log implements Closeable permits PartitionLog {
     this.files = files;
     this.directory = directory;
     this.config = config;
-    damage = loaded.damage;
-    segments = new SegmentList(directory, loaded.segments, loaded.epochs);
+    damage = loaded.getDamage();
+    segments = new SegmentList(directory, loaded.getSegments(), loaded.getEpochs());
     writer =
         new SegmentWriter(
             files,
@@ -66,7 +74,15 @@ public sealed class Log implements Closeable permits PartitionLog {
             topicId,
             config.preallocateBytes(),
             fileLock.writeLock(),
-            loaded.obsoleteFiles);
+            loaded.getObsoleteFiles());
+  }
+
+  public final Path getDirectory() {
+    return directory;
+  }
+
+  public final SegmentList getSegments() {
+    return segments;
   }
 
   /**
@@ -85,9 +101,9 @@ public sealed class Log implements Closeable permits PartitionLog {
       loader.load();
     }
     var log = new Log(new FileCache(disk, MAX_OPEN_FILE_COUNT), directory, topicId, config, loader);
-    log.segments.getLast().needsSync = true;
+    log.segments.getLast().setNeedsSync(true);
     log.durableEndOffset = Math.min(durableOffset, log.getEndOffset());
-    log.truncate(loader.suspectOffset);
+    log.truncate(loader.getSuspectOffset());
     return log;
   }
 
@@ -100,11 +116,11 @@ public sealed class Log implements Closeable permits PartitionLog {
   }
 
   public final long getStartOffset() {
-    return segments.startOffset;
+    return segments.getStartOffset();
   }
 
   public final long getEndOffset() {
-    return segments.endOffset;
+    return segments.getEndOffset();
   }
 
   /** Returns the offset below which all records survive a power loss. Truncation lowers it. */
@@ -113,7 +129,7 @@ public sealed class Log implements Closeable permits PartitionLog {
   }
 
   public final EpochCache getEpochs() {
-    return segments.epochs;
+    return segments.getEpochs();
   }
 
   public final synchronized long getSizeBytes() {
@@ -143,19 +159,21 @@ public sealed class Log implements Closeable permits PartitionLog {
     fileLock.readLock().lock();
     try {
       synchronized (this) {
-        if (offset >= segments.endOffset) {
-          return segments.endOffset;
+        if (offset >= segments.getEndOffset()) {
+          return segments.getEndOffset();
         }
         Segment segment = segments.find(offset);
         Boundary end =
-            offset < segments.startOffset ? null : SegmentReads.findBoundary(this, segment, offset);
-        if (end == null || end.offset() < segments.startOffset) {
+            offset < segments.getStartOffset()
+                ? null
+                : SegmentReads.findBoundary(this, segment, offset);
+        if (end == null || end.offset() < segments.getStartOffset()) {
           restartAt(end == null ? offset : end.offset());
         } else {
           segments.truncate(segment, end);
           recordRemoval(false);
         }
-        return segments.endOffset;
+        return segments.getEndOffset();
       }
     } finally {
       fileLock.readLock().unlock();
@@ -173,8 +191,8 @@ public sealed class Log implements Closeable permits PartitionLog {
    * below it. A standalone log reopens at the base offset of its first remaining segment.
    */
   public final synchronized void deletePrefix(long offset) {
-    if (Math.min(offset, segments.endOffset) > segments.startOffset) {
-      segments.deletePrefix(Math.min(offset, segments.endOffset));
+    if (Math.min(offset, segments.getEndOffset()) > segments.getStartOffset()) {
+      segments.deletePrefix(Math.min(offset, segments.getEndOffset()));
       recordRemoval(false);
     }
   }
@@ -209,10 +227,11 @@ public sealed class Log implements Closeable permits PartitionLog {
   /** Returns what {@link #read} would, without a copy, or null if that needs the disk. */
   public final synchronized @Nullable Records readCached(
       long offset, long maxOffset, int maxBytes, boolean minOneBatch) {
-    if (offset < segments.startOffset || offset >= Math.min(maxOffset, segments.endOffset)) {
+    if (offset < segments.getStartOffset()
+        || offset >= Math.min(maxOffset, segments.getEndOffset())) {
       return Records.EMPTY;
     }
-    TailCache cache = segments.find(offset).cache;
+    TailCache cache = segments.find(offset).getCache();
     return cache.contains(offset) ? cache.read(offset, maxOffset, maxBytes, minOneBatch) : null;
   }
 
@@ -284,22 +303,22 @@ public sealed class Log implements Closeable permits PartitionLog {
   }
 
   /** Makes the next flush sync every segment. */
-  final synchronized void markUnsynced() {
-    segments.copySegments().forEach(segment -> segment.needsSync = true);
+  public final synchronized void markUnsynced() {
+    segments.copySegments().forEach(segment -> segment.setNeedsSync(true));
   }
 
-  final Revision getRevision() {
+  public final Revision getRevision() {
     return new Revision(
         version,
-        segments.startOffset,
-        segments.endOffset,
-        segments.epochs.getEpochAt(segments.endOffset - 1));
+        segments.getStartOffset(),
+        segments.getEndOffset(),
+        segments.getEpochs().getEpochAt(segments.getEndOffset() - 1));
   }
 
   private void recordRemoval(boolean isRestart) {
     version++;
-    flushingEndOffset = Math.min(flushingEndOffset, segments.endOffset);
-    durableEndOffset = Math.min(durableEndOffset, segments.endOffset);
+    flushingEndOffset = Math.min(flushingEndOffset, segments.getEndOffset());
+    durableEndOffset = Math.min(durableEndOffset, segments.getEndOffset());
     onRemoval(isRestart);
   }
 }

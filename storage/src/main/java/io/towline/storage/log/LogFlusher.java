@@ -1,5 +1,8 @@
 package io.towline.storage.log;
 
+import io.towline.storage.segment.Segment;
+import io.towline.storage.segment.SegmentWriter;
+import io.towline.storage.wal.Revision;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,10 +53,10 @@ final class LogFlusher {
         // A segment that was rolled after the last flush has no file yet.
         last =
             log.segments.copySegments().reversed().stream()
-                .filter(segment -> segment.fileBytes >= 0)
+                .filter(segment -> segment.getFileBytes() >= 0)
                 .findFirst()
                 .orElse(log.segments.getLast());
-        writtenBytes = last.pendingTruncation == Segment.NO_TRUNCATION ? last.writtenBytes : -1;
+        writtenBytes = last.hasPendingTruncation() ? -1 : last.getWrittenBytes();
       }
       if (failure == null && writtenBytes >= 0) {
         log.writer.trim(last, writtenBytes);
@@ -72,9 +75,9 @@ final class LogFlusher {
         if (write != null) {
           writes.add(write);
         }
-        segment.needsSync = !syncs;
+        segment.setNeedsSync(!syncs);
       }
-      log.flushingEndOffset = log.segments.endOffset;
+      log.flushingEndOffset = log.segments.getEndOffset();
       return new Changes(log.getRevision(), log.segments.takeDeletions(), writes);
     }
   }
@@ -82,7 +85,7 @@ final class LogFlusher {
   private void applyChanges(Changes changes, boolean syncs) throws IOException {
     boolean removes = !changes.deletions.isEmpty();
     for (SegmentWriter.Write write : changes.writes) {
-      removes |= write.truncation() < write.segment().fileBytes;
+      removes |= write.truncation() < write.segment().getFileBytes();
     }
     log.beforeWrite(removes);
     log.writer.deleteObsoleteFiles();
@@ -97,9 +100,7 @@ final class LogFlusher {
   private void completeChanges(Changes changes, boolean syncs) {
     synchronized (log) {
       for (SegmentWriter.Write write : changes.writes) {
-        // A concurrent truncation invalidates what was written beyond it.
-        Segment segment = write.segment();
-        segment.writtenBytes = Math.min(write.endPosition(), segment.pendingTruncation);
+        write.segment().markWrittenUpTo(write.endPosition());
       }
       if (syncs) {
         log.onFlush(changes.revision);

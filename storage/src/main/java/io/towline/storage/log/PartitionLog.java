@@ -1,6 +1,16 @@
 package io.towline.storage.log;
 
 import io.towline.protocol.Uuid;
+import io.towline.storage.batch.SequenceRun;
+import io.towline.storage.cache.FileCache;
+import io.towline.storage.segment.IndexFile;
+import io.towline.storage.segment.LogLoader;
+import io.towline.storage.segment.Segment;
+import io.towline.storage.segment.SegmentWriter;
+import io.towline.storage.wal.LogIdentity;
+import io.towline.storage.wal.Revision;
+import io.towline.storage.wal.WalEntry;
+import io.towline.storage.wal.WriteAheadLog;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -13,7 +23,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A {@link Log} in a {@link LogStore}, which makes it durable and applies its {@link LogPolicy}.
+ * A {@link Log} in a store, which makes it durable and applies its {@link LogPolicy}.
  *
  * <p>Small appends go to the store's write-ahead log and reach the segments later. Once enough
  * bytes await a sync, the log <em>bypasses</em> it: the store syncs the segment itself and records
@@ -31,7 +41,7 @@ public final class PartitionLog extends Log {
   private volatile Supplier<Map<Long, SequenceRun>> sequenceRunSupplier = Map::of;
 
   /** Null during recovery and after deletion, when changes are not recorded. */
-  private volatile @Nullable LogStore store;
+  private volatile @Nullable LogOwner store;
 
   /** Stays set after deletion, which a flush that is still running must make durable first. */
   private volatile @Nullable WriteAheadLog wal;
@@ -57,7 +67,7 @@ public final class PartitionLog extends Log {
   /** A deleted log whose directory this one reuses. */
   private @Nullable PartitionLog predecessor;
 
-  PartitionLog(
+  public PartitionLog(
       FileCache files,
       Path directory,
       LogIdentity identity,
@@ -66,6 +76,14 @@ public final class PartitionLog extends Log {
     super(files, directory, identity.topicId(), NO_PREALLOCATION, loaded);
     this.identity = identity;
     this.predecessor = predecessor;
+  }
+
+  public LogIdentity getIdentity() {
+    return identity;
+  }
+
+  public RecoveryFiles getRecoveryFiles() {
+    return recoveryFiles;
   }
 
   public Uuid getTopicId() {
@@ -95,11 +113,11 @@ public final class PartitionLog extends Log {
 
   /** Sets the offset below which retention and compaction may remove records. */
   public void setHighWatermark(long offset) {
-    LogStore owner = store;
+    LogOwner owner = store;
     if (offset != highWatermark) {
       highWatermark = offset;
       if (owner != null) {
-        owner.checkpointer.markStale();
+        owner.markCheckpointStale();
       }
     }
   }
@@ -126,12 +144,25 @@ public final class PartitionLog extends Log {
     return recoveryFiles.getRecoveredState();
   }
 
-  Map<Long, SequenceRun> getSequenceRuns() {
+  public synchronized CompactionProgress getCompaction() {
+    return compaction;
+  }
+
+  public synchronized void setCompaction(CompactionProgress progress) {
+    compaction = progress;
+  }
+
+  /** See {@link SegmentWriter#setRewriting}. */
+  public void setRewriting(boolean isRewriting) {
+    writer.setRewriting(isRewriting);
+  }
+
+  public Map<Long, SequenceRun> getSequenceRuns() {
     return sequenceRunSupplier.get();
   }
 
   /** Restores what the checkpoint holds about the replayed log, whose segments are now durable. */
-  void finishRecovery(long savedHighWatermark, CompactionProgress savedCompaction)
+  public void finishRecovery(long savedHighWatermark, CompactionProgress savedCompaction)
       throws IOException {
     recoveryFiles.loadState();
     highWatermark = Math.clamp(savedHighWatermark, getStartOffset(), getEndOffset());
@@ -143,13 +174,13 @@ public final class PartitionLog extends Log {
   }
 
   /** Starts recording changes in the write-ahead log of {@code owner}. */
-  void attach(LogStore owner) {
-    wal = owner.wal;
+  public void attach(LogOwner owner) {
+    wal = owner.getWriteAheadLog();
     store = owner;
   }
 
   /** Empties the log and stops recording changes. The files stay until {@link #purge}. */
-  synchronized void detach() {
+  public synchronized void detach() {
     store = null;
     restartAt(getEndOffset());
   }
@@ -159,7 +190,7 @@ public final class PartitionLog extends Log {
   }
 
   /** Removes the directory of a detached log. Its deletion must be durable already. */
-  void purge() throws IOException {
+  public void purge() throws IOException {
     rewriteLock.lock();
     writeLock.lock();
     try {
@@ -172,7 +203,7 @@ public final class PartitionLog extends Log {
         for (Segment segment : deletions) {
           writer.delete(segment);
         }
-        files.disk.deleteDirectory(directory);
+        files.getDisk().deleteDirectory(directory);
         isPurged = true;
       }
     } finally {
@@ -181,12 +212,12 @@ public final class PartitionLog extends Log {
     }
   }
 
-  synchronized Checkpoint.Entry getCheckpointEntry() {
-    return new Checkpoint.Entry(identity, flushed, highWatermark, compaction);
+  public synchronized LogCheckpoint getCheckpointEntry() {
+    return new LogCheckpoint(identity, flushed, highWatermark, compaction);
   }
 
   /** Syncs the segments. */
-  void flushSegments() throws IOException {
+  public void flushSegments() throws IOException {
     writeLock.lock();
     try {
       synchronized (this) {
@@ -201,7 +232,7 @@ public final class PartitionLog extends Log {
   /**
    * Shrinks the cache to {@code retainedBytes}, and returns whether that took an unsynced write.
    */
-  boolean shrinkCache(long retainedBytes) throws IOException {
+  public boolean shrinkCache(long retainedBytes) throws IOException {
     boolean needsWrite = evict(retainedBytes) > retainedBytes;
     if (needsWrite) {
       writeUnlessPurged(false);
@@ -211,20 +242,34 @@ public final class PartitionLog extends Log {
   }
 
   /** Drops written batches down to {@code retainedBytes} and returns the bytes still cached. */
-  synchronized long evict(long retainedBytes) {
+  public synchronized long evict(long retainedBytes) {
     return segments.evict(retainedBytes);
   }
 
-  void complete(WriteAheadLog.Completion completion) {
-    synchronized (this) {
-      durableBytes = Math.max(durableBytes, completion.appendedBytes());
-      // After a truncation the offset may denote other records. That change completes separately.
-      if (completion.version() < lastRemovalVersion || completion.endOffset() <= durableEndOffset) {
-        return;
-      }
-      durableEndOffset = completion.endOffset();
+  /** Makes the log durable up to one of its states. */
+  private final class Completion implements Runnable {
+    private final long completedVersion;
+    private final long endOffset;
+    private final long completedBytes;
+
+    Completion(long completedVersion, long endOffset, long completedBytes) {
+      this.completedVersion = completedVersion;
+      this.endOffset = endOffset;
+      this.completedBytes = completedBytes;
     }
-    durabilityListener.run();
+
+    @Override
+    public void run() {
+      synchronized (PartitionLog.this) {
+        durableBytes = Math.max(durableBytes, completedBytes);
+        // After a truncation the offset may denote other records. That change completes separately.
+        if (completedVersion < lastRemovalVersion || endOffset <= durableEndOffset) {
+          return;
+        }
+        durableEndOffset = endOffset;
+      }
+      durabilityListener.run();
+    }
   }
 
   @Override
@@ -239,14 +284,16 @@ public final class PartitionLog extends Log {
 
   @Override
   void onAppend(ByteBuffer batches) {
-    LogStore owner = store;
+    LogOwner owner = store;
     if (owner != null) {
       appendedBytes += batches.remaining();
-      isBypassing |= appendedBytes - durableBytes >= owner.config.bypassBytes();
+      isBypassing |= appendedBytes - durableBytes >= owner.getBypassBytes();
       if (isBypassing) {
         scheduleFlush(owner);
       } else {
-        owner.wal.add(new WalEntry.Append(identity.logId(), version, batches), createCompletion());
+        owner
+            .getWriteAheadLog()
+            .add(new WalEntry.Append(identity.logId(), version, batches), createCompletion());
       }
       owner.countAppendedBytes(batches.remaining());
     }
@@ -256,12 +303,14 @@ public final class PartitionLog extends Log {
   void onRemoval(boolean isRestart) {
     lastRemovalVersion = version;
     compaction = isRestart ? CompactionProgress.NONE : compaction.truncate(getEndOffset());
-    LogStore owner = store;
+    LogOwner owner = store;
     if (owner != null) {
       // Recorded even when bypassing: recovery must know that the segments may have shrunk.
-      owner.wal.add(
-          new WalEntry.Remove(identity.logId(), getRevision(), isRestart),
-          isBypassing ? null : createCompletion());
+      owner
+          .getWriteAheadLog()
+          .add(
+              new WalEntry.Remove(identity.logId(), getRevision(), isRestart),
+              isBypassing ? null : createCompletion());
       if (isBypassing) {
         scheduleFlush(owner);
       }
@@ -270,7 +319,7 @@ public final class PartitionLog extends Log {
 
   @Override
   SegmentWriter.@Nullable Write collectWrite(Segment segment, boolean syncs) {
-    if (segment.sizeBytes == 0 && segment.fileBytes < 0) {
+    if (segment.getSizeBytes() == 0 && segment.getFileBytes() < 0) {
       return null;
     }
     boolean savesIndex = recoveryFiles.isIndexDue(segment, syncs);
@@ -280,9 +329,9 @@ public final class PartitionLog extends Log {
 
   @Override
   void onReadFailure(Segment segment, long offset, IOException failure) {
-    LogStore owner = store;
+    LogOwner owner = store;
     if (owner != null) {
-      owner.repairs.addSegment(this, segment, offset, failure);
+      owner.scheduleRepair(this, segment, offset, failure);
     }
   }
 
@@ -298,16 +347,17 @@ public final class PartitionLog extends Log {
   @Override
   void onFlush(Revision revision) {
     flushed = revision;
-    LogStore owner = store;
+    LogOwner owner = store;
     if (owner != null) {
       isBypassing &= revision.version() < version;
-      owner.wal.add(
-          new WalEntry.Flush(identity.logId(), revision),
-          new WriteAheadLog.Completion(
-              this,
-              revision.version(),
-              revision.endOffset(),
-              revision.version() < version ? durableBytes : appendedBytes));
+      owner
+          .getWriteAheadLog()
+          .add(
+              new WalEntry.Flush(identity.logId(), revision),
+              new Completion(
+                  revision.version(),
+                  revision.endOffset(),
+                  revision.version() < version ? durableBytes : appendedBytes));
     }
   }
 
@@ -324,16 +374,16 @@ public final class PartitionLog extends Log {
         changes.writes().stream().filter(write -> current.contains(write.segment())).toList();
     for (SegmentWriter.Write write : intact) {
       // Only the last of them can have grown, so the unsynced segments remain a suffix of the log.
-      write.segment().needsSync &= write.segment().sizeBytes != write.endPosition();
+      write.segment().markSyncedUpTo(write.endPosition());
     }
     return intact;
   }
 
-  private WriteAheadLog.Completion createCompletion() {
-    return new WriteAheadLog.Completion(this, version, getEndOffset(), appendedBytes);
+  private Completion createCompletion() {
+    return new Completion(version, getEndOffset(), appendedBytes);
   }
 
-  private void scheduleFlush(LogStore owner) {
+  private void scheduleFlush(LogOwner owner) {
     if (!isFlushScheduled) {
       isFlushScheduled = true;
       owner.scheduleFlush(this);

@@ -1,6 +1,9 @@
 package io.towline.storage.log;
 
 import io.towline.storage.EpochCache;
+import io.towline.storage.segment.IndexFile;
+import io.towline.storage.segment.Segment;
+import io.towline.storage.segment.SegmentWriter;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Optional;
@@ -11,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Decides when one log saves the files that only shorten its recovery: the segment indexes and the
  * {@link StateSnapshot}. Both describe synced bytes, so they follow the sync of a checkpoint.
  */
-final class RecoveryFiles {
+public final class RecoveryFiles {
   /** Between checkpoints, a bypassing log saves its index at this interval. */
   private static final int BYPASS_UNINDEXED_BYTES = 32 << 20;
 
@@ -19,12 +22,12 @@ final class RecoveryFiles {
   private static final int MIN_REPLAY_BYTES = 128 << 10;
 
   /** What {@link #beginCheckpoint} wrote; {@code changes} is null if the log is gone. */
-  record PendingCheckpoint(
+  public record PendingCheckpoint(
       PartitionLog log,
       LogFlusher.@Nullable Changes changes,
       @Nullable StateSnapshot state,
       long removalVersion) {
-    boolean hasWrites() {
+    public boolean hasWrites() {
       return changes != null && !changes.writes().isEmpty();
     }
   }
@@ -69,12 +72,12 @@ final class RecoveryFiles {
   /** Returns whether the write that is being collected also saves the index of {@code segment}. */
   boolean isIndexDue(Segment segment, boolean syncs) {
     return (syncs || isCheckpointing)
-        && segment.sizeBytes - segment.indexedBytes
+        && segment.getSizeBytes() - segment.getIndexedBytes()
             >= (isCheckpointing ? IndexFile.MIN_UNINDEXED_BYTES : BYPASS_UNINDEXED_BYTES);
   }
 
   /** Writes the segments without a sync. The caller syncs the volume and completes the result. */
-  PendingCheckpoint beginCheckpoint() throws IOException {
+  public PendingCheckpoint beginCheckpoint() throws IOException {
     Supplier<StateSnapshot> supplier = stateSupplier;
     long removalVersion;
     boolean isStateDue;
@@ -101,7 +104,7 @@ final class RecoveryFiles {
   /**
    * Records that the writes of {@code checkpoint} are durable, and saves the indexes and the state.
    */
-  void completeCheckpoint(PendingCheckpoint checkpoint) throws IOException {
+  public void completeCheckpoint(PendingCheckpoint checkpoint) throws IOException {
     LogFlusher.Changes changes = checkpoint.changes;
     log.writeLock.lock();
     try {
@@ -125,15 +128,16 @@ final class RecoveryFiles {
     var contents = new LinkedHashMap<Segment, byte[]>();
     synchronized (log) {
       for (Segment segment : log.segments.copySegments()) {
-        if (!segment.needsSync
-            && segment.sizeBytes - segment.indexedBytes >= IndexFile.MIN_UNINDEXED_BYTES) {
+        if (!segment.needsSync()
+            && segment.getSizeBytes() - segment.getIndexedBytes()
+                >= IndexFile.MIN_UNINDEXED_BYTES) {
           contents.put(segment, IndexFile.encode(segment, log.getEpochs()));
-          segment.indexedBytes = segment.sizeBytes;
+          segment.markIndexed();
         }
       }
     }
     for (var entry : contents.entrySet()) {
-      IndexFile.write(log.files.disk, entry.getKey(), entry.getValue());
+      IndexFile.write(log.files.getDisk(), entry.getKey(), entry.getValue());
     }
   }
 

@@ -1,5 +1,6 @@
 package io.towline.storage.log;
 
+import io.towline.storage.segment.Segment;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
@@ -13,14 +14,14 @@ public record SegmentEnd(Path path, long baseOffset, long endOffset, int endPosi
   public static @Nullable SegmentEnd find(Log log) {
     synchronized (log) {
       Segment last = log.segments.getLast();
-      return last.sizeBytes == 0 || last.writtenBytes != last.sizeBytes
+      return last.getSizeBytes() == 0 || last.getWrittenBytes() != last.getSizeBytes()
           ? null
           : new SegmentEnd(
-              last.path,
-              last.baseOffset,
-              last.endOffset,
-              last.sizeBytes,
-              log.getEpochs().getEpochAt(last.endOffset - 1));
+              last.getPath(),
+              last.getBaseOffset(),
+              last.getEndOffset(),
+              last.getSizeBytes(),
+              log.getEpochs().getEpochAt(last.getEndOffset() - 1));
     }
   }
 }

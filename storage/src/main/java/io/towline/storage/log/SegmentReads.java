@@ -2,6 +2,10 @@ package io.towline.storage.log;
 
 import io.towline.protocol.Records;
 import io.towline.storage.EpochCache;
+import io.towline.storage.batch.Boundary;
+import io.towline.storage.cache.FileCache;
+import io.towline.storage.segment.Segment;
+import io.towline.storage.segment.SegmentScanner;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 
@@ -13,14 +17,18 @@ final class SegmentReads {
 
   /** Returns the start of the batch that holds {@code offset}. Requires the log's monitor. */
   static Boundary findBoundary(Log log, Segment segment, long offset) throws IOException {
-    if (segment.cache.contains(offset)) {
-      return segment.cache.findBoundary(offset);
+    if (segment.getCache().contains(offset)) {
+      return segment.getCache().findBoundary(offset);
     }
     Boundary floor = segment.findFloor(offset);
-    try (FileCache.Lease lease = log.files.openForRead(segment.path)) {
+    try (FileCache.Lease lease = log.files.openForRead(segment.getPath())) {
       var scanner =
           new SegmentScanner(
-              lease.file, segment.path, floor, segment.writtenBytes, SEEK_WINDOW_BYTES);
+              lease.getFile(),
+              segment.getPath(),
+              floor,
+              segment.getWrittenBytes(),
+              SEEK_WINDOW_BYTES);
       scanner.seek(offset);
       return scanner.getBoundary();
     }
@@ -42,13 +50,14 @@ final class SegmentReads {
       }
       segment = log.segments.find(offset);
       floor = segment.findFloor(offset);
-      limit = segment.writtenBytes;
-      truncationCount = log.segments.truncationCount;
-      segmentEndOffset = segment.endOffset;
+      limit = segment.getWrittenBytes();
+      truncationCount = log.segments.getTruncationCount();
+      segmentEndOffset = segment.getEndOffset();
       expectedEpochs = log.getEpochs();
     }
-    try (FileCache.Lease lease = log.files.openForRead(segment.path)) {
-      var scanner = new SegmentScanner(lease.file, segment.path, floor, limit, SEEK_WINDOW_BYTES);
+    try (FileCache.Lease lease = log.files.openForRead(segment.getPath())) {
+      var scanner =
+          new SegmentScanner(lease.getFile(), segment.getPath(), floor, limit, SEEK_WINDOW_BYTES);
       ByteBuffer batches;
       try {
         scanner.seek(offset);
@@ -58,7 +67,7 @@ final class SegmentReads {
         throw e;
       }
       synchronized (log) {
-        if (truncationCount == log.segments.truncationCount) {
+        if (truncationCount == log.segments.getTruncationCount()) {
           segment.addReadHint(scanner.getBoundary());
         }
       }

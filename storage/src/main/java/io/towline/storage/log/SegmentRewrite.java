@@ -3,6 +3,8 @@ package io.towline.storage.log;
 import io.towline.protocol.WireWriter;
 import io.towline.storage.disk.Disk;
 import io.towline.storage.disk.DiskFile;
+import io.towline.storage.segment.IndexFile;
+import io.towline.storage.segment.Segment;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -15,19 +17,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param truncationCount the log's count when {@code run} was selected
  */
-record SegmentRewrite(PartitionLog log, List<Segment> run, long truncationCount) {
+public record SegmentRewrite(PartitionLog log, List<Segment> run, long truncationCount) {
   private static final String OUTPUT_SUFFIX = ".log.cleaned";
 
   /** The content of the new segment. */
-  interface Content {
+  public interface Content {
     /** Returns the next batch, or null after the last. */
     @Nullable ByteBuffer readNextBatch() throws IOException;
   }
 
   /** Returns false, and changes nothing, if {@code content} ends early or the run left the log. */
-  boolean replaceSegments(Content content) throws IOException {
-    Disk disk = log.files.disk;
-    var output = new Segment(log.directory, run.getFirst().baseOffset);
+  public boolean replaceSegments(Content content) throws IOException {
+    Disk disk = log.files.getDisk();
+    var output = new Segment(log.directory, run.getFirst().getBaseOffset());
     Path outputPath = output.getSibling(OUTPUT_SUFFIX);
     // Holding this lock keeps the directory from being purged or reused.
     log.rewriteLock.lock();
@@ -38,10 +40,11 @@ record SegmentRewrite(PartitionLog log, List<Segment> run, long truncationCount)
       try {
         try (DiskFile file = disk.openForWrite(outputPath)) {
           writeBatches(content, output, file);
-          file.truncate(output.sizeBytes);
+          file.truncate(output.getSizeBytes());
           file.sync();
         }
-        return output.endOffset == run.getLast().endOffset && swapSegments(output, outputPath);
+        return output.getEndOffset() == run.getLast().getEndOffset()
+            && swapSegments(output, outputPath);
       } finally {
         disk.delete(outputPath);
       }
@@ -59,17 +62,16 @@ record SegmentRewrite(PartitionLog log, List<Segment> run, long truncationCount)
       output.addBatch(batch, 0);
       buffer.writeRaw(batch);
       if (buffer.sizeBytes() >= Log.SCAN_BYTES) {
-        file.write(buffer.toBuffer(), output.sizeBytes - buffer.sizeBytes());
+        file.write(buffer.toBuffer(), output.getSizeBytes() - buffer.sizeBytes());
         buffer.reset();
       }
     }
-    file.write(buffer.toBuffer(), output.sizeBytes - buffer.sizeBytes());
-    output.writtenBytes = output.sizeBytes;
-    output.fileBytes = output.sizeBytes;
+    file.write(buffer.toBuffer(), output.getSizeBytes() - buffer.sizeBytes());
+    output.markFileComplete();
   }
 
   private boolean swapSegments(Segment output, Path outputPath) throws IOException {
-    Disk disk = log.files.disk;
+    Disk disk = log.files.getDisk();
     log.writeLock.lock();
     try {
       // The output lacks the records below the start offset, so their deletion must be durable.
@@ -78,14 +80,14 @@ record SegmentRewrite(PartitionLog log, List<Segment> run, long truncationCount)
       log.fileLock.writeLock().lock();
       try {
         synchronized (log) {
-          if (truncationCount != log.segments.truncationCount
+          if (truncationCount != log.segments.getTruncationCount()
               || !log.segments.containsSealed(run)) {
             return false;
           }
           log.segments.replace(run, output);
         }
-        log.files.evict(output.path);
-        disk.rename(outputPath, output.path);
+        log.files.evict(output.getPath());
+        disk.rename(outputPath, output.getPath());
       } finally {
         log.fileLock.writeLock().unlock();
       }

@@ -2,6 +2,7 @@ package io.towline.storage.log;
 
 import io.towline.protocol.WireReader;
 import io.towline.storage.EpochCache;
+import io.towline.storage.disk.ChecksummedFile;
 import io.towline.storage.disk.Disk;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -16,7 +17,7 @@ final class StateFile {
   /** Writes {@code snapshot}, whose last record has {@code epoch}. */
   static void write(Log log, StateSnapshot snapshot, int epoch) throws IOException {
     ChecksummedFile.writeUnsynced(
-        log.files.disk,
+        log.files.getDisk(),
         log.directory.resolve(NAME),
         ChecksummedFile.encode(writer -> {
           writer.writeLong(snapshot.endOffset());
@@ -27,7 +28,7 @@ final class StateFile {
 
   /** Returns the snapshot if it describes a prefix of {@code log}, and deletes it otherwise. */
   static Optional<StateSnapshot> load(Log log) throws IOException {
-    Disk disk = log.files.disk;
+    Disk disk = log.files.getDisk();
     Path path = log.directory.resolve(NAME);
     if (!disk.exists(path)) {
       return Optional.empty();

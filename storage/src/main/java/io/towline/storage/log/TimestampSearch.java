@@ -2,6 +2,8 @@ package io.towline.storage.log;
 
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordCursor;
+import io.towline.storage.batch.Batches;
+import io.towline.storage.segment.Segment;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -16,11 +18,11 @@ final class TimestampSearch {
     for (Segment segment : copySegments(log)) {
       BatchCursor batches;
       synchronized (log) {
-        if (segment.maxTimestamp < timestamp) {
+        if (segment.getMaxTimestamp() < timestamp) {
           continue;
         }
-        long firstOffset = segment.index.findOffsetBefore(timestamp);
-        batches = new BatchCursor(log, firstOffset, Math.min(segment.endOffset, maxOffset));
+        long firstOffset = segment.getIndex().findOffsetBefore(timestamp);
+        batches = new BatchCursor(log, firstOffset, Math.min(segment.getEndOffset(), maxOffset));
       }
       for (ByteBuffer bytes = batches.next(); bytes != null; bytes = batches.next()) {
         if (Batches.getMaxTimestamp(bytes, 0) < timestamp) {
@@ -39,20 +41,21 @@ final class TimestampSearch {
   }
 
   static Optional<TimestampedOffset> findMax(Log log, long maxOffset) throws IOException {
-    long maxTimestamp = SegmentIndex.NO_TIMESTAMP;
+    long maxTimestamp = Batches.NO_TIMESTAMP;
     for (Segment segment : copySegments(log).reversed()) {
       BatchCursor batches;
       synchronized (log) {
-        if (segment.maxTimestamp <= maxTimestamp || segment.baseOffset >= maxOffset) {
+        if (segment.getMaxTimestamp() <= maxTimestamp || segment.getBaseOffset() >= maxOffset) {
           continue;
         }
-        long firstOffset = segment.baseOffset;
+        long firstOffset = segment.getBaseOffset();
         // The index also counts records below the start offset, so that segment is scanned whole.
         if (firstOffset >= log.getStartOffset()) {
-          firstOffset = segment.index.findFloor(maxOffset).offset();
-          maxTimestamp = Math.max(maxTimestamp, segment.index.getTimestampBeforeFloor(maxOffset));
+          firstOffset = segment.getIndex().findFloor(maxOffset).offset();
+          maxTimestamp =
+              Math.max(maxTimestamp, segment.getIndex().getTimestampBeforeFloor(maxOffset));
         }
-        batches = new BatchCursor(log, firstOffset, Math.min(segment.endOffset, maxOffset));
+        batches = new BatchCursor(log, firstOffset, Math.min(segment.getEndOffset(), maxOffset));
       }
       for (ByteBuffer bytes = batches.next(); bytes != null; bytes = batches.next()) {
         maxTimestamp =
@@ -67,7 +70,7 @@ final class TimestampSearch {
     if (batch.baseOffset() >= startOffset && batch.recordCount() > 0) {
       return batch.maxTimestamp();
     }
-    long maxTimestamp = SegmentIndex.NO_TIMESTAMP;
+    long maxTimestamp = Batches.NO_TIMESTAMP;
     for (RecordCursor record = batch.openCursor(); record.next(); ) {
       if (record.offset() >= startOffset) {
         maxTimestamp = Math.max(maxTimestamp, record.timestamp());

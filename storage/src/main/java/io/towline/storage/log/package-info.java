@@ -1,4 +1,4 @@
-/** The segmented log, and the store that makes many logs durable through one write-ahead log. */
+/** The segmented log, standalone or as a partition of a store. */
 @NullMarked
 package io.towline.storage.log;
 

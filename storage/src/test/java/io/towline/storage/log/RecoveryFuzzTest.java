@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import io.towline.storage.disk.DiskFile;
 import io.towline.storage.disk.LocalDisk;
+import io.towline.storage.store.LogStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

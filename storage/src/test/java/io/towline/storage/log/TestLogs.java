@@ -7,25 +7,32 @@ import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordBatchBuilder;
 import io.towline.protocol.record.RecordCursor;
 import io.towline.storage.disk.LocalDisk;
+import io.towline.storage.store.LogStore;
+import io.towline.storage.store.StoreConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.WeakHashMap;
 
 /** Builds and reads the logs of tests, whose records have the text form {@code key=value}. */
-final class TestLogs {
-  static final Uuid TOPIC_ID = new Uuid(7, 7);
-  static final LogConfig CONFIG = new LogConfig(1 << 20, Long.MAX_VALUE, 1 << 16, 0);
+public final class TestLogs {
+  public static final Uuid TOPIC_ID = new Uuid(7, 7);
+  public static final LogConfig CONFIG = new LogConfig(1 << 20, Long.MAX_VALUE, 1 << 16, 0);
+
+  private static final Map<Log, Integer> EPOCHS = Collections.synchronizedMap(new WeakHashMap<>());
 
   private TestLogs() {}
 
-  static Log openLog(Path directory) throws IOException {
+  public static Log openLog(Path directory) throws IOException {
     return Log.open(LocalDisk.INSTANCE, directory, Uuid.METADATA_TOPIC_ID, CONFIG, 0);
   }
 
   /** Opens the store in {@code root/data}, with limits that small tests reach. */
-  static LogStore openStore(Path root, long compactionBufferBytes) throws IOException {
+  public static LogStore openStore(Path root, long compactionBufferBytes) throws IOException {
     return LogStore.open(
         LocalDisk.INSTANCE,
         Files.createDirectories(root.resolve("data")),
@@ -34,34 +41,36 @@ final class TestLogs {
   }
 
   /** Appends one batch. A record without {@code =} is a tombstone. */
-  static void append(Log log, RecordBatchBuilder builder, long timestamp, String... records) {
+  public static void append(
+      Log log, RecordBatchBuilder builder, long timestamp, String... records) {
     for (String record : records) {
       String[] parts = record.split("=", 2);
       builder.append(
           timestamp, UTF_8.encode(parts[0]), parts.length == 1 ? null : UTF_8.encode(parts[1]));
     }
-    log.append(builder.build(log.getEndOffset(), Math.max(0, log.getEpochs().getLastEpoch())));
+    log.append(
+        builder.build(
+            log.getEndOffset(),
+            Math.max(EPOCHS.getOrDefault(log, 0), log.getEpochs().getLastEpoch())));
   }
 
-  static void append(Log log, long timestamp, String... records) {
+  public static void append(Log log, long timestamp, String... records) {
     append(log, new RecordBatchBuilder(), timestamp, records);
   }
 
   /** Makes the following appends use {@code epoch}. */
-  static void startEpoch(Log log, int epoch) {
-    synchronized (log) {
-      log.segments.epochs = log.getEpochs().assign(epoch, log.getEndOffset());
-    }
+  public static void startEpoch(Log log, int epoch) {
+    EPOCHS.put(log, epoch);
   }
 
-  static List<RecordBatch> readBatches(Log log) throws IOException {
+  public static List<RecordBatch> readBatches(Log log) throws IOException {
     var batches = new ArrayList<RecordBatch>();
     log.forEachBatch(0, bytes -> batches.add(RecordBatch.wrap(bytes)));
     return batches;
   }
 
   /** Returns each record as {@code offset:key=value}. */
-  static List<String> readRecords(Log log) throws IOException {
+  public static List<String> readRecords(Log log) throws IOException {
     var records = new ArrayList<String>();
     for (RecordBatch batch : readBatches(log)) {
       batch.ensureValid();
@@ -76,7 +85,7 @@ final class TestLogs {
     return records;
   }
 
-  static List<String> listNames(Path directory) throws IOException {
+  public static List<String> listNames(Path directory) throws IOException {
     return LocalDisk.INSTANCE.list(directory).stream()
         .map(path -> path.getFileName().toString())
         .toList();

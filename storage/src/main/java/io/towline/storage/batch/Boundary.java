@@ -1,0 +1,9 @@
+package io.towline.storage.batch;
+
+/**
+ * A point between two batches of a segment.
+ *
+ * @param offset the end offset of the batch before it, or the segment's base offset
+ * @param position the byte position in the segment
+ */
+public record Boundary(long offset, int position) {}

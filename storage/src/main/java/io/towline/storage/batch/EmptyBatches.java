@@ -1,0 +1,47 @@
+package io.towline.storage.batch;
+
+import io.towline.protocol.record.RecordBatch;
+import io.towline.protocol.record.RecordBatchBuilder;
+import java.nio.ByteBuffer;
+
+/**
+ * Batch headers without records, which keep a range of offsets or sequences in the log.
+ *
+ * <p>No record refers to such a header's base timestamp, so that field holds -1 minus the number of
+ * sequences that its producer has written directly before it. A replica that reads a compacted log
+ * learns from it that the missing sequences were removed by compaction, and not refused.
+ */
+public final class EmptyBatches {
+  private EmptyBatches() {}
+
+  /** Returns how many sequences directly before {@code batch} it declares as written, or 0. */
+  public static long getPrecedingSequenceCount(RecordBatch batch) {
+    return batch.recordCount() == 0 ? Math.max(0, -1 - batch.baseTimestamp()) : 0;
+  }
+
+  /** Returns the header of {@code batch} without its records. */
+  public static ByteBuffer removeRecords(RecordBatch batch, int precedingSequenceCount) {
+    ByteBuffer header =
+        ByteBuffer.allocate(RecordBatch.HEADER_BYTES)
+            .put(batch.toBuffer().slice(0, RecordBatch.HEADER_BYTES))
+            .flip()
+            .putInt(RecordBatch.LENGTH_INDEX, RecordBatch.HEADER_BYTES - RecordBatch.PREFIX_BYTES)
+            .putShort(
+                RecordBatch.ATTRIBUTES_INDEX,
+                (short) (batch.attributes() - batch.compression().id()))
+            .putLong(RecordBatch.BASE_TIMESTAMP_INDEX, -1L - precedingSequenceCount)
+            .putInt(RecordBatch.RECORD_COUNT_INDEX, 0);
+    // This also updates the checksum.
+    RecordBatch.wrap(header).setMaxTimestamp(batch.maxTimestamp(), batch.isLogAppendTime());
+    return header;
+  }
+
+  /** Returns a header without a producer that covers only {@code offset}. */
+  public static ByteBuffer create(long offset, int leaderEpoch) {
+    ByteBuffer batch =
+        new RecordBatchBuilder()
+            .append(Batches.NO_TIMESTAMP, null, null)
+            .build(offset, leaderEpoch);
+    return removeRecords(RecordBatch.wrap(batch), 0);
+  }
+}

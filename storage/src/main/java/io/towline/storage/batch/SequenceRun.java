@@ -1,0 +1,21 @@
+package io.towline.storage.batch;
+
+import io.towline.protocol.record.RecordBatch;
+
+/**
+ * The latest consecutive sequences that an idempotent producer has written to one log.
+ *
+ * @param writtenCount the number of sequences in the run, which ends before {@code nextSequence}
+ * @param firstCachedOffset from here on, a retry of a batch is answered with its offset
+ */
+public record SequenceRun(short epoch, int nextSequence, int writtenCount, long firstCachedOffset) {
+  /**
+   * Returns how many sequences of this run precede {@code batch}, or a negative number if it is not
+   * in the run.
+   */
+  public int countSequencesBefore(RecordBatch batch) {
+    return batch.producerEpoch() == epoch
+        ? writtenCount - ((nextSequence - batch.baseSequence()) & Integer.MAX_VALUE)
+        : -1;
+  }
+}

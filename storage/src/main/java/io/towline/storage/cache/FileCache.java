@@ -1,0 +1,114 @@
+package io.towline.storage.cache;
+
+import io.towline.storage.disk.Disk;
+import io.towline.storage.disk.DiskFile;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** Bounds the number of open segment files by closing the least recently used. */
+public final class FileCache implements Closeable {
+  /** An open file, which stays open until the lease is closed. */
+  public final class Lease implements Closeable {
+    final DiskFile file;
+    private int userCount;
+    private boolean evicted;
+
+    private Lease(DiskFile file) {
+      this.file = file;
+    }
+
+    public DiskFile getFile() {
+      return file;
+    }
+
+    @Override
+    public void close() throws IOException {
+      synchronized (FileCache.this) {
+        userCount--;
+        closeIfUnused();
+      }
+    }
+
+    private void evict() throws IOException {
+      evicted = true;
+      closeIfUnused();
+    }
+
+    private void closeIfUnused() throws IOException {
+      if (evicted && userCount == 0) {
+        file.close();
+      }
+    }
+  }
+
+  private record Key(Path path, boolean writable) {}
+
+  final Disk disk;
+  private final int maxOpenCount;
+  private final Map<Key, Lease> leases = new LinkedHashMap<>(16, 0.75f, true);
+
+  public FileCache(Disk disk, int maxOpenCount) {
+    this.disk = disk;
+    this.maxOpenCount = maxOpenCount;
+  }
+
+  public Disk getDisk() {
+    return disk;
+  }
+
+  public Lease openForRead(Path path) throws IOException {
+    return open(new Key(path, false));
+  }
+
+  public Lease openForWrite(Path path) throws IOException {
+    return open(new Key(path, true));
+  }
+
+  /** Forgets the descriptors of a file that is about to be deleted or replaced. */
+  public synchronized void evict(Path path) throws IOException {
+    for (Key key : new Key[] {new Key(path, false), new Key(path, true)}) {
+      Lease lease = leases.remove(key);
+      if (lease != null) {
+        lease.evict();
+      }
+    }
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    evictBeyond(0);
+  }
+
+  private Lease open(Key key) throws IOException {
+    synchronized (this) {
+      Lease lease = leases.get(key);
+      if (lease != null) {
+        lease.userCount++;
+        return lease;
+      }
+    }
+    // Creating a file can block, so it happens outside the monitor.
+    var lease = new Lease(key.writable ? disk.openForWrite(key.path) : disk.openForRead(key.path));
+    synchronized (this) {
+      lease.userCount++;
+      Lease concurrent = leases.put(key, lease);
+      if (concurrent != null) {
+        concurrent.evict();
+      }
+      evictBeyond(maxOpenCount);
+    }
+    return lease;
+  }
+
+  private void evictBeyond(int count) throws IOException {
+    for (Iterator<Lease> oldest = leases.values().iterator(); leases.size() > count; ) {
+      Lease lease = oldest.next();
+      oldest.remove();
+      lease.evict();
+    }
+  }
+}

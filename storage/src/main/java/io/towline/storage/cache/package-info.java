@@ -1,0 +1,5 @@
+/** The recent batches and the open files that logs keep in memory. */
+@NullMarked
+package io.towline.storage.cache;
+
+import org.jspecify.annotations.NullMarked;

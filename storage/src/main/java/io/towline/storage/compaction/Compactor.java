@@ -1,0 +1,201 @@
+package io.towline.storage.compaction;
+
+import io.towline.protocol.MalformedInputException;
+import io.towline.protocol.record.RecordBatch;
+import io.towline.storage.log.BatchCursor;
+import io.towline.storage.log.CompactionProgress;
+import io.towline.storage.log.LogPolicy;
+import io.towline.storage.log.PartitionLog;
+import io.towline.storage.log.SegmentRewrite;
+import io.towline.storage.segment.Segment;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One compaction pass over one log. It rewrites runs of sealed segments, oldest first, and swaps
+ * each in with one rename. Offsets never change.
+ */
+public final class Compactor {
+  private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
+
+  private final PartitionLog log;
+  private final LogPolicy policy;
+
+  private final long nowMs;
+  private final long bufferBytes;
+  private final BooleanSupplier isCanceled;
+
+  private final List<Segment> cleanable = new ArrayList<>();
+  private CompactionProgress progress = CompactionProgress.NONE;
+  private long truncationCount;
+
+  public Compactor(PartitionLog log, long nowMs, long bufferBytes, BooleanSupplier isCanceled) {
+    this.log = log;
+    this.nowMs = nowMs;
+    this.bufferBytes = bufferBytes;
+    this.isCanceled = isCanceled;
+    policy = log.getPolicy();
+  }
+
+  /** Runs the pass if one is due, and returns whether it completed. */
+  public boolean compact() throws IOException {
+    if (!selectSegments()) {
+      return false;
+    }
+    // This moves the recovery point past the cleanable range, so no replay starts inside it.
+    log.flushSegments();
+    boolean removesTombstones = haveTombstonesExpired();
+    var filter =
+        new RecordFilter(removesTombstones ? progress.tombstoneOffset() : 0, log.getSequenceRuns());
+    try {
+      long cleanOffset = readKeys(filter);
+      cleanable.removeIf(segment -> segment.getBaseOffset() >= cleanOffset);
+      for (List<Segment> run : splitIntoRuns()) {
+        if (!rewriteRun(run, filter)) {
+          return false;
+        }
+      }
+      return saveProgress(cleanOffset, removesTombstones, filter.hasKeptTombstone());
+    } catch (MalformedInputException e) {
+      LOG.warn("Cannot compact {}: {}", log.getDirectory(), e.getMessage());
+      return false;
+    }
+  }
+
+  private boolean selectSegments() {
+    synchronized (log) {
+      Segment last = log.getSegments().getLast();
+      // A restart reopens the last segment that has a file, even if it was sealed and compacted.
+      if (isOverdue(last) || last.getBaseOffset() < log.getCompaction().cleanOffset()) {
+        log.roll();
+      }
+      progress = log.getCompaction();
+      truncationCount = log.getSegments().getTruncationCount();
+      long totalBytes = 0;
+      long dirtyBytes = 0;
+      boolean isOverdue = false;
+      for (Segment segment : log.getSegments().copySegments()) {
+        if (segment == log.getSegments().getLast()
+            || segment.getEndOffset() > log.getHighWatermark()
+            || (policy.minCompactionLagMs() > 0
+                && nowMs - segment.getMaxTimestamp() < policy.minCompactionLagMs())) {
+          break;
+        }
+        cleanable.add(segment);
+        totalBytes += segment.getSizeBytes();
+        if (segment.getEndOffset() > progress.cleanOffset()) {
+          dirtyBytes += segment.getSizeBytes();
+          // A pass that filled its buffer inside this segment is continued regardless of the ratio.
+          isOverdue |= isOverdue(segment) || segment.getBaseOffset() < progress.cleanOffset();
+        }
+      }
+      return !cleanable.isEmpty()
+          && (isOverdue
+              || haveTombstonesExpired()
+              || (dirtyBytes > 0 && dirtyBytes >= policy.minDirtyRatio() * totalBytes));
+    }
+  }
+
+  private boolean isOverdue(Segment segment) {
+    return segment.getSizeBytes() > 0
+        && segment.getFirstTimestamp() >= 0
+        && nowMs - segment.getFirstTimestamp() > policy.maxCompactionLagMs();
+  }
+
+  private boolean haveTombstonesExpired() {
+    return progress.tombstoneOffset() > 0
+        && nowMs - progress.tombstoneTimeMs() >= policy.deleteRetentionMs();
+  }
+
+  /** Reads the dirty range until the buffer is full, and returns the offset that it reached. */
+  private long readKeys(RecordFilter filter) throws IOException {
+    long endOffset = cleanable.getLast().getEndOffset();
+    var batches = new BatchCursor(log, progress.cleanOffset(), endOffset);
+    for (ByteBuffer bytes = batches.next(); bytes != null; bytes = batches.next()) {
+      RecordBatch batch = RecordBatch.wrap(bytes);
+      filter.addBatch(batch);
+      if (filter.getSizeBytes() >= bufferBytes || isCanceled.getAsBoolean()) {
+        return batch.endOffset();
+      }
+    }
+    return endOffset;
+  }
+
+  /** Groups consecutive segments that fit in one, so that small ones are merged. */
+  private List<List<Segment>> splitIntoRuns() {
+    var runs = new ArrayList<List<Segment>>();
+    long runBytes = 0;
+    for (Segment segment : cleanable) {
+      runBytes += segment.getSizeBytes();
+      if (runs.isEmpty()
+          || runBytes > policy.segmentBytes()
+          || delaysRetention(runs.getLast(), segment)) {
+        runs.add(new ArrayList<>());
+        runBytes = segment.getSizeBytes();
+      }
+      runs.getLast().add(segment);
+    }
+    return runs;
+  }
+
+  /**
+   * A segment expires with its newest record. Merging may therefore make it span no more time than
+   * appending could, or each pass would renew the oldest records.
+   */
+  private boolean delaysRetention(List<Segment> run, Segment next) {
+    long firstTimestamp = run.getFirst().getFirstTimestamp();
+    return policy.deletes()
+        && policy.retentionMs() >= 0
+        && next.getMaxTimestamp() - firstTimestamp > policy.segmentMs();
+  }
+
+  private boolean rewriteRun(List<Segment> run, RecordFilter filter) throws IOException {
+    long baseOffset = run.getFirst().getBaseOffset();
+    long endOffset = run.getLast().getEndOffset();
+    filter.findLastEmptyBatches(new BatchCursor(log, baseOffset, endOffset), isCanceled);
+    var batches = new BatchCursor(log, baseOffset, endOffset);
+    return new SegmentRewrite(log, run, truncationCount)
+        .replaceSegments(() -> readKeptBatch(batches, endOffset, filter));
+  }
+
+  private @Nullable ByteBuffer readKeptBatch(
+      BatchCursor batches, long endOffset, RecordFilter filter) throws IOException {
+    for (ByteBuffer bytes = batches.next();
+        bytes != null && !isCanceled.getAsBoolean();
+        bytes = batches.next()) {
+      RecordBatch batch = RecordBatch.wrap(bytes);
+      // The last header stays, so that the segment still ends where the next one begins. So does
+      // the first of each epoch: a replica that took the gap for the previous epoch would miss a
+      // follower's divergence.
+      boolean startsEpoch =
+          log.getEpochs().getEpochAt(batch.baseOffset() - 1) != batch.leaderEpoch();
+      ByteBuffer kept = filter.filterBatch(batch, startsEpoch || batch.endOffset() == endOffset);
+      if (kept != null) {
+        return kept;
+      }
+    }
+    return null;
+  }
+
+  private boolean saveProgress(long cleanOffset, boolean removedTombstones, boolean keptTombstone) {
+    synchronized (log) {
+      if (truncationCount != log.getSegments().getTruncationCount()) {
+        return false;
+      }
+      boolean isTimerRunning = progress.tombstoneOffset() > 0 && !removedTombstones;
+      log.setCompaction(
+          isTimerRunning
+              ? new CompactionProgress(
+                  cleanOffset, progress.tombstoneOffset(), progress.tombstoneTimeMs())
+              : new CompactionProgress(cleanOffset, keptTombstone ? cleanOffset : 0, nowMs));
+    }
+    LOG.info("Compacted {} up to offset {}", log.getDirectory(), cleanOffset);
+    return true;
+  }
+}

@@ -1,0 +1,168 @@
+package io.towline.storage.compaction;
+
+import io.towline.protocol.WireReader;
+import io.towline.protocol.record.Compression;
+import io.towline.protocol.record.RecordBatch;
+import io.towline.protocol.record.RecordCursor;
+import io.towline.storage.batch.Batches;
+import io.towline.storage.batch.EmptyBatches;
+import io.towline.storage.batch.SequenceRun;
+import io.towline.storage.log.BatchCursor;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Learns the latest offset of each key, then decides which records a compaction pass keeps. */
+final class RecordFilter {
+  /** The heap that a key takes beyond its bytes. */
+  private static final int KEY_OVERHEAD_BYTES = 96;
+
+  private final Object2LongOpenHashMap<ByteBuffer> latestOffsets = new Object2LongOpenHashMap<>();
+
+  /** By producer id, the offset of the last batch in the current segments that keeps no record. */
+  private final Long2LongOpenHashMap lastEmptyOffsets = new Long2LongOpenHashMap();
+
+  private final long expiredTombstoneOffset;
+  private final Map<Long, SequenceRun> sequenceRuns;
+  private long sizeBytes;
+  private boolean hasKeptTombstone;
+
+  /** Creates a filter that also removes the tombstones below {@code expiredTombstoneOffset}. */
+  RecordFilter(long expiredTombstoneOffset, Map<Long, SequenceRun> sequenceRuns) {
+    this.expiredTombstoneOffset = expiredTombstoneOffset;
+    this.sequenceRuns = sequenceRuns;
+  }
+
+  long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  boolean hasKeptTombstone() {
+    return hasKeptTombstone;
+  }
+
+  /** Learns the keys of a batch. Batches must be added in offset order. */
+  void addBatch(RecordBatch batch) {
+
+    if (batch.isControl()) {
+      return;
+    }
+    for (RecordCursor record = batch.openCursor(); record.next(); ) {
+      ByteBuffer key = record.key();
+      if (key == null) {
+        continue;
+      }
+      if (!latestOffsets.containsKey(key)) {
+        // A slice would keep its whole batch in memory.
+        key = ByteBuffer.allocate(key.remaining()).put(key).flip();
+        sizeBytes += key.remaining() + KEY_OVERHEAD_BYTES;
+      }
+      latestOffsets.put(key, record.offset());
+    }
+  }
+
+  /** Prepares {@link #filterBatch} for {@code batches}, which will form one segment. */
+  void findLastEmptyBatches(BatchCursor batches, BooleanSupplier isCanceled) throws IOException {
+    lastEmptyOffsets.clear();
+    if (sequenceRuns.isEmpty()) {
+      return;
+    }
+    for (ByteBuffer bytes = batches.next();
+        bytes != null && !isCanceled.getAsBoolean();
+        bytes = batches.next()) {
+      RecordBatch batch = RecordBatch.wrap(bytes);
+      if (sequenceRuns.containsKey(batch.producerId()) && !keepsAnyRecord(batch)) {
+        lastEmptyOffsets.put(batch.producerId(), batch.baseOffset());
+      }
+    }
+  }
+
+  /**
+   * Returns {@code batch} without its obsolete records, or null if nothing of it is needed. The
+   * header keeps its offset and sequence ranges.
+   *
+   * @param keepsHeader whether the header must stay even without records
+   */
+  @Nullable ByteBuffer filterBatch(RecordBatch batch, boolean keepsHeader) {
+    if (batch.isControl()) {
+      return batch.toBuffer();
+    }
+    RecordBatch plain =
+        batch.compression() == Compression.NONE
+            ? batch
+            : batch.recompress(Compression.NONE, RecordBatch.DEFAULT_MAX_DECOMPRESSED_BYTES);
+    ByteBuffer source = plain.toBuffer();
+    var kept =
+        ByteBuffer.allocate(source.remaining()).put(source.slice(0, RecordBatch.HEADER_BYTES));
+    var frames =
+        new WireReader(
+            source.slice(RecordBatch.HEADER_BYTES, source.remaining() - RecordBatch.HEADER_BYTES));
+    int keptCount = 0;
+    long maxTimestamp = Batches.NO_TIMESTAMP;
+    for (RecordCursor record = plain.openCursor(); record.next(); ) {
+      int start = source.limit() - frames.remaining();
+      frames.skipBytes(frames.readVarint());
+      if (shouldKeep(record)) {
+        kept.put(source.slice(start, source.limit() - frames.remaining() - start));
+        keptCount++;
+        maxTimestamp = Math.max(maxTimestamp, record.timestamp());
+      }
+    }
+    if (keptCount == 0) {
+      return filterHeader(batch, keepsHeader);
+    }
+    if (keptCount == batch.recordCount()) {
+      return batch.toBuffer();
+    }
+    kept.flip()
+        .putInt(RecordBatch.LENGTH_INDEX, kept.limit() - RecordBatch.PREFIX_BYTES)
+        .putInt(RecordBatch.RECORD_COUNT_INDEX, keptCount);
+    RecordBatch result = RecordBatch.wrap(kept);
+    result.setMaxTimestamp(maxTimestamp, batch.isLogAppendTime());
+    return result.recompress(batch.compression(), Integer.MAX_VALUE).toBuffer();
+  }
+
+  private boolean keepsAnyRecord(RecordBatch batch) {
+    for (RecordCursor record = batch.openCursor(); record.next(); ) {
+      if (shouldKeep(record)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean shouldKeep(RecordCursor record) {
+    ByteBuffer key = record.key();
+    if (key == null || latestOffsets.getOrDefault(key, -1L) > record.offset()) {
+      return false;
+    }
+    if (record.valueSize() >= 0) {
+      return true;
+    }
+    boolean isKept = record.offset() >= expiredTombstoneOffset;
+    hasKeptTombstone |= isKept;
+    return isKept;
+  }
+
+  /**
+   * A replica that reads this log must recognize every retry of a producer that is still known. It
+   * needs the headers whose offsets are cached, and in each segment the last empty one, which
+   * accounts for those before it.
+   */
+  private @Nullable ByteBuffer filterHeader(RecordBatch batch, boolean keepsHeader) {
+    SequenceRun run = sequenceRuns.get(batch.producerId());
+    int precedingCount = run == null ? -1 : run.countSequencesBefore(batch);
+    boolean isNeeded =
+        run != null
+            && precedingCount >= 0
+            && (batch.baseOffset() >= run.firstCachedOffset()
+                || batch.baseOffset() == lastEmptyOffsets.getOrDefault(batch.producerId(), -1L));
+    return keepsHeader || isNeeded
+        ? EmptyBatches.removeRecords(batch, Math.max(0, precedingCount))
+        : null;
+  }
+}

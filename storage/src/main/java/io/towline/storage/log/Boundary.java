@@ -1,9 +1,0 @@
-package io.towline.storage.log;
-
-/**
- * A point between two batches of a segment.
- *
- * @param offset the end offset of the batch before it, or the segment's base offset
- * @param position the byte position in the segment
- */
-record Boundary(long offset, int position) {}

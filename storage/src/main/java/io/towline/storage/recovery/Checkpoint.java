@@ -1,0 +1,73 @@
+package io.towline.storage.recovery;
+
+import io.towline.protocol.WireReader;
+import io.towline.protocol.WireWriter;
+import io.towline.storage.disk.ChecksummedFile;
+import io.towline.storage.disk.Disk;
+import io.towline.storage.log.CompactionProgress;
+import io.towline.storage.log.LogCheckpoint;
+import io.towline.storage.wal.LogIdentity;
+import io.towline.storage.wal.Revision;
+import io.towline.storage.wal.WalPosition;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * What a store's segments durably hold, and where the write-ahead log continues from there.
+ *
+ * @param brokerEpoch the epoch under which nothing durable was lost, or {@link #NO_BROKER_EPOCH}
+ * @param isClosed whether the store was shut down cleanly
+ */
+public record Checkpoint(
+    long brokerEpoch, boolean isClosed, WalPosition walStart, List<LogCheckpoint> entries) {
+  static final String FILE_NAME = "towline-checkpoint";
+  public static final long NO_BROKER_EPOCH = -1;
+
+  public void write(Disk disk, Path directory) throws IOException {
+    disk.replace(directory.resolve(FILE_NAME), ChecksummedFile.encode(this::writeBody));
+  }
+
+  /** Returns the checkpoint, or nothing if it is absent or damaged. */
+  static Optional<Checkpoint> read(Disk disk, Path directory) throws IOException {
+    Path path = directory.resolve(FILE_NAME);
+    return disk.exists(path)
+        ? ChecksummedFile.read(disk, path).map(Checkpoint::readBody)
+        : Optional.empty();
+  }
+
+  private void writeBody(WireWriter writer) {
+    writer.writeLong(brokerEpoch);
+    writer.writeBoolean(isClosed);
+    writer.writeLong(walStart.salt());
+    writer.writeLong(walStart.sequence());
+    writer.writeByte(walStart.fileIndex());
+    writer.writeInt(entries.size());
+    for (LogCheckpoint entry : entries) {
+      entry.identity().write(writer);
+      entry.flushed().write(writer);
+      writer.writeLong(entry.highWatermark());
+      writer.writeLong(entry.compaction().cleanOffset());
+      writer.writeLong(entry.compaction().tombstoneOffset());
+      writer.writeLong(entry.compaction().tombstoneTimeMs());
+    }
+  }
+
+  private static Checkpoint readBody(WireReader reader) {
+    long brokerEpoch = reader.readLong();
+    boolean isClosed = reader.readBoolean();
+    var walStart = new WalPosition(reader.readLong(), reader.readLong(), reader.readByte());
+    var entries = new ArrayList<LogCheckpoint>();
+    for (int count = reader.readInt(); count > 0; count--) {
+      entries.add(
+          new LogCheckpoint(
+              LogIdentity.read(reader),
+              Revision.read(reader),
+              reader.readLong(),
+              new CompactionProgress(reader.readLong(), reader.readLong(), reader.readLong())));
+    }
+    return new Checkpoint(brokerEpoch, isClosed, walStart, entries);
+  }
+}

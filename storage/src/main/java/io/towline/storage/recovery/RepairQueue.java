@@ -1,0 +1,49 @@
+package io.towline.storage.recovery;
+
+import io.towline.storage.log.PartitionLog;
+import io.towline.storage.segment.Segment;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The segments of one store in which a read has failed, until each is repaired. Thread-safe. */
+public final class RepairQueue {
+  private static final Logger LOG = LoggerFactory.getLogger(RepairQueue.class);
+
+  private final Map<Segment, SegmentRepair> repairs = new ConcurrentHashMap<>();
+  private final Runnable additionListener;
+  private volatile Function<PartitionLog, List<RemoteCopy>> copyFinder = _ -> List.of();
+
+  public RepairQueue(Runnable additionListener) {
+    this.additionListener = additionListener;
+  }
+
+  public void setCopyFinder(Function<PartitionLog, List<RemoteCopy>> finder) {
+    copyFinder = finder;
+  }
+
+  public void addSegment(PartitionLog log, Segment segment, long offset, IOException failure) {
+    if (repairs.putIfAbsent(segment, new SegmentRepair(log, segment, offset)) == null) {
+      LOG.warn(
+          "Repairing {}: the read at offset={} failed: {}",
+          segment.getPath(),
+          offset,
+          failure.getMessage());
+      additionListener.run();
+    }
+  }
+
+  /** Makes one attempt on each segment. One thread calls it at a time. */
+  public void attemptRepairs(BooleanSupplier isCanceled) throws IOException {
+    for (var entry : Map.copyOf(repairs).entrySet()) {
+      if (!isCanceled.getAsBoolean() && entry.getValue().attemptRepair(copyFinder, isCanceled)) {
+        repairs.remove(entry.getKey());
+      }
+    }
+  }
+}

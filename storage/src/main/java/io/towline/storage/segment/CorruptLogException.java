@@ -1,0 +1,24 @@
+package io.towline.storage.segment;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/** Stored bytes are not what was written. */
+public final class CorruptLogException extends IOException {
+  /** The index file that lets recovery skip the corrupt bytes, if they are in a segment. */
+  final transient @Nullable Path indexFile;
+
+  public CorruptLogException(String message) {
+    this(message, null);
+  }
+
+  CorruptLogException(String message, @Nullable Path indexFile) {
+    super(message);
+    this.indexFile = indexFile;
+  }
+
+  public @Nullable Path getIndexFile() {
+    return indexFile;
+  }
+}

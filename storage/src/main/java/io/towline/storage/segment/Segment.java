@@ -1,0 +1,185 @@
+package io.towline.storage.segment;
+
+import io.towline.storage.batch.Batches;
+import io.towline.storage.batch.Boundary;
+import io.towline.storage.cache.TailCache;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The in-memory state of one segment, which runs ahead of its file. The owning log's monitor guards
+ * it, except for the fields that {@link SegmentWriter} owns.
+ */
+public final class Segment {
+  static final String SUFFIX = ".log";
+  static final int NO_TRUNCATION = Integer.MAX_VALUE;
+  static final int OFFSET_DIGIT_COUNT = 20;
+  private static final int READ_HINT_COUNT = 4;
+
+  final long baseOffset;
+  final Path path;
+  final SegmentIndex index;
+  final TailCache cache = new TailCache();
+
+  long endOffset;
+  int sizeBytes;
+  long firstTimestamp = Batches.NO_TIMESTAMP;
+
+  /** After a truncation this is only an upper bound. */
+  long maxTimestamp = Batches.NO_TIMESTAMP;
+
+  /** The size of the prefix that the file holds. */
+  int writtenBytes;
+
+  /** The size to which the file must be cut before the next write. */
+  int pendingTruncation = NO_TRUNCATION;
+
+  /** Whether the segment changed since the last sync began. */
+  boolean needsSync;
+
+  /** Owned by the writer: the file's size with preallocation, or -1 before it is created. */
+  long fileBytes = -1;
+
+  /** Owned by the writer: the size of the prefix that the index file describes. */
+  int indexedBytes;
+
+  /** Owned by the writer: where the recovered bytes begin that no sync is known to cover. */
+  int unverifiedPosition = NO_TRUNCATION;
+
+  /** Where recent file reads ended, since sequential readers continue there. */
+  private final @Nullable Boundary[] readHints = new Boundary[READ_HINT_COUNT];
+
+  private int nextHintIndex;
+
+  public Segment(Path directory, long baseOffset) {
+    this.baseOffset = baseOffset;
+    endOffset = baseOffset;
+    index = new SegmentIndex(baseOffset);
+    // String.format would take a third of the time that a new replica costs.
+    String digits = Long.toUnsignedString(baseOffset);
+    path = directory.resolve("0".repeat(OFFSET_DIGIT_COUNT - digits.length()) + digits + SUFFIX);
+  }
+
+  public long getBaseOffset() {
+    return baseOffset;
+  }
+
+  public TailCache getCache() {
+    return cache;
+  }
+
+  public long getEndOffset() {
+    return endOffset;
+  }
+
+  public long getFileBytes() {
+    return fileBytes;
+  }
+
+  public long getFirstTimestamp() {
+    return firstTimestamp;
+  }
+
+  public SegmentIndex getIndex() {
+    return index;
+  }
+
+  public int getIndexedBytes() {
+    return indexedBytes;
+  }
+
+  public long getMaxTimestamp() {
+    return maxTimestamp;
+  }
+
+  public Path getPath() {
+    return path;
+  }
+
+  public int getSizeBytes() {
+    return sizeBytes;
+  }
+
+  public int getWrittenBytes() {
+    return writtenBytes;
+  }
+
+  /** Returns the path of the file with this segment's base offset and {@code suffix}. */
+  public Path getSibling(String suffix) {
+    return path.resolveSibling(
+        path.getFileName().toString().substring(0, OFFSET_DIGIT_COUNT) + suffix);
+  }
+
+  /** Accounts for the batch at {@code batchIndex}, which follows the segment's end. */
+  public void addBatch(ByteBuffer bytes, int batchIndex) {
+    index.offer(endOffset, sizeBytes, maxTimestamp);
+    long timestamp = Batches.getMaxTimestamp(bytes, batchIndex);
+    if (sizeBytes == 0) {
+      firstTimestamp = timestamp;
+    }
+    maxTimestamp = Math.max(maxTimestamp, timestamp);
+    endOffset = Batches.getEndOffset(bytes, batchIndex);
+    sizeBytes += Batches.getSize(bytes, batchIndex);
+  }
+
+  void truncate(Boundary end) {
+    endOffset = end.offset();
+    sizeBytes = end.position();
+    writtenBytes = Math.min(writtenBytes, sizeBytes);
+    pendingTruncation = Math.min(pendingTruncation, sizeBytes);
+    needsSync = true;
+    index.truncate(endOffset);
+    cache.truncate(sizeBytes);
+    Arrays.fill(readHints, null);
+  }
+
+  /** Returns the last known boundary at or before {@code offset}. */
+  public Boundary findFloor(long offset) {
+    Boundary floor = index.findFloor(offset);
+    for (Boundary hint : readHints) {
+      if (hint != null && hint.offset() <= offset && hint.position() > floor.position()) {
+        floor = hint;
+      }
+    }
+    return floor;
+  }
+
+  public void addReadHint(Boundary boundary) {
+    readHints[nextHintIndex] = boundary;
+    nextHintIndex = (nextHintIndex + 1) % READ_HINT_COUNT;
+  }
+
+  public boolean needsSync() {
+    return needsSync;
+  }
+
+  public void setNeedsSync(boolean needsSync) {
+    this.needsSync = needsSync;
+  }
+
+  public boolean hasPendingTruncation() {
+    return pendingTruncation != NO_TRUNCATION;
+  }
+
+  public void markWrittenUpTo(int endPosition) {
+    // A concurrent truncation invalidates what was written beyond it.
+    writtenBytes = Math.min(endPosition, pendingTruncation);
+  }
+
+  public void markSyncedUpTo(int endPosition) {
+    needsSync &= sizeBytes != endPosition;
+  }
+
+  /** Records that an index file for the whole segment is being written. */
+  public void markIndexed() {
+    indexedBytes = sizeBytes;
+  }
+
+  /** Records that a new file holds exactly the batches of this segment. */
+  public void markFileComplete() {
+    writtenBytes = sizeBytes;
+    fileBytes = sizeBytes;
+  }
+}

@@ -1,0 +1,107 @@
+package io.towline.storage.segment;
+
+import io.towline.protocol.WireReader;
+import io.towline.protocol.WireWriter;
+import io.towline.storage.batch.Batches;
+import io.towline.storage.batch.Boundary;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+
+/**
+ * A sparse index of one segment by offset and by timestamp. Its memory is bounded: when it is full,
+ * it drops every second entry and doubles its interval.
+ */
+public final class SegmentIndex {
+  private static final int MIN_INTERVAL_BYTES = 16 << 10;
+  private static final int MAX_ENTRY_COUNT = 4096;
+
+  private final LongArrayList offsets = new LongArrayList(1);
+  private final IntArrayList positions = new IntArrayList(1);
+
+  /** For each entry, the greatest timestamp before its position. */
+  private final LongArrayList timestamps = new LongArrayList(1);
+
+  private int intervalBytes = MIN_INTERVAL_BYTES;
+
+  public SegmentIndex(long baseOffset) {
+    addEntry(baseOffset, 0, Batches.NO_TIMESTAMP);
+  }
+
+  /** Offers a batch boundary, which is kept if it is far enough from the last entry. */
+  public void offer(long offset, int position, long maxTimestamp) {
+    if (position - positions.topInt() < intervalBytes) {
+      return;
+    }
+    if (offsets.size() == MAX_ENTRY_COUNT) {
+      for (int index = 1; index < MAX_ENTRY_COUNT / 2; index++) {
+        offsets.set(index, offsets.getLong(2 * index));
+        positions.set(index, positions.getInt(2 * index));
+        timestamps.set(index, timestamps.getLong(2 * index));
+      }
+      setEntryCount(MAX_ENTRY_COUNT / 2);
+      intervalBytes *= 2;
+    }
+    addEntry(offset, position, maxTimestamp);
+  }
+
+  /** Returns the last indexed boundary at or before {@code offset}. */
+  public Boundary findFloor(long offset) {
+    int index = findIndex(offset);
+    return new Boundary(offsets.getLong(index), positions.getInt(index));
+  }
+
+  /** Returns the greatest timestamp before {@code findFloor(offset)}. */
+  public long getTimestampBeforeFloor(long offset) {
+    return timestamps.getLong(findIndex(offset));
+  }
+
+  /** Returns the last indexed offset before which all timestamps are below {@code timestamp}. */
+  public long findOffsetBefore(long timestamp) {
+    int index = 0;
+    while (index + 1 < offsets.size() && timestamps.getLong(index + 1) < timestamp) {
+      index++;
+    }
+    return offsets.getLong(index);
+  }
+
+  void truncate(long endOffset) {
+    setEntryCount(findIndex(endOffset) + 1);
+  }
+
+  /** Writes the entries after the first, which is implied. */
+  public void write(WireWriter writer) {
+    writer.writeInt(intervalBytes);
+    writer.writeInt(offsets.size() - 1);
+    for (int index = 1; index < offsets.size(); index++) {
+      writer.writeLong(offsets.getLong(index));
+      writer.writeInt(positions.getInt(index));
+      writer.writeLong(timestamps.getLong(index));
+    }
+  }
+
+  /** Loads what {@link #write} wrote into a new index. */
+  void read(WireReader reader) {
+    intervalBytes = reader.readInt();
+    for (int count = reader.readInt(); count > 0; count--) {
+      addEntry(reader.readLong(), reader.readInt(), reader.readLong());
+    }
+  }
+
+  private int findIndex(long offset) {
+    int index = Arrays.binarySearch(offsets.elements(), 0, offsets.size(), offset);
+    return index >= 0 ? index : Math.max(0, -index - 2);
+  }
+
+  private void addEntry(long offset, int position, long timestamp) {
+    offsets.add(offset);
+    positions.add(position);
+    timestamps.add(timestamp);
+  }
+
+  private void setEntryCount(int count) {
+    offsets.size(count);
+    positions.size(count);
+    timestamps.size(count);
+  }
+}

@@ -1,0 +1,145 @@
+package io.towline.storage.segment;
+
+import io.towline.storage.EpochCache;
+import io.towline.storage.batch.Batches;
+import io.towline.storage.batch.Boundary;
+import io.towline.storage.disk.DiskFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.function.LongPredicate;
+
+/** A cursor over the batches in a segment file, which reads ahead through a window. */
+public final class SegmentScanner {
+  private final DiskFile file;
+  private final Path path;
+  private final long limit;
+  private final int windowBytes;
+  private ByteBuffer window = Batches.NONE;
+  private int windowPosition;
+  private long offset;
+  private int position;
+
+  /** Starts at {@code start} and never reads past the byte position {@code limit}. */
+  public SegmentScanner(DiskFile file, Path path, Boundary start, long limit, int windowBytes) {
+    this.file = file;
+    this.path = path;
+    this.limit = limit;
+    this.windowBytes = windowBytes;
+    offset = start.offset();
+    position = start.position();
+    windowPosition = position;
+  }
+
+  public Boundary getBoundary() {
+    return new Boundary(offset, position);
+  }
+
+  /** Returns whether a plausible header is at the cursor, whose batch ends within the limit. */
+  boolean hasHeader() throws IOException {
+    ByteBuffer header = peek(Batches.HEADER_BYTES);
+    return Batches.hasHeader(header, 0, limit - position)
+        && Batches.getBaseOffset(header, 0) >= offset;
+  }
+
+  /** Returns the whole batch at the cursor. Call {@link #hasHeader} first. */
+  ByteBuffer peekBatch() throws IOException {
+    return peek(Batches.getSize(window, position - windowPosition));
+  }
+
+  /**
+   * Checks the base offset of the batch at the cursor, which its checksum does not cover. A gap
+   * before the batch is the result of compaction only if the batch does not overlap the next one.
+   *
+   * @param isValidEnd checks the end offset of a batch that no other follows in this file
+   */
+  boolean hasValidOffsets(LongPredicate isValidEnd) throws IOException {
+    if (Batches.getBaseOffset(peek(Batches.HEADER_BYTES), 0) == offset) {
+      return true;
+    }
+    int sizeBytes = Batches.getSize(window, position - windowPosition);
+    ByteBuffer bytes = peek(sizeBytes + Batches.HEADER_BYTES);
+    long endOffset = Batches.getEndOffset(bytes, 0);
+    return Batches.hasHeader(bytes, sizeBytes, limit - position - sizeBytes)
+        ? endOffset <= Batches.getBaseOffset(bytes, sizeBytes)
+        : isValidEnd.test(endOffset);
+  }
+
+  /** Moves past the batch at the cursor. Call {@link #hasHeader} first. */
+  void advance() {
+    offset = Batches.getEndOffset(window, position - windowPosition);
+    position += Batches.getSize(window, position - windowPosition);
+  }
+
+  /**
+   * Moves to the batch that holds {@code targetOffset}, or the first after it, which must exist.
+   */
+  public void seek(long targetOffset) throws IOException {
+    int previousPosition = position;
+    while (true) {
+      if (!hasHeader()) {
+        throw createCorruptionError();
+      }
+      if (Batches.getEndOffset(window, position - windowPosition) > targetOffset) {
+        break;
+      }
+      previousPosition = position;
+      advance();
+    }
+    // A damaged length or last offset in the previous header looks like a gap left by compaction.
+    if (previousPosition < position
+        && Batches.getBaseOffset(window, position - windowPosition) > targetOffset
+        && !Batches.hasValidChecksum(file.read(previousPosition, position - previousPosition), 0)) {
+      throw createCorruptionError();
+    }
+  }
+
+  /**
+   * Reads as {@code Log.read} does from the batch that {@link #seek} found, and moves past them.
+   */
+  public ByteBuffer read(
+      long maxOffset, int maxBytes, boolean minOneBatch, EpochCache epochs, long segmentEndOffset)
+      throws IOException {
+    LongPredicate isValidEnd = endOffset -> endOffset <= segmentEndOffset;
+    // A base offset that was raised past maxOffset would otherwise give empty results forever.
+    if (!hasValidOffsets(isValidEnd)) {
+      throw createCorruptionError();
+    }
+    int firstSize = Batches.getSize(window, position - windowPosition);
+    ByteBuffer bytes = peek(minOneBatch ? Math.max(maxBytes, firstSize) : Math.max(maxBytes, 0));
+    int end = Batches.skipBatches(bytes, 0, maxOffset, Integer.MAX_VALUE);
+    int index = 0;
+    while (index < end
+        && Batches.getBaseOffset(bytes, index) >= offset
+        && Batches.hasValidChecksum(bytes, index)
+        && hasValidOffsets(isValidEnd)
+        && Batches.getEpoch(bytes, index)
+            == epochs.getEpochAt(Batches.getEndOffset(bytes, index) - 1)) {
+      index += Batches.getSize(bytes, index);
+      advance();
+    }
+    // A last offset that was raised past maxOffset would also give empty results forever.
+    if (index == 0
+        && (end > 0 || (Batches.isComplete(bytes, 0) && !Batches.hasValidChecksum(bytes, 0)))) {
+      throw createCorruptionError();
+    }
+    return bytes.slice(0, index);
+  }
+
+  /** Returns {@code sizeBytes} bytes at the cursor, or fewer at the limit. */
+  private ByteBuffer peek(int sizeBytes) throws IOException {
+    int size = (int) Math.min(sizeBytes, limit - position);
+    if (position - windowPosition + size > window.limit()) {
+      windowPosition = position;
+      window = file.read(position, (int) Math.min(Math.max(size, windowBytes), limit - position));
+    }
+    return window.slice(position - windowPosition, size);
+  }
+
+  private CorruptLogException createCorruptionError() {
+    return new CorruptLogException(
+        "%s has an invalid batch at position=%d, offset=%d".formatted(path, position, offset),
+        path.resolveSibling(
+            path.getFileName().toString().replace(Segment.SUFFIX, IndexFile.SUFFIX)));
+  }
+}

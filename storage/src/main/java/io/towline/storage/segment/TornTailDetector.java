@@ -1,0 +1,57 @@
+package io.towline.storage.segment;
+
+import io.towline.storage.batch.Batches;
+import io.towline.storage.disk.DiskFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+
+/**
+ * Tells an interrupted write from damage. A crash leaves each sector of an unsynced write either
+ * written or blank, so a torn batch reaches into a blank sector or past the end of the file. A
+ * batch with a flipped bit does not, or else valid batches follow it before the blank sector.
+ */
+public final class TornTailDetector {
+  public static final int SECTOR_BYTES = 512;
+
+  /** More than any batch that a Raft leader writes. */
+  private static final int MAX_INSPECTED_BYTES = 32 << 20;
+
+  private TornTailDetector() {}
+
+  /** Returns whether a crash explains the invalid bytes that begin at {@code position}. */
+  static boolean isTorn(DiskFile file, int position) throws IOException {
+    ByteBuffer tail =
+        file.read(position, (int) Math.min(file.getSize() - position, MAX_INSPECTED_BYTES));
+    int blankIndex = findBlankSector(tail, position);
+    if (blankIndex < Batches.HEADER_BYTES) {
+      return true;
+    }
+    if (!Batches.hasHeader(tail, 0, Integer.MAX_VALUE) || Batches.getSize(tail, 0) <= blankIndex) {
+      return false;
+    }
+    for (int index = 1; index < blankIndex; index++) {
+      if (Batches.isComplete(tail, index) && Batches.hasValidChecksum(tail, index)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns the index in {@code tail} of its first blank sector, or its size. */
+  private static int findBlankSector(ByteBuffer tail, int position) {
+    int start = 0;
+    while (start < tail.limit()) {
+      int end = Math.min(tail.limit(), start + SECTOR_BYTES - (position + start) % SECTOR_BYTES);
+      // The last sector of preallocated space continues with zeros, so both count as blank.
+      int index = start;
+      while (index < end && (tail.get(index) == 0 || tail.get(index) == SegmentWriter.FILL)) {
+        index++;
+      }
+      if (index == end) {
+        return start;
+      }
+      start = end;
+    }
+    return tail.limit();
+  }
+}

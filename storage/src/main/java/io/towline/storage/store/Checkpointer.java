@@ -1,0 +1,100 @@
+package io.towline.storage.store;
+
+import io.towline.storage.disk.Disk;
+import io.towline.storage.disk.Volume;
+import io.towline.storage.log.LogCheckpoint;
+import io.towline.storage.log.PartitionLog;
+import io.towline.storage.recovery.Checkpoint;
+import io.towline.storage.wal.WalPosition;
+import io.towline.storage.wal.WriteAheadLog;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Decides when a store's {@link Checkpoint} is due, and writes it. Its monitor is held during I/O.
+ */
+final class Checkpointer {
+  private static final long SAVE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long CHECKPOINT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+  private final LogStore store;
+  private final LogRegistry registry;
+  private final WriteAheadLog wal;
+  private final Disk disk;
+  private final Volume volume;
+  private WalPosition walStart;
+  private long brokerEpoch = Checkpoint.NO_BROKER_EPOCH;
+  private long checkpointNanos = System.nanoTime();
+  private long saveNanos = checkpointNanos;
+  private volatile boolean isStale;
+
+  Checkpointer(
+      LogStore store, LogRegistry registry, Disk disk, Volume volume, WalPosition walStart) {
+    this.store = store;
+    this.registry = registry;
+    this.disk = disk;
+    this.volume = volume;
+    this.walStart = walStart;
+    wal = store.wal;
+  }
+
+  /** Records that a value in the checkpoint file has changed. It never blocks. */
+  void markStale() {
+    // Reading first keeps the cache line shared between the threads that call this per append.
+    if (!isStale) {
+      isStale = true;
+    }
+  }
+
+  /** Removes deleted logs, then syncs the segments or only saves the file, if either is due. */
+  synchronized void runMaintenance() throws IOException {
+    long nowNanos = System.nanoTime();
+    registry.purgeDeletedLogs();
+    if (wal.getSizeBytes() >= store.config.checkpointBytes()
+        || (wal.getSizeBytes() > 0 && nowNanos - checkpointNanos >= CHECKPOINT_INTERVAL_NANOS)) {
+      checkpoint();
+    } else if (isStale && nowNanos - saveNanos >= SAVE_INTERVAL_NANOS) {
+      saveFile(false);
+    }
+  }
+
+  synchronized void checkpoint() throws IOException {
+    store.ensureHealthy();
+    try {
+      WalPosition nextStart = wal.rotate();
+      registry.purgeDeletedLogs();
+      BatchedWrites.checkpoint(store.getLogs(), volume);
+      walStart = nextStart;
+      saveFile(false);
+      checkpointNanos = saveNanos;
+    } catch (IOException e) {
+      // Another rotation would overwrite the file that the last checkpoint still needs.
+      store.fail(e);
+      throw e;
+    }
+  }
+
+  synchronized void saveBrokerEpoch(long epoch) throws IOException {
+    brokerEpoch = epoch;
+    saveFile(false);
+  }
+
+  /** Syncs everything, and records a clean shutdown under {@code lastBrokerEpoch}. */
+  synchronized void saveShutdown(long lastBrokerEpoch) throws IOException {
+    store.commit();
+    checkpoint();
+    brokerEpoch = lastBrokerEpoch;
+    saveFile(true);
+  }
+
+  private void saveFile(boolean isClosed) throws IOException {
+    isStale = false;
+    List<LogCheckpoint> entries =
+        registry.copyLogs().stream().map(PartitionLog::getCheckpointEntry).toList();
+    // A log that the checkpoint omits must not come back through an earlier Create entry.
+    wal.commit();
+    new Checkpoint(brokerEpoch, isClosed, walStart, entries).write(disk, store.getDirectory());
+    saveNanos = System.nanoTime();
+  }
+}

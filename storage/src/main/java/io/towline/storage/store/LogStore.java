@@ -1,0 +1,349 @@
+package io.towline.storage.store;
+
+import io.towline.protocol.Uuid;
+import io.towline.storage.cache.FileCache;
+import io.towline.storage.compaction.Compactor;
+import io.towline.storage.compaction.Retention;
+import io.towline.storage.disk.Disk;
+import io.towline.storage.disk.Volume;
+import io.towline.storage.log.LogOwner;
+import io.towline.storage.log.PartitionLog;
+import io.towline.storage.recovery.RemoteCopy;
+import io.towline.storage.recovery.RepairQueue;
+import io.towline.storage.recovery.StoreRecovery;
+import io.towline.storage.segment.CorruptLogException;
+import io.towline.storage.segment.Segment;
+import io.towline.storage.wal.CommitWitness;
+import io.towline.storage.wal.WalPosition;
+import io.towline.storage.wal.WriteAheadLog;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The partition logs of one data directory, with the write-ahead log that makes them durable.
+ * Thread-safe. The caller holds the directory's lock.
+ *
+ * <p>After {@link #start}, threads do the background work. A simulation instead calls {@link
+ * #commit}, {@link #writeBehind}, {@link #checkpoint}, {@link #applyRetention}, {@link #compact}
+ * and {@link #repairSegments}.
+ */
+public final class LogStore implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(LogStore.class);
+
+  /** Appends are delayed when a slow checkpoint lets the write-ahead log grow by this factor. */
+  private static final int MAX_WAL_GROWTH = 4;
+
+  private static final int WAL_FILL_STEP_COUNT = 256;
+
+  final StoreConfig config;
+  final WriteAheadLog wal;
+  final RepairQueue repairs;
+  final Checkpointer checkpointer;
+  private final Path directory;
+  private final FileCache files;
+  private final Volume volume;
+  private final CommitWitness witness;
+  private final List<String> damage;
+  private final long recoveredBrokerEpoch;
+  private final LogRegistry registry;
+  private final StoreWorkers workers;
+  private final LogOwner owner = new Owner();
+  private final Queue<PartitionLog> bypassingLogs = new ConcurrentLinkedQueue<>();
+
+  /** The bytes appended since the last completed write-behind pass began. */
+  private final AtomicLong unwrittenBytes = new AtomicLong();
+
+  private final CompletableFuture<IOException> failure = new CompletableFuture<>();
+
+  private LogStore(
+      FileCache files, Volume volume, Path directory, CommitWitness witness, StoreConfig config)
+      throws IOException {
+    this.files = files;
+    this.volume = volume;
+    this.directory = directory;
+    this.witness = witness;
+    this.config = config;
+    var recovery = new StoreRecovery(files, directory);
+    recovery.recover(volume, witness.getInitialCount(), config.threadCount());
+    damage = List.copyOf(recovery.getDamage());
+    recoveredBrokerEpoch = recovery.getBrokerEpoch();
+    workers = new StoreWorkers(this, config, witness);
+    repairs = new RepairQueue(workers::signalRepairer);
+    var walStart = new WalPosition(new SecureRandom().nextLong(), recovery.getNextSequence(), 0);
+    wal =
+        new WriteAheadLog(
+            files.getDisk(),
+            directory,
+            walStart,
+            config.checkpointBytes() / WAL_FILL_STEP_COUNT,
+            witness,
+            workers::signalCommitter);
+    registry = new LogRegistry(files, directory, wal, recovery.getLogs().values());
+    checkpointer = new Checkpointer(this, registry, files.getDisk(), volume, walStart);
+    // This first checkpoint names the new write-ahead log.
+    checkpointer.saveBrokerEpoch(recoveredBrokerEpoch);
+    witness.recordCommitCount(walStart.sequence());
+    witness.sync();
+  }
+
+  /**
+   * Recovers {@code directory}. Every record in the returned store is durable.
+   *
+   * @param witnessFile a file for this directory alone, outside it and outside its backups
+   */
+  public static LogStore open(Disk disk, Path directory, Path witnessFile, StoreConfig config)
+      throws IOException {
+    var files = new FileCache(disk, config.maxOpenFileCount());
+    var witness = new CommitWitness(disk, witnessFile);
+    Volume volume = disk.openVolume(directory);
+    try {
+      var store = new LogStore(files, volume, directory, witness, config);
+      store.getLogs().forEach(log -> log.attach(store.owner));
+      return store;
+    } catch (IOException e) {
+      files.close();
+      witness.close();
+      volume.close();
+      throw e;
+    }
+  }
+
+  public void start() {
+    workers.start();
+  }
+
+  /**
+   * Sets what runs at the first I/O error in the background, after which nothing becomes durable.
+   */
+  public void setFailureHandler(Consumer<IOException> handler) {
+    var _ = failure.thenAccept(handler);
+  }
+
+  /** Sets where {@link #repairSegments} finds the other replicas of a log. */
+  public void setCopyFinder(Function<PartitionLog, List<RemoteCopy>> finder) {
+    repairs.setCopyFinder(finder);
+  }
+
+  public Path getDirectory() {
+    return directory;
+  }
+
+  /** Returns the reasons to believe that recovery lost durable records. */
+  public List<String> getDamage() {
+    return damage;
+  }
+
+  /**
+   * Returns the broker epoch of the previous run, if this directory provably holds everything that
+   * became durable under it. That is so after a clean shutdown, and after a crash if the witness
+   * agrees, unless there is {@link #getDamage}.
+   */
+  public OptionalLong getCleanShutdownEpoch() {
+    return recoveredBrokerEpoch < 0 ? OptionalLong.empty() : OptionalLong.of(recoveredBrokerEpoch);
+  }
+
+  /** Durably records the epoch that {@link #getCleanShutdownEpoch} reports in the next run. */
+  public void saveBrokerEpoch(long epoch) throws IOException {
+    checkpointer.saveBrokerEpoch(epoch);
+  }
+
+  public List<PartitionLog> getLogs() {
+    return List.copyOf(registry.getLogs());
+  }
+
+  /** Creates an empty log without I/O. Its files appear when it is first written. */
+  public PartitionLog create(Uuid topicId, String topic, int partition) {
+    return registry.create(owner, topicId, topic, partition);
+  }
+
+  /** Deletes a log without I/O. Its name may be used again at once. */
+  public void delete(PartitionLog log) {
+    registry.delete(log);
+    workers.signalCheckpointer();
+  }
+
+  /** Removes a recovered log from the store, but keeps its files under a name ending in -stray. */
+  public Path renameToStray(PartitionLog log) throws IOException {
+    Path stray = StoreRecovery.createStrayPath(directory);
+    log.flushSegments();
+    if (files.getDisk().exists(log.getDirectory())) {
+      files.getDisk().rename(log.getDirectory(), stray);
+      // The deletion below expects a directory to remove.
+      files.getDisk().createDirectory(log.getDirectory());
+      files.getDisk().syncDirectory(directory);
+    }
+    delete(log);
+    return stray;
+  }
+
+  /**
+   * Fails the store because a read found {@code corruption} that {@link #repairSegments} cannot
+   * remove. The next recovery then scans that segment, reports the damage, and cuts the log there
+   * so that the rest is fetched again.
+   */
+  public void failForRepair(CorruptLogException corruption) {
+    try {
+      if (corruption.getIndexFile() != null) {
+        files.getDisk().delete(corruption.getIndexFile());
+        files.getDisk().syncDirectory(Disk.getParent(corruption.getIndexFile()));
+      }
+    } catch (IOException e) {
+      corruption.addSuppressed(e);
+    }
+    fail(corruption);
+  }
+
+  /** Returns whether the disk is so far behind that callers must delay further appends. */
+  public boolean isOverloaded() {
+    return unwrittenBytes.get() > config.cacheBytes()
+        || wal.getPendingBytes() > config.cacheBytes() / MAX_WAL_GROWTH
+        || wal.getSizeBytes() > (long) config.checkpointBytes() * MAX_WAL_GROWTH;
+  }
+
+  /** Makes all earlier changes of all logs durable. */
+  public void commit() throws IOException {
+    flushBypassingLogs();
+    wal.commit();
+  }
+
+  /** Writes cached batches to their segments, without a sync, until half of the cache is free. */
+  public void writeBehind() throws IOException {
+    long passBytes = unwrittenBytes.get();
+    long budgetBytes = config.cacheBytes() / 2;
+    List<PartitionLog> cachedLogs =
+        registry.getLogs().stream().filter(log -> log.evict(budgetBytes) > 0).toList();
+    var writes = new BatchedWrites(volume);
+    for (PartitionLog log : cachedLogs) {
+      if (log.shrinkCache(budgetBytes / cachedLogs.size())) {
+        writes.countWrite();
+      }
+    }
+    if (unwrittenBytes.addAndGet(-passBytes) > budgetBytes) {
+      workers.signalCacheWriter();
+    }
+  }
+
+  /** Syncs all segments, so that the write-ahead log can start over, and removes deleted logs. */
+  public void checkpoint() throws IOException {
+    checkpointer.checkpoint();
+  }
+
+  /** Deletes the segments that each log's time and size limits no longer cover. */
+  public void applyRetention(long nowMs) throws IOException {
+    for (PartitionLog log : registry.getLogs()) {
+      if (Retention.apply(log, nowMs)) {
+        log.flushSegments();
+      }
+    }
+  }
+
+  /** Runs one compaction pass on each log that is due for one. */
+  public void compact(long nowMs) throws IOException {
+    for (PartitionLog log : registry.getLogs()) {
+      try {
+        if (log.getPolicy().compacts()
+            && new Compactor(log, nowMs, config.compactionBufferBytes(), workers::isStopping)
+                .compact()) {
+          checkpointer.markStale();
+        }
+      } catch (CorruptLogException e) {
+        // The failed read has queued a repair, after which a later pass continues.
+        LOG.error("Cannot compact {}: {}", log.getDirectory(), e.getMessage());
+      }
+    }
+  }
+
+  /** Tries once to repair each segment in which a read has failed. */
+  public void repairSegments() throws IOException {
+    repairs.attemptRepairs(workers::isStopping);
+  }
+
+  /** Shuts down cleanly: syncs everything and records {@code lastBrokerEpoch}. */
+  public void close(long lastBrokerEpoch) throws IOException {
+    workers.stop();
+    try {
+      checkpointer.saveShutdown(lastBrokerEpoch);
+      witness.sync();
+    } finally {
+      close();
+    }
+  }
+
+  /** Releases threads and files. What is not durable yet is lost, as in a crash. */
+  @Override
+  public void close() throws IOException {
+    workers.stop();
+    try (volume;
+        witness;
+        wal) {
+      files.close();
+    }
+  }
+
+  void flushBypassingLogs() throws IOException {
+    for (PartitionLog log = bypassingLogs.poll(); log != null; log = bypassingLogs.poll()) {
+      log.flushSegments();
+    }
+  }
+
+  void fail(IOException error) {
+    if (!failure.isDone()) {
+      LOG.error("Data directory {} failed", directory, error);
+      failure.complete(error);
+    }
+  }
+
+  void ensureHealthy() throws IOException {
+    if (failure.isDone()) {
+      throw new IOException("%s has failed".formatted(directory), failure.join());
+    }
+  }
+
+  private final class Owner implements LogOwner {
+    @Override
+    public WriteAheadLog getWriteAheadLog() {
+      return wal;
+    }
+
+    @Override
+    public int getBypassBytes() {
+      return config.bypassBytes();
+    }
+
+    @Override
+    public void markCheckpointStale() {
+      checkpointer.markStale();
+    }
+
+    @Override
+    public void countAppendedBytes(int sizeBytes) {
+      if (unwrittenBytes.addAndGet(sizeBytes) > config.cacheBytes() / 2) {
+        workers.signalCacheWriter();
+      }
+    }
+
+    @Override
+    public void scheduleFlush(PartitionLog log) {
+      bypassingLogs.add(log);
+      workers.signalFlusher();
+    }
+
+    @Override
+    public void scheduleRepair(
+        PartitionLog log, Segment segment, long offset, IOException failure) {
+      repairs.addSegment(log, segment, offset, failure);
+    }
+  }
+}

@@ -1,0 +1,107 @@
+package io.towline.storage.store;
+
+import io.towline.storage.wal.CommitWitness;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+
+/** The threads of a {@link LogStore}, and when each of them runs. */
+final class StoreWorkers {
+  private static final long MAINTENANCE_INTERVAL_MS = 1000;
+
+  private final LogStore store;
+  private final List<Worker> workers = new ArrayList<>();
+  private final List<Worker> flushers = new ArrayList<>();
+  private final Worker committer;
+  private final Worker cacheWriter;
+  private final Worker checkpointer;
+  private final Worker repairer;
+  private volatile boolean isStopping;
+
+  /** When the committer began its last commit. */
+  private long commitNanos = System.nanoTime();
+
+  /** Creates the threads, which use {@code store} only after {@link #start}. */
+  StoreWorkers(LogStore store, StoreConfig config, CommitWitness witness) {
+    this.store = store;
+    committer = addWorker("commit", Worker.NO_INTERVAL, this::commitWriteAheadLog);
+    cacheWriter = addWorker("write", Worker.NO_INTERVAL, store::writeBehind);
+    checkpointer =
+        addWorker("checkpoint", MAINTENANCE_INTERVAL_MS, () -> store.checkpointer.runMaintenance());
+    repairer = addWorker("repair", MAINTENANCE_INTERVAL_MS, store::repairSegments);
+    for (int index = 0; index < config.threadCount(); index++) {
+      flushers.add(addWorker("flush-" + index, Worker.NO_INTERVAL, store::flushBypassingLogs));
+    }
+    addWorker("witness", MAINTENANCE_INTERVAL_MS, witness::sync);
+    addWorker(
+        "retention",
+        config.retentionIntervalMs(),
+        () -> store.applyRetention(System.currentTimeMillis()));
+    addWorker(
+        "compaction",
+        config.compactionIntervalMs(),
+        () -> store.compact(System.currentTimeMillis()));
+  }
+
+  void start() {
+    workers.forEach(Worker::start);
+  }
+
+  /** Waits for the running tasks, which end early if they poll {@link #isStopping}. */
+  void stop() {
+    isStopping = true;
+    workers.forEach(Worker::stop);
+  }
+
+  boolean isStopping() {
+    return isStopping;
+  }
+
+  void signalCommitter() {
+    committer.signal();
+  }
+
+  void signalCacheWriter() {
+    cacheWriter.signal();
+  }
+
+  void signalCheckpointer() {
+    checkpointer.signal();
+  }
+
+  void signalRepairer() {
+    repairer.signal();
+  }
+
+  void signalFlusher() {
+    // A busy flusher also takes the log from the queue, but only after its own sync.
+    for (Worker flusher : flushers) {
+      if (flusher.isIdle()) {
+        flusher.signal();
+        return;
+      }
+    }
+    flushers.getFirst().signal();
+  }
+
+  private void commitWriteAheadLog() throws IOException {
+    long startNanos = commitNanos + store.config.commitIntervalNanos();
+    for (commitNanos = System.nanoTime();
+        commitNanos - startNanos < 0;
+        commitNanos = System.nanoTime()) {
+      LockSupport.parkNanos(startNanos - commitNanos);
+    }
+    store.ensureHealthy();
+    store.wal.commit();
+    if (store.wal.getSizeBytes() >= store.config.checkpointBytes()) {
+      checkpointer.signal();
+    }
+  }
+
+  private Worker addWorker(String name, long intervalMs, Worker.Task task) {
+    var worker = new Worker("store-" + name, intervalMs, task, store::fail);
+    workers.add(worker);
+    return worker;
+  }
+}

@@ -1,0 +1,72 @@
+package io.towline.storage.wal;
+
+import io.towline.protocol.WireReader;
+import io.towline.storage.disk.Disk;
+import io.towline.storage.disk.DiskFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+
+/** Reads the committed entries of a write-ahead log, from a checkpoint's position on. */
+public final class WalReader {
+
+  /** The sequence number after the last valid frame. */
+  long nextSequence;
+
+  /** Whether a later frame follows an invalid one, which was therefore synced. */
+  boolean isDamaged;
+
+  private final long salt;
+  private final Consumer<WalEntry> consumer;
+
+  private WalReader(WalPosition start, Consumer<WalEntry> consumer) {
+    this.consumer = consumer;
+    salt = start.salt();
+    nextSequence = start.sequence();
+  }
+
+  public boolean isDamaged() {
+    return isDamaged;
+  }
+
+  public long getNextSequence() {
+    return nextSequence;
+  }
+
+  public static WalReader read(
+      Disk disk, Path directory, WalPosition start, Consumer<WalEntry> consumer)
+      throws IOException {
+    var reader = new WalReader(start, consumer);
+    for (int index = 0; index < WalPosition.FILE_COUNT && !reader.isDamaged; index++) {
+      Path path =
+          WalPosition.getPath(directory, (start.fileIndex() + index) % WalPosition.FILE_COUNT);
+      reader.isDamaged = !disk.exists(path);
+      if (!reader.isDamaged) {
+        try (DiskFile file = disk.openForWrite(path)) {
+          // Replay changes segments, so what it reads must not vanish in a later power loss.
+          file.sync();
+          reader.readFrames(file);
+        }
+      }
+    }
+    return reader;
+  }
+
+  private void readFrames(DiskFile file) throws IOException {
+    long fileBytes = file.getSize();
+    long position = 0;
+    while (true) {
+      ByteBuffer entries = WalFrame.read(file, fileBytes, position, salt + nextSequence);
+      if (entries == null) {
+        break;
+      }
+      position += WalFrame.HEADER_BYTES + entries.remaining();
+      nextSequence++;
+      for (var reader = new WireReader(entries); reader.remaining() > 0; ) {
+        consumer.accept(WalEntry.read(reader));
+      }
+    }
+    isDamaged = WalFrame.hasLaterFrame(file, position, salt + nextSequence);
+  }
+}

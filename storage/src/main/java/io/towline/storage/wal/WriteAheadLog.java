@@ -1,0 +1,170 @@
+package io.towline.storage.wal;
+
+import io.towline.protocol.WireWriter;
+import io.towline.storage.disk.Disk;
+import io.towline.storage.disk.DiskFile;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes the changes of all logs in a store durable with one sync. Whatever is added during one
+ * commit forms the next. Two files take turns and are overwritten in place, so that in the steady
+ * state a sync changes no file metadata.
+ */
+public final class WriteAheadLog implements Closeable {
+
+  private final List<DiskFile> files = new ArrayList<>();
+  private final CommitWitness witness;
+  private final long salt;
+  private final int fillBytes;
+  private final Runnable commitRequest;
+
+  // Guarded by the monitor, which is never held during I/O.
+  private WireWriter pending = new WireWriter();
+  private List<Runnable> completions = new ArrayList<>();
+  private volatile int pendingBytes;
+
+  // Guarded by commitLock.
+  private final Lock commitLock = new ReentrantLock();
+  private WireWriter spare = new WireWriter();
+  private long sequence;
+  private int fileIndex;
+  private final long[] fileBytes = new long[WalPosition.FILE_COUNT];
+  private volatile long position;
+  private @Nullable IOException failure;
+
+  /**
+   * Opens the files without changing their content.
+   *
+   * @param fillBytes the step by which a file is extended ahead of the commits
+   * @param commitRequest called when the first entry of a commit is added
+   */
+  public WriteAheadLog(
+      Disk disk,
+      Path directory,
+      WalPosition start,
+      int fillBytes,
+      CommitWitness witness,
+      Runnable commitRequest)
+      throws IOException {
+    for (int index = 0; index < WalPosition.FILE_COUNT; index++) {
+      files.add(disk.openForWrite(WalPosition.getPath(directory, index)));
+      fileBytes[index] = files.getLast().getSize();
+    }
+    disk.syncDirectory(directory);
+    this.witness = witness;
+    this.fillBytes = fillBytes;
+    this.commitRequest = commitRequest;
+    salt = start.salt();
+    sequence = start.sequence();
+    fileIndex = start.fileIndex();
+    WalFrame.beginFrame(pending);
+  }
+
+  /** Returns the bytes that are added but not yet being committed. */
+  public int getPendingBytes() {
+    return pendingBytes;
+  }
+
+  /** Returns the bytes committed since the last {@link #rotate}. */
+  public long getSizeBytes() {
+    return position;
+  }
+
+  /** Adds {@code entry} to the next commit, after which {@code completion} runs. */
+  public void add(WalEntry entry, @Nullable Runnable completion) {
+    boolean isFirst;
+    synchronized (this) {
+      isFirst = pendingBytes == 0;
+      WalEntry.write(pending, entry);
+      pendingBytes = pending.sizeBytes();
+      if (completion != null) {
+        completions.add(completion);
+      }
+    }
+    if (isFirst) {
+      commitRequest.run();
+    }
+  }
+
+  /** Makes all added entries durable and notifies their logs. Fails forever after one failure. */
+  public void commit() throws IOException {
+    List<Runnable> committed;
+    commitLock.lock();
+    try {
+      if (failure != null) {
+        throw new IOException("Cannot commit: " + failure.getMessage(), failure);
+      }
+      committed = writeFrame();
+    } catch (IOException e) {
+      failure = Objects.requireNonNullElse(failure, e);
+      throw e;
+    } finally {
+      commitLock.unlock();
+    }
+    // Latest first, so that each log advances and notifies once.
+    for (Runnable completion : committed.reversed()) {
+      completion.run();
+    }
+  }
+
+  /**
+   * Continues in the other file and returns its start. A durable checkpoint must name the returned
+   * position before the next call, which overwrites the file that was current until now.
+   */
+  public WalPosition rotate() {
+    commitLock.lock();
+    try {
+      fileIndex = (fileIndex + 1) % WalPosition.FILE_COUNT;
+      position = 0;
+      return new WalPosition(salt, sequence, fileIndex);
+    } finally {
+      commitLock.unlock();
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (DiskFile file : files) {
+      file.close();
+    }
+  }
+
+  private List<Runnable> writeFrame() throws IOException {
+    List<Runnable> committed;
+    WalFrame.beginFrame(spare);
+    synchronized (this) {
+      if (pendingBytes == 0) {
+        return List.of();
+      }
+      WireWriter full = pending;
+      pending = spare;
+      spare = full;
+      pendingBytes = 0;
+      committed = completions;
+      completions = new ArrayList<>();
+    }
+    ByteBuffer frame = WalFrame.endFrame(spare, salt + sequence);
+    DiskFile file = files.get(fileIndex);
+    long start = position;
+    file.write(frame, start);
+    long end = start + frame.remaining();
+    if (end > fileBytes[fileIndex]) {
+      // While a file grows, every sync would also write its inode.
+      file.write(ByteBuffer.allocate(fillBytes), end);
+      fileBytes[fileIndex] = end + fillBytes;
+    }
+    file.sync();
+    position = end;
+    witness.recordCommitCount(++sequence);
+    return committed;
+  }
+}

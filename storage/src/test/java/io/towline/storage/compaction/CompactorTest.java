@@ -1,0 +1,164 @@
+package io.towline.storage.compaction;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.towline.protocol.record.Compression;
+import io.towline.protocol.record.RecordBatch;
+import io.towline.protocol.record.RecordBatchBuilder;
+import io.towline.storage.batch.EmptyBatches;
+import io.towline.storage.batch.SequenceRun;
+import io.towline.storage.log.LogPolicy;
+import io.towline.storage.log.PartitionLog;
+import io.towline.storage.log.TestLogs;
+import io.towline.storage.store.LogStore;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class CompactorTest {
+  private static final long TOMBSTONE_MS = 1000;
+
+  @TempDir Path root;
+  private LogStore store;
+  private PartitionLog log;
+
+  @AfterEach
+  void closeStore() throws IOException {
+    store.close();
+  }
+
+  @ParameterizedTest
+  @EnumSource(Compression.class)
+  void keepsTheLatestRecordOfEachKeyAtItsOffset(Compression compression) throws IOException {
+    createLog(1 << 20, 0, Long.MAX_VALUE);
+    TestLogs.append(
+        log, new RecordBatchBuilder().setCompression(compression), 0, "a=1", "b=1", "c=1");
+    TestLogs.append(log, 0, "a=2");
+    TestLogs.append(log, 0, "a=3", "c=2");
+    sealSegments();
+    TestLogs.append(log, 0, "b=2");
+    store.compact(0);
+    assertThat(TestLogs.readRecords(log)).containsExactly("1:b=1", "4:a=3", "5:c=2", "6:b=2");
+    RecordBatch first = TestLogs.readBatches(log).getFirst();
+    assertThat(first.compression()).isEqualTo(compression);
+    assertThat(first.endOffset()).isEqualTo(3);
+    assertThat(RecordBatch.wrap(log.read(3, 7, 0, true)).baseOffset()).isEqualTo(4);
+  }
+
+  @Test
+  void ignoresRecordsAboveTheHighWatermarkOrWithinTheMinimumLag() throws IOException {
+    createLog(1 << 20, 500, Long.MAX_VALUE);
+    TestLogs.append(log, 0, "a=1");
+    sealSegments();
+    TestLogs.append(log, 1000, "a=2");
+    log.roll();
+    store.compact(2000);
+    sealSegments();
+    store.compact(1400);
+    assertThat(TestLogs.readRecords(log)).containsExactly("0:a=1", "1:a=2");
+    store.compact(1500);
+    assertThat(TestLogs.readRecords(log)).containsExactly("1:a=2");
+    assertThat(TestLogs.listNames(log.getDirectory()))
+        .containsExactly("00000000000000000000.log", "partition.metadata");
+  }
+
+  @Test
+  void keepsATombstoneForItsRetentionAcrossARestart() throws IOException {
+    createLog(1 << 20, 0, Long.MAX_VALUE);
+    TestLogs.append(log, 0, "a=1", "a");
+    sealSegments();
+    store.compact(5000);
+    LogPolicy policy = log.getPolicy();
+    store.close(1);
+    store = TestLogs.openStore(root, 1 << 20);
+    log = store.getLogs().getFirst();
+    log.setPolicy(policy);
+    store.compact(5000 + TOMBSTONE_MS - 1);
+    assertThat(TestLogs.readRecords(log)).containsExactly("1:a");
+    store.compact(5000 + TOMBSTONE_MS);
+    assertThat(TestLogs.readRecords(log)).isEmpty();
+  }
+
+  @Test
+  void keepsTheCachedHeadersOfAKnownProducerAndTheLastEmptyOneAtAnyAge() throws IOException {
+    createLog(1 << 20, 0, Long.MAX_VALUE);
+    for (int sequence = 0; sequence < 6; sequence++) {
+      TestLogs.append(log, new RecordBatchBuilder().setProducer(8, (short) 0, sequence), 0, "a=1");
+    }
+    for (int sequence = 0; sequence < 4; sequence++) {
+      TestLogs.append(
+          log,
+          new RecordBatchBuilder().setProducer(9, (short) 0, sequence),
+          0,
+          sequence < 3 ? "a=1" : "b=1");
+    }
+    TestLogs.append(log, new RecordBatchBuilder().setProducer(10, (short) 0, 0), 0, "a=1");
+    TestLogs.append(log, 0, "a=2");
+    log.setSequenceRunSupplier(() ->
+        Map.of(8L, new SequenceRun((short) 0, 6, 6, 4), 9L, new SequenceRun((short) 0, 4, 4, 9)));
+    sealSegments();
+    store.compact(Duration.ofDays(30).toMillis());
+
+    assertThat(TestLogs.readBatches(log))
+        .extracting(
+            RecordBatch::producerId,
+            RecordBatch::baseSequence,
+            EmptyBatches::getPrecedingSequenceCount)
+        .containsExactly(
+            tuple(8L, 0, 0L),
+            tuple(8L, 4, 4L),
+            tuple(8L, 5, 5L),
+            tuple(9L, 2, 2L),
+            tuple(9L, 3, 0L),
+            tuple(-1L, -1, 0L));
+    assertThat(TestLogs.readRecords(log)).containsExactly("9:b=1", "11:a=2");
+  }
+
+  @Test
+  void finishesInSeveralPassesWhenKeysExceedTheBuffer() throws IOException {
+    createLog(1, 0, 100);
+    for (String record : List.of("a=1", "b=1", "a=2", "b=2")) {
+      TestLogs.append(log, 0, record);
+    }
+    log.setHighWatermark(4);
+    for (int pass = 0; pass < 4; pass++) {
+      store.compact(101);
+    }
+    assertThat(TestLogs.readRecords(log)).containsExactly("2:a=2", "3:b=2");
+  }
+
+  @Test
+  void letsRecordsExpireHoweverOftenItMergesSegments() throws IOException {
+    createLog(1 << 20, 0, Long.MAX_VALUE);
+    log.setPolicy(new LogPolicy(1 << 20, 1000, true, 3000, -1, true, 0, 0, Long.MAX_VALUE, 0));
+    for (long second = 1; second <= 10; second++) {
+      TestLogs.append(log, second * 1000, "key" + second + "=1");
+      sealSegments();
+      store.compact(second * 1000);
+      store.applyRetention(second * 1000);
+    }
+    assertThat(TestLogs.readRecords(log))
+        .containsExactly("6:key7=1", "7:key8=1", "8:key9=1", "9:key10=1");
+  }
+
+  private void createLog(long bufferBytes, long minLagMs, long maxLagMs) throws IOException {
+    store = TestLogs.openStore(root, bufferBytes);
+    log = store.create(TestLogs.TOPIC_ID, "table", 0);
+    log.setPolicy(
+        new LogPolicy(
+            1 << 20, Long.MAX_VALUE, false, -1, -1, true, TOMBSTONE_MS, minLagMs, maxLagMs, 0.1));
+  }
+
+  private void sealSegments() {
+    log.roll();
+    log.setHighWatermark(log.getEndOffset());
+  }
+}

@@ -1,0 +1,165 @@
+package io.towline.storage.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.towline.storage.log.LogPolicy;
+import io.towline.storage.log.PartitionLog;
+import io.towline.storage.log.TestLogs;
+import io.towline.storage.segment.CorruptLogException;
+import io.towline.storage.store.LogStore;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SegmentRepairTest {
+  private static final int BATCH_COUNT = 300;
+  private static final int EPOCH = 3;
+
+  @TempDir Path root;
+  private LogStore store;
+  private LogStore peerStore;
+  private PartitionLog log;
+  private PartitionLog peer;
+  private List<String> written;
+  private int batchBytes;
+
+  @BeforeEach
+  void writeLogs() throws IOException {
+    store = TestLogs.openStore(root, 1 << 20);
+    log = writeLog(store, "events", EPOCH);
+    peerStore = TestLogs.openStore(root.resolve("peer"), 1 << 20);
+    peer = writeLog(peerStore, "events", EPOCH);
+    written = TestLogs.readRecords(log);
+    batchBytes = TestLogs.readBatches(log).getFirst().sizeBytes();
+  }
+
+  @AfterEach
+  void closeStores() throws IOException {
+    store.close();
+    peerStore.close();
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "base offset, 2",
+    "length, 10",
+    "leader epoch, 15",
+    "last offset raised past the log end, 24",
+    "last offset lowered, 26",
+    "value, 500"
+  })
+  void skipsNoRecordAndRestoresTheSegmentDurably(String field, int byteIndex) throws IOException {
+    byte[] original = reopenWithDamage(100 * batchBytes + byteIndex, 299 * batchBytes + byteIndex);
+    // The second record of batch 100, where a consumer may continue after a restart.
+    assertReadFails(201);
+    TestLogs.append(log, 0, "a=new");
+    store.setCopyFinder(_ -> List.of(createCopy(peer)));
+    store.repairSegments();
+
+    assertThat(Files.readAllBytes(getSegmentPath())).as(field).startsWith(original);
+    store.commit();
+    store.close();
+    store = TestLogs.openStore(root, 1 << 20);
+    assertThat(store.getDamage()).isEmpty();
+    assertThat(TestLogs.readRecords(store.getLogs().getFirst()))
+        .startsWith(written.toArray(String[]::new))
+        .endsWith("600:a=new");
+  }
+
+  @Test
+  void waitsForACopyThatIsReachableValidAndHasNotDiverged() throws IOException {
+    reopenWithDamage(100 * batchBytes + 500);
+    assertReadFails(200);
+    RemoteCopy unreachable =
+        _ -> {
+          throw new IOException("Connection refused");
+        };
+    RemoteCopy invalid =
+        offset -> {
+          ByteBuffer bytes =
+              ByteBuffer.allocate(batchBytes)
+                  .put(peer.read(offset, Long.MAX_VALUE, 1, true))
+                  .flip();
+          return bytes.put(500, (byte) 0);
+        };
+    RemoteCopy diverged = createCopy(writeLog(peerStore, "diverged", EPOCH + 1));
+    store.setCopyFinder(_ -> List.of(unreachable, invalid, diverged));
+    store.repairSegments();
+    assertReadFails(200);
+
+    store.setCopyFinder(_ -> List.of(unreachable, invalid, diverged, createCopy(peer)));
+    store.repairSegments();
+    assertThat(TestLogs.readRecords(log)).isEqualTo(written);
+  }
+
+  @Test
+  void keepsTheSegmentsEndWhenTheCopyHasCompactedItsLastBatches() throws IOException {
+    for (PartitionLog replica : List.of(log, peer)) {
+      replica.roll();
+      TestLogs.append(replica, 0, "a=new", "b=new");
+    }
+    peer.roll();
+    peer.setHighWatermark(peer.getEndOffset());
+    peer.setPolicy(
+        new LogPolicy(1 << 20, Long.MAX_VALUE, false, -1, -1, true, 0, 0, Long.MAX_VALUE, 0));
+    peerStore.compact(0);
+    reopenWithDamage(100 * batchBytes + 500);
+    assertReadFails(200);
+    store.setCopyFinder(_ -> List.of(createCopy(peer)));
+    store.repairSegments();
+
+    store.close();
+    store = TestLogs.openStore(root, 1 << 20);
+    assertThat(store.getDamage()).isEmpty();
+    assertThat(TestLogs.readRecords(store.getLogs().getFirst()))
+        .isEqualTo(
+            Stream.concat(written.stream().limit(200), Stream.of("600:a=new", "601:b=new"))
+                .toList());
+  }
+
+  private static PartitionLog writeLog(LogStore owner, String topic, int epoch) {
+    PartitionLog created = owner.create(TestLogs.TOPIC_ID, topic, 0);
+    TestLogs.startEpoch(created, epoch);
+    for (int count = 0; count < BATCH_COUNT; count++) {
+      TestLogs.append(created, count, "a=" + "v".repeat(1000), "b=" + "%03d".formatted(count));
+    }
+    return created;
+  }
+
+  private static RemoteCopy createCopy(PartitionLog source) {
+    return offset -> source.read(offset, Long.MAX_VALUE, 10_000, true);
+  }
+
+  /** Flips a bit at each position, and returns the segment's previous content. */
+  private byte[] reopenWithDamage(int... positions) throws IOException {
+    store.close(1);
+    byte[] original = Files.readAllBytes(getSegmentPath());
+    byte[] damaged = original.clone();
+    for (int position : positions) {
+      damaged[position] ^= 1;
+    }
+    Files.write(getSegmentPath(), damaged);
+    store = TestLogs.openStore(root, 1 << 20);
+    log = store.getLogs().getFirst();
+    return original;
+  }
+
+  private void assertReadFails(long offset) {
+    assertThatThrownBy(() -> log.read(offset, log.getEndOffset(), 1 << 20, true))
+        .isInstanceOf(CorruptLogException.class);
+  }
+
+  private Path getSegmentPath() {
+    return root.resolve("data/events-0/00000000000000000000.log");
+  }
+}
