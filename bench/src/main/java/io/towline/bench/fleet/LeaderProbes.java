@@ -1,0 +1,102 @@
+package io.towline.bench.fleet;
+
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Records;
+import io.towline.protocol.Uuid;
+import io.towline.protocol.message.data.ProduceRequest;
+import io.towline.protocol.record.RecordBatchBuilder;
+import io.towline.testkit.Waits;
+import io.towline.testkit.WireConnection;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.ElectionType;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+
+/** Elections of one partition's leader, each timed until the new leader acknowledges a write. */
+final class LeaderProbes {
+  private static final String TOPIC = "leader-probe";
+  private static final int PARTITION_COUNT = 8;
+
+  final Samples written = new Samples();
+
+  private final Target target;
+  private final Threads threads = new Threads();
+
+  LeaderProbes(Target target) throws ExecutionException, InterruptedException {
+    this.target = target;
+    if (target.workload.getInt("leader.probe.interval.ms") == 0) {
+      return;
+    }
+    var brokers = new ArrayList<>(target.listProbedBrokers());
+    var replicas = new ArrayList<List<Node>>();
+    var assignments = new HashMap<Integer, List<Integer>>();
+    for (int index = 0; index < PARTITION_COUNT; index++) {
+      Collections.shuffle(brokers);
+      replicas.add(new ArrayList<>(brokers.subList(0, 3)));
+      assignments.put(index, replicas.getLast().stream().map(Node::id).toList());
+    }
+    target.admin.createTopics(List.of(new NewTopic(TOPIC, assignments))).all().get();
+    threads.startThreads(PARTITION_COUNT, index -> sendProbes(index, replicas.get(index)));
+  }
+
+  void stopProbes() throws InterruptedException {
+    threads.stopThreads();
+  }
+
+  /** A partition has one probe at a time, so a probe that falls due during another is skipped. */
+  private void sendProbes(int index, List<Node> replicas) throws Exception {
+    var partition = new TopicPartition(TOPIC, index);
+    long intervalMs = target.workload.getInt("leader.probe.interval.ms");
+    try (Admin admin = target.createAdmin()) {
+      long dueMs = System.currentTimeMillis() + index * intervalMs;
+      while (!threads.isStopping()) {
+        Collections.rotate(replicas, 1);
+        var order = new NewPartitionReassignment(replicas.stream().map(Node::id).toList());
+        admin.alterPartitionReassignments(Map.of(partition, Optional.of(order))).all().get();
+        try (WireConnection connection = target.openConnection(replicas.getFirst())) {
+          while (dueMs < System.currentTimeMillis()) {
+            dueMs += PARTITION_COUNT * intervalMs;
+          }
+          Threads.sleepUntil(dueMs);
+          var election = admin.electLeaders(ElectionType.PREFERRED, Set.of(partition));
+          writeRecord(connection, index, dueMs + Waits.TIMEOUT.toMillis());
+          written.addCompletion(dueMs);
+          election.partitions().get();
+        }
+      }
+    }
+  }
+
+  private void writeRecord(WireConnection connection, int index, long deadlineMs)
+      throws IOException {
+    while (true) {
+      long sentMs = System.currentTimeMillis();
+      ByteBuffer batch =
+          new RecordBatchBuilder().append(sentMs, null, ByteBuffer.allocate(8)).build(0, -1);
+      var data = new ProduceRequest.Partition(index, new Records.Memory(batch));
+      var topic = new ProduceRequest.Topic(TOPIC, Uuid.ZERO, List.of(data));
+      var response =
+          connection.send(new ProduceRequest(null, (short) -1, 30_000, List.of(topic)), 9);
+      var result = response.responses().getFirst().partitionResponses().getFirst();
+      if (result.errorCode() == ErrorCode.NONE.code()) {
+        return;
+      }
+      if (sentMs > deadlineMs) {
+        throw new IllegalStateException("The elected leader still answers " + result);
+      }
+      Threads.sleepUntil(sentMs + target.workload.getInt("poll.interval.ms"));
+    }
+  }
+}

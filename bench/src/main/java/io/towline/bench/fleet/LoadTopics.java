@@ -1,0 +1,95 @@
+package io.towline.bench.fleet;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
+
+/** Numbered topics of equal size. */
+record LoadTopics(Target target, String prefix, int topicCount) {
+  private static final int PARTITIONS_PER_TOPIC = 100;
+  private static final int TOPICS_PER_REQUEST = 20;
+
+  static List<Integer> getReplicaIds(TopicPartitionInfo partition) {
+    return partition.replicas().stream().map(Node::id).toList();
+  }
+
+  List<String> getNames() {
+    return IntStream.range(0, topicCount).mapToObj(index -> prefix + index).toList();
+  }
+
+  int getPartitionCount() {
+    return topicCount * PARTITIONS_PER_TOPIC;
+  }
+
+  TopicPartition getPartition(int index) {
+    return new TopicPartition(prefix + index / PARTITIONS_PER_TOPIC, index % PARTITIONS_PER_TOPIC);
+  }
+
+  void createTopics() throws ExecutionException, InterruptedException {
+    for (List<NewTopic> topics :
+        getNames().stream()
+            .map(name ->
+                new NewTopic(name, PARTITIONS_PER_TOPIC, (short) 3)
+                    .configs(Map.of("min.insync.replicas", "2")))
+            .gather(Gatherers.windowFixed(TOPICS_PER_REQUEST))
+            .toList()) {
+      target.admin.createTopics(topics).all().get();
+    }
+  }
+
+  /** Writes one record to every partition. Each writer has its own topics. */
+  void writeInitialRecords() throws InterruptedException {
+    byte[] value = new byte[target.workload.getInt("initial.record.bytes")];
+    new Random(1).nextBytes(value);
+    int writerCount = target.workload.getInt("initial.writer.count");
+    Threads.runInParallel(
+        writerCount,
+        writerIndex -> {
+          List<String> names =
+              IntStream.iterate(
+                      writerIndex, index -> index < topicCount, index -> index + writerCount)
+                  .mapToObj(index -> prefix + index)
+                  .toList();
+          try (var producer = target.createProducer(Map.of("linger.ms", "20"))) {
+            // One thread would fetch the metadata of one further topic in each round trip.
+            Threads.runInParallel(names.size(), index -> producer.partitionsFor(names.get(index)));
+            var sends = new ArrayList<Future<RecordMetadata>>();
+            for (String name : names) {
+              for (int index = 0; index < PARTITIONS_PER_TOPIC; index++) {
+                sends.add(producer.send(new ProducerRecord<>(name, index, null, value)));
+              }
+            }
+            for (Future<RecordMetadata> send : sends) {
+              send.get();
+            }
+          }
+        });
+  }
+
+  Map<TopicPartition, TopicPartitionInfo> describePartitions()
+      throws ExecutionException, InterruptedException {
+    var partitions = new HashMap<TopicPartition, TopicPartitionInfo>();
+    target
+        .admin
+        .describeTopics(getNames())
+        .allTopicNames()
+        .get()
+        .forEach((name, topic) ->
+            topic
+                .partitions()
+                .forEach(info -> partitions.put(new TopicPartition(name, info.partition()), info)));
+    return partitions;
+  }
+}

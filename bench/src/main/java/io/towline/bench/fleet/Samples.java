@@ -1,0 +1,60 @@
+package io.towline.bench.fleet;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+
+/** Latencies, each with the intended send time of its request. Thread-safe. */
+final class Samples {
+  private final LongArrayList intendedTimesMs = new LongArrayList();
+  private final LongArrayList latenciesMs = new LongArrayList();
+
+  /** Adds a request that was due at {@code intendedMs} and ends now. */
+  void addCompletion(long intendedMs) {
+    addSample(intendedMs, System.currentTimeMillis() - intendedMs);
+  }
+
+  /** Returns the sorted latencies of the requests that were due in {@code window}. */
+  synchronized long[] getLatenciesMs(Window window) {
+    return IntStream.range(0, latenciesMs.size())
+        .filter(index -> window.contains(intendedTimesMs.getLong(index)))
+        .mapToLong(latenciesMs::getLong)
+        .sorted()
+        .toArray();
+  }
+
+  synchronized void writeFile(Path file) throws IOException {
+    try (var writer =
+        new PrintWriter(
+            new GZIPOutputStream(Files.newOutputStream(file)), false, StandardCharsets.UTF_8)) {
+      for (int index = 0; index < latenciesMs.size(); index++) {
+        writer.println(intendedTimesMs.getLong(index) + "," + latenciesMs.getLong(index));
+      }
+    }
+  }
+
+  void addFile(Path file) throws IOException {
+    try (var reader =
+        new BufferedReader(
+            new InputStreamReader(
+                new GZIPInputStream(Files.newInputStream(file)), StandardCharsets.UTF_8))) {
+      reader
+          .lines()
+          .map(line -> line.split(",", -1))
+          .forEach(fields -> addSample(Long.parseLong(fields[0]), Long.parseLong(fields[1])));
+    }
+  }
+
+  private synchronized void addSample(long intendedMs, long latencyMs) {
+    intendedTimesMs.add(intendedMs);
+    latenciesMs.add(latencyMs);
+  }
+}
