@@ -57,4 +57,9 @@ public record FetchCall(
   boolean isProbe() {
     return replicaKey.nodeId() < 0 && epoch == 0 && maxWaitMs == 0;
   }
+
+  /** Returns whether the sender states that it knows no high watermark. Earlier versions cannot. */
+  boolean reportsNoHighWatermark() {
+    return version >= HIGH_WATERMARK_VERSION && highWatermark < 0;
+  }
 }

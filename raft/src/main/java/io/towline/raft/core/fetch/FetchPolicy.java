@@ -54,6 +54,11 @@ public final class FetchPolicy {
         && findDivergence(view.log(), call.position()) == null;
   }
 
+  /** Returns whether a snapshot can be cheaper than the next {@code recordCount} records. */
+  static boolean canSnapshotBeCheaper(long recordCount) {
+    return recordCount * ESTIMATED_RECORD_BYTES > MIN_SNAPSHOT_SAVING_BYTES;
+  }
+
   /** Returns the end of the records that {@code key} may read: observers get committed ones. */
   public long getReadLimit(QuorumView view, ReplicaKey key) {
     return config.isStrict() || isVoter(view, key) ? view.log().endOffset() : view.highWatermark();
@@ -180,9 +185,13 @@ public final class FetchPolicy {
    * Returns whether a snapshot is cheaper for an observer than the log. Once true for a position it
    * stays true, because any retained snapshot suffices: records that arrive while a stock replica
    * has a download open are fatal to it.
+   *
+   * <p>A running stock broker that loads a snapshot keeps serving the replicas that it has lost
+   * meanwhile. It has applied no metadata as long as it knows no high watermark, so only such a
+   * sender qualifies. See journal/stock-broker-safety.md.
    */
   private boolean prefersSnapshot(QuorumView view, FetchCall call) {
-    if (config.isStrict() || isVoter(view, call.replicaKey())) {
+    if (config.isStrict() || !call.reportsNoHighWatermark() || isVoter(view, call.replicaKey())) {
       return false;
     }
     for (SnapshotFile snapshot : view.log().snapshots()) {

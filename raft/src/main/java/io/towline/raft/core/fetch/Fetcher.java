@@ -106,7 +106,10 @@ public final class Fetcher {
         context
             .requests()
             .buildFetch(
-                replica.getFetchKey(), replica.getEpoch(), log.getEnd(), log.getHighWatermark());
+                replica.getFetchKey(),
+                replica.getEpoch(),
+                log.getEnd(),
+                getReportedHighWatermark(follower));
     // A response before this time is not the expiry of the requested wait.
     long earlyUntilMs = context.clock().getMonotonicMs() + request.maxWaitMs() - EXPIRY_MARGIN_MS;
     follower
@@ -118,6 +121,17 @@ public final class Fetcher {
             FetchResponse.class,
             response -> handleFetchResponse(follower, response, earlyUntilMs),
             failure -> handleFailure(follower, failure));
+  }
+
+  /**
+   * A leader offers a snapshot in place of its log only to a sender without a high watermark. This
+   * node can load one at any time, so it reports none while it is an observer that is far behind.
+   */
+  private long getReportedHighWatermark(Follower follower) {
+    long lagRecordCount = follower.getLeaderHighWatermark() - log.getEnd().endOffset();
+    return FetchPolicy.canSnapshotBeCheaper(lagRecordCount) && !context.isVoter()
+        ? -1
+        : log.getHighWatermark();
   }
 
   private void sendFetchSnapshot(Follower follower) {

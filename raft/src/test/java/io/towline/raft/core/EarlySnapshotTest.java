@@ -1,0 +1,129 @@
+package io.towline.raft.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.protocol.Records;
+import io.towline.protocol.Uuid;
+import io.towline.protocol.message.fetch.FetchRequest;
+import io.towline.protocol.message.fetch.FetchResponse;
+import io.towline.protocol.record.RecordBatchBuilder;
+import io.towline.raft.LogPosition;
+import io.towline.raft.core.fetch.FetchCall;
+import io.towline.raft.core.fetch.FetchDecision;
+import io.towline.raft.core.fetch.FetchPolicy;
+import io.towline.raft.core.model.ElectionState;
+import io.towline.raft.core.model.Endpoint;
+import io.towline.raft.core.model.LogTail;
+import io.towline.raft.core.model.LogView;
+import io.towline.raft.core.model.QuorumView;
+import io.towline.raft.core.model.RaftConfig;
+import io.towline.raft.core.model.RecoveryPhase;
+import io.towline.raft.core.model.ReplicaKey;
+import io.towline.raft.core.model.RoleName;
+import io.towline.raft.core.model.SnapshotFile;
+import io.towline.raft.core.model.Voter;
+import io.towline.raft.core.model.VoterHistory;
+import io.towline.raft.core.model.VoterSet;
+import io.towline.storage.EpochCache;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Which observers get a snapshot although the leader still has the log. */
+class EarlySnapshotTest {
+  private static final List<Endpoint> ENDPOINTS =
+      List.of(new Endpoint(ScriptedReplica.LISTENER_NAME, "localhost", 1));
+  private static final VoterSet VOTERS =
+      new VoterSet(List.of(Voter.createStatic(1, ENDPOINTS.getFirst())));
+
+  @ParameterizedTest
+  @CsvSource({"18, -1, true", "18, 10, false", "17, -1, false"})
+  void leaderOffersOneOnlyToASenderWithoutHighWatermark(
+      short version, long highWatermark, boolean isSnapshotExpected) {
+    var end = new LogPosition(3_000_000, 1);
+    var log =
+        new LogView(
+            0,
+            end,
+            EpochCache.EMPTY.assign(1, 0),
+            List.of(new SnapshotFile(end, 1000)),
+            LogTail.EMPTY);
+    var view =
+        new QuorumView(
+            RoleName.LEADER,
+            new ElectionState(1, 1, null),
+            ENDPOINTS,
+            true,
+            end.endOffset(),
+            log,
+            VoterHistory.createStatic(VOTERS),
+            true,
+            RecoveryPhase.CURRENT,
+            null);
+    var call =
+        new FetchCall(
+            version,
+            ScriptedReplica.LISTENER_NAME,
+            "cluster",
+            true,
+            new ReplicaKey(100, Uuid.ZERO),
+            1,
+            new LogPosition(10, 1),
+            highWatermark,
+            1000,
+            500);
+
+    FetchDecision decision = new FetchPolicy(createConfig(1)).decideResponse(view, call, -1, true);
+
+    if (isSnapshotExpected) {
+      assertThat(
+              ((FetchDecision.Reply) decision)
+                  .response()
+                  .responses()
+                  .getFirst()
+                  .partitions()
+                  .getFirst()
+                  .snapshotId())
+          .isEqualTo(new FetchResponse.SnapshotId(end.endOffset(), 1));
+    } else {
+      assertThat(decision).isEqualTo(new FetchDecision.Serve(end.endOffset()));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000, 1", "3000000, -1"})
+  void runningObserverReportsNoHighWatermarkWhileItIsFarBehind(
+      long leaderHighWatermark, long expectedHighWatermark) {
+    var observer =
+        new ScriptedReplica(
+            createConfig(100), new ElectionState(1, 1, null), List.of(), 0, List.of(), List.of());
+    ByteBuffer batch = new RecordBatchBuilder().append(0, null, ByteBuffer.allocate(1)).build(0, 1);
+
+    observer.answerFetch(
+        partition -> partition.setCurrentLeader(new FetchResponse.CurrentLeader(1, 1)));
+    observer.answerFetch(partition ->
+        partition.setHighWatermark(leaderHighWatermark).setRecords(new Records.Memory(batch)));
+
+    var request = (FetchRequest) observer.waitForRequests(FetchRequest.class).getLast().request();
+    assertThat(request.topics().getFirst().partitions().getFirst().highWatermark())
+        .isEqualTo(expectedHighWatermark);
+  }
+
+  private static RaftConfig createConfig(int nodeId) {
+    return new RaftConfig(
+        "cluster",
+        new ReplicaKey(nodeId, Uuid.ZERO),
+        List.of(),
+        ScriptedReplica.LISTENER_NAME,
+        VOTERS,
+        ENDPOINTS,
+        /* canVote= */ nodeId == 1,
+        /* isAutoJoinEnabled= */ false,
+        /* isStrict= */ false,
+        1000,
+        1000,
+        1000,
+        RaftConfig.Timeouts.DEFAULTS);
+  }
+}
