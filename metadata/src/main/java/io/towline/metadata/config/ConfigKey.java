@@ -3,6 +3,7 @@ package io.towline.metadata.config;
 import io.towline.config.Setting;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -15,8 +16,18 @@ import java.util.concurrent.TimeUnit;
 public record ConfigKey<T>(Setting<T> setting, List<Synonym> synonyms, boolean isInternal) {
   /** A broker key whose value, multiplied by {@code unitFactor}, is the default of another key. */
   public record Synonym(String name, long unitFactor) {
+    private static final Set<String> RETENTION_TIME_NAMES =
+        Set.of("log.retention.ms", "log.retention.minutes", "log.retention.hours");
+
     /** Returns {@code text} in the other key's unit. A negative duration means no limit. */
     String convert(String text) {
+      // Unlike one topic's retention, a default of 0 would delete every record of the cluster.
+      if (RETENTION_TIME_NAMES.contains(name)) {
+        long duration = Setting.parseLong(text.strip(), Long.MIN_VALUE, Long.MAX_VALUE);
+        if (duration == 0) {
+          throw new IllegalArgumentException("expected at least 1, or -1 for no limit");
+        }
+      }
       if (unitFactor == 1) {
         return text;
       }

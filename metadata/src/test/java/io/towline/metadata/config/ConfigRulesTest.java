@@ -53,6 +53,20 @@ class ConfigRulesTest {
         .isEqualTo(-1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"log.retention.ms", "log.retention.minutes", "log.retention.hours"})
+  void defaultRetentionOfZeroIsRefusedAndNeverApplied(String key) {
+    assertThatThrownBy(() -> BrokerConfigs.validateValue(key, "0"))
+        .isInstanceOf(ApiException.class);
+    assertThatThrownBy(() -> new EffectiveConfigs(NODE.withOverrides(Map.of(key, "0"))))
+        .isInstanceOf(ConfigException.class);
+    MetadataImage image =
+        TestRecords.replay(
+            MetadataImage.EMPTY, new ConfigRecord(ConfigResource.BROKER, "", key, "0"));
+    assertThat(new EffectiveConfigs(NODE).getTopicValue(image, "orders", TopicConfigs.RETENTION_MS))
+        .isEqualTo(604_800_000L);
+  }
+
   @Test
   void invalidDefaultInTheFileStopsStartUp() {
     assertThatThrownBy(
