@@ -7,13 +7,16 @@ import io.towline.network.Connection;
 import io.towline.network.ConnectionException;
 import io.towline.network.Futures;
 import io.towline.network.Network;
+import io.towline.node.IncarnationIds;
 import io.towline.node.follower.MetadataListener;
 import io.towline.node.follower.MetadataUpdate;
 import io.towline.protocol.message.cluster.BrokerRegistrationRequest;
 import io.towline.protocol.metadata.RegisteredEndpoint;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
@@ -22,10 +25,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Detects a broker's death long before its lease ends: it has no heartbeat connection, and a
- * registered listener that used to accept connections now refuses them. A missing heartbeat, a
- * timeout or an address that never accepted proves nothing, and is left to the lease, unless a new
- * process has asked to register that address.
+ * Detects a broker's death long before its lease ends: it has no heartbeat connection, and every
+ * registered listener that used to accept connections now refuses them; one alone may be a proxy. A
+ * missing heartbeat, a timeout or an address that never accepted proves nothing, and is left to the
+ * lease, unless a new process has asked to register that address.
  *
  * <p>Standbys learn which listeners accept too, so that a new leader can tell a broker that died
  * during the failover. Thread-safe.
@@ -54,8 +57,14 @@ public final class BrokerExitDetector implements MetadataListener {
   /** A standby needs the result only after a failover, and brokers often start by the hundred. */
   private static final long STANDBY_SEARCH_DELAY_MS = 1_280;
 
-  /** Leaves the first moments after an election to the requests that have waited for it. */
-  private static final long FAILOVER_DELAY_MS = 160;
+  /** A live Towline broker sends a heartbeat as soon as it learns of the new leader. */
+  private static final long FAILOVER_DELAY_MS = 640;
+
+  /** A live broker in the previous leader's process is the first to learn of the new one. */
+  private static final long COMBINED_FAILOVER_DELAY_MS = 160;
+
+  /** A stock broker needs up to 2 s to find the new leader, and 2 s until its next heartbeat. */
+  private static final long STOCK_FAILOVER_DELAY_MS = 5_120;
 
   /** Delays double up to this. A stock broker opens its listeners only after it is unfenced. */
   private static final long MAX_RETRY_DELAY_MS = 10_240;
@@ -64,53 +73,67 @@ public final class BrokerExitDetector implements MetadataListener {
   private final class Watch {
     private final Broker broker;
     private volatile @Nullable Connection connection;
-    private volatile @Nullable RegisteredEndpoint acceptingEndpoint;
+    private final Set<RegisteredEndpoint> acceptingEndpoints = new CopyOnWriteArraySet<>();
 
     Watch(Broker broker) {
       this.broker = broker;
     }
 
-    void findAcceptingEndpoint(long retryDelayMs) {
-      if (acceptingEndpoint == null && isCurrent()) {
+    void findAcceptingEndpoints(long retryDelayMs) {
+      if (acceptingEndpoints.size() < broker.endpoints().size() && isCurrent()) {
         for (RegisteredEndpoint endpoint : broker.endpoints()) {
-          var _ =
-              prober
-                  .probe(endpoint.host(), endpoint.port(), PROBE_TIMEOUT_MS)
-                  .thenRun(() -> adoptEndpoint(endpoint));
+          if (!acceptingEndpoints.contains(endpoint)) {
+            var _ = probeEndpoint(endpoint).thenRun(() -> adoptEndpoint(endpoint));
+          }
         }
-        scheduleRetry(retryDelayMs, this::findAcceptingEndpoint);
+        scheduleRetry(retryDelayMs, this::findAcceptingEndpoints);
       }
+    }
+
+    /** Returns how long a new leader waits for the broker's first heartbeat before it probes. */
+    long getFailoverDelayMs() {
+      if (!IncarnationIds.isFromTowline(broker.incarnationId())) {
+        return STOCK_FAILOVER_DELAY_MS;
+      }
+      return broker.id() == previousLeaderId ? COMBINED_FAILOVER_DELAY_MS : FAILOVER_DELAY_MS;
     }
 
     void checkExit(long retryDelayMs) {
-      RegisteredEndpoint endpoint = acceptingEndpoint;
-      if (endpoint != null) {
-        probeForExit(endpoint, () -> scheduleRetry(retryDelayMs, this::checkExit));
+      if (!acceptingEndpoints.isEmpty()) {
+        probeForExit(acceptingEndpoints, () -> scheduleRetry(retryDelayMs, this::checkExit));
       }
     }
 
-    void probeForExit(RegisteredEndpoint endpoint, Runnable retry) {
+    void probeForExit(Set<RegisteredEndpoint> endpoints, Runnable retry) {
       Connection latest = connection;
       if (!isLeader || !isCurrent() || (latest != null && latest.isOpen())) {
         return;
       }
+      CompletableFuture<Boolean> allRefuse = CompletableFuture.completedFuture(true);
+      for (RegisteredEndpoint endpoint : endpoints) {
+        allRefuse =
+            allRefuse.thenCombine(
+                probeEndpoint(endpoint).handle((_, error) -> isRefusal(error)),
+                Boolean::logicalAnd);
+      }
       var _ =
-          prober
-              .probe(endpoint.host(), endpoint.port(), PROBE_TIMEOUT_MS)
-              .whenComplete((_, error) -> {
-                if (isRefusal(error)) {
-                  listener.handleBrokerExit(broker.id(), broker.epoch());
-                } else {
-                  retry.run();
-                }
-              });
+          allRefuse.thenAccept(hasExited -> {
+            if (hasExited) {
+              listener.handleBrokerExit(broker.id(), broker.epoch());
+            } else {
+              retry.run();
+            }
+          });
+    }
+
+    private CompletableFuture<Void> probeEndpoint(RegisteredEndpoint endpoint) {
+      return prober.probe(endpoint.host(), endpoint.port(), PROBE_TIMEOUT_MS);
     }
 
     private void adoptEndpoint(RegisteredEndpoint endpoint) {
-      if (acceptingEndpoint == null) {
-        acceptingEndpoint = endpoint;
+      if (acceptingEndpoints.add(endpoint)) {
         LOG.info(
-            "Broker {} accepts connections on {}:{}, so a refusal there will fence it",
+            "Broker {} accepts connections on {}:{}, and is fenced once all such listeners refuse them",
             broker.id(),
             endpoint.host(),
             endpoint.port());
@@ -132,6 +155,7 @@ public final class BrokerExitDetector implements MetadataListener {
 
   private IntTrie<Broker> brokers = IntTrie.createEmpty();
   private volatile boolean isLeader;
+  private volatile int previousLeaderId = -1;
 
   public BrokerExitDetector(
       int nodeId, Prober prober, ScheduledExecutorService timer, ExitListener listener) {
@@ -158,7 +182,7 @@ public final class BrokerExitDetector implements MetadataListener {
       if (!broker.isFenced() && !watches.containsKey(broker.id())) {
         var watch = new Watch(broker);
         watches.put(broker.id(), watch);
-        watch.findAcceptingEndpoint(isLeader ? FIRST_SEARCH_DELAY_MS : STANDBY_SEARCH_DELAY_MS);
+        watch.findAcceptingEndpoints(isLeader ? FIRST_SEARCH_DELAY_MS : STANDBY_SEARCH_DELAY_MS);
       }
     }
   }
@@ -172,7 +196,12 @@ public final class BrokerExitDetector implements MetadataListener {
   public void handleLeaderChange(int leaderId, int epoch, MetadataImage latestImage) {
     isLeader = leaderId == nodeId;
     if (isLeader) {
-      watches.values().forEach(watch -> scheduleRetry(FAILOVER_DELAY_MS, watch::checkExit));
+      watches
+          .values()
+          .forEach(watch -> scheduleRetry(watch.getFailoverDelayMs(), watch::checkExit));
+    }
+    if (leaderId >= 0) {
+      previousLeaderId = leaderId;
     }
   }
 
@@ -204,7 +233,7 @@ public final class BrokerExitDetector implements MetadataListener {
                 .anyMatch(other ->
                     other.host().equals(endpoint.host()) && other.port() == endpoint.port()))
         .findFirst()
-        .ifPresent(endpoint -> watch.probeForExit(endpoint, () -> {}));
+        .ifPresent(endpoint -> watch.probeForExit(Set.of(endpoint), () -> {}));
   }
 
   /** Calls {@code retry} after {@code delayMs}, with the delay of the retry after it. */

@@ -78,6 +78,7 @@ class BrokerExitDetectorTest {
   private final FakeConnection connection = new FakeConnection();
   private final List<Integer> exitedIds = new ArrayList<>();
   private final Set<String> probedAddresses = new HashSet<>();
+  private int refusingPort;
   private ConnectionException.@Nullable Reason probeFailure;
   private final BrokerExitDetector detector =
       new BrokerExitDetector(
@@ -85,6 +86,10 @@ class BrokerExitDetectorTest {
 
   private CompletableFuture<Void> probe(String host, int port, int timeoutMs) {
     probedAddresses.add(host + ":" + port);
+    if (port == refusingPort) {
+      return CompletableFuture.failedFuture(
+          new ConnectionException(ConnectionException.Reason.REFUSED, "test"));
+    }
     return probeFailure == null
         ? CompletableFuture.completedFuture(null)
         : CompletableFuture.failedFuture(new ConnectionException(probeFailure, "test"));
@@ -188,6 +193,44 @@ class BrokerExitDetectorTest {
     probeFailure = ConnectionException.Reason.REFUSED;
     detector.handleLeaderChange(NODE_ID, 2, IMAGE);
     runAllRetries();
+    assertThat(exitedIds).isEmpty();
+  }
+
+  @Test
+  void reportsNoBrokerWhileOneOfItsListenersAccepts() {
+    var controller = new ControllerFixture();
+    controller.startBroker(
+        controller
+            .beginRegistration(1)
+            .setListeners(
+                List.of(
+                    new RegisteredEndpoint("PROXIED", "localhost", 9091, (short) 0),
+                    new RegisteredEndpoint("DIRECT", "localhost", 9092, (short) 0)))
+            .build());
+    detector.handleUpdate(new MetadataUpdate(controller.getImage(), 0, true));
+    refusingPort = 9091;
+
+    detector.handleLeaderChange(NODE_ID, 2, controller.getImage());
+    runAllRetries();
+    assertThat(exitedIds).isEmpty();
+
+    probeFailure = ConnectionException.Reason.REFUSED;
+    detector.handleLeaderChange(NODE_ID, 3, controller.getImage());
+    runAllRetries();
+    assertThat(exitedIds).containsExactly(1);
+  }
+
+  @Test
+  void newLeaderWaitsForTheFirstHeartbeatOfAStockBroker() {
+    detector.handleUpdate(new MetadataUpdate(IMAGE, 0, true));
+    probeFailure = ConnectionException.Reason.REFUSED;
+
+    detector.handleLeaderChange(NODE_ID, 2, IMAGE);
+    clock.advanceTimeBy(4, TimeUnit.SECONDS);
+    clock.runScheduledPendingTasks();
+    detector.handleHeartbeat(1, requireNonNull(IMAGE.getBroker(1)).epoch(), connection);
+    runAllRetries();
+
     assertThat(exitedIds).isEmpty();
   }
 }
