@@ -1,12 +1,15 @@
 package io.towline.node;
 
+import io.towline.metadata.Broker;
+import io.towline.metadata.MetadataView;
 import io.towline.protocol.Uuid;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.random.RandomGenerator;
 
 /**
- * Incarnation ids that let {@code towline status} tell Towline processes from stock ones. Stock
- * chooses all 128 bits at random; here the last 40 are a function of the first 64. No protocol rule
- * depends on this.
+ * Incarnation ids that distinguish Towline processes from stock ones. Stock chooses all 128 bits at
+ * random; here the last 40 are a function of the first 64.
  */
 public final class IncarnationIds {
   private static final long CHECKSUM_MASK = (1L << 40) - 1;
@@ -21,6 +24,17 @@ public final class IncarnationIds {
 
   public static boolean isFromTowline(Uuid incarnationId) {
     return (incarnationId.low() & CHECKSUM_MASK) == computeChecksum(incarnationId.high());
+  }
+
+  /** Returns the registered brokers, fenced or not, whose latest process is not Towline. */
+  public static List<Integer> listStockBrokerIds(MetadataView metadata) {
+    var ids = new ArrayList<Integer>();
+    for (Broker broker : metadata.getBrokers()) {
+      if (!isFromTowline(broker.incarnationId())) {
+        ids.add(broker.id());
+      }
+    }
+    return ids;
   }
 
   private static long computeChecksum(long high) {

@@ -13,6 +13,7 @@ import io.towline.metadata.config.TopicConfigs;
 import io.towline.metadata.feature.Feature;
 import io.towline.metadata.feature.MetadataVersion;
 import io.towline.network.Futures;
+import io.towline.node.IncarnationIds;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.acl.AclOperation;
@@ -44,7 +45,10 @@ final class UpdateFeaturesHandler
     implements RequestHandler<UpdateFeaturesRequest, UpdateFeaturesResponse> {
   private static final Logger LOG = LoggerFactory.getLogger(UpdateFeaturesHandler.class);
 
+  private static final int STOCK_DEFAULT_MIN_ISR = 1;
+
   private final int nodeId;
+  private final boolean hasMinIsrInFile;
   private final Set<Integer> staticVoterIds;
   private final EffectiveConfigs configs;
   private final RaftNode raft;
@@ -54,6 +58,7 @@ final class UpdateFeaturesHandler
     this.staticVoterIds = config.get(QuorumSettings.VOTERS).keySet();
     this.configs = new EffectiveConfigs(config);
     this.raft = raft;
+    hasMinIsrInFile = config.isSet(TopicConfigs.MIN_INSYNC_REPLICAS.setting());
   }
 
   @Override
@@ -209,12 +214,12 @@ final class UpdateFeaturesHandler
     String key = TopicConfigs.MIN_INSYNC_REPLICAS.name();
     Configs current = changes.getImage().configs();
     if (!current.get(ConfigResource.CLUSTER_DEFAULT).containsKey(key)) {
-      changes.append(
-          new ConfigRecord(
-              ConfigResource.BROKER,
-              "",
-              key,
-              configs.getStaticValue(TopicConfigs.MIN_INSYNC_REPLICAS).toString()));
+      // Towline's higher default would stop acks=all writes that the stock brokers accept now.
+      int minIsr =
+          hasMinIsrInFile || IncarnationIds.listStockBrokerIds(changes.getImage()).isEmpty()
+              ? configs.getStaticValue(TopicConfigs.MIN_INSYNC_REPLICAS)
+              : STOCK_DEFAULT_MIN_ISR;
+      changes.append(new ConfigRecord(ConfigResource.BROKER, "", key, Integer.toString(minIsr)));
     }
     current
         .byResource()

@@ -8,6 +8,8 @@ import io.towline.controller.ControllerFixture;
 import io.towline.controller.operation.RequestHandler;
 import io.towline.metadata.Acl;
 import io.towline.metadata.ConfigResource;
+import io.towline.metadata.feature.Feature;
+import io.towline.node.IncarnationIds;
 import io.towline.node.security.ClusterSecurity;
 import io.towline.protocol.Api;
 import io.towline.protocol.ErrorCode;
@@ -24,13 +26,16 @@ import io.towline.protocol.message.admin.UpdateFeaturesRequest;
 import io.towline.protocol.metadata.ClearElrRecord;
 import io.towline.protocol.metadata.ConfigRecord;
 import io.towline.protocol.metadata.DelegationTokenRecordBuilder;
+import io.towline.protocol.metadata.FeatureLevelRecord;
 import io.towline.protocol.metadata.QuotaEntityPart;
 import io.towline.protocol.metadata.RemoveAccessControlEntryRecord;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the comparison with stock cannot show: record order, time, and deliberate differences. */
@@ -95,6 +100,35 @@ class AdminHandlersTest {
 
     assertThat(response.errorCode()).as(response.errorMessage()).isZero();
     assertThat(controller.takeRecords()).hasSize(validateOnly ? 0 : 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, , 1", "false, 3, 3", "true, , 2"})
+  void enablingElrStoresTheMinIsrThatTheBrokersUse(
+      boolean isTowlineBroker, String fileValue, String expectedValue) {
+    var cluster = new ControllerFixture();
+    var registration = cluster.beginRegistration(1);
+    if (isTowlineBroker) {
+      registration.setIncarnationId(IncarnationIds.generate(new Random(1)));
+    }
+    cluster.startBroker(registration.build());
+    cluster.commitRecords(
+        new FeatureLevelRecord(Feature.ELR.featureName(), (short) 0),
+        new ConfigRecord(ConfigResource.BROKER, "", "min.insync.replicas", null));
+    Config config =
+        fileValue == null ? CONFIG : CONFIG.withOverrides(Map.of("min.insync.replicas", fileValue));
+    var update =
+        new UpdateFeaturesRequest.Update(
+            Feature.ELR.featureName(), (short) 1, false, UpdateFeaturesRequest.UPGRADE);
+
+    cluster.awaitResponse(
+        cluster.submit(
+            new UpdateFeaturesHandler(config, null),
+            new UpdateFeaturesRequest(0, List.of(update), false),
+            1));
+
+    assertThat(cluster.getImage().configs().get(ConfigResource.CLUSTER_DEFAULT))
+        .containsEntry("min.insync.replicas", expectedValue);
   }
 
   // KAFKA-13324
