@@ -75,6 +75,7 @@ public final class BrokerLifecycle implements AutoCloseable {
   private final Config config;
   private final int brokerId;
   private final ControllerChannel channel;
+  private final RaftNode raft;
   private final Registrar registrar;
   private final MetadataApplier applier;
   private final Member member;
@@ -94,6 +95,7 @@ public final class BrokerLifecycle implements AutoCloseable {
       MetadataApplier applier,
       Member member) {
     this.config = config;
+    this.raft = raft;
     this.applier = applier;
     this.member = member;
     brokerId = config.get(NodeSettings.NODE_ID);
@@ -117,6 +119,10 @@ public final class BrokerLifecycle implements AutoCloseable {
   public void start() throws IOException, InterruptedException {
     Map<Path, Uuid> directoryIds = member.getDirectoryIds();
     long previousEpoch = member.getPreviousEpoch();
+    if (previousEpoch < 0) {
+      waitUntilCaughtUp();
+      StockBrokerCheck.requireAdmission(applier.getReceivedImage().getImage(), brokerId);
+    }
     var pending = new PendingRegistration(Collections.min(directoryIds.keySet()));
     long epoch =
         registrar.register(
@@ -181,6 +187,23 @@ public final class BrokerLifecycle implements AutoCloseable {
       LOG.info("Completed the controlled shutdown of broker {}", brokerId);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
+    }
+  }
+
+  /** The timeout applies only without a leader, because a snapshot's download can take longer. */
+  private void waitUntilCaughtUp() throws BrokerStartException {
+    int timeoutMs = config.get(LifecycleSettings.REGISTRATION_TIMEOUT_MS);
+    CompletableFuture<Void> catchUp = applier.waitUntilCaughtUp();
+    while (!catchUp.isDone()) {
+      CompletableFuture.anyOf(catchUp, closing)
+          .completeOnTimeout(false, timeoutMs, MILLISECONDS)
+          .join();
+      checkOpen();
+      if (!catchUp.isDone() && raft.getStatus().leaderId() < 0) {
+        throw new BrokerStartException(
+            "Cannot register broker %d: no active controller answered within %s=%d. Check the controllers' addresses, the cluster id and the credentials."
+                .formatted(brokerId, LifecycleSettings.REGISTRATION_TIMEOUT_MS.name(), timeoutMs));
+      }
     }
   }
 

@@ -4,6 +4,7 @@ import io.towline.metadata.MetadataChanges;
 import io.towline.metadata.MetadataImage;
 import io.towline.node.follower.MetadataListener;
 import io.towline.node.follower.MetadataUpdate;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -17,6 +18,7 @@ public final class MetadataApplier implements MetadataListener, AutoCloseable {
   private final Semaphore updates = new Semaphore(0);
   private final WatchedImage received = new WatchedImage();
   private final WatchedImage applied = new WatchedImage();
+  private final CompletableFuture<Void> catchUp = new CompletableFuture<>();
   private volatile MetadataUpdate latest = MetadataUpdate.NONE;
 
   private volatile boolean isClosed;
@@ -27,6 +29,9 @@ public final class MetadataApplier implements MetadataListener, AutoCloseable {
     latest = update;
     updates.release();
     received.setImage(update.image());
+    if (update.isCaughtUp()) {
+      catchUp.complete(null);
+    }
   }
 
   /**
@@ -44,6 +49,11 @@ public final class MetadataApplier implements MetadataListener, AutoCloseable {
             .name("broker-metadata")
             .daemon()
             .start(() -> run(isStartImage, apply, afterApply));
+  }
+
+  /** Completes once the received image has reached the quorum's high watermark. */
+  CompletableFuture<Void> waitUntilCaughtUp() {
+    return catchUp.copy();
   }
 
   /** Returns the image that Metadata and Describe responses show, which the replicas may lag. */

@@ -292,14 +292,19 @@ final class LeaderFetcher {
     try {
       List<RecordBatch> batches = RecordBatch.split(records);
       batches.forEach(RecordBatch::ensureValid);
-      if (entry.replica.applyFetch(entry.position, response, batches)) {
+      // Without those batches the replica leaves the ISR, so it never serves aborted records.
+      if (batches.stream().anyMatch(RecordBatch::isTransactional)) {
+        problem =
+            "a batch belongs to a transaction, which only stock brokers support; reassign the partition";
+      } else if (entry.replica.applyFetch(entry.position, response, batches)) {
         recordProgress(entry, entry.position, records.remaining());
         return;
+      } else {
+        problem =
+            "its response with error "
+                + ErrorCode.forCode(response.errorCode())
+                + " does not fit the log";
       }
-      problem =
-          "its response with error "
-              + ErrorCode.forCode(response.errorCode())
-              + " does not fit the log";
     } catch (MalformedInputException | IOException e) {
       problem = e.toString();
     }

@@ -1,5 +1,6 @@
 package io.towline.server.inspect;
 
+import io.towline.broker.lifecycle.StockBrokerCheck;
 import io.towline.config.Config;
 import io.towline.config.ConfigFile;
 import io.towline.config.NodeSettings;
@@ -8,6 +9,7 @@ import io.towline.metadata.config.EffectiveConfigs;
 import io.towline.metadata.feature.Feature;
 import io.towline.network.Listeners;
 import io.towline.network.transport.NettyNetwork;
+import io.towline.node.IncarnationIds;
 import io.towline.node.security.ClusterSecurity;
 import io.towline.protocol.message.common.ApiVersionsRequestBuilder;
 import io.towline.protocol.message.common.ApiVersionsResponse;
@@ -61,7 +63,10 @@ public final class PreflightCommand implements Callable<Integer> {
       }
       findings.runCheck("witness", () -> checkWitness(config));
       if (findings.runCheck("security", () -> checkSecurity(config))) {
-        findings.runCheck("peers", () -> checkPeers(config));
+        if (findings.runCheck("peers", () -> checkPeers(config))
+            && config.get(NodeSettings.PROCESS_ROLES).contains(NodeSettings.Role.BROKER)) {
+          findings.runCheck("brokers", () -> checkBrokers(config));
+        }
       }
       findings.runCheck("durability", () -> checkDurability(config));
     }
@@ -148,10 +153,8 @@ public final class PreflightCommand implements Callable<Integer> {
   }
 
   private void checkPeers(Config config) throws IOException {
-    List<InetSocketAddress> addresses = QuorumOptions.getControllerAddresses(config);
-    try (var quorum =
-        new QuorumClient(ToolClient.openWithNodeConfig(config), addresses, clusterId)) {
-      for (InetSocketAddress address : addresses) {
+    try (QuorumClient quorum = openQuorum(config)) {
+      for (InetSocketAddress address : QuorumOptions.getControllerAddresses(config)) {
         try {
           checkFeatures(
               address,
@@ -170,6 +173,29 @@ public final class PreflightCommand implements Callable<Integer> {
       QuorumClient.Leader leader = quorum.describeQuorum().leader();
       findings.reportSuccess("node %d leads epoch %d".formatted(leader.id(), leader.epoch()));
     }
+  }
+
+  /** Reads the quorum's metadata, because a new broker's directory has none. */
+  private void checkBrokers(Config config) throws IOException {
+    try (QuorumClient quorum = openQuorum(config)) {
+      MetadataImage current = ImageReader.readRemote(quorum);
+      StockBrokerCheck.requireAdmission(current, config.get(NodeSettings.NODE_ID));
+      List<Integer> stockIds = IncarnationIds.listStockBrokerIds(current);
+      if (stockIds.isEmpty()) {
+        findings.reportSuccess("no stock broker is registered");
+      } else {
+        findings.reportWarning(
+            "this broker stops replicating a partition of the stock brokers %s at its first transaction"
+                .formatted(stockIds));
+      }
+    }
+  }
+
+  private QuorumClient openQuorum(Config config) {
+    return new QuorumClient(
+        ToolClient.openWithNodeConfig(config),
+        QuorumOptions.getControllerAddresses(config),
+        clusterId);
   }
 
   private void checkFeatures(InetSocketAddress address, ApiVersionsResponse response) {

@@ -71,9 +71,12 @@ class LaggingBrokerTest {
             .setProperty("metadata.max.retention.bytes", "-1");
     try (Cluster cluster = builder.format();
         var network = new ProxyNetwork(cluster)) {
-      cluster.getNodes().forEach(Node::start);
-      cluster.waitUntilServing();
       Node broker = cluster.getBrokers().getFirst();
+      // A stock broker must register last, because no Towline broker joins it.
+      cluster.getNodes().stream().filter(node -> !node.equals(broker)).forEach(Node::start);
+      cluster.waitUntilServing();
+      broker.start();
+      cluster.waitUntilServing();
       var changes = new MetadataChanges(cluster);
       changes.createInitialState();
       broker.terminate();
