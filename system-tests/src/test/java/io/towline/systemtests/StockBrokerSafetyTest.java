@@ -2,27 +2,28 @@ package io.towline.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.protocol.message.admin.AlterClientQuotasRequest;
+import io.towline.protocol.message.topic.AlterPartitionReassignmentsRequest;
+import io.towline.protocol.metadata.QuotaEntityPart;
 import io.towline.testkit.AdminOperations;
 import io.towline.testkit.ChildProcess;
 import io.towline.testkit.Cluster;
 import io.towline.testkit.ClusterBuilder;
 import io.towline.testkit.Distribution;
 import io.towline.testkit.Node;
+import io.towline.testkit.WireConnection;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
-import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.quota.ClientQuotaAlteration;
-import org.apache.kafka.common.quota.ClientQuotaEntity;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -49,16 +50,18 @@ class StockBrokerSafetyTest {
       cluster.waitUntil("the replica's directory", () -> Files.exists(replicaDirectory));
 
       paused.pause();
-      try (Admin controllerAdmin =
-          cluster.createControllerAdmin(cluster.getBootstrapControllers())) {
+      try (var controller = new WireConnection(cluster.getNode(1))) {
         // The first change answers the Fetch that the broker sent before the pause.
-        writeQuotaRecords(controllerAdmin, 1);
-        controllerAdmin
-            .alterPartitionReassignments(
-                Map.of(PARTITION, Optional.of(new NewPartitionReassignment(List.of(102)))))
-            .all()
-            .get();
-        writeQuotaRecords(controllerAdmin, 100);
+        writeQuotaRecords(controller, 1);
+        var target = new AlterPartitionReassignmentsRequest.Partition(0, new int[] {102});
+        var topic =
+            new AlterPartitionReassignmentsRequest.Topic(PARTITION.topic(), List.of(target));
+        assertThat(
+                controller
+                    .send(new AlterPartitionReassignmentsRequest(60_000, true, List.of(topic)), 0)
+                    .errorCode())
+            .isZero();
+        writeQuotaRecords(controller, 100);
       }
       paused.resume();
 
@@ -151,18 +154,18 @@ class StockBrokerSafetyTest {
         });
   }
 
-  private static void writeQuotaRecords(Admin admin, int requestCount) throws Exception {
+  private static void writeQuotaRecords(WireConnection controller, int requestCount)
+      throws IOException {
     for (int index = 1; index <= requestCount; index++) {
-      var operations = List.of(new ClientQuotaAlteration.Op("producer_byte_rate", (double) index));
-      admin
-          .alterClientQuotas(
-              IntStream.range(0, 1000)
-                  .mapToObj(id ->
-                      new ClientQuotaEntity(Map.of(ClientQuotaEntity.CLIENT_ID, "client-" + id)))
-                  .map(entity -> new ClientQuotaAlteration(entity, operations))
-                  .toList())
-          .all()
-          .get();
+      var operations =
+          List.of(new AlterClientQuotasRequest.Operation("producer_byte_rate", index, false));
+      List<AlterClientQuotasRequest.Entry> entries =
+          IntStream.range(0, 1000)
+              .mapToObj(id -> List.of(new QuotaEntityPart("client-id", "client-" + id)))
+              .map(entity -> new AlterClientQuotasRequest.Entry(entity, operations))
+              .toList();
+      assertThat(controller.send(new AlterClientQuotasRequest(entries, false), 1).entries())
+          .allMatch(entry -> entry.errorCode() == 0);
     }
   }
 }
