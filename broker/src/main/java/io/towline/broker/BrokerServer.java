@@ -1,6 +1,7 @@
 package io.towline.broker;
 
 import io.towline.broker.admin.AdminApis;
+import io.towline.broker.forward.Forwarder;
 import io.towline.broker.group.GroupApis;
 import io.towline.broker.lifecycle.BrokerLifecycle;
 import io.towline.broker.lifecycle.MetadataApplier;
@@ -15,6 +16,7 @@ import io.towline.network.Network;
 import io.towline.network.Server;
 import io.towline.node.ActiveControllerChannel;
 import io.towline.node.ControllerChannel;
+import io.towline.node.NetworkQuorumLink;
 import io.towline.node.admin.LocalAdminApis;
 import io.towline.node.follower.MetadataPublisher;
 import io.towline.protocol.Uuid;
@@ -61,9 +63,22 @@ public final class BrokerServer implements Closeable {
         new ActiveControllerChannel(network, raft, Integer.toString(identity.nodeId()));
     replicas = ReplicaManager.open(config, identities, network, dataPlaneChannel);
     server = network.createServer(Role.BROKER, authorizer);
+    // On a thread of its own, so that no controller's response waits behind produce traffic.
+    var forwarder =
+        new Forwarder(
+            new NetworkQuorumLink(network, raft, network.createEventLoops("forwarder", 1).next()),
+            identity.nodeId(),
+            applier);
+    publisher.addListener(forwarder.getLogListener());
     admin =
         new AdminApis(
-            config, identity.clusterId(), network, raft, publisher::getImage, applier, localAdmin);
+            config,
+            identity.clusterId(),
+            network,
+            raft,
+            publisher::getImage,
+            forwarder,
+            localAdmin);
     lifecycle =
         new BrokerLifecycle(config, identity.clusterId(), network, raft, applier, new Member());
     replicas.getDataPlane().setDirectoryFailureListener(lifecycle::triggerHeartbeat);

@@ -196,6 +196,7 @@ public final class ControllerServer implements AutoCloseable {
                       exchange
                           .eventLoop()
                           .execute(() -> sendResponse(handler, exchange, response, error)));
+          operation.limitEpoch(exchange.peerClientId());
           Runnable submission = () -> core.getEngine().submit(operation, nowMs);
           // A connection that has sent a quorum request lives on the Raft thread or a fan-out one.
           if (operation.getPriority() == Priority.NORMAL
@@ -261,6 +262,11 @@ public final class ControllerServer implements AutoCloseable {
     public void handleBatchCommit(int epoch, long endOffset) {
       thread.executeCommit(() ->
           core.getEngine().handleBatchCommit(epoch, endOffset, ControllerThread.getMonotonicMs()));
+    }
+
+    @Override
+    public void handleBatchLoss(int epoch) {
+      thread.execute(() -> core.getEngine().handleBatchLoss(epoch));
     }
 
     @Override

@@ -159,7 +159,7 @@ final class ControllerThread implements Executor, AutoCloseable {
         return -1;
       }
       if (isClosed) {
-        engine.deactivate();
+        engine.stop();
         return -1;
       }
       long startNanos = System.nanoTime();

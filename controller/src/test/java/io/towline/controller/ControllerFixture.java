@@ -124,9 +124,15 @@ public final class ControllerFixture {
 
   /** Ends the leadership and discards the uncommitted batches. */
   public void loseLeadership() {
-    core.handleLeaderChange(-1, epoch, image, getTime());
+    resignLeadership();
     log.uncommittedBatches.clear();
     pendingImages.clear();
+    core.getEngine().handleBatchLoss(epoch);
+  }
+
+  /** Ends the leadership while the uncommitted batches can still commit. */
+  public void resignLeadership() {
+    core.handleLeaderChange(-1, epoch, image, getTime());
   }
 
   /** Leads the next epoch after another leader has committed {@code inheritedRecords}. */

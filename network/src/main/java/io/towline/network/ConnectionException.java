@@ -1,6 +1,7 @@
 package io.towline.network;
 
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /** Why a request or an outbound connection failed. It carries no stack trace. */
 public final class ConnectionException extends IOException {
@@ -25,10 +26,26 @@ public final class ConnectionException extends IOException {
   }
 
   private final Reason reason;
+  private final boolean isUnsent;
 
   public ConnectionException(Reason reason, String message) {
+    this(reason, message, false);
+  }
+
+  private ConnectionException(Reason reason, @Nullable String message, boolean isUnsent) {
     super(message);
     this.reason = reason;
+    this.isUnsent = isUnsent;
+  }
+
+  /** Returns this failure for a request of which no byte was written. */
+  public ConnectionException toUnsent() {
+    return new ConnectionException(reason, getMessage(), true);
+  }
+
+  /** Returns whether the peer cannot have received the request. False means that it may have. */
+  public boolean isUnsent() {
+    return isUnsent;
   }
 
   public Reason getReason() {

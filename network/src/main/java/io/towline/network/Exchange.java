@@ -30,6 +30,11 @@ public interface Exchange<Q extends Request<R>, R extends Response> {
 
   @Nullable String clientId();
 
+  /** The client id of the connection's peer: inside an Envelope, the Envelope's own. */
+  default @Nullable String peerClientId() {
+    return clientId();
+  }
+
   /** The header and body without the size prefix, as an Envelope carries them. */
   ByteBuffer frame();
 

@@ -1,14 +1,7 @@
 package io.towline.node;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
-import io.netty.channel.EventLoop;
-import io.netty.util.concurrent.ScheduledFuture;
-import io.towline.config.NodeSettings.Role;
-import io.towline.network.Client;
 import io.towline.network.ConnectionException;
 import io.towline.network.ConnectionException.Reason;
-import io.towline.network.Futures;
 import io.towline.network.Network;
 import io.towline.network.RequestSender;
 import io.towline.protocol.Api;
@@ -31,16 +24,15 @@ public final class ActiveControllerChannel implements ControllerChannel {
   private static final int MAX_BACKOFF_MS = 250;
   private static final int MAX_PENDING_REQUESTS = 4096;
 
-  private final Client client;
-  private final EventLoop eventLoop;
-  private final RaftNode raft;
+  private final QuorumLink link;
+  private final String clientId;
   private final int attemptTimeoutMs;
 
   // The fields below belong to the event loop.
   private final Set<PendingRequest<?>> pending = new LinkedHashSet<>();
   private @Nullable InetSocketAddress address;
   private @Nullable RequestSender sender;
-  private @Nullable ScheduledFuture<?> retryTimer;
+  private @Nullable Runnable cancelRetry;
   private int backoffMs = MIN_BACKOFF_MS;
   private boolean isClosed;
 
@@ -51,18 +43,24 @@ public final class ActiveControllerChannel implements ControllerChannel {
   /** Creates a channel that reconnects when a controller is silent for {@code attemptTimeoutMs}. */
   public ActiveControllerChannel(
       Network network, RaftNode raft, String clientId, int attemptTimeoutMs) {
-    this.raft = raft;
+    this(
+        new NetworkQuorumLink(network, raft, network.eventLoops().next()),
+        clientId,
+        attemptTimeoutMs);
+  }
+
+  public ActiveControllerChannel(QuorumLink link, String clientId, int attemptTimeoutMs) {
+    this.link = link;
+    this.clientId = clientId;
     this.attemptTimeoutMs = attemptTimeoutMs;
-    client = network.createClient(Role.CONTROLLER, clientId);
-    eventLoop = network.eventLoops().next();
-    raft.addLeaderListener(() -> Futures.tryExecute(eventLoop, this::handleLeaderChange));
+    link.addLeaderListener(this::handleLeaderChange);
   }
 
   @Override
   public <R extends Response> CompletableFuture<R> send(
       Request<R> request, Predicate<R> isNotController, int timeoutMs) {
     var entry = new PendingRequest<>(request, isNotController);
-    if (!Futures.tryExecute(eventLoop, () -> add(entry, timeoutMs))) {
+    if (!link.tryExecute(() -> add(entry, timeoutMs))) {
       entry.fail(Reason.CLOSED, "the network has stopped");
     }
     return entry.result;
@@ -70,15 +68,13 @@ public final class ActiveControllerChannel implements ControllerChannel {
 
   @Override
   public void close() {
-    Futures.tryExecute(
-        eventLoop,
-        () -> {
-          isClosed = true;
-          List.copyOf(pending).forEach(entry -> entry.fail(Reason.CLOSED, "the channel is closed"));
-          if (sender != null) {
-            sender.close();
-          }
-        });
+    link.tryExecute(() -> {
+      isClosed = true;
+      List.copyOf(pending).forEach(entry -> entry.fail(Reason.CLOSED, "the channel is closed"));
+      if (sender != null) {
+        sender.close();
+      }
+    });
   }
 
   private void add(PendingRequest<?> entry, int timeoutMs) {
@@ -87,22 +83,21 @@ public final class ActiveControllerChannel implements ControllerChannel {
       return;
     }
     pending.add(entry);
-    ScheduledFuture<?> timer =
-        eventLoop.schedule(
+    Runnable cancelTimeout =
+        link.schedule(
             () ->
                 entry.fail(
                     Reason.TIMED_OUT,
                     "timed out after %d ms; %s".formatted(timeoutMs, entry.lastProblem)),
-            timeoutMs,
-            MILLISECONDS);
+            timeoutMs);
     // This also covers a caller who cancels, from any thread.
     entry.result.whenCompleteAsync(
         (_, _) -> {
-          timer.cancel(false);
+          cancelTimeout.run();
           pending.remove(entry);
         },
-        task -> Futures.tryExecute(eventLoop, task));
-    if (retryTimer == null) {
+        link::tryExecute);
+    if (cancelRetry == null) {
       sendWaiting();
     }
   }
@@ -113,19 +108,19 @@ public final class ActiveControllerChannel implements ControllerChannel {
   }
 
   private void sendWaiting() {
-    if (retryTimer != null) {
-      retryTimer.cancel(false);
-      retryTimer = null;
+    if (cancelRetry != null) {
+      cancelRetry.run();
+      cancelRetry = null;
     }
     // While no leader is known the last one is tried, since it may be elected again.
-    InetSocketAddress leader = raft.getLeaderAddress().orElse(address);
+    InetSocketAddress leader = link.findLeader().map(QuorumLink.Leader::address).orElse(address);
     if (isClosed || leader == null) {
       return;
     }
     if (sender == null || !leader.equals(address)) {
       RequestSender previous = sender;
       address = leader;
-      sender = client.createSender(leader.getHostString(), leader.getPort(), eventLoop, _ -> {});
+      sender = link.connect(leader, clientId);
       if (previous != null) {
         previous.close();
       }
@@ -136,8 +131,8 @@ public final class ActiveControllerChannel implements ControllerChannel {
   }
 
   private void scheduleRetry() {
-    if (retryTimer == null && !isClosed) {
-      retryTimer = eventLoop.schedule(this::sendWaiting, backoffMs, MILLISECONDS);
+    if (cancelRetry == null && !isClosed) {
+      cancelRetry = link.schedule(this::sendWaiting, backoffMs);
       backoffMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS);
     }
   }

@@ -9,9 +9,9 @@ import java.util.function.Predicate;
 public interface ControllerChannel extends AutoCloseable {
   /**
    * Sends {@code request}, and sends it again after a disconnection, a change of leader or a
-   * response that matches {@code isNotController}, so the controller may see it more than once. The
-   * future completes on an event loop, and fails with a {@code ConnectionException} after {@code
-   * timeoutMs} or if the controller lacks the API.
+   * response that matches {@code isNotController}, so the controller may see it more than once and
+   * it must be idempotent. The future completes on an event loop, and fails with a {@code
+   * ConnectionException} after {@code timeoutMs} or if the controller lacks the API.
    */
   <R extends Response> CompletableFuture<R> send(
       Request<R> request, Predicate<R> isNotController, int timeoutMs);

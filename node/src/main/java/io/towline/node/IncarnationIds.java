@@ -8,8 +8,9 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 
 /**
- * Incarnation ids that distinguish Towline processes from stock ones. Stock chooses all 128 bits at
- * random; here the last 40 are a function of the first 64.
+ * Incarnation ids that tell Towline processes from stock ones. Stock chooses all 128 bits at
+ * random; here the last 64 are a function of the first 64. Releases without {@link EpochFence}
+ * derived only the last 40.
  */
 public final class IncarnationIds {
   private static final long CHECKSUM_MASK = (1L << 40) - 1;
@@ -19,7 +20,12 @@ public final class IncarnationIds {
 
   public static Uuid generate(RandomGenerator random) {
     long high = random.nextLong();
-    return new Uuid(high, (random.nextLong() & ~CHECKSUM_MASK) | computeChecksum(high));
+    return new Uuid(high, computeLowBits(high));
+  }
+
+  /** Returns whether a controller with {@code incarnationId} enforces {@link EpochFence}. */
+  public static boolean enforcesEpochFence(Uuid incarnationId) {
+    return incarnationId.low() == computeLowBits(incarnationId.high());
   }
 
   public static boolean isFromTowline(Uuid incarnationId) {
@@ -35,6 +41,10 @@ public final class IncarnationIds {
       }
     }
     return ids;
+  }
+
+  private static long computeLowBits(long high) {
+    return (~high & ~CHECKSUM_MASK) | computeChecksum(high);
   }
 
   private static long computeChecksum(long high) {

@@ -19,7 +19,9 @@ import io.towline.protocol.message.cluster.BrokerHeartbeatResponseBuilder;
 import io.towline.protocol.message.common.ApiVersionsRequest;
 import io.towline.protocol.message.common.ApiVersionsResponse;
 import io.towline.protocol.message.common.ApiVersionsResponseBuilder;
+import io.towline.raft.LogPosition;
 import io.towline.raft.RaftNode;
+import io.towline.raft.RaftStatus;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Proxy;
@@ -40,6 +42,10 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(60)
 final class ActiveControllerChannelTest {
   private static final int TIMEOUT_MS = 50_000;
+  private static final LogPosition LOG_START = new LogPosition(0, 0);
+  private static final RaftStatus STATUS =
+      new RaftStatus(
+          "observer", 1, 1, -1, 0, 0, LOG_START, LOG_START, (short) 0, Map.of(), true, null);
   private static final BrokerHeartbeatRequest HEARTBEAT =
       new BrokerHeartbeatRequestBuilder().build();
   private static final BrokerHeartbeatResponse ACCEPTED =
@@ -55,9 +61,11 @@ final class ActiveControllerChannelTest {
               getClass().getClassLoader(),
               new Class<?>[] {RaftNode.class},
               (_, method, arguments) ->
-                  method.getName().equals("getLeaderAddress")
-                      ? leader
-                      : leaderListeners.add((Runnable) arguments[0]));
+                  switch (method.getName()) {
+                    case "getLeaderAddress" -> leader;
+                    case "getStatus" -> STATUS;
+                    default -> leaderListeners.add((Runnable) arguments[0]);
+                  });
   private final MockController first = new MockController();
   private final MockController second = new MockController();
   private final ControllerChannel channel =

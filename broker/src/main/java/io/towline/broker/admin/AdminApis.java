@@ -1,6 +1,6 @@
 package io.towline.broker.admin;
 
-import io.towline.broker.lifecycle.MetadataApplier;
+import io.towline.broker.forward.Forwarder;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
 import io.towline.metadata.ConfigResource;
@@ -9,7 +9,6 @@ import io.towline.network.ApiRegistry;
 import io.towline.network.Envelopes;
 import io.towline.network.Network;
 import io.towline.network.VersionRange;
-import io.towline.node.ActiveControllerChannel;
 import io.towline.node.ApiVersionsHandler;
 import io.towline.node.admin.LocalAdminApis;
 import io.towline.node.admin.TokenAccess;
@@ -59,7 +58,7 @@ public final class AdminApis implements AutoCloseable {
       Network network,
       RaftNode raft,
       Supplier<MetadataImage> images,
-      MetadataApplier applier,
+      Forwarder forwarder,
       LocalAdminApis localAdmin) {
     this.network = network;
     this.localAdmin = localAdmin;
@@ -68,11 +67,7 @@ public final class AdminApis implements AutoCloseable {
     this.raft = raft;
     this.images = images;
     brokerId = config.get(NodeSettings.NODE_ID);
-    forwarder =
-        new Forwarder(
-            new ChannelPool(
-                () -> new ActiveControllerChannel(network, raft, Integer.toString(brokerId))),
-            applier);
+    this.forwarder = forwarder;
     expander = new ReplicaExpander(config, images, forwarder);
     topicCreator = new TopicCreator(config, forwarder, images, expander);
     raft.addLeaderListener(forwarder::refreshControllerVersions);

@@ -3,6 +3,7 @@ package io.towline.broker.admin;
 import static io.towline.protocol.ApiException.requireValidRequest;
 import static java.util.Objects.requireNonNull;
 
+import io.towline.broker.forward.Forwarder;
 import io.towline.metadata.ConfigResource;
 import io.towline.metadata.MetadataImage;
 import io.towline.network.Caller;

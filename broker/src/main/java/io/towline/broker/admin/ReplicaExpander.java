@@ -2,6 +2,7 @@ package io.towline.broker.admin;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.towline.broker.forward.Forwarder;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
 import io.towline.coordinator.GroupCoordinator;

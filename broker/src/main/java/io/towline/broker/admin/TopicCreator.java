@@ -1,5 +1,6 @@
 package io.towline.broker.admin;
 
+import io.towline.broker.forward.Forwarder;
 import io.towline.config.Config;
 import io.towline.config.Setting;
 import io.towline.metadata.MetadataImage;

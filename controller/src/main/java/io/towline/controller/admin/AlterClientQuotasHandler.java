@@ -27,7 +27,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
 
 /** Sets and removes client quotas. Each entity is all or nothing. */
 final class AlterClientQuotasHandler
@@ -71,16 +70,6 @@ final class AlterClientQuotasHandler
       records.forEach(changes::append);
     }
     return new AlterClientQuotasResponse(0, results);
-  }
-
-  @Override
-  public AlterClientQuotasResponse createErrorResponse(
-      AlterClientQuotasRequest request, ErrorCode error, @Nullable String message) {
-    return new AlterClientQuotasResponse(
-        0,
-        request.entries().stream()
-            .map(entry -> new Entry(error.code(), message, entry.entity()))
-            .toList());
   }
 
   @Override

@@ -4,7 +4,6 @@ import io.towline.controller.operation.ChangeSet;
 import io.towline.controller.operation.Priority;
 import io.towline.controller.operation.RequestContext;
 import io.towline.controller.operation.RequestHandler;
-import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.admin.AlterConfigsRequest;
 import io.towline.protocol.message.admin.AlterConfigsRequest.Resource;
 import io.towline.protocol.message.admin.AlterConfigsResponse;
@@ -31,13 +30,6 @@ record AlterConfigsHandler(ConfigEditor editor)
             request.validateOnly(),
             context,
             changes));
-  }
-
-  @Override
-  public AlterConfigsResponse createErrorResponse(
-      AlterConfigsRequest request, ErrorCode error, @Nullable String message) {
-    return new AlterConfigsResponse(
-        0, ConfigEditor.createErrors(request.resources(), error, message));
   }
 
   @Override

@@ -24,7 +24,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** Sets and removes SCRAM credentials. The salted password itself is never stored. */
 final class AlterScramCredentialsHandler
@@ -58,16 +57,6 @@ final class AlterScramCredentialsHandler
       }
     }
     return new AlterUserScramCredentialsResponse(0, results);
-  }
-
-  @Override
-  public AlterUserScramCredentialsResponse createErrorResponse(
-      AlterUserScramCredentialsRequest request, ErrorCode error, @Nullable String message) {
-    return new AlterUserScramCredentialsResponse(
-        0,
-        groupByUser(request).stream()
-            .map(group -> new Result(group.getFirst().userName(), error.code(), message))
-            .toList());
   }
 
   private static Collection<List<Change>> groupByUser(AlterUserScramCredentialsRequest request) {

@@ -56,16 +56,6 @@ final class ConfigEditor {
     staticVoterIds = config.get(QuorumSettings.VOTERS).keySet();
   }
 
-  /** Returns the results of a request that has failed as a whole. */
-  static List<AlterConfigsResult> createErrors(
-      List<? extends AlteredResource> elements, ErrorCode error, @Nullable String message) {
-    return elements.stream()
-        .map(element ->
-            new AlterConfigsResult(
-                error.code(), message, element.resourceType(), element.resourceName()))
-        .toList();
-  }
-
   /** Returns one result for each distinct resource. */
   <T extends AlteredResource> List<AlterConfigsResult> apply(
       List<T> elements,

@@ -24,11 +24,9 @@ import io.towline.protocol.message.admin.CreateAclsRequest;
 import io.towline.protocol.message.admin.CreateAclsResponse;
 import io.towline.protocol.message.admin.CreateAclsResponse.Result;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /** Adds ACLs. One that already exists succeeds without a record. */
 final class CreateAclsHandler implements RequestHandler<CreateAclsRequest, CreateAclsResponse> {
@@ -67,13 +65,6 @@ final class CreateAclsHandler implements RequestHandler<CreateAclsRequest, Creat
       results.add(new Result(ErrorCode.NONE.code(), ""));
     }
     return new CreateAclsResponse(0, results);
-  }
-
-  @Override
-  public CreateAclsResponse createErrorResponse(
-      CreateAclsRequest request, ErrorCode error, @Nullable String message) {
-    return new CreateAclsResponse(
-        0, Collections.nCopies(request.creations().size(), new Result(error.code(), message)));
   }
 
   @Override

@@ -13,10 +13,8 @@ import io.towline.protocol.acl.AclOperation;
 import io.towline.protocol.acl.ResourceType;
 import io.towline.protocol.message.admin.CreateDelegationTokenRequest;
 import io.towline.protocol.message.admin.CreateDelegationTokenResponse;
-import io.towline.protocol.message.admin.CreateDelegationTokenResponseBuilder;
 import io.towline.protocol.metadata.DelegationTokenRecordBuilder;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /** Creates a delegation token. Creating one for another owner needs CREATE_TOKENS on that user. */
 record CreateTokenHandler(DelegationTokens tokens)
@@ -71,16 +69,5 @@ record CreateTokenHandler(DelegationTokens tokens)
         token.tokenId(),
         signer.computeHmac(token.tokenId()),
         0);
-  }
-
-  @Override
-  public CreateDelegationTokenResponse createErrorResponse(
-      CreateDelegationTokenRequest request, ErrorCode error, @Nullable String message) {
-    return new CreateDelegationTokenResponseBuilder()
-        .setErrorCode(error.code())
-        .setIssueTimestampMs(-1)
-        .setExpiryTimestampMs(-1)
-        .setMaxTimestampMs(-1)
-        .build();
   }
 }

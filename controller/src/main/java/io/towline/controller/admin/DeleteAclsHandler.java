@@ -15,12 +15,10 @@ import io.towline.protocol.message.admin.DeleteAclsResponse.FilterResult;
 import io.towline.protocol.message.admin.DeleteAclsResponse.MatchingAcl;
 import io.towline.protocol.metadata.RemoveAccessControlEntryRecord;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** Removes ACLs. One that several filters match is reported for each, and removed once. */
 final class DeleteAclsHandler implements RequestHandler<DeleteAclsRequest, DeleteAclsResponse> {
@@ -61,15 +59,6 @@ final class DeleteAclsHandler implements RequestHandler<DeleteAclsRequest, Delet
     }
     ids.forEach(id -> changes.append(new RemoveAccessControlEntryRecord(id)));
     return new DeleteAclsResponse(0, results);
-  }
-
-  @Override
-  public DeleteAclsResponse createErrorResponse(
-      DeleteAclsRequest request, ErrorCode error, @Nullable String message) {
-    return new DeleteAclsResponse(
-        0,
-        Collections.nCopies(
-            request.filters().size(), new FilterResult(error.code(), message, List.of())));
   }
 
   private static AclFilter toFilter(DeleteAclsRequest.Filter filter) {

@@ -8,7 +8,6 @@ import io.towline.protocol.message.admin.ExpireDelegationTokenRequest;
 import io.towline.protocol.message.admin.ExpireDelegationTokenResponse;
 import io.towline.protocol.metadata.DelegationTokenRecord;
 import io.towline.protocol.metadata.RemoveDelegationTokenRecord;
-import org.jspecify.annotations.Nullable;
 
 /** Sets when a delegation token expires, or removes it if the period is negative. */
 record ExpireTokenHandler(DelegationTokens tokens)
@@ -32,11 +31,5 @@ record ExpireTokenHandler(DelegationTokens tokens)
         ErrorCode.NONE.code(),
         DelegationTokens.writeToken(token, request.expiryTimePeriodMs(), changes),
         0);
-  }
-
-  @Override
-  public ExpireDelegationTokenResponse createErrorResponse(
-      ExpireDelegationTokenRequest request, ErrorCode error, @Nullable String message) {
-    return new ExpireDelegationTokenResponse(error.code(), -1, 0);
   }
 }

@@ -59,13 +59,6 @@ record IncrementalAlterConfigsHandler(ConfigEditor editor, LoggerConfigs loggers
   }
 
   @Override
-  public IncrementalAlterConfigsResponse createErrorResponse(
-      IncrementalAlterConfigsRequest request, ErrorCode error, @Nullable String message) {
-    return new IncrementalAlterConfigsResponse(
-        0, ConfigEditor.createErrors(request.resources(), error, message));
-  }
-
-  @Override
   public Priority getPriority(IncrementalAlterConfigsRequest request) {
     return Priority.forRecordCount(request.resources().size());
   }

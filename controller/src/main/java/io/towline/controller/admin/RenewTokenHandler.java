@@ -7,7 +7,6 @@ import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.admin.RenewDelegationTokenRequest;
 import io.towline.protocol.message.admin.RenewDelegationTokenResponse;
 import io.towline.protocol.metadata.DelegationTokenRecord;
-import org.jspecify.annotations.Nullable;
 
 /** Extends a delegation token, up to its maximum lifetime. */
 record RenewTokenHandler(DelegationTokens tokens)
@@ -27,11 +26,5 @@ record RenewTokenHandler(DelegationTokens tokens)
         DelegationTokens.writeToken(
             token, tokens.getRenewPeriodMs(request.renewPeriodMs()), changes);
     return new RenewDelegationTokenResponse(ErrorCode.NONE.code(), expiryMs, 0);
-  }
-
-  @Override
-  public RenewDelegationTokenResponse createErrorResponse(
-      RenewDelegationTokenRequest request, ErrorCode error, @Nullable String message) {
-    return new RenewDelegationTokenResponse(error.code(), -1, 0);
   }
 }

@@ -33,7 +33,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -122,20 +121,15 @@ final class UpdateFeaturesHandler
             (_, failure) -> failure == null ? response : createUpgradeFailure(request, failure));
   }
 
-  @Override
-  public UpdateFeaturesResponse createErrorResponse(
-      UpdateFeaturesRequest request, ErrorCode error, @Nullable String message) {
-    return new UpdateFeaturesResponse(0, error.code(), message, List.of());
-  }
-
   private UpdateFeaturesResponse createUpgradeFailure(
       UpdateFeaturesRequest request, Throwable failure) {
     Throwable cause = Futures.unwrapFailure(failure);
+    // The other updates have committed and this one still may, so the request must not be resent.
     return createErrorResponse(
         request,
         cause instanceof IllegalArgumentException
             ? ErrorCode.INVALID_UPDATE_VERSION
-            : ErrorCode.NOT_CONTROLLER,
+            : ErrorCode.REQUEST_TIMED_OUT,
         cause.getMessage());
   }
 

@@ -12,7 +12,6 @@ import io.towline.protocol.acl.AclOperation;
 import io.towline.protocol.message.cluster.UnregisterBrokerRequest;
 import io.towline.protocol.message.cluster.UnregisterBrokerResponse;
 import io.towline.protocol.metadata.UnregisterBrokerRecord;
-import org.jspecify.annotations.Nullable;
 
 /** Removes a broker's registration, whether or not it still runs. */
 public final class UnregisterBrokerHandler
@@ -50,11 +49,5 @@ public final class UnregisterBrokerHandler
     changes.append(new UnregisterBrokerRecord(broker.id(), broker.epoch()));
     sessions.close(broker.id());
     return new UnregisterBrokerResponse(0, ErrorCode.NONE.code(), "");
-  }
-
-  @Override
-  public UnregisterBrokerResponse createErrorResponse(
-      UnregisterBrokerRequest request, ErrorCode error, @Nullable String message) {
-    return new UnregisterBrokerResponse(0, error.code(), message);
   }
 }

@@ -11,7 +11,6 @@ import io.towline.protocol.acl.AclOperation;
 import io.towline.protocol.message.cluster.UnregisterControllerRequest;
 import io.towline.protocol.message.cluster.UnregisterControllerResponse;
 import io.towline.protocol.metadata.UnregisterControllerRecord;
-import org.jspecify.annotations.Nullable;
 
 /** Removes a removed controller's registration, which would otherwise block feature upgrades. */
 public final class UnregisterControllerHandler
@@ -48,11 +47,5 @@ public final class UnregisterControllerHandler
     }
     changes.append(new UnregisterControllerRecord(controllerId));
     return new UnregisterControllerResponse(0, ErrorCode.NONE.code(), "");
-  }
-
-  @Override
-  public UnregisterControllerResponse createErrorResponse(
-      UnregisterControllerRequest request, ErrorCode error, @Nullable String message) {
-    return new UnregisterControllerResponse(0, error.code(), message);
   }
 }

@@ -48,8 +48,6 @@ public final class ControllerEngine {
   /** Producers wait for some small changes, so this many brokers, up to half, cannot slow them. */
   private static final int MIN_IGNORED_BROKER_COUNT = 5;
 
-  private static final String NOT_CONTROLLER_MESSAGE = "This node is not the active controller.";
-
   private record QueuedOperation(Operation operation, Consumer<ChangeSet> step, long arrivalMs) {}
 
   private final ReplicatedLog log;
@@ -64,6 +62,7 @@ public final class ControllerEngine {
   private final ArrayDeque<QueuedOperation> failoverQueue = new ArrayDeque<>();
   private final ArrayDeque<QueuedOperation> normalQueue = new ArrayDeque<>();
   private final ArrayDeque<QueuedOperation> bulkQueue = new ArrayDeque<>();
+  private final DeposedWrites deposedWrites = new DeposedWrites();
   private final TaskSchedule schedule = new TaskSchedule();
   private final EngineStatistics statistics = new EngineStatistics();
   private @Nullable WritePipeline pipeline;
@@ -139,26 +138,32 @@ public final class ControllerEngine {
     pipeline = started;
   }
 
-  /** Drops the uncommitted state, and fails every unfinished operation with NOT_CONTROLLER. */
+  /** Drops the uncommitted state, and leaves the unfinished operations to {@link DeposedWrites}. */
   public void deactivate() {
-    if (pipeline == null) {
+    WritePipeline deposed = pipeline;
+    if (deposed == null) {
       return;
     }
-    var operations = new ArrayList<>(pipeline.getWaitingOperations());
     pipeline = null;
+    var operations = new ArrayList<Operation>();
     for (Priority priority : Priority.values()) {
       getQueue(priority).forEach(queued -> operations.add(queued.operation()));
       getQueue(priority).clear();
     }
-    operations.forEach(
-        operation -> operation.fail(ErrorCode.NOT_CONTROLLER, NOT_CONTROLLER_MESSAGE));
+    deposedWrites.addEpoch(deposed, operations);
+  }
+
+  /** Fails every unfinished operation before the process ends. */
+  public void stop() {
+    deactivate();
+    deposedWrites.abandonWrites();
   }
 
   /** Queues {@code operation}, which arrived at {@code arrivalMs}, for a later {@link #poll}. */
   public void submit(Operation operation, long arrivalMs) {
     ArrayDeque<QueuedOperation> queue = getQueue(operation.getPriority());
-    if (pipeline == null) {
-      operation.fail(ErrorCode.NOT_CONTROLLER, NOT_CONTROLLER_MESSAGE);
+    if (pipeline == null || !operation.acceptsEpoch(pipeline.getEpoch())) {
+      DeposedWrites.failWithNotController(operation);
     } else if (queue.size() >= MAX_QUEUE_LENGTH) {
       failWithTimeout(
           operation, "The controller already has %d queued requests.".formatted(queue.size()));
@@ -184,7 +189,14 @@ public final class ControllerEngine {
     if (pipeline != null && pipeline.getEpoch() == epoch) {
       long appendMs = pipeline.handleBatchCommit(endOffset);
       pacer.recordCommit(nowMs, nowMs - appendMs, pipeline.getCommittedBytes());
+    } else {
+      deposedWrites.handleBatchCommit(epoch);
     }
+  }
+
+  /** Handles the proof that the uncommitted batches of {@code epoch} never commit. */
+  public void handleBatchLoss(int epoch) {
+    deposedWrites.handleBatchLoss(epoch);
   }
 
   /**
@@ -193,9 +205,10 @@ public final class ControllerEngine {
    * @return the monotonic time of the next call, unless an operation or a commit arrives earlier
    */
   public long poll(Instants time) {
+    long nextExpiryMs = deposedWrites.expireWrites(time.monotonicMs());
     WritePipeline active = pipeline;
     if (active == null) {
-      return Long.MAX_VALUE;
+      return nextExpiryMs;
     }
     long nowMs = time.monotonicMs();
     lastPollMs = nowMs;
@@ -347,7 +360,7 @@ public final class ControllerEngine {
     }
     if (changes.getRecordCount() > 0) {
       try {
-        active.write(changes, time);
+        operation.recordWrite(active.write(changes, time));
       } catch (ApiException e) {
         refuseOperation(active, operation, e);
         return;

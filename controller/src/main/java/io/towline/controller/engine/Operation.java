@@ -18,6 +18,25 @@ public interface Operation {
   /** Reports that the records have committed in {@code epoch}. */
   void complete(int epoch);
 
-  /** Reports a failure. After NOT_CONTROLLER, the records may still commit. */
+  /** Returns whether the operation may execute while this node leads {@code epoch}. */
+  default boolean acceptsEpoch(int epoch) {
+    return true;
+  }
+
+  /** Reports that a step's records begin in the epoch's batch with {@code batchIndex}. */
+  default void recordWrite(long batchIndex) {}
+
+  /**
+   * Returns the index of the first batch after whose commit a repetition of the operation would be
+   * a second change, or {@code Long.MAX_VALUE} if there is none.
+   */
+  default long getFirstBatchIndex() {
+    return Long.MAX_VALUE;
+  }
+
+  /**
+   * Reports a failure. After NOT_CONTROLLER, the batch of {@link #getFirstBatchIndex} never
+   * commits.
+   */
   void fail(ErrorCode error, String message);
 }

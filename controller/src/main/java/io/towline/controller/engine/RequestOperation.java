@@ -6,6 +6,10 @@ import io.towline.controller.operation.ChangeSet;
 import io.towline.controller.operation.Priority;
 import io.towline.controller.operation.RequestContext;
 import io.towline.controller.operation.RequestHandler;
+import io.towline.network.Envelopes;
+import io.towline.node.EpochFence;
+import io.towline.protocol.Api;
+import io.towline.protocol.ApiKey;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
@@ -23,6 +27,8 @@ public final class RequestOperation<Q extends Request<R>, R extends Response> im
   private final RequestContext context;
   private final Responder<R> responder;
   private final Priority priority;
+  private int requiredEpoch = EpochFence.ANY_EPOCH;
+  private long firstBatchIndex = Long.MAX_VALUE;
   private @Nullable R response;
 
   public RequestOperation(
@@ -32,6 +38,30 @@ public final class RequestOperation<Q extends Request<R>, R extends Response> im
     this.context = context;
     this.responder = responder;
     priority = handler.getPriority(request);
+  }
+
+  /** Applies the {@link EpochFence} in {@code peerClientId}, if it has one. */
+  public void limitEpoch(@Nullable String peerClientId) {
+    requiredEpoch = EpochFence.parseEpoch(peerClientId);
+  }
+
+  @Override
+  public boolean acceptsEpoch(int epoch) {
+    return requiredEpoch == EpochFence.ANY_EPOCH || requiredEpoch == epoch;
+  }
+
+  @Override
+  public void recordWrite(long batchIndex) {
+    ApiKey api = Api.forRequest(request).key();
+    // The requests of nodes are safe to repeat, and must reach the next leader without delay.
+    if (Envelopes.isForwardable(api) && api != ApiKey.ALLOCATE_PRODUCER_IDS) {
+      firstBatchIndex = Math.min(firstBatchIndex, batchIndex);
+    }
+  }
+
+  @Override
+  public long getFirstBatchIndex() {
+    return firstBatchIndex;
   }
 
   @Override

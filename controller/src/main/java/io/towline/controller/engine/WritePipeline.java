@@ -29,7 +29,15 @@ final class WritePipeline {
   private static final int TARGET_BATCH_BYTES = 256 << 10;
 
   /** An operation that waits for a batch; with {@code error} if it is to be refused. */
-  record Waiter(Operation operation, @Nullable ApiException error) {}
+  record Waiter(Operation operation, @Nullable ApiException error) {
+    void handleCommit(int epoch) {
+      if (error == null) {
+        operation.complete(epoch);
+      } else {
+        operation.fail(error.error(), error.getMessage());
+      }
+    }
+  }
 
   private record Batch(
       long appendMs,
@@ -47,6 +55,7 @@ final class WritePipeline {
   private MetadataImage committedImage;
   private MetadataImage pendingImage;
   private long appendedEndOffset;
+  private long appendedBatchCount;
   private long appendedBytes;
   private long writtenBytes;
   private long uncommittedBytes;
@@ -102,6 +111,14 @@ final class WritePipeline {
     return pendingImage.cluster().brokers().size();
   }
 
+  long getAppendedBatchCount() {
+    return appendedBatchCount;
+  }
+
+  long getCommittedBatchCount() {
+    return appendedBatchCount - uncommittedBatches.size();
+  }
+
   long getLastAppendMs() {
     return lastAppendMs;
   }
@@ -113,10 +130,11 @@ final class WritePipeline {
   /**
    * Adds the records of {@code changes} to the open batch, or to several if they may be split.
    *
+   * @return the index of the batch that has the first record
    * @throws ApiException if one cannot be encoded, or if what must be atomic does not fit one
    *     batch; nothing is written then
    */
-  void write(ChangeSet changes, Instants time) {
+  long write(ChangeSet changes, Instants time) {
     int recordCount = changes.getRecordCount();
     if (changes.isAtomic() && recordCount > ChangeSet.MAX_ATOMIC_RECORD_COUNT) {
       throw createSizeError(recordCount + " records", ChangeSet.MAX_ATOMIC_RECORD_COUNT);
@@ -130,6 +148,7 @@ final class WritePipeline {
     if (encoder.getBatchRecordCount() > 0 && isBatchFull(recordCount, sizeBytes)) {
       appendBatch(pendingImage, time);
     }
+    long firstBatchIndex = appendedBatchCount;
     for (int index = 0; index < recordCount; index++) {
       if (!changes.isAtomic() && index > 0 && isBatchFull(1, 0)) {
         appendBatch(null, time);
@@ -137,6 +156,7 @@ final class WritePipeline {
       encoder.addStagedRecord(index, time.wallClockMs());
     }
     pendingImage = changes.buildImage();
+    return firstBatchIndex;
   }
 
   /** Makes {@code waiter} wait for the open batch, which is appended after its request arrived. */
@@ -171,22 +191,13 @@ final class WritePipeline {
     if (batch.image() != null) {
       committedImage = batch.image().withEndOffset(endOffset);
     }
-    for (Waiter waiter : batch.waiters()) {
-      if (waiter.error() == null) {
-        waiter.operation().complete(epoch);
-      } else {
-        waiter.operation().fail(waiter.error().error(), waiter.error().getMessage());
-      }
-    }
+    batch.waiters().forEach(waiter -> waiter.handleCommit(epoch));
     return batch.appendMs();
   }
 
-  /** Returns every operation that still waits for a commit. */
-  List<Operation> getWaitingOperations() {
-    return Stream.concat(
-            uncommittedBatches.stream().flatMap(batch -> batch.waiters().stream()),
-            openWaiters.stream())
-        .map(Waiter::operation)
+  /** Returns the waiters of each uncommitted batch in order, and last those of the open batch. */
+  List<List<Waiter>> getWaiters() {
+    return Stream.concat(uncommittedBatches.stream().map(Batch::waiters), Stream.of(openWaiters))
         .toList();
   }
 
@@ -197,6 +208,7 @@ final class WritePipeline {
 
   /** Appends the open batch; {@code image} is null if the batch ends inside an operation. */
   private void appendBatch(@Nullable MetadataImage image, Instants time) {
+    appendedBatchCount++;
     appendedEndOffset += encoder.getBatchRecordCount();
     writtenBytes += encoder.getBatchBytes();
     ByteBuffer bytes = encoder.finishBatch();

@@ -1,5 +1,6 @@
 package io.towline.controller.operation;
 
+import io.towline.node.admin.ErrorResponses;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
@@ -24,8 +25,13 @@ public interface RequestHandler<Q extends Request<R>, R extends Response> {
    */
   R handle(Q request, RequestContext context, ChangeSet changes);
 
-  /** Builds the response in which the whole request has failed. Called on any thread. */
-  R createErrorResponse(Q request, ErrorCode error, @Nullable String message);
+  /**
+   * Builds the response in which the whole request has failed. Called on any thread. The handler of
+   * an API that clients cannot send overrides it.
+   */
+  default R createErrorResponse(Q request, ErrorCode error, @Nullable String message) {
+    return ErrorResponses.createResponse(request, error, message);
+  }
 
   /**
    * Returns the response to a request that concerns only this process, or null to queue it. Runs on

@@ -14,7 +14,6 @@ import io.towline.protocol.acl.AclOperation;
 import io.towline.protocol.message.topic.AlterPartitionReassignmentsRequest;
 import io.towline.protocol.message.topic.AlterPartitionReassignmentsResponse;
 import java.util.ArrayList;
-import org.jspecify.annotations.Nullable;
 
 /** Starts, changes and cancels partition reassignments. */
 public final class AlterReassignmentsHandler
@@ -73,24 +72,6 @@ public final class AlterReassignmentsHandler
     }
     return new AlterPartitionReassignmentsResponse(
         0, request.allowReplicationFactorChange(), ErrorCode.NONE.code(), null, topics);
-  }
-
-  @Override
-  public AlterPartitionReassignmentsResponse createErrorResponse(
-      AlterPartitionReassignmentsRequest request, ErrorCode error, @Nullable String message) {
-    var topics =
-        request.topics().stream()
-            .map(topic ->
-                new AlterPartitionReassignmentsResponse.Topic(
-                    topic.name(),
-                    topic.partitions().stream()
-                        .map(partition ->
-                            new AlterPartitionReassignmentsResponse.Partition(
-                                partition.partitionIndex(), error.code(), message))
-                        .toList()))
-            .toList();
-    return new AlterPartitionReassignmentsResponse(
-        0, request.allowReplicationFactorChange(), error.code(), message, topics);
   }
 
   private void startReassignment(

@@ -19,7 +19,6 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -82,18 +81,9 @@ public final class ElectLeadersHandler
             ? selectAll(changes.getImage(), election)
             : request.topicPartitions();
     var targets = new ArrayList<Target>();
-    ElectLeadersResponse response = beginResponse(selection, ErrorCode.NONE, targets::add);
+    ElectLeadersResponse response = beginResponse(selection, targets::add);
     runStep(changes, targets.iterator(), election);
     return response;
-  }
-
-  @Override
-  public ElectLeadersResponse createErrorResponse(
-      ElectLeadersRequest request, ErrorCode error, @Nullable String message) {
-    return beginResponse(
-        Objects.requireNonNullElse(request.topicPartitions(), List.of()),
-        error,
-        target -> addResult(target, error, message));
   }
 
   private void runStep(ChangeSet changes, Iterator<Target> targets, Election election) {
@@ -154,7 +144,7 @@ public final class ElectLeadersHandler
 
   /** Returns a response without results, and passes each of its partitions to {@code visitor}. */
   private static ElectLeadersResponse beginResponse(
-      List<ElectLeadersRequest.Topic> selection, ErrorCode error, Consumer<Target> visitor) {
+      List<ElectLeadersRequest.Topic> selection, Consumer<Target> visitor) {
     var topics = new ArrayList<ElectLeadersResponse.Topic>(selection.size());
     for (ElectLeadersRequest.Topic topic : selection) {
       var results = new ArrayList<ElectLeadersResponse.Partition>(topic.partitions().length);
@@ -163,7 +153,7 @@ public final class ElectLeadersHandler
       }
       topics.add(new ElectLeadersResponse.Topic(topic.topic(), results));
     }
-    return new ElectLeadersResponse(0, error.code(), topics);
+    return new ElectLeadersResponse(0, ErrorCode.NONE.code(), topics);
   }
 
   private static void addResult(Target target, ErrorCode error, @Nullable String message) {

@@ -58,12 +58,6 @@ public final class ListReassignmentsHandler
             .toList());
   }
 
-  @Override
-  public ListPartitionReassignmentsResponse createErrorResponse(
-      ListPartitionReassignmentsRequest request, ErrorCode error, @Nullable String message) {
-    return new ListPartitionReassignmentsResponse(0, error.code(), message, List.of());
-  }
-
   private static List<PartitionEntry> findReassignments(
       MetadataView image, @Nullable List<ListPartitionReassignmentsRequest.Topic> selection) {
     if (selection == null) {

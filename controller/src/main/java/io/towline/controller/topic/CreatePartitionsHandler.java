@@ -17,7 +17,6 @@ import io.towline.protocol.message.topic.CreatePartitionsRequest;
 import io.towline.protocol.message.topic.CreatePartitionsResponse;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Adds partitions to existing topics. */
 public final class CreatePartitionsHandler
@@ -93,16 +92,6 @@ public final class CreatePartitionsHandler
       changes.discardRecords();
     }
     return new CreatePartitionsResponse(account.getThrottleTimeMs(), results);
-  }
-
-  @Override
-  public CreatePartitionsResponse createErrorResponse(
-      CreatePartitionsRequest request, ErrorCode error, @Nullable String message) {
-    return new CreatePartitionsResponse(
-        0,
-        request.topics().stream()
-            .map(topic -> new CreatePartitionsResponse.Topic(topic.name(), error.code(), message))
-            .toList());
   }
 
   private static List<int[]> assignReplicas(

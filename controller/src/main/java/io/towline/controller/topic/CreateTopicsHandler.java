@@ -112,14 +112,6 @@ public final class CreateTopicsHandler
     return new CreateTopicsResponse(account.getThrottleTimeMs(), results);
   }
 
-  @Override
-  public CreateTopicsResponse createErrorResponse(
-      CreateTopicsRequest request, ErrorCode error, @Nullable String message) {
-    return new CreateTopicsResponse(
-        0,
-        request.topics().stream().map(topic -> createError(topic.name(), error, message)).toList());
-  }
-
   /** Every check precedes the first record, since a failure must leave the other topics intact. */
   private CreateTopicsResponse.Topic createTopic(
       CreateTopicsRequest.Topic topic,

@@ -21,7 +21,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Deletes topics by name or id, without telling a caller about topics that it may not describe. */
@@ -69,7 +68,7 @@ public final class DeleteTopicsHandler
           "Topic deletion is disabled by delete.topic.enable.");
     }
     MutationQuotas.Account account = quotas.openAccount(context, changes, STRICT_QUOTA_VERSION);
-    List<DeleteTopicsRequest.Topic> references = getReferences(request);
+    List<DeleteTopicsRequest.Topic> references = request.listReferences();
     var referencedIds = new HashSet<Uuid>();
     references.stream()
         .filter(reference -> reference.name() == null)
@@ -117,18 +116,6 @@ public final class DeleteTopicsHandler
     return new DeleteTopicsResponse(account.getThrottleTimeMs(), results);
   }
 
-  @Override
-  public DeleteTopicsResponse createErrorResponse(
-      DeleteTopicsRequest request, ErrorCode error, @Nullable String message) {
-    return new DeleteTopicsResponse(
-        0,
-        getReferences(request).stream()
-            .map(reference ->
-                new DeleteTopicsResponse.Topic(
-                    reference.name(), reference.topicId(), error.code(), message))
-            .toList());
-  }
-
   private static Topic findDeletableTopic(
       DeleteTopicsRequest.Topic reference, RequestContext context, MetadataView image) {
     String name = reference.name();
@@ -156,13 +143,5 @@ public final class DeleteTopicsHandler
   private static boolean canDescribe(RequestContext context, String topicName) {
     return context.caller().isAllowedOnCluster(AclOperation.DELETE)
         || context.caller().authorize(AclOperation.DESCRIBE, ResourceType.TOPIC, topicName);
-  }
-
-  private static List<DeleteTopicsRequest.Topic> getReferences(DeleteTopicsRequest request) {
-    return Stream.concat(
-            request.topics().stream(),
-            request.topicNames().stream()
-                .map(name -> new DeleteTopicsRequest.Topic(name, Uuid.ZERO)))
-        .toList();
   }
 }

@@ -127,10 +127,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       channel.close();
     }
     failureListener.accept(failure);
-    sentCalls.addAll(heldCalls);
-    heldCalls.clear();
     while (!sentCalls.isEmpty()) {
       sentCalls.removeFirst().fail(failure);
+    }
+    while (!heldCalls.isEmpty()) {
+      heldCalls.removeFirst().fail(failure.toUnsent());
     }
   }
 

@@ -94,6 +94,11 @@ final class ForwardedExchange<Q extends Request<R>, R extends Response>
   }
 
   @Override
+  public @Nullable String peerClientId() {
+    return envelope.clientId();
+  }
+
+  @Override
   public Endpoint listener() {
     return envelope.listener();
   }

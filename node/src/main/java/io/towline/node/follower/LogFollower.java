@@ -15,6 +15,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,6 +34,7 @@ public final class LogFollower implements RaftListener {
   private final MetadataListener listener;
   private final SnapshotScheduler snapshots;
   private final Queue<PendingImage> pendingImages = new ConcurrentLinkedQueue<>();
+  private final Set<Integer> lostEpochs = new TreeSet<>();
   private MetadataImage image = MetadataImage.EMPTY;
   private @Nullable MetadataImageBuilder loadingSnapshot;
   private @Nullable RecordBatch lastBatch;
@@ -97,9 +100,12 @@ public final class LogFollower implements RaftListener {
     image = builder.build();
     lastBatch = committed.getLast();
     isCaughtUp |= image.endOffset() >= highWatermark;
+    listener.handleReplay(committed, image);
     listener.handleUpdate(
         new MetadataUpdate(image.getStableImage(), committed.getLast().maxTimestamp(), isCaughtUp));
     ownBatches.forEach(batch -> listener.handleBatchCommit(batch.leaderEpoch(), batch.endOffset()));
+    lostEpochs.forEach(listener::handleBatchLoss);
+    lostEpochs.clear();
     // During start-up a snapshot would be out of date at once, and would slow the replay.
     if (isCaughtUp) {
       snapshots.startSnapshotIfDue(image, committed.getLast());
@@ -131,6 +137,7 @@ public final class LogFollower implements RaftListener {
           snapshotId,
           image.topicCount(),
           image.partitionCount());
+      listener.handleReplay(List.of(), image);
       listener.handleUpdate(new MetadataUpdate(image, snapshotTimestampMs, isCaughtUp));
     }
   }
@@ -152,6 +159,9 @@ public final class LogFollower implements RaftListener {
     int minEpoch = Math.max(batch.leaderEpoch(), loadedSnapshotEpoch + 1);
     PendingImage head = pendingImages.peek();
     while (head != null && head.epoch() < minEpoch) {
+      if (head.epoch() > loadedSnapshotEpoch) {
+        lostEpochs.add(head.epoch());
+      }
       pendingImages.remove();
       head = pendingImages.peek();
     }

@@ -2,6 +2,7 @@ package io.towline.node.follower;
 
 import io.towline.config.Config;
 import io.towline.metadata.MetadataImage;
+import io.towline.protocol.record.RecordBatch;
 import io.towline.raft.LogPosition;
 import io.towline.raft.RaftListener;
 import io.towline.raft.ReplicatedLog;
@@ -192,6 +193,16 @@ public final class MetadataPublisher implements RaftListener, AutoCloseable {
     @Override
     public void handleBatchCommit(int epoch, long endOffset) {
       listeners.forEach(listener -> listener.handleBatchCommit(epoch, endOffset));
+    }
+
+    @Override
+    public void handleBatchLoss(int epoch) {
+      listeners.forEach(listener -> listener.handleBatchLoss(epoch));
+    }
+
+    @Override
+    public void handleReplay(List<RecordBatch> batches, MetadataImage latestImage) {
+      listeners.forEach(listener -> listener.handleReplay(batches, latestImage));
     }
 
     @Override

@@ -53,7 +53,7 @@ public final class ProxyNetwork implements AutoCloseable {
     impairments.remove(impairment);
   }
 
-  void openListeners(Node destination) throws IOException {
+  public void openListeners(Node destination) throws IOException {
     for (Node source : nodes) {
       var link = new Link(source, destination);
       var listener =
@@ -65,7 +65,7 @@ public final class ProxyNetwork implements AutoCloseable {
   }
 
   /** Makes connections to {@code destination} fail as they do when its process is gone. */
-  void closeListeners(Node destination) throws IOException {
+  public void closeListeners(Node destination) throws IOException {
     for (Node source : nodes) {
       ServerSocket listener = listeners.remove(new Link(source, destination));
       if (listener != null) {

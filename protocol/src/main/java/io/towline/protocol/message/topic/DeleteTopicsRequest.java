@@ -6,6 +6,7 @@ import io.towline.protocol.Request;
 import io.towline.protocol.Schema;
 import io.towline.protocol.Uuid;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Deletes topics. */
@@ -15,4 +16,11 @@ public record DeleteTopicsRequest(
     implements Request<DeleteTopicsResponse> {
   /** A topic, given by either its name or its id. */
   public record Topic(@Field(defaultValue = "null") @Nullable String name, Uuid topicId) {}
+
+  /** Returns the topics of any version in the form of the latest. */
+  public List<Topic> listReferences() {
+    return Stream.concat(
+            topics.stream(), topicNames.stream().map(name -> new Topic(name, Uuid.ZERO)))
+        .toList();
+  }
 }

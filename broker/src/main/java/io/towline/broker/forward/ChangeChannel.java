@@ -1,0 +1,230 @@
+package io.towline.broker.forward;
+
+import static java.util.Objects.requireNonNull;
+
+import io.towline.network.ConnectionException;
+import io.towline.network.Futures;
+import io.towline.node.ControllerChannel;
+import io.towline.node.QuorumLink;
+import io.towline.protocol.Api;
+import io.towline.protocol.ApiException;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Response;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends changes to the active controller, and resends one only after its last {@link Attempt}
+ * provably had no effect. Thread-safe. See journal/forwarding-at-most-once.md.
+ */
+final class ChangeChannel {
+  static final int TIMEOUT_MS = 60_000;
+  private static final int MIN_BACKOFF_MS = 5;
+  private static final int MAX_BACKOFF_MS = 250;
+  private static final int MAX_PENDING_CHANGES = 65_536;
+
+  private final QuorumLink link;
+  private final ControllerChannel queries;
+  private final RecentCommits commits;
+
+  // The fields below belong to the link's thread.
+  private final ConnectionPool pool;
+  private final Set<PendingChange<?>> smallQueue = new LinkedHashSet<>();
+  private final Set<PendingChange<?>> bulkQueue = new LinkedHashSet<>();
+  private final Set<Attempt<?>> attempts = new LinkedHashSet<>();
+  private @Nullable Runnable cancelBackoff;
+  private int backoffMs = MIN_BACKOFF_MS;
+  private boolean isClosed;
+
+  ChangeChannel(QuorumLink link, int brokerId, ControllerChannel queries, RecentCommits commits) {
+    this.link = link;
+    this.queries = queries;
+    this.commits = commits;
+    pool = new ConnectionPool(link, brokerId);
+    link.addLeaderListener(this::handleLeaderChange);
+  }
+
+  /**
+   * Sends {@code change}, until the future completes or is cancelled. It fails with an {@link
+   * ApiException} of REQUEST_TIMED_OUT if nobody may resend the change automatically, and otherwise
+   * with a {@link ConnectionException}.
+   */
+  <R extends Response> CompletableFuture<R> send(Change<R> change) {
+    var pending = new PendingChange<>(change);
+    if (!link.tryExecute(pending::start)) {
+      pending.failWithoutEffect(ConnectionException.Reason.CLOSED, "the network has stopped");
+    }
+    return pending.result;
+  }
+
+  void close() {
+    link.tryExecute(() -> {
+      isClosed = true;
+      Stream.concat(smallQueue.stream(), bulkQueue.stream())
+          .toList()
+          .forEach(pending ->
+              pending.failWithoutEffect(
+                  ConnectionException.Reason.CLOSED, "the channel is closed"));
+      List.copyOf(attempts)
+          .forEach(attempt -> attempt.getOutcome().complete(Attempt.Outcome.MAYBE_APPLIED));
+      pool.reset();
+    });
+  }
+
+  private void handleLeaderChange() {
+    backoffMs = MIN_BACKOFF_MS;
+    link.findLeader()
+        .ifPresent(
+            leader -> List.copyOf(attempts).forEach(attempt -> attempt.handleLeader(leader)));
+    endBackoff();
+  }
+
+  private void startBackoff() {
+    if (cancelBackoff == null) {
+      cancelBackoff = link.schedule(this::endBackoff, backoffMs);
+      backoffMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS);
+    }
+  }
+
+  private void endBackoff() {
+    if (cancelBackoff != null) {
+      cancelBackoff.run();
+      cancelBackoff = null;
+    }
+    sendQueued();
+  }
+
+  private void sendQueued() {
+    if (cancelBackoff == null && !isClosed && smallQueue.size() + bulkQueue.size() > 0) {
+      link.findLeader()
+          .ifPresent(leader -> {
+            drainQueue(smallQueue, leader);
+            drainQueue(bulkQueue, leader);
+          });
+    }
+  }
+
+  private void drainQueue(Set<PendingChange<?>> queue, QuorumLink.Leader leader) {
+    while (!queue.isEmpty() && cancelBackoff == null) {
+      PendingChange<?> pending = queue.iterator().next();
+      ConnectionPool.Lease lease = pool.tryAcquire(leader, pending.change.cost());
+      if (lease == null) {
+        return;
+      }
+      queue.remove(pending);
+      pending.startAttempt(lease);
+    }
+  }
+
+  private final class PendingChange<R extends Response> {
+    private final Change<R> change;
+    private final Set<PendingChange<?>> queue;
+    private final CompletableFuture<R> result = new CompletableFuture<>();
+    private @Nullable Attempt<R> currentAttempt;
+    private boolean wasDisconnected;
+
+    PendingChange(Change<R> change) {
+      this.change = change;
+      queue = change.cost() == RequestCost.SMALL ? smallQueue : bulkQueue;
+    }
+
+    void start() {
+      if (isClosed || smallQueue.size() + bulkQueue.size() >= MAX_PENDING_CHANGES) {
+        failWithoutEffect(ConnectionException.Reason.CLOSED, "the channel is closed or full");
+        return;
+      }
+      Runnable cancelTimeout = link.schedule(this::handleTimeout, TIMEOUT_MS);
+      // This also covers a caller who cancels, from any thread.
+      Futures.handleResult(
+          result,
+          (_, _) ->
+              link.tryExecute(() -> {
+                cancelTimeout.run();
+                queue.remove(this);
+              }));
+      queue.add(this);
+      sendQueued();
+    }
+
+    void startAttempt(ConnectionPool.Lease lease) {
+      if (result.isDone()) {
+        pool.release(lease, true);
+        return;
+      }
+      var check = new OutcomeCheck(link, queries, commits, lease.leader(), change.content());
+      var attempt = new Attempt<>(link, change, lease, check, TIMEOUT_MS);
+      currentAttempt = attempt;
+      attempts.add(attempt);
+      Futures.handleResult(
+          attempt.getOutcome(),
+          (outcome, _) -> {
+            currentAttempt = null;
+            attempts.remove(attempt);
+            check.close();
+            pool.release(lease, attempt.getResponse().isDone());
+            handleOutcome(requireNonNull(outcome), attempt.getResponse());
+            sendQueued();
+          });
+    }
+
+    void failWithoutEffect(ConnectionException.Reason reason, String problem) {
+      result.completeExceptionally(
+          new ConnectionException(
+              reason,
+              "%s to the active controller: %s"
+                  .formatted(Api.forRequest(change.content()).key(), problem)));
+    }
+
+    private void handleOutcome(Attempt.Outcome outcome, CompletableFuture<R> response) {
+      switch (outcome) {
+        case ANSWERED -> {
+          backoffMs = MIN_BACKOFF_MS;
+          if (response.isCompletedExceptionally()) {
+            result.completeExceptionally(response.exceptionNow());
+          } else {
+            result.complete(response.resultNow());
+          }
+        }
+        case NOT_APPLIED -> scheduleResend();
+        case UNANSWERED, DISCONNECTED -> {
+          boolean isDisconnected = outcome == Attempt.Outcome.DISCONNECTED;
+          if (change.cost() == RequestCost.UNBOUNDED || (isDisconnected && wasDisconnected)) {
+            failWithTimeout(
+                "The controller failed while it had this request, which was not applied. It is not resent, because it may be the cause.");
+          } else {
+            wasDisconnected |= isDisconnected;
+            scheduleResend();
+          }
+        }
+        case MAYBE_APPLIED ->
+            failWithTimeout(
+                "The controller did not confirm the change, which may have been applied.");
+      }
+    }
+
+    private void scheduleResend() {
+      if (!result.isDone()) {
+        queue.add(this);
+        startBackoff();
+      }
+    }
+
+    private void handleTimeout() {
+      if (currentAttempt != null) {
+        currentAttempt.getOutcome().complete(Attempt.Outcome.MAYBE_APPLIED);
+      } else {
+        failWithoutEffect(
+            ConnectionException.Reason.TIMED_OUT,
+            "no controller accepted it within %d ms".formatted(TIMEOUT_MS));
+      }
+    }
+
+    private void failWithTimeout(String message) {
+      result.completeExceptionally(new ApiException(ErrorCode.REQUEST_TIMED_OUT, message));
+    }
+  }
+}

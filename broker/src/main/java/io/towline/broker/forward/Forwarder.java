@@ -1,0 +1,249 @@
+package io.towline.broker.forward;
+
+import io.netty.buffer.Unpooled;
+import io.netty.util.AttributeKey;
+import io.towline.broker.lifecycle.MetadataApplier;
+import io.towline.network.Caller;
+import io.towline.network.Connection;
+import io.towline.network.Envelopes;
+import io.towline.network.Exchange;
+import io.towline.network.Futures;
+import io.towline.network.VersionRange;
+import io.towline.node.ActiveControllerChannel;
+import io.towline.node.ControllerChannel;
+import io.towline.node.QuorumLink;
+import io.towline.node.admin.ErrorResponses;
+import io.towline.node.follower.MetadataListener;
+import io.towline.protocol.Api;
+import io.towline.protocol.ApiException;
+import io.towline.protocol.ApiKey;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Request;
+import io.towline.protocol.Response;
+import io.towline.protocol.WireReader;
+import io.towline.protocol.WireWriter;
+import io.towline.protocol.message.common.ApiVersionsRequest;
+import io.towline.protocol.message.common.EnvelopeResponse;
+import io.towline.protocol.message.quorum.DescribeQuorumRequest;
+import io.towline.protocol.message.topic.ListPartitionReassignmentsRequest;
+import java.nio.ByteBuffer;
+import java.util.EnumSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Sends clients' admin requests to the active controller, each inside an Envelope. Thread-safe. */
+@SuppressWarnings("FutureReturnValueIgnored") // Each outcome completes an exchange.
+public final class Forwarder implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Forwarder.class);
+  private static final int QUERY_ATTEMPT_TIMEOUT_MS = 30_000;
+
+  /**
+   * After these, no request of the client depends on this broker's having opened or closed its
+   * replicas.
+   */
+  private static final Set<ApiKey> REPLICA_INDEPENDENT_APIS =
+      EnumSet.of(ApiKey.DELETE_TOPICS, ApiKey.ALTER_PARTITION_REASSIGNMENTS);
+
+  /** The connection's forwarded request. It has at most one at a time. */
+  private static final AttributeKey<CompletableFuture<?>> PENDING_REQUEST =
+      AttributeKey.valueOf(Forwarder.class, "pendingRequest");
+
+  private final RecentCommits commits = new RecentCommits();
+  private final ControllerChannel queries;
+  private final ChangeChannel changes;
+  private final MetadataApplier applier;
+  private final ReadBarrier barrier;
+
+  /** Null until a controller has answered. */
+  private volatile @Nullable Map<ApiKey, VersionRange> controllerVersions;
+
+  public Forwarder(QuorumLink link, int brokerId, MetadataApplier applier) {
+    this.applier = applier;
+    queries =
+        new ActiveControllerChannel(link, Integer.toString(brokerId), QUERY_ATTEMPT_TIMEOUT_MS);
+    changes = new ChangeChannel(link, brokerId, queries, commits);
+    barrier = new ReadBarrier(link, queries);
+  }
+
+  /** Returns the listener that must receive the broker's committed log. */
+  public MetadataListener getLogListener() {
+    return commits;
+  }
+
+  /** Learns the active controller's API versions, which differ between releases. */
+  public void refreshControllerVersions() {
+    queries
+        .send(
+            ApiVersionsRequest.DEFAULT,
+            response -> response.errorCode() != ErrorCode.NONE.code(),
+            ChangeChannel.TIMEOUT_MS)
+        .thenAccept(response -> controllerVersions = VersionRange.readRanges(response));
+  }
+
+  /** Returns the part of {@code local} that the active controller can serve, if any. */
+  public Optional<VersionRange> limitVersions(ApiKey api, VersionRange local) {
+    Map<ApiKey, VersionRange> remote = controllerVersions;
+    if (remote == null || !Envelopes.isForwardable(api)) {
+      return Optional.of(local);
+    }
+    return Optional.ofNullable(remote.get(api))
+        .map(local::intersect)
+        .filter(range -> !range.isEmpty());
+  }
+
+  /** Forwards the client's own bytes, and answers with the controller's. */
+  public void forward(Exchange<?, ?> exchange) {
+    forwardFrame(
+        exchange,
+        exchange.request(),
+        exchange.frame(),
+        body -> exchange.sendEncodedResponse(Unpooled.wrappedBuffer(body)));
+  }
+
+  /** Forwards {@code request} in place of the client's, and answers with the amended response. */
+  public <Q extends Request<R>, R extends Response> void forwardInstead(
+      Exchange<Q, R> exchange, Q request, UnaryOperator<R> amendment) {
+    Api<Request<R>, R> api = Api.forRequest(request);
+    forwardFrame(
+        exchange,
+        request,
+        encodeRequest(request, exchange.version(), exchange),
+        body ->
+            exchange.sendResponse(
+                amendment.apply(api.responseCodec().decode(body, exchange.version()))));
+  }
+
+  /**
+   * Forwards {@code frame}, which is {@code request} in {@code version}, and returns the response
+   * body once this broker has the change. Cancelling the future prevents any further send.
+   */
+  public <R extends Response> CompletableFuture<ByteBuffer> relayRequest(
+      Request<R> request, short version, ByteBuffer frame, Caller caller) {
+    Api<Request<R>, R> api = Api.forRequest(request);
+    CompletableFuture<EnvelopeResponse> envelope = sendEnvelope(request, frame, caller);
+    CompletableFuture<ByteBuffer> result =
+        envelope
+            .thenApply(response -> readBody(response, api, version))
+            .thenCompose(body -> waitUntilVisible(request).thenApply(_ -> body))
+            .exceptionallyCompose(failure -> {
+              // Clients resend after NOT_CONTROLLER or a closed connection, and report this error.
+              if (Futures.unwrapFailure(failure) instanceof ApiException e
+                  && e.error() == ErrorCode.REQUEST_TIMED_OUT) {
+                LOG.warn(
+                    "{} of {}: {}", api.key(), caller.address().getHostAddress(), e.getMessage());
+                R response = ErrorResponses.createResponse(request, e.error(), e.getMessage());
+                return CompletableFuture.completedFuture(
+                    api.responseCodec().encode(response, version));
+              }
+              return CompletableFuture.failedFuture(failure);
+            });
+    Futures.handleResult(result, (_, _) -> envelope.cancel(false));
+    return result;
+  }
+
+  /** Sends a request of the broker's making under the identity of the client of {@code origin}. */
+  public <R extends Response> CompletableFuture<R> sendAsClient(
+      Request<R> request, Exchange<?, ?> origin) {
+    Api<Request<R>, R> api = Api.forRequest(request);
+    var local = new VersionRange(api.minVersion(), api.maxVersion());
+    short version = (short) limitVersions(api.key(), local).orElse(local).max();
+    return sendEnvelope(request, encodeRequest(request, version, origin), origin.caller())
+        .thenApply(
+            envelope -> api.responseCodec().decode(readBody(envelope, api, version), version));
+  }
+
+  /** Sends an admin request under the broker's own identity. */
+  public <R extends Response> CompletableFuture<R> sendAsBroker(
+      Request<R> request, Predicate<R> isNotController) {
+    return changes.send(new Change<>(request, request, RequestCost.BULK, isNotController));
+  }
+
+  @Override
+  public void close() {
+    changes.close();
+    queries.close();
+  }
+
+  private void forwardFrame(
+      Exchange<?, ?> exchange,
+      Request<?> request,
+      ByteBuffer frame,
+      Consumer<ByteBuffer> responder) {
+    CompletableFuture<ByteBuffer> body =
+        relayRequest(request, exchange.version(), frame, exchange.caller());
+    cancelOnDisconnect(exchange.connection(), body);
+    body.thenAccept(responder)
+        .exceptionally(failure -> {
+          if (!body.isCancelled()) {
+            LOG.warn(
+                "Closing the connection of {}: cannot forward {}: {}",
+                exchange.clientAddress().getHostAddress(),
+                exchange.api(),
+                Futures.unwrapFailure(failure).getMessage());
+          }
+          exchange.closeConnection();
+          return null;
+        });
+  }
+
+  private CompletableFuture<Void> waitUntilVisible(Request<?> request) {
+    if (request instanceof DescribeQuorumRequest
+        || request instanceof ListPartitionReassignmentsRequest) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return barrier.waitForCommitted(
+        REPLICA_INDEPENDENT_APIS.contains(Api.forRequest(request).key())
+            ? applier.getReceivedImage()
+            : applier.getAppliedImage());
+  }
+
+  /** A change that its client has given up on must not be sent again, long after later ones. */
+  private static void cancelOnDisconnect(Connection connection, CompletableFuture<?> request) {
+    var pending = connection.attributes().attr(PENDING_REQUEST);
+    if (pending.getAndSet(request) == null) {
+      connection.addCloseListener(() -> pending.get().cancel(false));
+    }
+  }
+
+  private CompletableFuture<EnvelopeResponse> sendEnvelope(
+      Request<?> request, ByteBuffer frame, Caller caller) {
+    return changes.send(
+        new Change<>(
+            Envelopes.wrap(frame, caller),
+            request,
+            RequestCost.classifyRequest(request, frame.remaining(), commits.getImage()),
+            response -> response.errorCode() == ErrorCode.NOT_CONTROLLER.code()));
+  }
+
+  private static <R extends Response> ByteBuffer encodeRequest(
+      Request<R> request, short version, Exchange<?, ?> origin) {
+    var writer = new WireWriter();
+    Api.forRequest(request)
+        .writeRequest(writer, version, origin.correlationId(), origin.clientId(), request);
+    return writer.toBuffer();
+  }
+
+  private static ByteBuffer readBody(EnvelopeResponse envelope, Api<?, ?> api, short version) {
+    ErrorCode error = ErrorCode.forCode(envelope.errorCode());
+    // Every other error of an Envelope precedes the execution of its request.
+    if (error == ErrorCode.UNKNOWN_SERVER_ERROR) {
+      throw new ApiException(
+          ErrorCode.REQUEST_TIMED_OUT,
+          "The controller could not send its response, and the change may have been applied.");
+    }
+    if (error != ErrorCode.NONE || envelope.responseData() == null) {
+      throw new ApiException(error, "the controller refused the Envelope with " + error);
+    }
+    var reader = new WireReader(ByteBuffer.wrap(envelope.responseData()));
+    api.readResponseHeader(reader, version);
+    return reader.readSlice(reader.remaining());
+  }
+}

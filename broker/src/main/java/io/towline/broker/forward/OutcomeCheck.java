@@ -1,0 +1,153 @@
+package io.towline.broker.forward;
+
+import io.towline.metadata.MetadataImage;
+import io.towline.network.ConnectionException;
+import io.towline.network.Futures;
+import io.towline.network.RequestSender;
+import io.towline.node.ControllerChannel;
+import io.towline.node.IncarnationIds;
+import io.towline.node.QuorumLink;
+import io.towline.protocol.Request;
+import io.towline.protocol.message.common.ApiVersionsRequest;
+import io.towline.protocol.message.quorum.AddRaftVoterRequest;
+import io.towline.protocol.message.quorum.RemoveRaftVoterRequest;
+import io.towline.protocol.metadata.RegisterControllerRecord;
+import io.towline.protocol.record.RecordBatch;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides from the committed log whether one sent copy of a change may have taken effect. It has
+ * not if the log is complete up to a point after which the copy cannot commit, and has no record of
+ * its {@link WriteSet}. Confined to the link's thread.
+ */
+final class OutcomeCheck {
+  private static final int QUERY_TIMEOUT_MS = 2_000;
+
+  /** What the log shows so far. */
+  enum Verdict {
+    UNDECIDED,
+    NOT_APPLIED,
+    MAYBE_APPLIED
+  }
+
+  private final QuorumLink link;
+  private final ControllerChannel queries;
+  private final RecentCommits commits;
+  private final QuorumLink.Leader target;
+  private final Request<?> change;
+  private final RecentCommits.Reader reader;
+
+  private @Nullable WriteSet writeSet;
+  private @Nullable RecordBatch lastBatch;
+  private boolean mayHaveApplied;
+
+  // The fields below are used only if the target does not enforce the epoch fence.
+  private boolean hasCopyEnded;
+  private boolean isQueryInFlight;
+  private @Nullable QuorumPosition barrier;
+
+  /** Creates the check before {@code change} is sent to {@code target}. */
+  OutcomeCheck(
+      QuorumLink link,
+      ControllerChannel queries,
+      RecentCommits commits,
+      QuorumLink.Leader target,
+      Request<?> change) {
+    this.link = link;
+    this.queries = queries;
+    this.commits = commits;
+    this.target = target;
+    this.change = change;
+    reader = commits.openReader();
+  }
+
+  /**
+   * Returns whether the target executes the copy only in its epoch, and answers NOT_CONTROLLER only
+   * if none of its records commits. Voter changes bypass the controller's engine, which does both.
+   */
+  boolean isFenced() {
+    return !(change instanceof AddRaftVoterRequest || change instanceof RemoveRaftVoterRequest)
+        && enforcesFence(reader.getStartImage())
+        && enforcesFence(commits.getImage());
+  }
+
+  /** Notes that the target has answered, so that it appends nothing more for the copy. */
+  void handleAnswer() {
+    hasCopyEnded = true;
+  }
+
+  /** Reads the new commits. An undecided check must be polled again. */
+  Verdict pollVerdict() {
+    Optional<List<RecordBatch>> batches = reader.readBatches();
+    if (writeSet == null) {
+      writeSet = new WriteSet(change, reader.getStartImage());
+    }
+    if (mayHaveApplied
+        || batches.isEmpty()
+        || batches.get().stream().anyMatch(writeSet::intersects)) {
+      mayHaveApplied = true;
+      return Verdict.MAYBE_APPLIED;
+    }
+    if (!batches.get().isEmpty()) {
+      lastBatch = batches.get().getLast();
+    }
+    boolean isLogComplete =
+        isFenced() ? lastBatch != null && lastBatch.leaderEpoch() > target.epoch() : pollBarrier();
+    return isLogComplete ? Verdict.NOT_APPLIED : Verdict.UNDECIDED;
+  }
+
+  void close() {
+    reader.close();
+  }
+
+  private boolean enforcesFence(MetadataImage image) {
+    RegisterControllerRecord registration = image.cluster().controllers().get(target.nodeId());
+    return registration != null && IncarnationIds.enforcesEpochFence(registration.incarnationId());
+  }
+
+  /**
+   * Returns whether a record has committed that was appended after the copy had ended. Without the
+   * fence, the copy may have executed in any epoch up to then.
+   */
+  private boolean pollBarrier() {
+    if (barrier != null && (lastBatch == null || lastBatch.leaderEpoch() <= barrier.epoch())) {
+      return lastBatch != null
+          && lastBatch.leaderEpoch() == barrier.epoch()
+          && lastBatch.endOffset() > barrier.endOffset();
+    }
+    if (!isQueryInFlight) {
+      isQueryInFlight = true;
+      CompletableFuture<?> query = hasCopyEnded ? queryBarrier() : probeTarget();
+      Futures.handleResult(query, (_, _) -> isQueryInFlight = false);
+    }
+    return false;
+  }
+
+  private CompletableFuture<?> queryBarrier() {
+    return QuorumPosition.queryLeader(queries, QUERY_TIMEOUT_MS)
+        .thenAccept(position ->
+            barrier =
+                position
+                    .filter(known -> known.epoch() >= target.epoch() && known.highWatermark() >= 0)
+                    .orElse(null));
+  }
+
+  /**
+   * A refused connection shows that the process has ended, with every copy in its sockets and
+   * queues.
+   */
+  private CompletableFuture<?> probeTarget() {
+    RequestSender probe = link.connect(target.address(), "towline-probe");
+    return probe
+        .send(ApiVersionsRequest.DEFAULT, QUERY_TIMEOUT_MS)
+        .whenComplete((_, failure) -> {
+          probe.close();
+          hasCopyEnded |=
+              failure instanceof ConnectionException e
+                  && e.getReason() == ConnectionException.Reason.REFUSED;
+        });
+  }
+}

@@ -1,0 +1,46 @@
+package io.towline.broker.forward;
+
+import io.towline.node.ControllerChannel;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.message.quorum.DescribeQuorumResponse;
+import io.towline.raft.core.wire.QuorumRequests;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A leader's log at the time of a DescribeQuorum.
+ *
+ * @param endOffset the highest log end offset of any voter
+ */
+record QuorumPosition(int epoch, long highWatermark, long endOffset) {
+  /** Asks the active controller. The future never fails, and is empty after an error. */
+  static CompletableFuture<Optional<QuorumPosition>> queryLeader(
+      ControllerChannel channel, int timeoutMs) {
+    return channel
+        .send(
+            QuorumRequests.DESCRIBE_QUORUM,
+            response -> findPartition(response, ErrorCode.NOT_LEADER_OR_FOLLOWER).isPresent(),
+            timeoutMs)
+        .thenApply(QuorumPosition::readResponse)
+        .exceptionally(_ -> Optional.empty());
+  }
+
+  static Optional<QuorumPosition> readResponse(DescribeQuorumResponse response) {
+    return findPartition(response, ErrorCode.NONE)
+        .map(partition ->
+            new QuorumPosition(
+                partition.leaderEpoch(),
+                partition.highWatermark(),
+                partition.currentVoters().stream()
+                    .mapToLong(DescribeQuorumResponse.ReplicaState::logEndOffset)
+                    .reduce(partition.highWatermark(), Math::max)));
+  }
+
+  private static Optional<DescribeQuorumResponse.Partition> findPartition(
+      DescribeQuorumResponse response, ErrorCode error) {
+    return response.topics().stream()
+        .flatMap(topic -> topic.partitions().stream())
+        .filter(partition -> partition.errorCode() == error.code())
+        .findFirst();
+  }
+}

@@ -1,0 +1,70 @@
+package io.towline.broker.forward;
+
+import static java.util.Objects.requireNonNull;
+
+import io.towline.broker.lifecycle.WatchedImage;
+import io.towline.network.Futures;
+import io.towline.node.ControllerChannel;
+import io.towline.node.QuorumLink;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Waits until this broker has everything that is committed now. A response to a change does not
+ * carry its offset, so the leader's high watermark stands in for it. Callers that arrive during one
+ * query share the next.
+ */
+final class ReadBarrier {
+  /** A broker that lags further answers anyway, since the change itself has succeeded. */
+  static final int TIMEOUT_MS = 5000;
+
+  private final QuorumLink link;
+  private final ControllerChannel channel;
+
+  private boolean isQueryInFlight;
+  private @Nullable CompletableFuture<Long> nextRound;
+
+  ReadBarrier(QuorumLink link, ControllerChannel channel) {
+    this.link = link;
+    this.channel = channel;
+  }
+
+  /** Returns a future that never fails. */
+  CompletableFuture<Void> waitForCommitted(WatchedImage watched) {
+    return queryHighWatermark().thenCompose(highWatermark -> waitForOffset(watched, highWatermark));
+  }
+
+  private CompletableFuture<Void> waitForOffset(WatchedImage watched, long endOffset) {
+    CompletableFuture<Void> visible = watched.waitUntil(image -> image.endOffset() >= endOffset);
+    if (!visible.isDone()) {
+      Runnable cancelTimeout = link.schedule(() -> visible.complete(null), TIMEOUT_MS);
+      Futures.handleResult(visible, (_, _) -> cancelTimeout.run());
+    }
+    return visible;
+  }
+
+  /** Returns -1 if the query fails. */
+  private synchronized CompletableFuture<Long> queryHighWatermark() {
+    CompletableFuture<Long> round = nextRound == null ? new CompletableFuture<>() : nextRound;
+    nextRound = round;
+    if (!isQueryInFlight) {
+      startNextRound();
+    }
+    return round;
+  }
+
+  private synchronized void startNextRound() {
+    CompletableFuture<Long> round = nextRound;
+    nextRound = null;
+    isQueryInFlight = round != null;
+    if (round == null) {
+      return;
+    }
+    Futures.handleResult(
+        QuorumPosition.queryLeader(channel, TIMEOUT_MS),
+        (position, _) -> {
+          startNextRound();
+          round.complete(requireNonNull(position).map(QuorumPosition::highWatermark).orElse(-1L));
+        });
+  }
+}

@@ -1,0 +1,113 @@
+package io.towline.systemtests.fault;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.message.topic.CreateTopicsRequest;
+import io.towline.protocol.message.topic.DeleteTopicsRequest;
+import io.towline.testkit.Cluster;
+import io.towline.testkit.ClusterBuilder;
+import io.towline.testkit.Distribution;
+import io.towline.testkit.Node;
+import io.towline.testkit.Waits;
+import io.towline.testkit.WireConnection;
+import io.towline.testkit.fault.ProxyNetwork;
+import io.towline.testkit.fault.ProxyNetwork.Impairment;
+import io.towline.testkit.fault.ProxyNetwork.Link;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The quorum's leader fails while a broker waits for its response to a forwarded change. */
+@NeedsCompiler
+class ForwardedChangeTest {
+  private static final String TOPIC = "events";
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @EnumSource(names = {"TOWLINE", "STOCK_4_4"})
+  void resendsAChangeOnlyIfItHadNoEffect(Distribution controllers) throws Exception {
+    try (Cluster cluster =
+            new ClusterBuilder(directory)
+                .addControllers(3, controllers)
+                .addBrokers(1, Distribution.TOWLINE)
+                .setProperty("broker.session.timeout.ms", "60000")
+                .format();
+        var network = new ProxyNetwork(cluster)) {
+      cluster.getNodes().forEach(Node::start);
+      cluster.waitUntilServing();
+      Node broker = cluster.getBrokers().getFirst();
+      assertThat(createTopic(broker)).isEqualTo(ErrorCode.NONE);
+
+      verifyCommittedDeletionIsNotResent(cluster, network, broker);
+      verifyUndeliveredDeletionIsResent(cluster, network, broker);
+    }
+  }
+
+  /** The response is held while another client creates the topic again. */
+  private static void verifyCommittedDeletionIsNotResent(
+      Cluster cluster, ProxyNetwork network, Node broker) throws Exception {
+    Node leader = cluster.findLeader();
+    Impairment responses = holdBytes(network, new Link(leader, broker));
+    Future<ErrorCode> deletion = deleteTopic(broker);
+    cluster.waitUntil("the deletion", () -> createTopic(leader) == ErrorCode.NONE);
+    leader.kill();
+    network.closeListeners(leader);
+    assertThat(deletion.get()).isEqualTo(ErrorCode.REQUEST_TIMED_OUT);
+    assertThat(createTopic(broker)).isEqualTo(ErrorCode.TOPIC_ALREADY_EXISTS);
+    network.removeImpairment(responses);
+    network.openListeners(leader);
+    leader.start();
+    cluster.waitUntilCaughtUp();
+  }
+
+  private static void verifyUndeliveredDeletionIsResent(
+      Cluster cluster, ProxyNetwork network, Node broker) throws Exception {
+    Node leader = cluster.findLeader();
+    // This leaves a connection open, to which the deletion is then written.
+    assertThat(createTopic(broker)).isEqualTo(ErrorCode.TOPIC_ALREADY_EXISTS);
+    holdBytes(network, new Link(broker, leader));
+    Future<ErrorCode> deletion = deleteTopic(broker);
+    Waits.sleep(Duration.ofMillis(300));
+    leader.kill();
+    network.closeListeners(leader);
+    assertThat(deletion.get()).isEqualTo(ErrorCode.NONE);
+    assertThat(createTopic(broker)).isEqualTo(ErrorCode.NONE);
+  }
+
+  private static ErrorCode createTopic(Node node) throws IOException {
+    try (var connection = new WireConnection(node)) {
+      var topic = new CreateTopicsRequest.Topic(TOPIC, 1, (short) 1, List.of(), List.of());
+      var request = new CreateTopicsRequest(List.of(topic), 60_000, false);
+      return ErrorCode.forCode(connection.send(request, 7).topics().getFirst().errorCode());
+    }
+  }
+
+  private static Impairment holdBytes(ProxyNetwork network, Link link) {
+    var impairment = new Impairment(Set.of(link), Optional.empty());
+    network.addImpairment(impairment);
+    return impairment;
+  }
+
+  private static Future<ErrorCode> deleteTopic(Node broker) {
+    var task =
+        new FutureTask<>(() -> {
+          try (var connection = new WireConnection(broker)) {
+            var request = new DeleteTopicsRequest(List.of(), List.of(TOPIC), 60_000);
+            return ErrorCode.forCode(
+                connection.send(request, 5).responses().getFirst().errorCode());
+          }
+        });
+    Thread.startVirtualThread(task);
+    return task;
+  }
+}
