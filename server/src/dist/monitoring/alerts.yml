@@ -26,6 +26,13 @@ groups:
           severity: warning
         annotations:
           description: 'Node {{ $labels.node }} is not ready. Its /ready endpoint gives the reason.'
+      - alert: TowlineMetadataOutdated
+        expr: towline_metadata_current == 0
+        for: 2m
+        labels:
+          severity: warning
+        annotations:
+          description: '{{ $labels.instance }} has no contact with a working quorum leader, or has not caught up since its start.'
       - alert: TowlineVoterRecovering
         expr: towline_quorum_recovering == 1
         for: 2m

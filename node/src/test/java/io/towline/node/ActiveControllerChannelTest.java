@@ -45,7 +45,7 @@ final class ActiveControllerChannelTest {
   private static final LogPosition LOG_START = new LogPosition(0, 0);
   private static final RaftStatus STATUS =
       new RaftStatus(
-          "observer", 1, 1, -1, 0, 0, LOG_START, LOG_START, (short) 0, Map.of(), true, null);
+          "observer", 1, 1, 1, -1, 0, 0, LOG_START, LOG_START, (short) 0, Map.of(), true, null);
   private static final BrokerHeartbeatRequest HEARTBEAT =
       new BrokerHeartbeatRequestBuilder().build();
   private static final BrokerHeartbeatResponse ACCEPTED =

@@ -7,4 +7,11 @@ public interface LatencyListener {
 
   /** Reports the duration of one group of log writes, with its sync. */
   default void recordSync(long nanos) {}
+
+  /**
+   * Reports a change of {@link RaftStatus#confirmedLeaderId} or of the epoch.
+   *
+   * @param idleNanos the time since the high watermark last rose
+   */
+  default void recordLeader(int leaderId, int epoch, long idleNanos) {}
 }

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param state stock's name of the role, such as {@code leader}, {@code follower} or {@code
  *     observer}
- * @param leaderId -1 if unknown
+ * @param leaderId the elected leader of {@code epoch}, which may have failed since; -1 if unknown
+ * @param confirmedLeaderId the same, but -1 unless this node leads or is in contact with it
  * @param votedId -1 if the node has not voted in {@code epoch}
  * @param highWatermark -1 if unknown
  * @param latestSnapshot (0, 0) if there is none
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public record RaftStatus(
     String state,
     int leaderId,
+    int confirmedLeaderId,
     int epoch,
     int votedId,
     long highWatermark,

@@ -1,7 +1,6 @@
 package io.towline.server;
 
 import io.towline.config.Config;
-import io.towline.raft.RaftStatus;
 import io.towline.server.client.ToolClient;
 import io.towline.server.http.HttpEndpoints;
 import io.towline.server.http.HttpSettings;
@@ -30,7 +29,7 @@ final class Monitoring implements AutoCloseable {
 
   private final Config config;
   private final NodeComponents node;
-  private final QuorumHistory history = new QuorumHistory();
+  private final QuorumHistory history = new QuorumHistory(System::nanoTime);
   private final NodeMetrics metrics;
   private final MBeanExporter beans;
   private final ScheduledExecutorService timer =
@@ -44,11 +43,6 @@ final class Monitoring implements AutoCloseable {
     metrics = new NodeMetrics(config, node, history);
     beans = new MBeanExporter(metrics);
     node.raft().setLatencyListener(history);
-    node.raft()
-        .addLeaderListener(() -> {
-          RaftStatus status = node.raft().getStatus();
-          history.recordLeader(status.leaderId(), status.epoch());
-        });
   }
 
   void start() {

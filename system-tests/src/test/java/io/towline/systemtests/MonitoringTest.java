@@ -11,9 +11,11 @@ import io.towline.testkit.Waits;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.management.MBeanServerConnection;
 import javax.management.ObjectName;
@@ -83,6 +85,42 @@ class MonitoringTest {
       cluster.waitUntil(
           "the node is not ready", () -> first.fetchHttp("/ready").statusCode() == 503);
       assertThat(first.fetchHttp("/live").statusCode()).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void showsNoLeaderAndNoOutdatedCountsWithoutAQuorum() throws Exception {
+    try (Cluster cluster =
+        new ClusterBuilder(directory)
+            .addControllers(2, Distribution.TOWLINE)
+            .addBrokers(1, Distribution.TOWLINE)
+            .start()) {
+      Node broker = cluster.getNode(101);
+      Node leader = cluster.findLeader();
+      Node follower = cluster.getNode(3 - leader.getId());
+      leader.kill();
+      for (Node node : List.of(broker, follower)) {
+        cluster.waitUntil(
+            node + " shows no leader",
+            () -> node.fetchHttp("/metrics").body().contains("towline_quorum_leader_id -1.0"));
+        assertThat(node.fetchHttp("/metrics").body())
+            .contains("towline_metadata_current 0.0")
+            .doesNotContain("towline_active_brokers");
+        assertThat(node.fetchHttp("/status.json").body())
+            .contains("\"metadataCurrent\":false", "\"cluster\":{\"leaderId\":-1");
+      }
+      assertThat(broker.fetchHttp("/ready").statusCode()).isEqualTo(200);
+
+      Duration outage = Duration.ofSeconds(2);
+      Waits.sleep(outage);
+      leader.start();
+      cluster.waitUntil(
+          "the broker has a leader",
+          () -> broker.fetchHttp("/metrics").body().contains("towline_metadata_current 1.0"));
+      Matcher latest =
+          Pattern.compile("\"durationMs\":(\\d+)").matcher(broker.fetchHttp("/status.json").body());
+      assertThat(latest.find()).isTrue();
+      assertThat(Long.parseLong(latest.group(1))).isGreaterThanOrEqualTo(outage.toMillis());
     }
   }
 

@@ -2,6 +2,7 @@ package io.towline.raft.driver;
 
 import io.towline.raft.LatencyListener;
 import io.towline.raft.core.io.DiskTask;
+import io.towline.raft.core.model.ElectionState;
 import io.towline.raft.core.model.QuorumView;
 import io.towline.raft.core.model.RoleName;
 import java.util.ArrayDeque;
@@ -14,6 +15,11 @@ final class LatencyTracker {
   private final ArrayDeque<Append> uncommittedAppends = new ArrayDeque<>();
   private volatile LatencyListener listener = new LatencyListener() {};
 
+  private int leaderId = ElectionState.NO_LEADER;
+  private int epoch;
+  private long highWatermark = -1;
+  private long commitNanos = System.nanoTime();
+
   void setListener(LatencyListener listener) {
     this.listener = listener;
   }
@@ -25,6 +31,15 @@ final class LatencyTracker {
 
   /** Inside the monitor of {@link RaftThread} only. */
   void recordView(QuorumView view) {
+    if (view.highWatermark() > highWatermark) {
+      highWatermark = view.highWatermark();
+      commitNanos = System.nanoTime();
+    }
+    if (view.confirmedLeaderId() != leaderId || view.epoch() != epoch) {
+      leaderId = view.confirmedLeaderId();
+      epoch = view.epoch();
+      listener.recordLeader(leaderId, epoch, System.nanoTime() - commitNanos);
+    }
     if (view.role() != RoleName.LEADER) {
       uncommittedAppends.clear();
     }

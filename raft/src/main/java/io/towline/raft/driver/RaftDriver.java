@@ -90,6 +90,7 @@ public final class RaftDriver implements RaftNode {
             new ElectionState(stored.election().epoch(), ElectionState.NO_LEADER, null),
             List.of(),
             false,
+            false,
             -1,
             stored.log(),
             VoterHistory.createStatic(raftConfig.staticVoters()),
@@ -243,6 +244,7 @@ public final class RaftDriver implements RaftNode {
     return new RaftStatus(
         isObserver ? "observer" : current.role().name().toLowerCase(Locale.ROOT),
         current.leaderId(),
+        current.confirmedLeaderId(),
         current.epoch(),
         current.election().getVotedId(),
         current.highWatermark(),

@@ -55,6 +55,7 @@ class EarlySnapshotTest {
             new ElectionState(1, 1, null),
             ENDPOINTS,
             true,
+            false,
             end.endOffset(),
             log,
             VoterHistory.createStatic(VOTERS),

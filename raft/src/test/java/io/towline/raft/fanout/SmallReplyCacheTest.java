@@ -106,6 +106,7 @@ class SmallReplyCacheTest {
         new ElectionState(1, 1, null),
         ENDPOINTS,
         true,
+        false,
         highWatermark,
         new LogView(0, new LogPosition(highWatermark, 1), EpochCache.EMPTY, List.of(), tail),
         VoterHistory.createStatic(VoterSet.EMPTY),

@@ -7,14 +7,15 @@ import io.towline.raft.RaftStatus;
 import io.towline.server.metrics.QuorumHistory;
 import io.towline.server.status.ClusterStatus;
 import io.towline.server.status.NodeComponents;
+import io.towline.server.status.QuorumObservation;
 import java.util.List;
-import java.util.Optional;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The JSON behind the status page.
  *
+ * @param metadataCurrent if false, the brokers and partitions of {@code cluster} are the last known
  * @param cluster on a node that does not lead, every lag is unknown
  */
 record NodeReport(
@@ -23,6 +24,7 @@ record NodeReport(
     String state,
     @Nullable String unreadyReason,
     boolean leading,
+    boolean metadataCurrent,
     ClusterStatus cluster,
     @Nullable Latency commitLatency,
     @Nullable Latency syncLatency,
@@ -37,25 +39,28 @@ record NodeReport(
   }
 
   static NodeReport create(NodeComponents node, QuorumHistory history) {
-    RaftStatus status = node.raft().getStatus();
-    Optional<DescribeQuorumResponse.Partition> description = node.describeQuorum();
+    QuorumObservation quorum = QuorumObservation.observeQuorum(node);
     return new NodeReport(
         node.identity().nodeId(),
         node.identity().clusterId(),
-        status.state(),
+        quorum.status().state(),
         node.findUnreadyReason().orElse(null),
-        description.isPresent(),
+        quorum.description().isPresent(),
+        quorum.isMetadataCurrent(),
         ClusterStatus.create(
-            description.orElseGet(() -> describeWithoutProgress(status)),
+            quorum
+                .description()
+                .orElseGet(() -> describeWithoutProgress(quorum.status(), quorum.getLeaderId())),
             node.publisher().getImage()),
         Latency.summarize(history.getCommitLatenciesNanos()),
         Latency.summarize(history.getSyncLatenciesNanos()),
         history.getElections());
   }
 
-  private static DescribeQuorumResponse.Partition describeWithoutProgress(RaftStatus status) {
+  private static DescribeQuorumResponse.Partition describeWithoutProgress(
+      RaftStatus status, int leaderId) {
     return new DescribeQuorumResponseBuilder.Partition()
-        .setLeaderId(status.leaderId())
+        .setLeaderId(leaderId)
         .setLeaderEpoch(status.epoch())
         .setHighWatermark(status.highWatermark())
         .setCurrentVoters(

@@ -1,5 +1,6 @@
 package io.towline.server.inspect;
 
+import io.towline.protocol.message.quorum.DescribeQuorumResponse;
 import io.towline.server.client.QuorumClient;
 import io.towline.server.client.RemoteLogReader;
 import io.towline.server.client.RequestException;
@@ -76,7 +77,13 @@ public final class StatusCommand implements Callable<Integer> {
   private static ClusterStatus readStatus(
       QuorumClient quorum, RemoteLogReader log, ImageReader images) throws IOException {
     log.readToHighWatermark();
-    return ClusterStatus.create(quorum.describeQuorum().partition(), images.getImage());
+    DescribeQuorumResponse.Partition description = quorum.describeQuorum().partition();
+    if (!ClusterStatus.hasMajority(description)) {
+      throw new RequestException(
+          "Found no working quorum leader. Node %d, which led epoch %d, has no contact with a majority of the voters"
+              .formatted(description.leaderId(), description.leaderEpoch()));
+    }
+    return ClusterStatus.create(description, images.getImage());
   }
 
   private synchronized void printProblem(String message) {

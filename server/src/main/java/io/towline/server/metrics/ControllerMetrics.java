@@ -5,7 +5,7 @@ import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.PartitionCondition;
 import io.towline.node.follower.MetadataUpdate;
-import io.towline.raft.RaftStatus;
+import io.towline.server.status.QuorumObservation;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
@@ -27,9 +27,12 @@ final class ControllerMetrics {
   private final RecentRate uncleanElections = new RecentRate();
   private final RecentRate elrElections = new RecentRate();
 
-  void addActivity(Samples samples, ControllerStatus status) {
+  void addActivity(Samples samples, ControllerStatus status, QuorumObservation quorum) {
     samples
-        .addGauge("controller_active", "1 on the active controller.", status.isActive() ? 1 : 0)
+        .addGauge(
+            "controller_active",
+            "1 on the active controller.",
+            status.isActive() && quorum.description().isPresent() ? 1 : 0)
         .exportAs(CONTROLLER + "ActiveControllerCount");
     samples
         .addCounter(
@@ -107,45 +110,38 @@ final class ControllerMetrics {
   }
 
   static void addClusterState(
-      Samples samples, MetadataUpdate update, RaftStatus quorum, boolean hasStaticVoters) {
+      Samples samples, MetadataUpdate update, QuorumObservation quorum, boolean hasStaticVoters) {
     MetadataImage image = update.image();
     List<Broker> brokers = image.getBrokers();
-    samples
-        .addGauge(
-            "active_brokers",
-            "Registered brokers that are not fenced.",
-            countBrokers(brokers, broker -> !broker.isFenced()))
-        .exportAs(CONTROLLER + "ActiveBrokerCount");
-    samples
-        .addGauge(
-            "fenced_brokers",
-            "Registered brokers that are fenced.",
-            countBrokers(brokers, Broker::isFenced))
-        .exportAs(CONTROLLER + "FencedBrokerCount");
-    samples
-        .addGauge(
-            "shutting_down_brokers",
-            "Brokers in controlled shutdown.",
-            countBrokers(brokers, Broker::isInControlledShutdown))
-        .exportAs(CONTROLLER + "ControlledShutdownBrokerCount");
-    samples
-        .addGauge("topics", "Topics in the cluster.", image.topicCount())
-        .exportAs(CONTROLLER + "GlobalTopicCount");
-    samples
-        .addGauge("partitions", "Partitions in the cluster.", image.partitionCount())
-        .exportAs(CONTROLLER + "GlobalPartitionCount");
-    samples
-        .addGauge(
-            "offline_partitions",
-            "Partitions without a leader.",
-            image.countPartitions(PartitionCondition.LEADERLESS))
-        .exportAs(CONTROLLER + "OfflinePartitionsCount");
-    samples
-        .addGauge(
-            "imbalanced_partitions",
-            "Partitions that their first replica does not lead.",
-            image.countPartitions(PartitionCondition.NOT_ON_PREFERRED_LEADER))
-        .exportAs(CONTROLLER + "PreferredReplicaImbalanceCount");
+    var counts = new ClusterCounts(samples, quorum.isMetadataCurrent());
+    counts.addCount(
+        "ActiveBrokerCount",
+        "active_brokers",
+        "Registered brokers that are not fenced.",
+        countBrokers(brokers, broker -> !broker.isFenced()));
+    counts.addCount(
+        "FencedBrokerCount",
+        "fenced_brokers",
+        "Registered brokers that are fenced.",
+        countBrokers(brokers, Broker::isFenced));
+    counts.addCount(
+        "ControlledShutdownBrokerCount",
+        "shutting_down_brokers",
+        "Brokers in controlled shutdown.",
+        countBrokers(brokers, Broker::isInControlledShutdown));
+    counts.addCount("GlobalTopicCount", "topics", "Topics in the cluster.", image.topicCount());
+    counts.addCount(
+        "GlobalPartitionCount", "partitions", "Partitions in the cluster.", image.partitionCount());
+    counts.addCount(
+        "OfflinePartitionsCount",
+        "offline_partitions",
+        "Partitions without a leader.",
+        image.countPartitions(PartitionCondition.LEADERLESS));
+    counts.addCount(
+        "PreferredReplicaImbalanceCount",
+        "imbalanced_partitions",
+        "Partitions that their first replica does not lead.",
+        image.countPartitions(PartitionCondition.NOT_ON_PREFERRED_LEADER));
     for (Broker broker : brokers) {
       int unfencedState =
           broker.isInControlledShutdown() ? STATE_CONTROLLED_SHUTDOWN : STATE_ACTIVE;
@@ -158,7 +154,7 @@ final class ControllerMetrics {
     samples.addAttribute(
         CONTROLLER + "LastCommittedRecordOffset",
         "Value",
-        Math.max(quorum.highWatermark(), image.endOffset()) - 1);
+        Math.max(quorum.status().highWatermark(), image.endOffset()) - 1);
     samples.addAttribute(CONTROLLER + "LastAppliedRecordTimestamp", "Value", update.timestampMs());
     samples.addAttribute(
         CONTROLLER + "LastAppliedRecordLagMs",
@@ -167,7 +163,20 @@ final class ControllerMetrics {
     samples.addAttribute(
         CONTROLLER + "IgnoredStaticVoters",
         "Value",
-        hasStaticVoters && quorum.kraftVersion() > 0 ? 1 : 0);
+        hasStaticVoters && quorum.status().kraftVersion() > 0 ? 1 : 0);
+  }
+
+  /**
+   * Omits outdated gauges, which would win a {@code max} over all nodes. Stock's MBeans always
+   * exist.
+   */
+  private record ClusterCounts(Samples samples, boolean isCurrent) {
+    void addCount(String beanName, String gaugeName, String help, int count) {
+      samples.addAttribute(CONTROLLER + beanName, "Value", count);
+      if (isCurrent) {
+        samples.addGauge(gaugeName, help, count);
+      }
+    }
   }
 
   private static int countBrokers(List<Broker> brokers, Predicate<Broker> condition) {

@@ -5,8 +5,8 @@ import io.towline.broker.manager.ReplicaStatus;
 import io.towline.config.Config;
 import io.towline.network.NetworkStatus;
 import io.towline.raft.QuorumSettings;
-import io.towline.raft.RaftStatus;
 import io.towline.server.status.NodeComponents;
+import io.towline.server.status.QuorumObservation;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +43,7 @@ public final class NodeMetrics {
 
   private Samples collectSamples() {
     var samples = new Samples();
-    RaftStatus quorum = node.raft().getStatus();
+    QuorumObservation quorum = QuorumObservation.observeQuorum(node);
     samples.addGauge(
         "ready",
         "1 if /ready succeeds.",
@@ -51,12 +51,13 @@ public final class NodeMetrics {
         "node",
         Integer.toString(node.identity().nodeId()));
     QuorumMetrics.addReplica(samples, quorum, history);
-    QuorumMetrics.addReplay(samples, node.publisher(), quorum.kraftVersion(), startTimeMs);
+    QuorumMetrics.addReplay(samples, node.publisher(), quorum.status().kraftVersion(), startTimeMs);
     if (node.controller() != null) {
-      controllerMetrics.addActivity(samples, node.controller().getStatus());
+      controllerMetrics.addActivity(samples, node.controller().getStatus(), quorum);
       ControllerMetrics.addClusterState(
           samples, node.publisher().getLatestUpdate(), quorum, hasStaticVoters);
-      node.describeQuorum()
+      quorum
+          .description()
           .ifPresent(description ->
               QuorumMetrics.addLeader(samples, description, node.publisher().getImage()));
     }

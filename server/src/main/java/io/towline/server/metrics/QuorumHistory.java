@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.LongSupplier;
 import org.HdrHistogram.Histogram;
 
 /** What a node has seen of the quorum lately: latencies and elections. Thread-safe. */
@@ -12,16 +13,34 @@ public final class QuorumHistory implements LatencyListener {
   private static final int MAX_ELECTIONS = 20;
 
   /**
-   * A leader that this node learned of.
+   * A working leader commits at least this often, with the default of {@code
+   * metadata.max.idle.interval.ms}.
+   */
+  private static final long IDLE_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
+
+  /** A leader without a majority resigns after this long, with the default fetch timeout. */
+  private static final long MAX_DETECTION_NANOS = Duration.ofSeconds(3).toNanos();
+
+  /** A shorter loss of contact with a leader that keeps its epoch is not listed. */
+  private static final long MIN_OUTAGE_MS = 2_000;
+
+  /**
+   * A leader that this node reached for the first time, or again after an outage.
    *
-   * @param durationMs how long the node knew no leader before
+   * @param durationMs how long the node had no working leader before
    */
   public record Election(long timestampMs, int epoch, int leaderId, long durationMs) {}
 
   private final RecentLatencies commits = new RecentLatencies();
   private final RecentLatencies syncs = new RecentLatencies();
   private final ArrayDeque<Election> elections = new ArrayDeque<>();
-  private OptionalLong leaderLossNanos = OptionalLong.of(System.nanoTime());
+  private final LongSupplier nanoClock;
+  private OptionalLong leaderLossNanos;
+
+  public QuorumHistory(LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
+    leaderLossNanos = OptionalLong.of(nanoClock.getAsLong());
+  }
 
   @Override
   public void recordCommit(long nanos) {
@@ -33,19 +52,22 @@ public final class QuorumHistory implements LatencyListener {
     syncs.record(nanos);
   }
 
-  public synchronized void recordLeader(int leaderId, int epoch) {
-    long nowNanos = System.nanoTime();
+  @Override
+  public synchronized void recordLeader(int leaderId, int epoch, long idleNanos) {
+    long nowNanos = nanoClock.getAsLong();
+    // The outage began when commits stopped, which is before a timeout detects it.
+    long lossNanos =
+        leaderLossNanos.orElse(
+            nowNanos - Math.clamp(idleNanos - IDLE_INTERVAL_NANOS, 0L, MAX_DETECTION_NANOS));
     if (leaderId < 0) {
-      leaderLossNanos = OptionalLong.of(leaderLossNanos.orElse(nowNanos));
+      leaderLossNanos = OptionalLong.of(lossNanos);
       return;
     }
-    if (elections.isEmpty() || elections.getFirst().epoch() != epoch) {
-      elections.addFirst(
-          new Election(
-              System.currentTimeMillis(),
-              epoch,
-              leaderId,
-              Duration.ofNanos(nowNanos - leaderLossNanos.orElse(nowNanos)).toMillis()));
+    long durationMs = Duration.ofNanos(nowNanos - lossNanos).toMillis();
+    if (elections.isEmpty()
+        || elections.getFirst().epoch() != epoch
+        || durationMs >= MIN_OUTAGE_MS) {
+      elections.addFirst(new Election(System.currentTimeMillis(), epoch, leaderId, durationMs));
       if (elections.size() > MAX_ELECTIONS) {
         elections.removeLast();
       }

@@ -8,6 +8,7 @@ import io.towline.node.follower.SnapshotScheduler;
 import io.towline.protocol.message.quorum.DescribeQuorumResponse;
 import io.towline.raft.RaftStatus;
 import io.towline.server.status.ClusterStatus;
+import io.towline.server.status.QuorumObservation;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.TreeMap;
@@ -24,12 +25,20 @@ final class QuorumMetrics {
 
   private QuorumMetrics() {}
 
-  static void addReplica(Samples samples, RaftStatus status, QuorumHistory history) {
+  static void addReplica(Samples samples, QuorumObservation quorum, QuorumHistory history) {
+    RaftStatus status = quorum.status();
+    samples.addGauge(
+        "metadata_current",
+        "1 while the node's metadata follows a working leader.",
+        quorum.isMetadataCurrent() ? 1 : 0);
     samples.addGauge(
         "quorum_state", "1 for the node's role in the quorum.", 1, "state", status.state());
     samples.addAttribute(RAFT, "current-state", status.state());
     samples
-        .addGauge("quorum_leader_id", "The leader's id, or -1.", (double) status.leaderId())
+        .addGauge(
+            "quorum_leader_id",
+            "The leader's id, or -1 without contact with a working one.",
+            (double) quorum.getLeaderId())
         .exportAs(RAFT, "current-leader");
     samples
         .addGauge("quorum_epoch", "The leader epoch.", (double) status.epoch())
@@ -55,7 +64,7 @@ final class QuorumMetrics {
         status.recoveryReason() == null ? 0 : 1);
     samples.addAttribute(RAFT, "current-vote", (double) status.votedId());
     samples.addAttribute(RAFT, "log-end-epoch", (double) status.logEnd().epoch());
-    samples.addAttribute(LOADER + "CurrentControllerId", "Value", status.leaderId());
+    samples.addAttribute(LOADER + "CurrentControllerId", "Value", quorum.getLeaderId());
 
     Histogram commits = history.getCommitLatenciesNanos();
     samples.addPercentiles(

@@ -94,8 +94,7 @@ public record ClusterStatus(
     Stream.concat(quorum.currentVoters().stream(), quorum.observers().stream())
         .sorted(Comparator.comparingLong(ReplicaState::lastFetchTimestamp))
         .forEach(replica -> replicas.put(replica.replicaId(), replica));
-    long nowMs =
-        replicas.values().stream().mapToLong(ReplicaState::lastFetchTimestamp).max().orElse(0);
+    long nowMs = getLeaderTimeMs(quorum);
     return new ClusterStatus(
         quorum.leaderId(),
         quorum.leaderEpoch(),
@@ -118,6 +117,27 @@ public record ClusterStatus(
                     computeLag(replicas.get(broker.id()), quorum.highWatermark(), nowMs)))
             .toList(),
         Partitions.countPartitions(image));
+  }
+
+  /**
+   * Returns whether a majority of the voters has fetched from the leader lately. A leader without
+   * one describes the quorum until it resigns, although it may have a successor.
+   */
+  public static boolean hasMajority(DescribeQuorumResponse.Partition quorum) {
+    long nowMs = getLeaderTimeMs(quorum);
+    long fetchingCount =
+        quorum.currentVoters().stream()
+            .filter(voter -> nowMs - voter.lastFetchTimestamp() <= LAG_THRESHOLD_MS)
+            .count();
+    return fetchingCount > quorum.currentVoters().size() / 2;
+  }
+
+  /** The leader's own fetch timestamp is its current time. */
+  private static long getLeaderTimeMs(DescribeQuorumResponse.Partition quorum) {
+    return Stream.concat(quorum.currentVoters().stream(), quorum.observers().stream())
+        .mapToLong(ReplicaState::lastFetchTimestamp)
+        .max()
+        .orElse(0);
   }
 
   private static Lag computeLag(@Nullable ReplicaState replica, long highWatermark, long nowMs) {

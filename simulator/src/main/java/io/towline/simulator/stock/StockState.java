@@ -173,6 +173,7 @@ final class StockState {
         election,
         leaderEndpoints,
         /* isLeaderAvailable= */ true,
+        false,
         role == RoleName.LEADER ? leaderHighWatermark : log.getHighWatermark(),
         log.getView(),
         log.getVoterHistory(),

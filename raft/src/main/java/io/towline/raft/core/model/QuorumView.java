@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param leaderEndpoints empty if the leader or its address is unknown
  * @param isLeaderAvailable whether the node leads, or follows a leader that it does not suspect
+ * @param hasLeaderContact whether the node follows a leader that has answered it and has not been
+ *     suspected since
  * @param highWatermark -1 if unknown; on a leader, -1 until a record of its epoch commits
  * @param isCaughtUp whether the node leads and has committed, or is in contact with the leader and
  *     holds everything that the leader last reported as committed
@@ -18,6 +20,7 @@ public record QuorumView(
     ElectionState election,
     List<Endpoint> leaderEndpoints,
     boolean isLeaderAvailable,
+    boolean hasLeaderContact,
     long highWatermark,
     LogView log,
     VoterHistory voterHistory,
@@ -32,6 +35,13 @@ public record QuorumView(
   /** Returns the leader, or -1. A leader without an address is fatal to a stock peer. */
   public int leaderId() {
     return leaderEndpoints.isEmpty() ? ElectionState.NO_LEADER : election.leaderId();
+  }
+
+  /** Returns the leader if this node is in contact with it, or leads and has committed; else -1. */
+  public int confirmedLeaderId() {
+    return hasLeaderContact || (role == RoleName.LEADER && highWatermark >= 0)
+        ? leaderId()
+        : ElectionState.NO_LEADER;
   }
 
   public VoterSet voterSet() {

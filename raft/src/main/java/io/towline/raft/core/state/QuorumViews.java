@@ -37,6 +37,7 @@ final class QuorumViews {
         replica.getElection(),
         endpoints,
         replica.isLeaderAvailable(),
+        follower != null && follower.hasLeaderContact(),
         highWatermark,
         log.getView(),
         log.getVoterHistory(),
