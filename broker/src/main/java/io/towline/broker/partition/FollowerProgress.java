@@ -1,5 +1,7 @@
 package io.towline.broker.partition;
 
+import io.towline.protocol.message.fetch.FetchRequest;
+
 /** What a leader knows about one follower in the current leader epoch. */
 final class FollowerProgress {
   static final long UNKNOWN = -1;
@@ -18,6 +20,9 @@ final class FollowerProgress {
   /** The latest time at which the follower had all that the leader had. */
   long caughtUpMs = NEVER_MS;
 
+  /** Whether the follower had an empty log in this epoch and has not reached the high watermark. */
+  boolean isCopying;
+
   private long lastFetchMs = NEVER_MS;
   private long leaderEndAtLastFetch = Long.MAX_VALUE;
 
@@ -34,6 +39,13 @@ final class FollowerProgress {
     endOffset = fetchOffset;
     lastFetchMs = nowMs;
     leaderEndAtLastFetch = leaderEndOffset;
+  }
+
+  /** Must precede every read for this follower. See {@code ReplicaLog.mayMissTombstone}. */
+  void recordRead(FetchRequest.Partition position, long leaderHighWatermark) {
+    isCopying =
+        position.fetchOffset() == position.logStartOffset()
+            || (isCopying && position.fetchOffset() < leaderHighWatermark);
   }
 
   void resetCaughtUpTime() {

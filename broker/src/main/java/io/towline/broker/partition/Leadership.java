@@ -6,6 +6,7 @@ import io.towline.metadata.Partition;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.cluster.AlterPartitionRequest;
 import io.towline.protocol.message.cluster.AlterPartitionResponse;
+import io.towline.storage.log.FollowerOffsets;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -122,6 +123,18 @@ final class Leadership {
       }
     }
     return offset;
+  }
+
+  FollowerOffsets getFollowerOffsets() {
+    long replicatedOffset = Long.MAX_VALUE;
+    long copiedOffset = Long.MAX_VALUE;
+    for (FollowerProgress follower : followers) {
+      replicatedOffset = Math.min(replicatedOffset, follower.endOffset);
+      if (follower.isCopying) {
+        copiedOffset = Math.min(copiedOffset, follower.endOffset);
+      }
+    }
+    return new FollowerOffsets(replicatedOffset, copiedOffset);
   }
 
   /** Returns the lowest start offset among the replicas on live brokers. */

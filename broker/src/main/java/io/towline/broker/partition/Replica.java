@@ -11,6 +11,7 @@ import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.EpochCache;
+import io.towline.storage.log.FollowerOffsets;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.segment.CorruptLogException;
 import io.towline.storage.store.LogStore;
@@ -250,9 +251,13 @@ public final class Replica {
     if (error != ErrorCode.NONE) {
       return ReadBounds.ofError(error);
     }
-    if (followerId >= 0 && requireNonNull(leadership).findFollower(followerId) == null) {
-      // The follower has seen a reassignment that this broker has not.
-      return ReadBounds.ofError(ErrorCode.UNKNOWN_LEADER_EPOCH);
+    if (followerId >= 0) {
+      FollowerProgress follower = requireNonNull(leadership).findFollower(followerId);
+      if (follower == null) {
+        // The follower has seen a reassignment that this broker has not.
+        return ReadBounds.ofError(ErrorCode.UNKNOWN_LEADER_EPOCH);
+      }
+      follower.recordRead(position, getLog().getHighWatermark());
     }
     return log.getReadBounds(position, leaderEpoch, followerId >= 0);
   }
@@ -400,7 +405,12 @@ public final class Replica {
     return log.toString();
   }
 
+  private synchronized FollowerOffsets getFollowerOffsets() {
+    return leadership == null ? FollowerOffsets.NONE : leadership.getFollowerOffsets();
+  }
+
   private void attachLog() {
+    getLog().setFollowerOffsetsSupplier(this::getFollowerOffsets);
     log.attach(this, this::handleDurableOffset);
     getLog().setPolicy(policy.logPolicy());
   }

@@ -29,6 +29,9 @@ public final class ReplicaLog {
   private final PartitionLog log;
   private ProducerStates producers;
 
+  /** The leader epoch in which this log was empty, until it reaches the leader's high watermark. */
+  private int copyEpoch = EpochCache.NO_EPOCH;
+
   private ReplicaLog(LogStore store, PartitionLog log, ProducerStates producers) {
     this.store = store;
     this.log = log;
@@ -232,6 +235,9 @@ public final class ReplicaLog {
       truncate(response.divergingEpoch());
       return true;
     }
+    if (log.getStartOffset() == log.getEndOffset()) {
+      copyEpoch = leaderEpoch;
+    }
     for (RecordBatch batch : batches) {
       if (batch.leaderEpoch() > leaderEpoch) {
         // The leader read these after a later election; the log before them may have changed.
@@ -248,7 +254,18 @@ public final class ReplicaLog {
         // The leader's log starts inside this batch.
         restartAt(batch.baseOffset());
       }
+      if (mayMissTombstone(batch, leaderEpoch)) {
+        LOG.info(
+            "Copying {} again: its leader has compacted records after offset {}, which may have included tombstones",
+            this,
+            log.getEndOffset());
+        restartAt(response.logStartOffset());
+        return true;
+      }
       append(batch, response.highWatermark(), wallClockMs);
+    }
+    if (log.getEndOffset() >= response.highWatermark()) {
+      copyEpoch = EpochCache.NO_EPOCH;
     }
     long highWatermark = Math.min(response.highWatermark(), log.getEndOffset());
     if (highWatermark > log.getHighWatermark()) {
@@ -256,6 +273,15 @@ public final class ReplicaLog {
     }
     advanceStartOffset(Math.min(response.logStartOffset(), log.getHighWatermark()));
     return true;
+  }
+
+  /**
+   * Returns whether the leader has removed records up to the end of {@code batch} that may have
+   * deleted a value in this log. That cannot happen during a copy within one leader epoch, because
+   * the leader then keeps every tombstone after the follower's end.
+   */
+  private boolean mayMissTombstone(RecordBatch batch, int leaderEpoch) {
+    return copyEpoch != leaderEpoch && batch.endOffset() - log.getEndOffset() > batch.recordCount();
   }
 
   private void truncate(FetchResponse.DivergingEpoch leaderEnd) throws IOException {

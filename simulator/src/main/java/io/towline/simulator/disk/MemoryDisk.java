@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The disk of one simulated machine. It keeps exactly what {@link Disk} promises across {@link
- * #losePower} and injects faults on request. Equal calls and seeds give equal results. Renames must
- * stay within one directory.
+ * #losePower} and injects faults on request. Equal calls and seeds give equal results. A rename
+ * between directories syncs both, which keeps it atomic.
  */
 public final class MemoryDisk implements Disk {
   /** A copy of a directory tree. */
@@ -169,16 +169,19 @@ public final class MemoryDisk implements Disk {
 
   @Override
   public synchronized void rename(Path source, Path target) throws IOException {
-    if (!Disk.getParent(source).equals(Disk.getParent(target))) {
-      throw new IllegalArgumentException(
-          "source=%s and target=%s are in different directories".formatted(source, target));
-    }
     countOperation();
     MemoryNode node = find(source);
     if (node == null) {
       throw new NoSuchFileException(source.toString());
     }
-    getDirectory(Disk.getParent(source)).rename(getName(source), getName(target), node);
+    MemoryDirectory parent = getDirectory(Disk.getParent(source));
+    if (Disk.getParent(source).equals(Disk.getParent(target))) {
+      parent.rename(getName(source), getName(target), node);
+    } else {
+      replaceTree(target, node);
+      parent.remove(getName(source));
+      parent.sync();
+    }
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.towline.protocol.MalformedInputException;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.log.BatchCursor;
 import io.towline.storage.log.CompactionProgress;
+import io.towline.storage.log.FollowerOffsets;
 import io.towline.storage.log.LogPolicy;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.SegmentRewrite;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,7 +26,11 @@ import org.slf4j.LoggerFactory;
 public final class Compactor {
   private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
 
+  /** Covers a broker's restart, and bounds the growth of a log whose follower stays away. */
+  private static final long MAX_FOLLOWER_WAIT_MS = TimeUnit.HOURS.toMillis(1);
+
   private final PartitionLog log;
+  private final FollowerOffsets followers;
   private final LogPolicy policy;
 
   private final long nowMs;
@@ -41,6 +47,7 @@ public final class Compactor {
     this.bufferBytes = bufferBytes;
     this.isCanceled = isCanceled;
     policy = log.getPolicy();
+    followers = log.getFollowerOffsets();
   }
 
   /** Runs the pass if one is due, and returns whether it completed. */
@@ -83,6 +90,7 @@ public final class Compactor {
       for (Segment segment : log.getSegments().copySegments()) {
         if (segment == log.getSegments().getLast()
             || segment.getEndOffset() > log.getHighWatermark()
+            || waitsForFollower(segment)
             || (policy.minCompactionLagMs() > 0
                 && nowMs - segment.getMaxTimestamp() < policy.minCompactionLagMs())) {
           break;
@@ -108,8 +116,17 @@ public final class Compactor {
         && nowMs - segment.getFirstTimestamp() > policy.maxCompactionLagMs();
   }
 
+  /** Compacting what a follower has yet to fetch would make it copy the whole log again. */
+  private boolean waitsForFollower(Segment segment) {
+    return segment.getEndOffset() > Math.max(followers.replicatedOffset(), progress.cleanOffset())
+        && Math.abs(nowMs - segment.getMaxTimestamp())
+            < Math.min(MAX_FOLLOWER_WAIT_MS, policy.deleteRetentionMs())
+        && !isOverdue(segment);
+  }
+
   private boolean haveTombstonesExpired() {
     return progress.tombstoneOffset() > 0
+        && progress.tombstoneOffset() <= followers.copiedOffset()
         && nowMs - progress.tombstoneTimeMs() >= policy.deleteRetentionMs();
   }
 

@@ -39,6 +39,7 @@ public final class PartitionLog extends Log {
   private volatile long highWatermark;
   private volatile Runnable durabilityListener = () -> {};
   private volatile Supplier<Map<Long, SequenceRun>> sequenceRunSupplier = Map::of;
+  private volatile Supplier<FollowerOffsets> followerOffsetsSupplier = () -> FollowerOffsets.NONE;
 
   /** Null during recovery and after deletion, when changes are not recorded. */
   private volatile @Nullable LogOwner store;
@@ -137,6 +138,15 @@ public final class PartitionLog extends Log {
    */
   public void setSequenceRunSupplier(Supplier<Map<Long, SequenceRun>> supplier) {
     sequenceRunSupplier = supplier;
+  }
+
+  /** Sets the source of the followers' offsets. Compaction calls it without the store's locks. */
+  public void setFollowerOffsetsSupplier(Supplier<FollowerOffsets> supplier) {
+    followerOffsetsSupplier = supplier;
+  }
+
+  public FollowerOffsets getFollowerOffsets() {
+    return followerOffsetsSupplier.get();
   }
 
   /** Returns the saved snapshot that matches the recovered log, until a supplier is set. */

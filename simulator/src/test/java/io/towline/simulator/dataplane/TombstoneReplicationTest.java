@@ -1,0 +1,152 @@
+package io.towline.simulator.dataplane;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.broker.partition.Replica;
+import io.towline.metadata.ConfigResource;
+import io.towline.protocol.metadata.ConfigRecord;
+import io.towline.protocol.record.RecordBatch;
+import io.towline.protocol.record.RecordBatchBuilder;
+import io.towline.protocol.record.RecordCursor;
+import io.towline.simulator.disk.MemoryDisk;
+import io.towline.storage.log.PartitionLog;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A key is deleted while broker 3 lacks the end of the log. */
+class TombstoneReplicationTest {
+  private static final String LARGE_VALUE = "v".repeat(20_000);
+
+  private final ScriptedCluster cluster = ScriptedCluster.createWithTopic(1);
+  private final ScriptedBroker third = cluster.getBroker(3);
+
+  TombstoneReplicationTest() throws IOException {
+    cluster.setTopicConfig("cleanup.policy", "compact");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void keepsAKeyDeletedIfAReplicaWasOfflineUntilItsTombstoneExpired(boolean sharesBatch)
+      throws IOException {
+    writeBatch("deleted=1", "kept=1");
+    third.losePower();
+    cluster.electLeader(1, 1, 2);
+    if (sharesBatch) {
+      writeBatch("deleted", "later=1");
+    } else {
+      writeBatch("deleted");
+      writeBatch("later=1");
+    }
+    expireTombstones(1);
+    assertThat(readKeys(1)).containsExactly("kept", "later");
+    cluster.start(3);
+    waitUntilInSync();
+    assertThat(readKeys(3)).containsExactly("kept", "later");
+  }
+
+  @Test
+  void keepsAKeyDeletedIfAReplicaIsRestoredFromBeforeItsTombstone() throws IOException {
+    writeBatch("deleted=1", "kept=1");
+    MemoryDisk.Backup backup = third.disk.createBackup(third.paths.getFirst());
+    writeBatch("deleted");
+    writeBatch("later=1");
+    expireTombstones(1);
+    third.losePower();
+    cluster.electLeader(1, 1, 2);
+    third.disk.restore(backup);
+    cluster.start(3);
+    waitUntilInSync();
+    assertThat(readKeys(3)).containsExactly("kept", "later");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void keepsAKeyDeletedIfItsTombstoneExpiresDuringASlowCopy(int leaderId) throws IOException {
+    third.isIsolated = true;
+    cluster.electLeader(1, 1, 2);
+    writeBatch("deleted=" + LARGE_VALUE);
+    writeBatch("kept=" + LARGE_VALUE);
+    writeBatch("deleted");
+    cluster.setTopicConfig("follower.replication.throttled.replicas", "*");
+    cluster.applyRecord(
+        new ConfigRecord(
+            ConfigResource.BROKER, "3", "follower.replication.throttled.rate", "1000"));
+    third.isIsolated = false;
+    cluster.runFor(ScriptedCluster.MAX_LAG_MS);
+    assertThat(readKeys(3)).containsExactly("deleted");
+
+    expireTombstones(leaderId);
+    if (leaderId != 1) {
+      cluster.electLeader(leaderId, 1, 2);
+    }
+    cluster.setTopicConfig("follower.replication.throttled.replicas", "");
+    waitUntilInSync();
+    for (int brokerId = 1; brokerId <= 3; brokerId++) {
+      expireTombstones(brokerId);
+      assertThat(readKeys(brokerId)).containsExactly("kept");
+    }
+  }
+
+  @Test
+  void sparesAReplicaTheFullCopyAfterAShortOutage() throws IOException {
+    writeBatch("key=1");
+    third.losePower();
+    cluster.electLeader(1, 1, 2);
+    writeBatch("key=2");
+    writeBatch("key=3");
+    compactLog(1, Duration.ofMinutes(10));
+    cluster.start(3);
+    waitUntilInSync();
+    assertThat(third.readLog()).containsExactly("1", "2", "3");
+    compactLog(1, Duration.ofMinutes(11));
+    assertThat(cluster.getBroker(1).readLog()).containsExactly("3");
+  }
+
+  /** A record without {@code =} is a tombstone. */
+  private void writeBatch(String... records) {
+    var builder = new RecordBatchBuilder();
+    for (String record : records) {
+      String[] parts = record.split("=", 2);
+      builder.append(
+          Batches.TIMESTAMP,
+          StandardCharsets.UTF_8.encode(parts[0]),
+          parts.length == 1 ? null : StandardCharsets.UTF_8.encode(parts[1]));
+    }
+    cluster.writeAndCommit(builder.build(0, -1));
+  }
+
+  private void waitUntilInSync() {
+    cluster.runFor(2 * ScriptedCluster.MAX_LAG_MS);
+    assertThat(cluster.getPartition().isr()).hasSize(3);
+  }
+
+  private void expireTombstones(int brokerId) throws IOException {
+    compactLog(brokerId, Duration.ofDays(2));
+    compactLog(brokerId, Duration.ofDays(4));
+  }
+
+  private void compactLog(int brokerId, Duration age) throws IOException {
+    Replica replica = cluster.getBroker(brokerId).getReplica(0);
+    replica.getLog().roll();
+    replica.getStore().compact(Batches.TIMESTAMP + age.toMillis());
+  }
+
+  private List<String> readKeys(int brokerId) throws IOException {
+    var keys = new ArrayList<String>();
+    PartitionLog log = cluster.getBroker(brokerId).getReplica(0).getLog();
+    log.forEachBatch(
+        0,
+        batch -> {
+          for (RecordCursor record = RecordBatch.wrap(batch).openCursor(); record.next(); ) {
+            keys.add(StandardCharsets.UTF_8.decode(record.key()).toString());
+          }
+        });
+    return keys;
+  }
+}
