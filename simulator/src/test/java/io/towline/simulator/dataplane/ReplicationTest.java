@@ -19,6 +19,7 @@ import io.towline.protocol.metadata.BrokerRegistrationChangeRecordBuilder;
 import io.towline.protocol.metadata.ConfigRecord;
 import io.towline.protocol.metadata.RemoveTopicRecord;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
@@ -162,7 +163,7 @@ class ReplicationTest {
     }
     Replica leader = cluster.getBroker(2).getReplica(0);
     leader.getLog().roll();
-    leader.getStore().compact(Batches.TIMESTAMP);
+    leader.getStore().compact(Batches.TIMESTAMP + Duration.ofHours(2).toMillis());
     leader.getStore().checkpoint();
     // After a restart the leader knows its epochs only from the batches that are left.
     cluster.getBroker(2).losePower();
