@@ -1,5 +1,7 @@
 package io.towline.controller;
 
+import io.towline.controller.comparison.LogComparisons;
+import io.towline.controller.comparison.BrokerChannel;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
 import io.towline.controller.cluster.AllocateProducerIdsHandler;
@@ -52,10 +54,11 @@ public final class ControllerCore {
   private final ElectionRules electionRules;
   private final BrokerFencing fencing;
   private final LeaderElections elections;
+private final LogComparisons comparisons;
   private final List<RequestHandler<?, ?>> handlers;
 
   public ControllerCore(
-      Config config, String clusterId, QuorumAccess quorum, RandomGenerator random) {
+      Config config, String clusterId, QuorumAccess quorum, BrokerChannel brokerChannel, RandomGenerator random) {
     this.quorum = quorum;
     nodeId = config.get(NodeSettings.NODE_ID);
     configs = new EffectiveConfigs(config);
@@ -63,6 +66,8 @@ public final class ControllerCore {
     sessions = new BrokerSessions(config);
     electionRules = new ElectionRules(config, configs);
     elections = new LeaderElections(electionRules);
+    comparisons = new LogComparisons(engine, elections, brokerChannel);
+    electionRules.setLatestLogFinder(comparisons::findLatestLog);
     var quotas = new MutationQuotas(config);
     fencing = new BrokerFencing(sessions, elections, engine);
     handlers =
@@ -88,6 +93,9 @@ public final class ControllerCore {
     engine.scheduleTask(
         () -> Task.ofSingleStep("check leases", Priority.URGENT, fencing::checkLeases),
         BrokerFencing.CHECK_INTERVAL_MS);
+    engine.scheduleTask(
+        () -> Task.ofSingleStep("check leaderless partitions", Priority.FAILOVER, comparisons::checkPartitions),
+        LogComparisons.CHECK_INTERVAL_MS);
     if (config.get(PartitionSettings.AUTO_LEADER_REBALANCE)) {
       engine.scheduleTask(
           elections::createPreferredLeaderTask,
@@ -138,6 +146,8 @@ public final class ControllerCore {
           leaderId < 0 ? "unknown" : leaderId);
       engine.deactivate();
       sessions.deactivate();
+elections.deactivate();
+comparisons.deactivate();
     }
     if (leaderId == nodeId) {
       LOG.info(

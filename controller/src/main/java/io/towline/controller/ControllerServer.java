@@ -1,5 +1,6 @@
 package io.towline.controller;
 
+import io.towline.controller.comparison.NetworkBrokerChannel;
 import io.netty.channel.EventLoopGroup;
 import io.towline.config.Config;
 import io.towline.config.ConfigException;
@@ -83,8 +84,7 @@ public final class ControllerServer implements AutoCloseable {
                 raft,
                 publisher::addPendingImage,
                 raft::getBootstrapBatches,
-                () -> raft.getStatus().kraftVersion()),
-            random);
+                () -> raft.getStatus().kraftVersion()), new NetworkBrokerChannel(network, this::executeOnControllerThread), random);
     thread = new ControllerThread(core.getEngine());
     queueTimeMs = core.getEngine().getStatistics().queueTimeMs.getIntervalHistogram();
     processingTimeMicros = thread.getProcessingTimeMicros().getIntervalHistogram();
@@ -233,6 +233,10 @@ public final class ControllerServer implements AutoCloseable {
       exitDetector.handleDuplicateRegistration(registration);
     }
     exchange.sendResponse(response);
+  }
+
+  private void executeOnControllerThread(Runnable event) {
+    thread.execute(event);
   }
 
   private static RequestContext createContext(Exchange<?, ?> exchange) {

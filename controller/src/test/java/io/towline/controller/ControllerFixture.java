@@ -64,7 +64,8 @@ public final class ControllerFixture {
       new Endpoint("CONTROLLER", "localhost", 9093, SecurityProtocol.PLAINTEXT);
 
   public final ManualLog log = new ManualLog();
-  public final ControllerCore core;
+  public final ScriptedLogs brokerLogs = new ScriptedLogs();
+public final ControllerCore core;
   private final ArrayDeque<Optional<MetadataImage>> pendingImages = new ArrayDeque<>();
   private final List<List<MetadataRecord>> committedBatches = new ArrayList<>();
   private final RandomGenerator random = new SplittableRandom(7);
@@ -93,8 +94,7 @@ public final class ControllerFixture {
                 log,
                 (_, pending) -> pendingImages.add(Optional.ofNullable(pending)),
                 bootstrap::duplicate,
-                () -> 0),
-            random);
+                () -> 0), brokerLogs, random);
     startNewEpoch();
   }
 

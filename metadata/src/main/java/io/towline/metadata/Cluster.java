@@ -27,8 +27,7 @@ public record Cluster(
       new Cluster(IntTrie.createEmpty(), IntTrie.createEmpty(), HashTrie.createEmpty());
 
   /**
-   * Returns 3, or the broker count if that is lower. Brokers that are shutting down count, so that
-   * a rolling restart refuses a topic instead of weakening it.
+   * Returns 3, or the broker count if that is lower. Stopped brokers count, so that a rolling restart does not lower it.
    */
   public int getSafeReplicationFactor() {
     return Math.clamp(brokers.size(), 1, SAFE_REPLICATION_FACTOR);

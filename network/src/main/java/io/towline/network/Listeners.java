@@ -85,6 +85,11 @@ public final class Listeners {
     return role == Role.CONTROLLER ? controllerNames.getFirst() : interBrokerName;
   }
 
+  /** Whether {@code listener.security.protocol.map} has an entry for {@code listenerName}. */
+  public boolean hasProtocol(String listenerName) {
+    return protocols.containsKey(listenerName);
+  }
+
   /** The protocol with which this node connects to nodes of {@code role}. */
   public SecurityProtocol getOutboundProtocol(Role role) {
     return Objects.requireNonNull(protocols.get(getOutboundName(role)));

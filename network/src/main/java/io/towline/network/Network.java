@@ -1,5 +1,6 @@
 package io.towline.network;
 
+import org.jspecify.annotations.Nullable;
 import io.netty.channel.EventLoopGroup;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings.Role;
@@ -24,6 +25,12 @@ public interface Network extends AutoCloseable {
 
   /** Creates a client for nodes of {@code peerRole}, with the security of that role's listener. */
   Client createClient(Role peerRole, String clientId);
+
+  /**
+   * Creates a controller's client for a broker listener of {@code protocol}, with this node's
+   * inter-broker credentials or else those of its controller listener. Returns null if neither fit.
+   */
+  @Nullable Client findBrokerClient(SecurityProtocol protocol, String clientId);
 
   /**
    * Opens and closes a TCP connection. Completes normally if it was accepted, otherwise with a

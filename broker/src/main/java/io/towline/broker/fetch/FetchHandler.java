@@ -18,8 +18,7 @@ import java.util.random.RandomGenerator;
 
 /** Serves Fetch to consumers and followers, and keeps their sessions. Thread-safe. */
 public final class FetchHandler {
-  /** The protocol's replica id for a reader of any replica, up to its end. Repairs use it. */
-  public static final int ANY_REPLICA_READER_ID = -2;
+  
 
   private static final int INITIAL_EPOCH = 0;
   private static final int FINAL_EPOCH = -1;
@@ -63,7 +62,7 @@ public final class FetchHandler {
       respondAtOnce(request, fetcher, (key, position) -> ReadPlan.ofRefusal(key, position, denial));
       return;
     }
-    if (request.getSenderId() == ANY_REPLICA_READER_ID
+    if (request.getSenderId() == FetchRequest.ANY_REPLICA_READER_ID
         && fetcher.caller().isAllowedOnCluster(AclOperation.CLUSTER_ACTION)) {
       respondAtOnce(request, fetcher, this::planReadInAnyRole);
       return;
@@ -125,7 +124,7 @@ public final class FetchHandler {
     try {
       Replica replica =
           replicas.require(replicas.findTopic(key.topic(), key.topicId()), key.index());
-      return new ReadPlan(key, replica, position, replica.getLogBounds(), true, true, null);
+      return new ReadPlan(key, replica, position, replica.getLogBounds(position), true, true, null);
     } catch (ApiException e) {
       return ReadPlan.ofRefusal(key, position, ReadBounds.ofError(e.error()));
     }

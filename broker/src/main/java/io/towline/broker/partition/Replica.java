@@ -262,9 +262,14 @@ public final class Replica {
     return log.getReadBounds(position, leaderEpoch, followerId >= 0);
   }
 
-  /** Returns the bounds of the whole log, committed or not, in any role. */
-  public synchronized ReadBounds getLogBounds() {
-    return closeError != ErrorCode.NONE ? ReadBounds.ofError(closeError) : log.getBounds();
+  /**
+   * Returns the bounds of the whole log, committed or not, in any role. If {@code position} has a
+   * {@code lastFetchedEpoch}, the diverging epoch reports where that epoch ends in this log.
+   */
+  public synchronized ReadBounds getLogBounds(FetchRequest.Partition position) {
+    ErrorCode error = checkLeadership(position.currentLeaderEpoch());
+    boolean isFollower = closeError == ErrorCode.NONE && error == ErrorCode.NOT_LEADER_OR_FOLLOWER;
+    return error == ErrorCode.NONE || isFollower ? log.getBounds(position) : ReadBounds.ofError(error);
   }
 
   /**

@@ -186,8 +186,18 @@ public final class ReplicaLog {
         FetchResponse.DivergingEpoch.NONE);
   }
 
-  /** Returns the bounds of the whole log, committed or not. */
-  ReadBounds getBounds() {
+  /** Returns the bounds of the whole log, committed or not, or where {@code position} diverges. */
+  ReadBounds getBounds(FetchRequest.Partition position) {
+    if (position.lastFetchedEpoch() >= 0) {
+      EpochCache.EpochEnd end =
+          log.getEpochs()
+              .findEnd(position.lastFetchedEpoch(), log.getEndOffset())
+              .orElse(new EpochCache.EpochEnd(EpochCache.NO_EPOCH, log.getEndOffset()));
+      if (end.epoch() < position.lastFetchedEpoch() || end.endOffset() < position.fetchOffset()) {
+        return new ReadBounds(ErrorCode.NONE, log.getStartOffset(), log.getHighWatermark(), -1, Replica.ANY_EPOCH,
+            new FetchResponse.DivergingEpoch(end.epoch(), end.endOffset()));
+      }
+    }
     return new ReadBounds(
         ErrorCode.NONE,
         log.getStartOffset(),

@@ -69,8 +69,8 @@ public record PeerCopy(Peers peers, Broker peer, PartitionId partitionId) implem
             .build();
     FetchRequest request =
         new FetchRequestBuilder()
-            .setReplicaId(FetchHandler.ANY_REPLICA_READER_ID)
-            .setReplicaState(new FetchRequest.ReplicaState(FetchHandler.ANY_REPLICA_READER_ID, -1))
+            .setReplicaId(FetchRequest.ANY_REPLICA_READER_ID)
+            .setReplicaState(new FetchRequest.ReplicaState(FetchRequest.ANY_REPLICA_READER_ID, -1))
             .setTopics(
                 List.of(new FetchRequest.Topic("", partitionId.topicId(), List.of(position))))
             .build();

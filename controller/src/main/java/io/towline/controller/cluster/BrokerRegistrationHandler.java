@@ -1,5 +1,6 @@
 package io.towline.controller.cluster;
 
+import io.towline.node.IncarnationIds;
 import io.towline.controller.operation.ChangeSet;
 import io.towline.controller.operation.Priority;
 import io.towline.controller.operation.RequestContext;
@@ -107,7 +108,9 @@ public final class BrokerRegistrationHandler
     if (isCleanRestart) {
       elections.removeFromIsrs(changes, request.brokerId(), new int[] {request.brokerId()});
     } else {
-      elections.removeFromIsrsAndElrs(changes, request.brokerId());
+      // Without the ELR feature, stock brokers keep stock's rule: a stock controller never elects
+      // for an empty ISR, so a rollback to it would leave their partitions offline.
+      elections.removeFromIsrsAndElrs(changes, request.brokerId(), IncarnationIds.isFromTowline(request.incarnationId()));
     }
     changes.append(record.setBrokerEpoch(epoch).build());
     sessions.open(request.brokerId(), epoch);

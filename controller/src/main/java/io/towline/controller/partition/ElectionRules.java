@@ -1,5 +1,6 @@
 package io.towline.controller.partition;
 
+import io.towline.metadata.Partition;
 import io.towline.config.Config;
 import io.towline.metadata.Configs;
 import io.towline.metadata.MetadataView;
@@ -7,6 +8,7 @@ import io.towline.metadata.Topic;
 import io.towline.metadata.config.EffectiveConfigs;
 import io.towline.metadata.config.TopicConfigs;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.ToIntBiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The configuration that elections depend on, and counters of the exceptional ones. */
@@ -15,7 +17,9 @@ public final class ElectionRules {
   private final boolean electsLastKnownLeader;
   private final LongAdder uncleanElectionCount = new LongAdder();
   private final LongAdder elrElectionCount = new LongAdder();
-  private @Nullable Configs cachedConfigs;
+  private final UnverifiedReplicas unverifiedReplicas = new UnverifiedReplicas();
+  private ToIntBiFunction<PartitionKey, MetadataView> latestLogFinder = (_, _) -> Partition.NO_LEADER;
+private @Nullable Configs cachedConfigs;
   private String cachedTopicName = "";
   private int cachedMinIsr;
 
@@ -33,7 +37,20 @@ public final class ElectionRules {
     return elrElectionCount.sum();
   }
 
-  void countUncleanElection() {
+  /** Sets the source of the broker with a leaderless partition's latest log, or -1 if unknown. */
+  public void setLatestLogFinder(ToIntBiFunction<PartitionKey, MetadataView> finder) {
+    latestLogFinder = finder;
+  }
+
+  int findLatestLog(PartitionKey key, MetadataView image) {
+    return latestLogFinder.applyAsInt(key, image);
+  }
+
+  UnverifiedReplicas getUnverifiedReplicas() {
+    return unverifiedReplicas;
+  }
+
+void countUncleanElection() {
     uncleanElectionCount.increment();
   }
 

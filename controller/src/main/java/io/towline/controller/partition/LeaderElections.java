@@ -1,5 +1,7 @@
 package io.towline.controller.partition;
 
+import io.towline.metadata.Partition;
+import static java.util.Objects.requireNonNull;
 import io.towline.controller.engine.Task;
 import io.towline.controller.operation.ChangeSet;
 import io.towline.controller.operation.Priority;
@@ -44,14 +46,18 @@ public final class LeaderElections {
     }
   }
 
-  /** Takes a broker that may have lost records out of every ISR and every ELR. */
-  public void removeFromIsrsAndElrs(ChangeSet changes, int brokerId) {
+  /**
+   * Takes a broker that may have lost records out of every ISR and every ELR.
+   *
+   * @param leavesLastIsr whether it also leaves an ISR of one if the ELR feature is off
+   */
+  public void removeFromIsrsAndElrs(ChangeSet changes, int brokerId, boolean leavesLastIsr) {
     for (PartitionEntry entry : changes.getImage().getPartitionsOfBroker(brokerId)) {
       if (entry.partition().isInIsr(brokerId)
           || BrokerIds.contains(entry.partition().elr(), brokerId)) {
         new PartitionChange(rules, changes, entry)
             .removeBroker(brokerId)
-            .setUntrustedBroker(brokerId)
+            .setUntrustedBroker(brokerId, leavesLastIsr)
             .append(Election.CONFIGURED);
       }
     }
@@ -76,6 +82,29 @@ public final class LeaderElections {
         new PartitionChange(rules, changes, entry).append(Election.CONFIGURED);
       }
     }
+  }
+
+  /**
+   * Returns replicas of a leaderless partition that have every committed record, unless their disk
+   * lost some.
+   */
+  public int[] getCompleteReplicas(PartitionKey key, Partition partition) {
+    return ReplicaLists.union(
+        rules.getUnverifiedReplicas().getBrokerIds(key, partition),
+        ReplicaLists.union(partition.elr(), partition.lastKnownElr()));
+  }
+
+  /** Elects {@code brokerId}, whose log a comparison has shown to have every committed record. */
+  public void electComparedReplica(ChangeSet changes, PartitionKey key, int brokerId) {
+    Topic topic = requireNonNull(changes.getImage().getTopic(key.topicId()));
+    new PartitionChange(rules, changes, topic, key.index(), topic.requirePartition(key.index()))
+        .setIsr(new int[] {brokerId})
+        .append(Election.CLEAN);
+  }
+
+  /** Drops the state that describes uncommitted records. */
+  public void deactivate() {
+    rules.getUnverifiedReplicas().clear();
   }
 
   /** Returns a task that elects for the partitions that are leaderless at its first step. */
@@ -109,6 +138,7 @@ public final class LeaderElections {
     boolean runStep(ChangeSet changes) {
       MetadataView image = changes.getImage();
       if (candidates == null) {
+rules.getUnverifiedReplicas().removeDeletedTopics(image);
         candidates = image.getPartitions(condition).iterator();
       }
       for (int count = 0; count < MAX_PARTITIONS_PER_STEP && candidates.hasNext(); count++) {

@@ -1,5 +1,6 @@
 package io.towline.controller.partition;
 
+import static java.util.Objects.requireNonNull;
 import io.towline.controller.operation.ChangeSet;
 import io.towline.metadata.Broker;
 import io.towline.metadata.BrokerIds;
@@ -40,7 +41,9 @@ final class PartitionChange {
   private byte recoveryState;
   private int[] departingBrokerIds = BrokerIds.NONE;
   private int untrustedBrokerId = NO_BROKER;
-  private int movedBrokerId = NO_BROKER;
+  private boolean mayEmptyIsr;
+  private boolean isUncleanElection;
+private int movedBrokerId = NO_BROKER;
   private Uuid movedDirectoryId = DirectoryIds.UNASSIGNED;
 
   PartitionChange(
@@ -97,8 +100,13 @@ final class PartitionChange {
     return this;
   }
 
-  /** Keeps {@code brokerId} out of the ELR, because it may have lost records. */
-  PartitionChange setUntrustedBroker(int brokerId) {
+  /**
+   * Keeps {@code brokerId} out of the ELR, because it may have lost records.
+   *
+   * @param leavesLastIsr whether it also leaves an ISR of one if the ELR feature is off
+   */
+  PartitionChange setUntrustedBroker(int brokerId, boolean leavesLastIsr) {
+    mayEmptyIsr = leavesLastIsr && !allowsLastLeader();
     untrustedBrokerId = brokerId;
     return this;
   }
@@ -111,17 +119,9 @@ final class PartitionChange {
     }
     updateElr();
     int leader = electLeader(election);
-    if (isr.length == 0 && !isElrEnabled) {
+    if (isr.length == 0 && !isElrEnabled && !mayEmptyIsr) {
       // Without an ELR, only the last ISR remembers who has every acknowledged record.
       isr = current.isr();
-    }
-    if (isr.length + elr.length == 0
-        && current.isr().length + current.elr().length > 0
-        && !allowsLastLeader()) {
-      LOG.warn(
-          "{}-{} has no replica that is known to hold every acknowledged record. It stays offline until an unclean election: kafka-leader-election --election-type unclean",
-          topic.name(),
-          index);
     }
     boolean bumpsLeaderEpoch =
         leader != current.leader()
@@ -145,7 +145,32 @@ final class PartitionChange {
             getChangedDirectories());
     if (!isEmpty(record)) {
       changes.append(record);
+      updateUnverifiedReplicas();
     }
+  }
+
+  private void updateUnverifiedReplicas() {
+    UnverifiedReplicas unverified = rules.getUnverifiedReplicas();
+    if (untrustedBrokerId == NO_BROKER && unverified.isEmpty()) {
+      return;
+    }
+    var key = new PartitionKey(topic.id(), index);
+    int[] brokerIds = unverified.getBrokerIds(key, current);
+    if (untrustedBrokerId != NO_BROKER) {
+      brokerIds = ReplicaLists.union(brokerIds, new int[] {untrustedBrokerId});
+    }
+    // Without the ELR feature, the brokers' files may have a lower minimum ISR than this node's.
+    boolean isCommitBlocked = isElrEnabled ? isBelowMinIsr() : isr.length == 0;
+    unverified.setBrokerIds(
+        key,
+        requireNonNull(image.getPartition(topic.id(), index)),
+        isCommitBlocked && !isUncleanElection
+            ? ReplicaLists.filter(brokerIds, brokerId -> BrokerIds.contains(replicas, brokerId))
+            : BrokerIds.NONE);
+  }
+
+  private boolean isBelowMinIsr() {
+    return isr.length < replicas.length && isr.length < rules.getMinIsr(image, topic);
   }
 
   private boolean canCompleteReassignment() {
@@ -168,9 +193,7 @@ final class PartitionChange {
    * still has every acknowledged record.
    */
   private void updateElr() {
-    if (isElrEnabled
-        && isr.length < replicas.length
-        && isr.length < rules.getMinIsr(image, topic)) {
+    if (isElrEnabled && isBelowMinIsr()) {
       int[] formerMembers =
           ReplicaLists.subtract(ReplicaLists.union(current.elr(), current.isr()), isr);
       elr =
@@ -206,8 +229,11 @@ final class PartitionChange {
         election == Election.UNCLEAN
             || (election == Election.CONFIGURED && rules.allowsUncleanElection(image, topic));
 
-    int leader = Partition.NO_LEADER;
-    if ((allowsAnyReplica || allowsLastLeader())
+    int leader =
+        allowsAnyReplica
+            ? findElectable(new int[] {rules.findLatestLog(new PartitionKey(topic.id(), index), image)})
+            : Partition.NO_LEADER;
+    if (leader == Partition.NO_LEADER && (allowsAnyReplica || allowsLastLeader())
         && isElrEnabled
         && isr.length == 0
         && elr.length == 0
@@ -226,6 +252,7 @@ final class PartitionChange {
           Arrays.toString(current.isr()),
           Arrays.toString(current.elr()));
       rules.countUncleanElection();
+isUncleanElection = true;
       isr = new int[] {leader};
       elr = BrokerIds.NONE;
       recoveryState = Partition.RECOVERING;

@@ -26,8 +26,8 @@ final class NewPartitions {
     image = changes.getImage();
     var candidates = new ArrayList<ReplicaPlacer.Candidate>();
     for (Broker broker : image.cluster().brokers()) {
-      if (!broker.isInControlledShutdown() && !ReplicaTargets.isFullyCordoned(broker)) {
-        candidates.add(new ReplicaPlacer.Candidate(broker.id(), broker.rack(), broker.isFenced()));
+      if ( !ReplicaTargets.isFullyCordoned(broker)) {
+        candidates.add(new ReplicaPlacer.Candidate(broker.id(), broker.rack(), !broker.isActive()));
       }
     }
     placer = new ReplicaPlacer(candidates, changes.getRandom());

@@ -21,7 +21,11 @@ import org.jspecify.annotations.Nullable;
  * others.
  */
 final class ReplicaPlacer {
-  /** A broker that may receive replicas. All brokers without a rack share one. */
+  /**
+   * A broker that may receive replicas. All brokers without a rack share one.
+   *
+   * @param isFenced also true during a controlled shutdown, which ends in a fence
+   */
   record Candidate(int brokerId, @Nullable String rack, boolean isFenced) {}
 
   private record Leader(int brokerId, int rackIndex) {}

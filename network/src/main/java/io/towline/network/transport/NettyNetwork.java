@@ -1,5 +1,9 @@
 package io.towline.network.transport;
 
+import io.towline.network.SecurityProtocol;
+import io.towline.network.sasl.SaslClientConfig;
+import io.towline.network.tls.TlsContext;
+import org.jspecify.annotations.Nullable;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -114,14 +118,24 @@ public final class NettyNetwork implements Network {
 
   @Override
   public Client createClient(Role peerRole, String clientId) {
+    return buildClient(clientId, security.findOutboundTls(peerRole), security.findOutboundSasl(peerRole));
+  }
+
+  @Override
+  public @Nullable Client findBrokerClient(SecurityProtocol protocol, String clientId) {
+    Role role = security.findCredentialRole(protocol);
+    return role == null ? null : buildClient(clientId,
+        protocol.usesTls() ? security.findOutboundTls(role) : null,
+        protocol.usesSasl() ? security.findOutboundSasl(role) : null);
+  }
+
+  private Client buildClient(String clientId, @Nullable TlsContext tls, @Nullable SaslClientConfig sasl) {
     return new NettyClient(
         clientId,
         new AtomicInteger(),
         eventLoops,
         new Dialer(blockingExecutor),
-        options,
-        security.findOutboundTls(peerRole),
-        security.findOutboundSasl(peerRole));
+        options, tls, sasl);
   }
 
   @Override

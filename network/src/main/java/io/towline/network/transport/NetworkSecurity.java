@@ -1,5 +1,12 @@
 package io.towline.network.transport;
 
+import java.util.EnumSet;
+import org.slf4j.Logger;
+import io.towline.config.ConfigException;
+import io.towline.network.NetworkSettings;
+import java.util.stream.Stream;
+import java.util.Set;
+import org.slf4j.LoggerFactory;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.config.Config;
@@ -23,11 +30,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The key stores and logins of all listeners, inbound and outbound, loaded at start-up. */
 final class NetworkSecurity {
-  private final Listeners listeners;
+  private static final Logger LOG = LoggerFactory.getLogger(NetworkSecurity.class);
+
+private final Listeners listeners;
   private final Map<String, TlsContext> tlsContexts = new HashMap<>();
   private final Map<String, ListenerSecurity> inbound = new HashMap<>();
   private final Map<Role, SaslClientConfig> logins = new EnumMap<>(Role.class);
-  private volatile Config config;
+  private final Set<Role> outboundRoles = EnumSet.noneOf(Role.class);
+private volatile Config config;
 
   NetworkSecurity(Config config, Listeners listeners, CredentialStore credentials) {
     this.config = config;
@@ -55,6 +65,14 @@ final class NetworkSecurity {
     loadOutbound(Role.CONTROLLER, SaslSettings.CONTROLLER_MECHANISM);
     if (!listeners.getBound(Role.BROKER).isEmpty()) {
       loadOutbound(Role.BROKER, SaslSettings.INTER_BROKER_MECHANISM);
+    } else if (config.isSet(NetworkSettings.INTER_BROKER_LISTENER_NAME)
+        && listeners.hasProtocol(listeners.getOutboundName(Role.BROKER))) {
+      try {
+        loadOutbound(Role.BROKER, SaslSettings.INTER_BROKER_MECHANISM);
+      } catch (ConfigException e) {
+        // A stock controller ignores these keys, so its file may have only some of them.
+        LOG.warn("Log comparisons cannot use the inter-broker credentials: {}", e.getMessage());
+      }
     }
   }
 
@@ -74,7 +92,20 @@ final class NetworkSecurity {
         : null;
   }
 
-  Map<String, Instant> getCertificateExpiries() {
+  /**
+   * Returns the role whose outbound credentials suit a listener of {@code protocol}, or null. A SASL
+   * login is only sent over the protocol for which it was configured, so that it keeps its TLS.
+   */
+  @Nullable Role findCredentialRole(SecurityProtocol protocol) {
+    return Stream.of(Role.BROKER, Role.CONTROLLER)
+        .filter(outboundRoles::contains)
+        .filter(role -> protocol.usesSasl() ? listeners.getOutboundProtocol(role) == protocol
+            : !protocol.usesTls() || listeners.getOutboundProtocol(role).usesTls())
+        .findFirst()
+        .orElse(null);
+  }
+
+Map<String, Instant> getCertificateExpiries() {
     var expiries = new TreeMap<String, Instant>();
     tlsContexts.forEach(
         (name, tls) -> tls.findCertificateExpiry().ifPresent(expiry -> expiries.put(name, expiry)));
@@ -107,5 +138,6 @@ final class NetworkSecurity {
     if (protocol.usesSasl()) {
       logins.put(peerRole, SaslClientConfig.forListener(config, name, config.get(mechanism)));
     }
+ outboundRoles.add(peerRole);
   }
 }

@@ -1,5 +1,7 @@
 package io.towline.simulator.cluster;
 
+import io.towline.controller.comparison.BrokerChannel;
+import java.util.concurrent.CompletableFuture;
 import io.towline.controller.ControllerCore;
 import io.towline.controller.QuorumAccess;
 import io.towline.controller.engine.RequestOperation;
@@ -20,8 +22,9 @@ import io.towline.simulator.quorum.QuorumCluster;
 import io.towline.simulator.quorum.ReplicaHost;
 
 /** The counterpart of the controller server: the production core in one simulated process. */
-final class SimulatedController implements MetadataListener {
-  private static final Endpoint LISTENER =
+final class SimulatedController implements MetadataListener, BrokerChannel {
+  private static final int BROKER_TIMEOUT_MS = 1_000;
+private static final Endpoint LISTENER =
       new Endpoint(QuorumCluster.LISTENER_NAME, "", 0, SecurityProtocol.PLAINTEXT);
 
   private final ReplicaHost host;
@@ -46,8 +49,7 @@ final class SimulatedController implements MetadataListener {
         new ControllerCore(
             cluster.createConfig(host.getNode()),
             QuorumCluster.CLUSTER_ID,
-            quorum,
-            cluster.getScheduler().getRandom());
+            quorum, this, cluster.getScheduler().getRandom());
     core.getHandlers().forEach(this::registerHandler);
   }
 
@@ -58,6 +60,14 @@ final class SimulatedController implements MetadataListener {
   /** Reports a broker's exit, as the probe of its listener does. */
   void reportBrokerExit(Broker broker) {
     thread.execute(() -> core.handleBrokerExit(broker.id(), broker.epoch()));
+  }
+
+  @Override
+  public <R extends Response> CompletableFuture<R> send(Broker broker, int listenerIndex, Request<R> request) {
+    cluster.getScheduler().countEvent("log comparison request");
+    return new SimulatedSender(
+            host.getCluster().getNetwork().connect(host.getProcess(), broker.endpoints().getFirst().host()), thread)
+        .send(request, BROKER_TIMEOUT_MS);
   }
 
   @Override

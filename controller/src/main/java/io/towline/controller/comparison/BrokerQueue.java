@@ -1,0 +1,122 @@
+package io.towline.controller.comparison;
+
+import org.slf4j.Logger;
+import java.util.ArrayList;
+import java.util.function.Consumer;
+import io.towline.protocol.Response;
+import io.towline.metadata.Broker;
+import io.towline.controller.partition.PartitionKey;
+import java.util.List;
+import io.towline.protocol.Request;
+import java.util.ArrayDeque;
+import org.slf4j.LoggerFactory;
+import io.towline.protocol.ErrorCode;
+import io.towline.network.Futures;
+import org.jspecify.annotations.Nullable;
+/** Sends the probes of one broker in batches, with one request in flight. */
+final class BrokerQueue {
+  private static final Logger LOG = LoggerFactory.getLogger(BrokerQueue.class);
+  private static final int MAX_PARTITIONS_PER_REQUEST = 2_000;
+  private static final long MIN_BACKOFF_MS = 50;
+  private static final int MAX_BACKOFF_EXPONENT = 5;
+
+  /** A starting broker refuses for a few seconds, which is no reason for a warning. */
+  private static final int FAILURES_PER_WARNING = 16;
+
+  private final BrokerChannel channel;
+  private final Consumer<PartitionKey> answerListener;
+  private final ArrayDeque<LogProbe> epochQueries = new ArrayDeque<>();
+  private final ArrayDeque<LogProbe> offsetQueries = new ArrayDeque<>();
+  private boolean isRequestInFlight;
+  private boolean wasLastRequestFetch;
+  private int listenerIndex;
+  private int failureCount;
+  private long nextRequestMs = Long.MIN_VALUE;
+
+  /** {@code answerListener} receives the partition of each probe that needs no further answer. */
+  BrokerQueue(BrokerChannel channel, Consumer<PartitionKey> answerListener) {
+    this.channel = channel;
+    this.answerListener = answerListener;
+  }
+
+  void addProbe(LogProbe probe) {
+    if (!probe.isQueued) {
+      probe.isQueued = true;
+      (probe.getQueryEpoch() == LogEnd.NO_EPOCH ? offsetQueries : epochQueries).add(probe);
+    }
+  }
+
+  void sendIfDue(Broker broker, long nowMs) {
+    if (isRequestInFlight || nowMs < nextRequestMs) {
+      return;
+    }
+    // The kinds alternate, so that a partition that always fails does not block the other kind.
+    wasLastRequestFetch = offsetQueries.isEmpty() || (!epochQueries.isEmpty() && !wasLastRequestFetch);
+    List<LogProbe> probes = pollProbes(wasLastRequestFetch ? epochQueries : offsetQueries);
+    if (probes.isEmpty()) {
+      return;
+    }
+    var batch = new ProbeBatch(probes);
+    Consumer<@Nullable Throwable> completion =
+        failure -> {
+          isRequestInFlight = false;
+          updateBackoff(broker, batch, failure, nowMs);
+          probes.forEach(this::completeProbe);
+        };
+    isRequestInFlight = true;
+    if (wasLastRequestFetch) {
+      sendRequest(broker, batch.buildFetch(), batch::applyFetchResponse, completion);
+    } else {
+      sendRequest(broker, batch.buildListOffsets(), batch::applyListOffsetsResponse, completion);
+    }
+  }
+
+  private static List<LogProbe> pollProbes(ArrayDeque<LogProbe> queries) {
+    var probes = new ArrayList<LogProbe>();
+    while (!queries.isEmpty() && probes.size() < MAX_PARTITIONS_PER_REQUEST) {
+      LogProbe probe = queries.remove();
+      if (!probe.isCancelled) {
+        probes.add(probe);
+      }
+    }
+    return probes;
+  }
+
+  private <R extends Response> void sendRequest(
+      Broker broker, Request<R> request, Consumer<R> responseHandler, Consumer<@Nullable Throwable> completion) {
+    Futures.handleResult(
+        channel.send(broker, listenerIndex, request),
+        (response, failure) -> {
+          if (response != null) {
+            responseHandler.accept(response);
+          }
+          completion.accept(failure);
+        });
+  }
+
+  private void updateBackoff(Broker broker, ProbeBatch batch, @Nullable Throwable failure, long sendMs) {
+    if (batch.getAnswerCount() > 0) {
+      failureCount = 0;
+      return;
+    }
+    if (failure != null || batch.getLastError() == ErrorCode.TOPIC_AUTHORIZATION_FAILED) {
+      listenerIndex++;
+    }
+    nextRequestMs = sendMs + (MIN_BACKOFF_MS << Math.min(failureCount, MAX_BACKOFF_EXPONENT));
+    if (++failureCount % FAILURES_PER_WARNING == 0) {
+      LOG.warn(
+          "Cannot compare the logs of broker {}, so its leaderless partitions stay offline: {}. See docs/controller.md#log-comparison",
+          broker.id(),
+          failure == null ? batch.getLastError() : Futures.unwrapFailure(failure).getMessage());
+    }
+  }
+
+  private void completeProbe(LogProbe probe) {
+    probe.isQueued = false;
+    if (probe.needsAnswer()) {
+      addProbe(probe);
+    } else if (!probe.isCancelled) {
+      answerListener.accept(probe.key);
+    }
+  }
+}

@@ -1,0 +1,177 @@
+package io.towline.controller.comparison;
+
+import io.towline.controller.partition.LeaderElections;
+import io.towline.controller.operation.Priority;
+import org.slf4j.Logger;
+import io.towline.metadata.Partition;
+import io.towline.controller.engine.Task;
+import java.util.LinkedHashMap;
+import io.towline.metadata.collection.IntTrie;
+import io.towline.metadata.PartitionEntry;
+import io.towline.controller.engine.ControllerEngine;
+import java.util.TreeMap;
+import io.towline.metadata.Broker;
+import java.util.List;
+import io.towline.controller.operation.ChangeSet;
+import io.towline.metadata.MetadataView;
+import java.util.LinkedHashSet;
+import org.slf4j.LoggerFactory;
+import io.towline.controller.partition.PartitionKey;
+import io.towline.metadata.PartitionCondition;
+import java.util.Map;
+import java.util.Arrays;
+import java.util.SequencedSet;
+
+/**
+ * Asks the live replicas of each leaderless partition where their logs end, and elects the latest
+ * log once the answers must include one with every committed record. It is deterministic and belongs
+ * to the controller thread. See journal/log-comparison.md.
+ */
+public final class LogComparisons {
+  /** The period of {@link #checkPartitions}. */
+  public static final long CHECK_INTERVAL_MS = 100;
+
+  private static final Logger LOG = LoggerFactory.getLogger(LogComparisons.class);
+  private static final int MAX_PARTITIONS_PER_STEP = 1_000;
+
+  /** A change of the brokers starts a scan at once. This covers reassignments and directories. */
+  private static final long SCAN_INTERVAL_MS = 1_000;
+
+  private static final long WARNING_INTERVAL_MS = 30_000;
+
+  private final ControllerEngine engine;
+  private final LeaderElections elections;
+  private final BrokerChannel channel;
+  private final Map<PartitionKey, PartitionComparison> comparisons = new LinkedHashMap<>();
+  private final Map<Integer, BrokerQueue> queuesByBrokerId = new TreeMap<>();
+  private final SequencedSet<PartitionKey> pendingKeys = new LinkedHashSet<>();
+  private IntTrie<Broker> scannedBrokers = IntTrie.createEmpty();
+  private long nextScanMs = Long.MIN_VALUE;
+  private long nextWarningMs = Long.MIN_VALUE;
+  private boolean isTaskQueued;
+
+  public LogComparisons(ControllerEngine engine, LeaderElections elections, BrokerChannel channel) {
+    this.engine = engine;
+    this.elections = elections;
+    this.channel = channel;
+  }
+
+  /** Drops every comparison. Responses that arrive later have no effect. */
+  public void deactivate() {
+    comparisons.values().forEach(PartitionComparison::cancelProbes);
+    comparisons.clear();
+    queuesByBrokerId.clear();
+    pendingKeys.clear();
+  }
+
+  /** Looks for leaderless partitions, and repeats the requests whose backoff has ended. */
+  public void checkPartitions(ChangeSet changes) {
+    MetadataView image = changes.getImage();
+    long nowMs = changes.getMonotonicMs();
+    if (comparisons.isEmpty()) {
+      nextWarningMs = nowMs + WARNING_INTERVAL_MS;
+      queuesByBrokerId.clear();
+      if (image.countPartitions(PartitionCondition.LEADERLESS) == 0) {
+        return;
+      }
+    }
+    if (pendingKeys.isEmpty() && (nowMs >= nextScanMs || !image.cluster().brokers().equals(scannedBrokers))) {
+      nextScanMs = nowMs + SCAN_INTERVAL_MS;
+      scannedBrokers = image.cluster().brokers();
+      comparisons.keySet().forEach(this::scheduleEvaluation);
+      for (PartitionEntry entry : image.getPartitions(PartitionCondition.LEADERLESS)) {
+        scheduleEvaluation(new PartitionKey(entry.topic().id(), entry.index()));
+      }
+    }
+    submitTask();
+    sendRequests(changes);
+  }
+
+  /** Returns the live broker with the latest log of a leaderless partition, or -1 if unknown. */
+  public int findLatestLog(PartitionKey key, MetadataView image) {
+    PartitionComparison comparison = comparisons.get(key);
+    Partition partition = image.getPartition(key.topicId(), key.index());
+    if (comparison == null || partition == null) {
+      return Partition.NO_LEADER;
+    }
+    comparison.updateProbes(image, partition);
+    return comparison.findLatestLog(elections.getCompleteReplicas(key, partition));
+  }
+
+  private void scheduleEvaluation(PartitionKey key) {
+    pendingKeys.add(key);
+    submitTask();
+  }
+
+  private void submitTask() {
+    if (!isTaskQueued && !pendingKeys.isEmpty()) {
+      isTaskQueued = true;
+      engine.submit(new Task("compare logs", Priority.FAILOVER, this::runStep), () -> isTaskQueued = false);
+    }
+  }
+
+  /** Returns whether partitions remain. */
+  private boolean runStep(ChangeSet changes) {
+    for (int count = 0; count < MAX_PARTITIONS_PER_STEP && !pendingKeys.isEmpty(); count++) {
+      evaluatePartition(changes, pendingKeys.removeFirst());
+    }
+    if (changes.getRecordCount() > 0) {
+      LOG.info("Elected the latest log of {} leaderless partitions", changes.getRecordCount());
+    }
+    isTaskQueued = !pendingKeys.isEmpty();
+    if (!isTaskQueued) {
+      sendRequests(changes);
+    }
+    return isTaskQueued;
+  }
+
+  private void evaluatePartition(ChangeSet changes, PartitionKey key) {
+    Partition partition = changes.getImage().getPartition(key.topicId(), key.index());
+    if (partition == null || partition.hasLeader()) {
+      removeComparison(key);
+      return;
+    }
+    PartitionComparison comparison = comparisons.computeIfAbsent(key, PartitionComparison::new);
+    comparison.updateProbes(changes.getImage(), partition);
+    int leader = comparison.findLeader(partition, elections.getCompleteReplicas(key, partition));
+    if (leader != Partition.NO_LEADER) {
+      elections.electComparedReplica(changes, key, leader);
+      removeComparison(key);
+      return;
+    }
+    List<LogProbe> probes = comparison.getProbes();
+    for (LogProbe probe : probes) {
+      if (probe.needsAnswer()) {
+        queuesByBrokerId
+            .computeIfAbsent(probe.brokerId, _ -> new BrokerQueue(channel, this::scheduleEvaluation))
+            .addProbe(probe);
+      }
+    }
+    if (changes.getMonotonicMs() >= nextWarningMs && !probes.isEmpty() && probes.size() < partition.replicas().length) {
+      nextWarningMs = changes.getMonotonicMs() + WARNING_INTERVAL_MS;
+      LOG.warn(
+          "{} partitions have no leader. For example, {}-{} has replicas {}, and the live ones {} may lack acknowledged records. Start the others, or accept that risk: kafka-leader-election --election-type unclean",
+          comparisons.size(),
+          probes.getFirst().topicName,
+          key.index(),
+          Arrays.toString(partition.replicas()),
+          probes.stream().map(probe -> probe.brokerId).toList());
+    }
+  }
+
+  private void removeComparison(PartitionKey key) {
+    PartitionComparison comparison = comparisons.remove(key);
+    if (comparison != null) {
+      comparison.cancelProbes();
+    }
+  }
+
+  private void sendRequests(ChangeSet changes) {
+    queuesByBrokerId.forEach((brokerId, queue) -> {
+      Broker broker = changes.getImage().getBroker(brokerId);
+      if (broker != null) {
+        queue.sendIfDue(broker, changes.getMonotonicMs());
+      }
+    });
+  }
+}

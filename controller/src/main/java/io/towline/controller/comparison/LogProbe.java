@@ -1,0 +1,103 @@
+package io.towline.controller.comparison;
+
+import java.util.HashMap;
+import io.towline.controller.partition.PartitionKey;
+import io.towline.metadata.Broker;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
+/**
+ * What one broker process has reported about its log of one partition in one leaderless epoch, in
+ * which that log neither grows nor is truncated.
+ *
+ * <p>A Fetch beyond the log's end reports where {@code lastFetchedEpoch} ends. A Towline broker
+ * answers for any epoch. A stock broker refuses an epoch above its last, so the probe searches for
+ * that, and asks ListOffsets if the log has no epoch at all.
+ */
+final class LogProbe {
+  /** The last epoch is usually just below the leaderless one, so bisection starts after these. */
+  private static final int LINEAR_STEP_COUNT = 3;
+
+  final PartitionKey key;
+  final String topicName;
+  final int leaderEpoch;
+  final int brokerId;
+  final long brokerEpoch;
+
+  /** Whether a {@link BrokerQueue} holds this probe or has sent it. */
+  boolean isQueued;
+
+  /** Whether the partition or the broker has changed, so that no answer is needed. */
+  boolean isCancelled;
+
+  /** The highest epoch that the broker has not refused. */
+  private int maxEpoch;
+
+  private int answeredEpoch = LogEnd.NO_EPOCH;
+  private @Nullable LogEnd answeredEnd;
+  private long highWatermark;
+  private int requestedPrefixEpoch = LogEnd.NO_EPOCH;
+  private Map<Integer, LogEnd> prefixEnds = Map.of();
+
+  LogProbe(PartitionKey key, String topicName, int leaderEpoch, Broker broker) {
+    this.key = key;
+    this.topicName = topicName;
+    this.leaderEpoch = leaderEpoch;
+    brokerId = broker.id();
+    brokerEpoch = broker.epoch();
+    maxEpoch = Math.max(0, leaderEpoch - 1);
+  }
+
+  boolean isEndKnown() {
+    return answeredEnd != null && answeredEpoch == maxEpoch;
+  }
+
+  LogEnd getEnd() {
+    return requireNonNull(answeredEnd);
+  }
+
+  /** Returns an offset below which the log's records are known to be committed. */
+  long getHighWatermark() {
+    // Only committed records are deleted.
+    return getEnd().epoch() == LogEnd.NO_EPOCH ? getEnd().offset() : highWatermark;
+  }
+
+  /** Returns the end of the records up to {@code epoch}, or null after requesting it. */
+  @Nullable LogEnd requestPrefixEnd(int epoch) {
+    LogEnd end = prefixEnds.get(epoch);
+    if (end == null && requestedPrefixEpoch == LogEnd.NO_EPOCH) {
+      requestedPrefixEpoch = epoch;
+    }
+    return end;
+  }
+
+  boolean needsAnswer() {
+    return !isCancelled && (!isEndKnown() || requestedPrefixEpoch != LogEnd.NO_EPOCH);
+  }
+
+  /** Returns the epoch to ask for, or {@code NO_EPOCH} to ask for the end offset. */
+  int getQueryEpoch() {
+    if (isEndKnown()) {
+      return requestedPrefixEpoch;
+    }
+    return leaderEpoch - maxEpoch <= LINEAR_STEP_COUNT ? maxEpoch : maxEpoch - (maxEpoch - answeredEpoch) / 2;
+  }
+
+  /** Records the answer to {@link #getQueryEpoch}. */
+  void recordEnd(LogEnd end, long reportedHighWatermark) {
+    highWatermark = Math.max(highWatermark, reportedHighWatermark);
+    if (isEndKnown()) {
+      prefixEnds = new HashMap<>(prefixEnds);
+      prefixEnds.put(requestedPrefixEpoch, end);
+      requestedPrefixEpoch = LogEnd.NO_EPOCH;
+    } else {
+      answeredEpoch = getQueryEpoch();
+      answeredEnd = end;
+    }
+  }
+
+  /** Records that the log's last epoch is below {@link #getQueryEpoch}. */
+  void recordMissingEpoch() {
+    maxEpoch = getQueryEpoch() - 1;
+  }
+}

@@ -1,0 +1,61 @@
+package io.towline.controller.comparison;
+
+import io.towline.network.RequestSender;
+import io.towline.network.SecurityProtocol;
+import io.towline.protocol.Response;
+import java.util.concurrent.CompletableFuture;
+import io.towline.network.Client;
+import io.towline.metadata.Broker;
+import java.util.List;
+import java.io.IOException;
+import java.util.concurrent.Executor;
+import io.towline.network.Network;
+import io.towline.protocol.metadata.RegisteredEndpoint;
+import io.towline.protocol.Request;
+import java.util.HashMap;
+import java.util.Comparator;
+import io.towline.config.NodeSettings;
+import java.util.Map;
+import static java.util.Objects.requireNonNull;
+/** Opens one connection for each request, since comparisons are rare and their requests large. */
+public final class NetworkBrokerChannel implements BrokerChannel {
+  private static final int TIMEOUT_MS = 10_000;
+  private static final String CLIENT_ID = "log-comparison";
+
+  private final Map<Short, Client> clientsByProtocolId = new HashMap<>();
+  private final String interBrokerListenerName;
+  private final Executor controllerThread;
+
+  public NetworkBrokerChannel(Network network, Executor controllerThread) {
+    this.controllerThread = controllerThread;
+    interBrokerListenerName = network.listeners().getOutboundName(NodeSettings.Role.BROKER);
+    for (SecurityProtocol protocol : SecurityProtocol.values()) {
+      Client client = network.findBrokerClient(protocol, CLIENT_ID);
+      if (client != null) {
+        clientsByProtocolId.put(protocol.id(), client);
+      }
+    }
+  }
+
+  @Override
+  public <R extends Response> CompletableFuture<R> send(Broker broker, int listenerIndex, Request<R> request) {
+    return sendOnce(broker, listenerIndex, request).whenCompleteAsync((_, _) -> {}, controllerThread);
+  }
+
+  private <R extends Response> CompletableFuture<R> sendOnce(Broker broker, int listenerIndex, Request<R> request) {
+    List<RegisteredEndpoint> endpoints =
+        broker.endpoints().stream()
+            .filter(endpoint -> clientsByProtocolId.containsKey(endpoint.securityProtocol()))
+            .sorted(Comparator.comparing(endpoint -> !endpoint.name().equals(interBrokerListenerName)))
+            .toList();
+    if (endpoints.isEmpty()) {
+      return CompletableFuture.failedFuture(
+          new IOException("this controller has credentials for none of its listeners"));
+    }
+    RegisteredEndpoint endpoint = endpoints.get(Math.floorMod(listenerIndex, endpoints.size()));
+    RequestSender sender =
+        requireNonNull(clientsByProtocolId.get(endpoint.securityProtocol()))
+            .createSender(endpoint.host(), endpoint.port());
+    return sender.send(request, TIMEOUT_MS).whenComplete((_, _) -> sender.close());
+  }
+}

@@ -1,0 +1,79 @@
+package io.towline.controller.comparison;
+
+import java.util.List;
+import io.towline.metadata.Partition;
+import io.towline.metadata.MetadataView;
+import java.util.ArrayList;
+import io.towline.controller.partition.PartitionKey;
+import io.towline.metadata.BrokerIds;
+import io.towline.metadata.Broker;
+import static java.util.Objects.requireNonNull;
+/** The probes of one leaderless partition, and the rule for when their answers suffice. */
+final class PartitionComparison {
+  /** One disk may have lost records, so two complete replicas include an intact one. */
+  private static final int MIN_COMPLETE_REPLICA_COUNT = 2;
+
+  private final PartitionKey key;
+
+  /** One for each electable replica, in assignment order. */
+  private List<LogProbe> probes = List.of();
+
+  PartitionComparison(PartitionKey key) {
+    this.key = key;
+  }
+
+  List<LogProbe> getProbes() {
+    return probes;
+  }
+
+  /** Keeps the probes whose leader epoch and broker epoch are those of {@code image}. */
+  void updateProbes(MetadataView image, Partition partition) {
+    var updated = new ArrayList<LogProbe>(partition.replicas().length);
+    cancelProbes();
+    for (int brokerId : partition.replicas()) {
+      Broker broker = image.getBroker(brokerId);
+      if (broker != null && broker.isActive() && broker.isDirectoryOnline(partition.getDirectory(brokerId))) {
+        updated.add(getOrCreateProbe(image, partition, broker));
+      }
+    }
+    probes = updated;
+  }
+
+  void cancelProbes() {
+    probes.forEach(probe -> probe.isCancelled = true);
+  }
+
+  /** Returns the broker to elect, or -1 while the answers may all lack a committed record. */
+  int findLeader(Partition partition, int[] completeIds) {
+    int completeCount = 0;
+    for (LogProbe probe : probes) {
+      // After a power loss, every stock replica may have lost its tail, so all live ones count.
+      if (!probe.isEndKnown()) {
+        return Partition.NO_LEADER;
+      }
+      completeCount += BrokerIds.contains(completeIds, probe.brokerId) ? 1 : 0;
+    }
+    // An unclean election needs the ranking too, so its questions are asked in any case.
+    int brokerId = LogRanking.findLatestLog(probes, completeIds);
+    return completeCount >= MIN_COMPLETE_REPLICA_COUNT || probes.size() == partition.replicas().length
+        ? brokerId
+        : Partition.NO_LEADER;
+  }
+
+  /** Returns the broker with the latest log among the electable ones, or -1 if not yet known. */
+  int findLatestLog(int[] completeIds) {
+    return probes.stream().allMatch(LogProbe::isEndKnown)
+        ? LogRanking.findLatestLog(probes, completeIds)
+        : Partition.NO_LEADER;
+  }
+
+  private LogProbe getOrCreateProbe(MetadataView image, Partition partition, Broker broker) {
+    for (LogProbe probe : probes) {
+      if (probe.brokerId == broker.id() && probe.brokerEpoch == broker.epoch() && probe.leaderEpoch == partition.leaderEpoch()) {
+        probe.isCancelled = false;
+        return probe;
+      }
+    }
+    return new LogProbe(key, requireNonNull(image.getTopic(key.topicId())).name(), partition.leaderEpoch(), broker);
+  }
+}

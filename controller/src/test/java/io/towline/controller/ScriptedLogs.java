@@ -1,0 +1,98 @@
+package io.towline.controller;
+
+import io.towline.controller.comparison.BrokerChannel;
+import io.towline.protocol.message.fetch.FetchResponseBuilder;
+import io.towline.protocol.Response;
+import java.util.concurrent.CompletableFuture;
+import io.towline.metadata.Broker;
+import java.util.List;
+import io.towline.protocol.message.data.ListOffsetsRequest;
+import java.io.IOException;
+import io.towline.protocol.message.fetch.FetchResponse;
+import io.towline.protocol.message.data.ListOffsetsResponse;
+import io.towline.protocol.Request;
+import io.towline.protocol.message.fetch.FetchRequest;
+import java.util.HashMap;
+import java.util.ArrayDeque;
+import io.towline.protocol.ErrorCode;
+import java.util.Map;
+/** Brokers that answer log comparisons. Each has the same log for all of its partitions. */
+public final class ScriptedLogs implements BrokerChannel {
+  private record ScriptedLog(long startOffset, long highWatermark, List<Integer> recordEpochs) {}
+
+  private final Map<Integer, ScriptedLog> logs = new HashMap<>();
+  private final ArrayDeque<Runnable> pendingResponses = new ArrayDeque<>();
+  private boolean isStock;
+  private int requestCount;
+
+  /** Makes the brokers refuse an epoch above their last, as stock does. */
+  public void setStock(boolean answersAsStock) {
+    isStock = answersAsStock;
+  }
+
+  /** Sets a log that has one record for each element of {@code recordEpochs}. */
+  public void setLog(int brokerId, long startOffset, long highWatermark, Integer... recordEpochs) {
+    logs.put(brokerId, new ScriptedLog(startOffset, highWatermark, List.of(recordEpochs)));
+  }
+
+  public int getRequestCount() {
+    return requestCount;
+  }
+
+  /** Delivers the responses to the requests so far, and returns whether there was one. */
+  public boolean deliverResponses() {
+    List<Runnable> deliveries = List.copyOf(pendingResponses);
+    pendingResponses.clear();
+    deliveries.forEach(Runnable::run);
+    return !deliveries.isEmpty();
+  }
+
+  @Override
+  @SuppressWarnings("unchecked") // A request type determines its response type.
+  public <R extends Response> CompletableFuture<R> send(Broker broker, int listenerIndex, Request<R> request) {
+    requestCount++;
+    var future = new CompletableFuture<R>();
+    ScriptedLog log = logs.get(broker.id());
+    if (log == null) {
+      pendingResponses.add(() -> future.completeExceptionally(new IOException("refused")));
+    } else {
+      R response = (R) (request instanceof FetchRequest fetch ? answerFetch(log, fetch) : answerListOffsets(log, (ListOffsetsRequest) request));
+      pendingResponses.add(() -> future.complete(response));
+    }
+    return future;
+  }
+
+  private FetchResponse answerFetch(ScriptedLog log, FetchRequest request) {
+    return new FetchResponse(0, ErrorCode.NONE.code(), 0,
+        request.topics().stream()
+            .map(topic -> new FetchResponse.Topic("", topic.topicId(),
+                topic.partitions().stream().map(position -> findEpochEnd(log, position)).toList()))
+            .toList(),
+        List.of());
+  }
+
+  private FetchResponse.Partition findEpochEnd(ScriptedLog log, FetchRequest.Partition position) {
+    var result = new FetchResponseBuilder.Partition().setPartitionIndex(position.partition());
+    int queryEpoch = position.lastFetchedEpoch();
+    if (isStock && log.recordEpochs.stream().allMatch(epoch -> epoch < queryEpoch)) {
+      return result.setErrorCode(ErrorCode.OFFSET_OUT_OF_RANGE.code()).build();
+    }
+    List<Integer> prefix = log.recordEpochs.stream().filter(epoch -> epoch <= queryEpoch).toList();
+    int lastEpoch = log.recordEpochs.isEmpty() ? -1 : prefix.isEmpty() ? queryEpoch : prefix.getLast();
+    return result
+        .setHighWatermark(log.highWatermark)
+        .setDivergingEpoch(new FetchResponse.DivergingEpoch(lastEpoch, log.startOffset + prefix.size()))
+        .build();
+  }
+
+  private static ListOffsetsResponse answerListOffsets(ScriptedLog log, ListOffsetsRequest request) {
+    long endOffset = log.startOffset + log.recordEpochs.size();
+    return new ListOffsetsResponse(0,
+        request.topics().stream()
+            .map(topic -> new ListOffsetsResponse.Topic(topic.name(),
+                topic.partitions().stream()
+                    .map(lookup -> new ListOffsetsResponse.Partition(lookup.partitionIndex(), ErrorCode.NONE.code(), -1, endOffset, lookup.currentLeaderEpoch()))
+                    .toList()))
+            .toList());
+  }
+}

@@ -1,0 +1,202 @@
+package io.towline.controller.comparison;
+
+import io.towline.metadata.Partition;
+import java.util.SplittableRandom;
+import io.towline.protocol.metadata.MetadataRecord;
+import io.towline.protocol.message.topic.ElectLeadersRequest;
+import org.junit.jupiter.api.Test;
+import io.towline.protocol.metadata.PartitionChangeRecordBuilder;
+import java.util.stream.IntStream;
+import io.towline.controller.ControllerFixture;
+import java.util.Collections;
+import io.towline.metadata.PartitionCondition;
+import io.towline.metadata.feature.MetadataVersion;
+import io.towline.node.IncarnationIds;
+import java.util.Map;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.ParameterizedClass;
+
+/** Each case runs with brokers that answer as Towline does, and as stock does. */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
+class LogComparisonTest {
+  private final boolean isStock;
+  private ControllerFixture controller;
+
+  LogComparisonTest(boolean isStock) {
+    this.isStock = isStock;
+    controller = createController(MetadataVersion.LATEST);
+  }
+
+  @Test
+  void electsTheLongestLogAndNotTheRolledBackLastLeader() {
+    controller.killBrokers(3, 2, 1);
+    startBroker(1, 1, 7);
+    assertThat(compareLogs()).isEqualTo(-1);
+    startBroker(2, 1, 7, 7, 7);
+    assertThat(compareLogs()).isEqualTo(2);
+    assertThat(controller.getPartition("a").isr()).containsExactly(2);
+    assertThat(controller.getPartition("a").leaderRecoveryState()).isEqualTo(Partition.RECOVERED);
+  }
+
+  @Test
+  void waitsWhileTheOnlyOtherAnswerIsFromAReplicaThatLeftTheIsrEarlier() {
+    controller.killBrokers(3, 2, 1);
+    startBroker(1, 1, 7);
+    startBroker(3, 2, 7, 7);
+    assertThat(compareLogs()).isEqualTo(-1);
+    startBroker(2, 1, 7, 7, 98);
+    assertThat(compareLogs()).isEqualTo(2);
+  }
+
+  @Test
+  void needsEveryReplicaAfterAControllerFailover() {
+    controller.killBrokers(3, 2, 1);
+    startBroker(2, 1, 7, 7);
+    controller.startNewEpoch();
+    startBroker(1, 1, 7);
+    assertThat(compareLogs()).isEqualTo(-1);
+    startBroker(3, 0);
+    assertThat(compareLogs()).isEqualTo(2);
+  }
+
+  @Test
+  void unverifiedReplicaStopsCountingOnceTheOthersCanCommit() {
+    controller.alterIsr(controller.buildIsrChange("a", 1, 2));
+    controller.killBrokers(2);
+    startBroker(2, 1, 7);
+    controller.alterIsr(controller.buildIsrChange("a", 1, 3));
+    controller.killBrokers(3, 1);
+    startBroker(1, 1, 7);
+    assertThat(compareLogs()).isEqualTo(-1);
+  }
+
+  @Test
+  void laterEpochWinsOverALongerUncommittedTail() {
+    controller.killBrokers(3, 1, 2);
+    startBroker(1, 1, 7, 7, 7, 7);
+    startBroker(2, 1, 7, 9);
+    assertThat(compareLogs()).isEqualTo(2);
+  }
+
+  @Test
+  void laterEpochLosesIfItLacksRecordsBelowAnotherHighWatermark() {
+    controller.killBrokers(3, 1, 2);
+    startBroker(1, 2, 5, 7);
+    startBroker(2, 1, 5, 5, 9);
+    assertThat(compareLogs()).isEqualTo(1);
+  }
+
+  @Test
+  void laterEpochOfAReplicaThatLeftTheIsrLosesIfItDiverges() {
+    controller.killBrokers(3, 2, 1);
+    startBroker(3, 0, 7, 9);
+    startBroker(2, 0, 7, 7);
+    startBroker(1, 0);
+    assertThat(compareLogs()).isEqualTo(2);
+  }
+
+  @Test
+  void logThatRetentionHasEmptiedWinsOverAnOlderCopy() {
+    controller.killBrokers(3, 2, 1);
+    startBroker(1, 2, 7, 7);
+    controller.brokerLogs.setLog(2, 50, 50);
+    controller.startBrokers(2);
+    assertThat(compareLogs()).isEqualTo(2);
+  }
+
+  @Test
+  void electsForAnEmptyPartitionWhoseOnlyInSyncReplicaWasWiped() {
+    controller.killBrokers(3, 2);
+    controller.createTopic("empty", 1, 2, 3);
+    controller.killBrokers(1);
+    IntStream.of(1, 2, 3).forEach(brokerId -> startBroker(brokerId, 0));
+    compareLogs();
+    assertThat(controller.getPartition("empty").leader()).isEqualTo(1);
+  }
+
+  @Test
+  void discardsTheAnswerOfAnEarlierIncarnation() {
+    controller.killBrokers(3, 2, 1);
+    startBroker(1, 1, 7, 7, 7);
+    assertThat(compareLogs()).isEqualTo(-1);
+    controller.killBrokers(1);
+    startBroker(1, 0);
+    startBroker(2, 1, 7, 7);
+    assertThat(compareLogs()).isEqualTo(2);
+  }
+
+  @Test
+  void retriesABrokerThatRefusesConnections() {
+    controller.killBrokers(3, 2, 1);
+    startBroker(1, 1, 7);
+    controller.startBrokers(2);
+    assertThat(compareLogs()).isEqualTo(-1);
+    controller.brokerLogs.setLog(2, 0, 1, 7, 7);
+    assertThat(compareLogs()).isEqualTo(2);
+  }
+
+  @Test
+  void uncleanElectionTakesTheLatestLiveLog() {
+    controller.killBrokers(2, 3, 1);
+    startBroker(2, 1, 7);
+    startBroker(3, 1, 7, 7);
+    assertThat(compareLogs()).isEqualTo(-1);
+    controller.call(new ElectLeadersRequest((byte) 1, null, 0));
+    assertThat(controller.getPartition("a").leader()).isEqualTo(3);
+  }
+
+  @Test
+  void withoutTheElrFeatureAnUnverifiedTowlineBrokerLeavesTheLastIsr() {
+    controller = createController(MetadataVersion.V4_0_IV3);
+    controller.killBrokers(3, 2, 1);
+    controller.brokerLogs.setLog(1, 0, 1, 7);
+    controller.startBroker(
+        controller.beginRegistration(1).setIncarnationId(IncarnationIds.generate(new SplittableRandom(1))).build());
+    startBroker(2, 1, 7, 7);
+    assertThat(compareLogs()).isEqualTo(-1);
+    startBroker(3, 1, 7);
+    assertThat(compareLogs()).isEqualTo(2);
+  }
+
+  @Test
+  void batchesRequestsAndElections() {
+    controller.call(ControllerFixture.buildCreation("b", 3_000, 3));
+    controller.killBrokers(3, 2, 1);
+    IntStream.of(1, 2, 3).forEach(brokerId -> startBroker(brokerId, 1, 0));
+    controller.takeBatches();
+    compareLogs();
+    assertThat(controller.getImage().countPartitions(PartitionCondition.NOT_ON_PREFERRED_LEADER)).isZero();
+    assertThat(controller.brokerLogs.getRequestCount()).isLessThanOrEqualTo(isStock ? 45 : 6);
+    assertThat(controller.takeBatches()).allMatch(batch -> batch.size() <= 1_000);
+  }
+
+  /** Creates topic "a" on brokers 1 to 3, in leader epoch 100. */
+  private ControllerFixture createController(MetadataVersion version) {
+    var fixture = new ControllerFixture(version, Map.of()).startBrokers(1, 2, 3);
+    fixture.brokerLogs.setStock(isStock);
+    fixture.createTopic("a", 1, 2, 3);
+    MetadataRecord election =
+        new PartitionChangeRecordBuilder().setTopicId(fixture.getTopic("a").id()).setPartitionId(0).setLeader(1).build();
+    fixture.commitRecords(Collections.nCopies(100, election).toArray(MetadataRecord[]::new));
+    return fixture;
+  }
+
+  /** Starts a broker that reports no previous epoch. */
+  private void startBroker(int brokerId, long highWatermark, Integer... recordEpochs) {
+    controller.brokerLogs.setLog(brokerId, 0, highWatermark, recordEpochs);
+    controller.startBrokers(brokerId);
+  }
+
+  /** Runs for longer than the highest backoff, and returns the leader of topic "a". */
+  private int compareLogs() {
+    for (int step = 0; step < 20; step++) {
+      controller.runFor(LogComparisons.CHECK_INTERVAL_MS);
+      while (controller.brokerLogs.deliverResponses()) {
+        controller.runUntilIdle();
+      }
+    }
+    return controller.getPartition("a").leader();
+  }
+}
