@@ -1,5 +1,6 @@
 package io.towline.bench.storage;
 
+import io.towline.storage.witness.WitnessLocation;
 import io.towline.config.Config;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.record.RecordBatch;
@@ -112,7 +113,7 @@ public final class StorageBenchmark {
                 Map.of(StorageSettings.WAL_BYPASS_BYTES.name(), Integer.toString(bypassBytes))));
     var latencies = new ConcurrentHistogram(3);
     try (LogStore store =
-        LogStore.open(LocalDisk.INSTANCE, directory, directory.resolve("witness"), config)) {
+        LogStore.open(LocalDisk.INSTANCE, new WitnessLocation.Memory(directory, directory.resolve("witness"), directory), Uuid.ZERO, config)) {
       for (int partition = 0; partition < shape.partitionCount; partition++) {
         store
             .create(new Uuid(1, 1), "events", partition)

@@ -1,5 +1,7 @@
 package io.towline.broker.lifecycle;
 
+import io.towline.storage.disk.LocalDisk;
+import java.security.SecureRandom;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.towline.config.Config;
@@ -123,10 +125,10 @@ public final class BrokerLifecycle implements AutoCloseable {
       waitUntilCaughtUp();
       StockBrokerCheck.requireAdmission(applier.getReceivedImage().getImage(), brokerId);
     }
-    var pending = new PendingRegistration(Collections.min(directoryIds.keySet()));
+    var pending = new PendingRegistration(LocalDisk.INSTANCE,Collections.min(directoryIds.keySet()));
     long epoch =
         registrar.register(
-            pending.reserveIncarnationId(previousEpoch),
+            pending.reserveIncarnationId(previousEpoch, new SecureRandom()),
             List.copyOf(directoryIds.values()),
             previousEpoch);
     var started = new Heartbeats(config, epoch, channel, new Report());

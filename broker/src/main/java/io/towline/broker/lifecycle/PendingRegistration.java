@@ -1,5 +1,10 @@
 package io.towline.broker.lifecycle;
 
+import java.util.random.RandomGenerator;
+import io.towline.storage.disk.Disk;
+import java.util.Optional;
+import io.towline.protocol.WireReader;
+import io.towline.storage.disk.ChecksummedFile;
 import io.towline.node.IncarnationIds;
 import io.towline.protocol.Uuid;
 import io.towline.storage.disk.LocalDisk;
@@ -15,31 +20,42 @@ import java.security.SecureRandom;
  * outdated previous epoch would look like lost records, and cost the broker its eligibility.
  */
 final class PendingRegistration {
-  /** The previous epoch, then the incarnation id. */
-  private static final int SIZE_BYTES = 3 * Long.BYTES;
+  /** An earlier release wrote the body alone: the previous epoch, then the incarnation id. */
+  private static final int UNCHECKSUMMED_SIZE_BYTES = 3 * Long.BYTES;
 
+  private final Disk disk;
   private final Path path;
 
-  PendingRegistration(Path logDirectory) {
+  PendingRegistration(Disk disk, Path logDirectory) {
+    this.disk = disk;
     path = logDirectory.resolve("towline-registration");
   }
 
   /** Returns the id to register with. If {@code previousEpoch} is -1, it is always a new one. */
-  Uuid reserveIncarnationId(long previousEpoch) throws IOException {
-    if (previousEpoch >= 0 && Files.exists(path)) {
-      ByteBuffer stored = ByteBuffer.wrap(Files.readAllBytes(path));
-      if (stored.remaining() == SIZE_BYTES && stored.getLong() == previousEpoch) {
-        return new Uuid(stored.getLong(), stored.getLong());
-      }
+  Uuid reserveIncarnationId(long previousEpoch, RandomGenerator random) throws IOException {
+    Uuid id = IncarnationIds.generate(random);
+    if (previousEpoch < 0) {
+      return id;
     }
-    Uuid id = IncarnationIds.generate(new SecureRandom());
-    ByteBuffer content = ByteBuffer.allocate(SIZE_BYTES);
-    content.putLong(previousEpoch).putLong(id.high()).putLong(id.low());
-    LocalDisk.INSTANCE.replace(path, content.array());
+    WireReader stored = disk.exists(path) ? readBody().orElse(null) : null;
+    if (stored != null && stored.readLong() == previousEpoch) {
+      return stored.readUuid();
+    }
+    disk.replace(path, ChecksummedFile.encode(writer -> {
+      writer.writeLong(previousEpoch);
+      writer.writeUuid(id);
+    }));
     return id;
   }
 
   void delete() throws IOException {
-    Files.deleteIfExists(path);
+    disk.delete(path);
+  }
+
+  private Optional<WireReader> readBody() throws IOException {
+    byte[] content = disk.readAll(path);
+    return content.length == UNCHECKSUMMED_SIZE_BYTES
+        ? Optional.of(new WireReader(ByteBuffer.wrap(content)))
+        : ChecksummedFile.read(disk, path);
   }
 }

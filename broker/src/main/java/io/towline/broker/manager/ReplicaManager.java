@@ -1,5 +1,6 @@
 package io.towline.broker.manager;
 
+import io.towline.storage.witness.WitnessLocation;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.broker.directory.DataDirectory;
@@ -226,9 +227,9 @@ public final class ReplicaManager implements Closeable {
 
   private static DataDirectory openDirectory(Config config, Path path, Uuid id) {
     try {
-      Path witnessFile = QuorumSettings.getWitnessDirectory(config).resolve(id + ".commits");
+      
       LogStore store =
-          LogStore.open(LocalDisk.INSTANCE, path, witnessFile, StoreConfig.from(config));
+          LogStore.open(LocalDisk.INSTANCE, WitnessLocation.choose(config, path), id, StoreConfig.from(config));
       store
           .getDamage()
           .forEach(damage ->

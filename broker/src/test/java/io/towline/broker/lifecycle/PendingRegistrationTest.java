@@ -1,38 +1,54 @@
 package io.towline.broker.lifecycle;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
-import io.towline.protocol.Uuid;
-import java.io.IOException;
-import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import java.util.SplittableRandom;
+import io.towline.protocol.Uuid;
+import java.nio.file.Files;
 import org.junit.jupiter.api.io.TempDir;
-
+import io.towline.storage.disk.LocalDisk;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.io.IOException;
+import static org.assertj.core.api.Assertions.assertThat;
 class PendingRegistrationTest {
+  private final SplittableRandom random = new SplittableRandom(1);
+
   @TempDir Path directory;
 
   @Test
-  void repeatsAnUnansweredRegistration() throws IOException {
-    Uuid first = reserveId(5);
-
-    assertThat(reserveId(5)).isEqualTo(first);
+  void repeatsTheIdOnlyForTheSamePreviousEpoch() throws IOException {
+    Uuid id = reserveId(7);
+    assertThat(reserveId(7)).isEqualTo(id);
+    assertThat(reserveId(8)).isNotEqualTo(id);
   }
 
   @Test
-  void usesANewIdAfterANewEpochOrALoss() throws IOException {
-    assertThat(new Uuid[] {reserveId(5), reserveId(9), reserveId(-1), reserveId(-1), reserveId(9)})
-        .doesNotHaveDuplicates();
+  void writesNothingWithoutAPreviousEpoch() throws IOException {
+    Uuid id = reserveId(-1);
+    assertThat(reserveId(-1)).isNotEqualTo(id);
+    assertThat(directory).isEmptyDirectory();
   }
 
   @Test
-  void usesANewIdForAnOldEpochOnceRegistered() throws IOException {
-    Uuid first = reserveId(5);
-    new PendingRegistration(directory).delete();
+  void readsAFileWithoutAChecksum() throws IOException {
+    Files.write(getFile(), ByteBuffer.allocate(24).putLong(7).putLong(1).putLong(2).array());
+    assertThat(reserveId(7)).isEqualTo(new Uuid(1, 2));
+  }
 
-    assertThat(reserveId(5)).isNotEqualTo(first);
+  @Test
+  void replacesADamagedId() throws IOException {
+    Uuid id = reserveId(7);
+    byte[] content = Files.readAllBytes(getFile());
+    content[content.length - 1] ^= 1;
+    Files.write(getFile(), content);
+    assertThat(reserveId(7).high()).isNotEqualTo(id.high());
+  }
+
+  private Path getFile() {
+    return directory.resolve("towline-registration");
   }
 
   private Uuid reserveId(long previousEpoch) throws IOException {
-    return new PendingRegistration(directory).reserveIncarnationId(previousEpoch);
+    return new PendingRegistration(LocalDisk.INSTANCE, directory).reserveIncarnationId(previousEpoch, random);
   }
 }

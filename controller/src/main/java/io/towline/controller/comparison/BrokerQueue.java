@@ -24,7 +24,7 @@ final class BrokerQueue {
   private static final int FAILURES_PER_WARNING = 16;
 
   private final BrokerChannel channel;
-  private final Consumer<PartitionKey> answerListener;
+  private final Consumer<List<PartitionKey>> responseListener;
   private final ArrayDeque<LogProbe> epochQueries = new ArrayDeque<>();
   private final ArrayDeque<LogProbe> offsetQueries = new ArrayDeque<>();
   private boolean isRequestInFlight;
@@ -33,10 +33,10 @@ final class BrokerQueue {
   private int failureCount;
   private long nextRequestMs = Long.MIN_VALUE;
 
-  /** {@code answerListener} receives the partition of each probe that needs no further answer. */
-  BrokerQueue(BrokerChannel channel, Consumer<PartitionKey> answerListener) {
+  /** After each request, {@code responseListener} receives the partitions of the completed probes. */
+  BrokerQueue(BrokerChannel channel, Consumer<List<PartitionKey>> responseListener) {
     this.channel = channel;
-    this.answerListener = answerListener;
+    this.responseListener = responseListener;
   }
 
   void addProbe(LogProbe probe) {
@@ -61,7 +61,7 @@ final class BrokerQueue {
         failure -> {
           isRequestInFlight = false;
           updateBackoff(broker, batch, failure, nowMs);
-          probes.forEach(this::completeProbe);
+          requeueProbes(probes);
         };
     isRequestInFlight = true;
     if (wasLastRequestFetch) {
@@ -111,12 +111,14 @@ final class BrokerQueue {
     }
   }
 
-  private void completeProbe(LogProbe probe) {
+  private void requeueProbes(List<LogProbe> probes) {
+var completedKeys = new ArrayList<PartitionKey>();
+for (LogProbe probe : probes) {
     probe.isQueued = false;
     if (probe.needsAnswer()) {
       addProbe(probe);
     } else if (!probe.isCancelled) {
-      answerListener.accept(probe.key);
-    }
+      completedKeys.add(probe.key); } }
+responseListener.accept(completedKeys);
   }
 }

@@ -78,13 +78,12 @@ public final class LogComparisons {
     if (pendingKeys.isEmpty() && (nowMs >= nextScanMs || !image.cluster().brokers().equals(scannedBrokers))) {
       nextScanMs = nowMs + SCAN_INTERVAL_MS;
       scannedBrokers = image.cluster().brokers();
-      comparisons.keySet().forEach(this::scheduleEvaluation);
+      pendingKeys.addAll(comparisons.keySet());
       for (PartitionEntry entry : image.getPartitions(PartitionCondition.LEADERLESS)) {
-        scheduleEvaluation(new PartitionKey(entry.topic().id(), entry.index()));
+        pendingKeys.add(new PartitionKey(entry.topic().id(), entry.index()));
       }
     }
     submitTask();
-    sendRequests(changes);
   }
 
   /** Returns the live broker with the latest log of a leaderless partition, or -1 if unknown. */
@@ -98,13 +97,13 @@ public final class LogComparisons {
     return comparison.findLatestLog(elections.getCompleteReplicas(key, partition));
   }
 
-  private void scheduleEvaluation(PartitionKey key) {
-    pendingKeys.add(key);
+  private void handleResponse(List<PartitionKey> completedKeys) {
+pendingKeys.addAll(completedKeys);
     submitTask();
   }
 
   private void submitTask() {
-    if (!isTaskQueued && !pendingKeys.isEmpty()) {
+    if (!isTaskQueued) {
       isTaskQueued = true;
       engine.submit(new Task("compare logs", Priority.FAILOVER, this::runStep), () -> isTaskQueued = false);
     }
@@ -143,7 +142,7 @@ public final class LogComparisons {
     for (LogProbe probe : probes) {
       if (probe.needsAnswer()) {
         queuesByBrokerId
-            .computeIfAbsent(probe.brokerId, _ -> new BrokerQueue(channel, this::scheduleEvaluation))
+            .computeIfAbsent(probe.brokerId, _ -> new BrokerQueue(channel, this::handleResponse))
             .addProbe(probe);
       }
     }

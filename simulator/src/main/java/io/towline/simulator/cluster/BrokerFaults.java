@@ -88,9 +88,16 @@ final class BrokerFaults {
       cluster.replaceDirectoryId(node.getId());
       backups.remove(node.getId());
     } else {
-      // A rollback that a power loss also hides from the witness is a documented limit.
-      node.getMachine().getDisk().writeBack(SimulatedBroker.WITNESS_FILE);
       node.restore(backup);
+      if (scheduler.getRandom().nextBoolean()) {
+        recordFault("whole volume restored with a reboot", node);
+        node.losePower();
+      }
+    }
+    if (scheduler.getRandom().nextBoolean()) {
+      recordFault("power loss on all brokers with a lost disk", node);
+      cluster.getBrokerNodes().forEach(QuorumNode::losePower);
+      cluster.getBrokerNodes().forEach(this::scheduleRestart);
     }
     scheduleRestart(node);
   }

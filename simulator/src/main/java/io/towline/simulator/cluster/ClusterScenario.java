@@ -32,11 +32,11 @@ import java.util.random.RandomGenerator;
 /**
  * Controllers and brokers under producers, consumers, admin requests and a random subset of the
  * faults. After every step, each partition's leader must hold every acknowledged record, and every
- * answer must be true. Once the faults stop, all replicas must return to their ISRs.
+ * answer must be true. Once the faults stop, all replicas must return to their ISRs without an unclean election.
  */
 public final class ClusterScenario implements Scenario {
   private static final int PROGRESS_TIMEOUT_MS = 120_000;
-  private static final int RETRY_INTERVAL_MS = 200;
+  
 
   /** Enough that records which were in flight when the faults stopped do not count as recovery. */
   private static final int MIN_RECOVERY_RECORD_COUNT = 5;
@@ -65,7 +65,7 @@ public final class ClusterScenario implements Scenario {
               .toList();
       clients.forEach(DataClients::start);
       runFaults(cluster, losesDisks);
-      checkRecovery(cluster, clients, losesDisks);
+      checkRecovery(cluster, clients);
     }
   }
 
@@ -151,8 +151,8 @@ public final class ClusterScenario implements Scenario {
   }
 
   private static void checkRecovery(
-      SimulatedCluster cluster, List<DataClients> clients, boolean losesDisks) {
-    electAsOperator(cluster, losesDisks);
+      SimulatedCluster cluster, List<DataClients> clients) {
+    
     List<BooleanSupplier> progress = clients.stream().map(DataClients::expectProgress).toList();
     waitUntil(
         cluster,
@@ -171,36 +171,6 @@ public final class ClusterScenario implements Scenario {
         tracker.checkReplica(requireNonNull(cluster.findReplica(brokerId, tracker.getId())));
       }
     }
-  }
-
-  /**
-   * Requests an unclean election where no replica is known to be complete. If no disk was lost,
-   * even that must lose nothing.
-   */
-  private static void electAsOperator(SimulatedCluster cluster, boolean losesDisks) {
-    QuorumNode leader = cluster.getQuorum().findLeader();
-    for (RecordTracker tracker : cluster.getTrackers()) {
-      Partition partition = cluster.getPartition(tracker);
-      if (leader != null
-          && areBrokersActive(cluster)
-          && partition.isr().length == 0
-          && partition.elr().length == 0) {
-        cluster
-            .getScheduler()
-            .countEvent(
-                losesDisks ? "operator's election after a lost disk" : "operator's election");
-        if (losesDisks) {
-          tracker.acceptLoss();
-        }
-        var topic =
-            new ElectLeadersRequest.Topic(
-                SimulatedCluster.DATA_TOPIC_NAME, new int[] {tracker.getId().index()});
-        cluster.sendRequest(leader, new ElectLeadersRequest((byte) 1, List.of(topic), 0), _ -> {});
-      }
-    }
-    cluster
-        .getScheduler()
-        .scheduleMs(RETRY_INTERVAL_MS, () -> electAsOperator(cluster, losesDisks));
   }
 
   private static boolean areBrokersActive(SimulatedCluster cluster) {
@@ -223,8 +193,7 @@ public final class ClusterScenario implements Scenario {
               Replica replica = cluster.findReplica(brokerId, tracker.getId());
               return partition.isInIsr(brokerId)
                   && replica != null
-                  && (tracker.isLossAccepted()
-                      || replica.getLog().getEndOffset() >= tracker.getEndOffset());
+                  && replica.getLog().getEndOffset() >= tracker.getEndOffset();
             });
   }
 

@@ -26,7 +26,7 @@ final class RecordTracker {
   private final Map<Long, Long> valuesByOffset = new HashMap<>();
   private final Map<Long, Long> offsetsByValue = new HashMap<>();
   private long endOffset;
-  private boolean isLossAccepted;
+  
   private int checkedEpoch = -1;
   private int checkedCount;
 
@@ -43,14 +43,7 @@ final class RecordTracker {
     return endOffset;
   }
 
-  boolean isLossAccepted() {
-    return isLossAccepted;
-  }
-
-  /** Ends the checks, because an operator has chosen a leader that may lack records. */
-  void acceptLoss() {
-    isLossAccepted = true;
-  }
+  
 
   void addRecord(long offset, long value) {
     Long knownValue = valuesByOffset.putIfAbsent(offset, value);
@@ -67,7 +60,7 @@ final class RecordTracker {
 
   /** Checks the log of the partition's current leader, if that has taken its role. */
   void checkLeader(int leaderEpoch, @Nullable Replica replica) {
-    if (replica == null || replica.getLeaderEpoch() != leaderEpoch || isLossAccepted) {
+    if (replica == null || replica.getLeaderEpoch() != leaderEpoch ) {
       return;
     }
     if (replica.getLog().getEndOffset() < endOffset) {
@@ -90,9 +83,8 @@ final class RecordTracker {
   }
 
   void reportViolation(String problem) {
-    if (!isLossAccepted) {
+    
       throw new SafetyViolation("Records: in partition %d, %s".formatted(id.index(), problem));
-    }
   }
 
   /** Returns the value of a batch, which has one record. */

@@ -1,5 +1,7 @@
 package io.towline.simulator.cluster;
 
+import io.towline.simulator.engine.Machine;
+import io.towline.storage.witness.WitnessLocation;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.broker.directory.DataDirectory;
@@ -35,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedBroker implements MetadataListener, Peers {
   static final Path DATA_DIRECTORY = Path.of("/data");
   static final String LISTENER_NAME = "PLAINTEXT";
-  static final Path WITNESS_FILE = Path.of("/data-witness/commits");
+  
   private static final int MAINTENANCE_INTERVAL_MS = 400;
 
   /** Work on the log store. */
@@ -156,7 +158,7 @@ final class SimulatedBroker implements MetadataListener, Peers {
     MemoryDisk disk = host.getNode().getMachine().getDisk();
     try {
       disk.createDirectories(DATA_DIRECTORY);
-      store = LogStore.open(disk, DATA_DIRECTORY, WITNESS_FILE, StoreConfig.from(config));
+      store = LogStore.open(disk, getWitnessLocation(), cluster.getDirectoryId(brokerId), StoreConfig.from(config));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -186,6 +188,13 @@ final class SimulatedBroker implements MetadataListener, Peers {
                         List.<StoreTask>of(
                             LogStore::commit, LogStore::writeBehind, LogStore::checkpoint))),
         MAINTENANCE_INTERVAL_MS);
+  }
+
+  /** Two of three brokers have the default location. */
+  private WitnessLocation getWitnessLocation() {
+    return brokerId % 3 == 0
+        ? new WitnessLocation.OtherDevice(DATA_DIRECTORY, Path.of("/data-witness"))
+        : new WitnessLocation.Memory(DATA_DIRECTORY, Machine.MEMORY_DIRECTORY, DATA_DIRECTORY);
   }
 
   private void startPlane(long epoch) {

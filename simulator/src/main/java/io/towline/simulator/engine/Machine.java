@@ -1,10 +1,16 @@
 package io.towline.simulator.engine;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import io.towline.simulator.disk.MemoryDisk;
 import org.jspecify.annotations.Nullable;
 
 /** A host with one disk and one wall clock, which runs at most one process at a time. */
 public final class Machine {
+  /** A memory file system, which a power loss empties. */
+  public static final Path MEMORY_DIRECTORY = Path.of("/memory");
+
   private static final long INITIAL_WALL_CLOCK_MS = 1_800_000_000_000L;
 
   private final Scheduler scheduler;
@@ -89,6 +95,11 @@ public final class Machine {
     isPoweredOff = true;
     diskStallEndUs = 0;
     disk.losePower(scheduler.getRandom());
+    try {
+      disk.erase(MEMORY_DIRECTORY);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     endProcess();
   }
 

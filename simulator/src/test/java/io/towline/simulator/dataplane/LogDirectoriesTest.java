@@ -71,7 +71,7 @@ class LogDirectoriesTest {
 
     FetchRequest request =
         Batches.buildFetch(cluster.getTopicId(), Batches.createPosition(0, 0))
-            .setReplicaId(FetchHandler.ANY_REPLICA_READER_ID)
+            .setReplicaId(FetchRequest.ANY_REPLICA_READER_ID)
             .build();
     FetchResponse response =
         cluster.awaitResponse(cluster.getBroker(2).fetch(request, ScriptedBroker.CALLER));

@@ -1,5 +1,6 @@
 package io.towline.simulator.dataplane;
 
+import io.towline.storage.witness.WitnessLocation;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.broker.directory.DataDirectory;
@@ -114,12 +115,12 @@ final class ScriptedBroker {
     var opened = new ArrayList<DataDirectory>();
     for (Path path : paths) {
       disk.createDirectories(path);
-      Path witness = Path.of("/witness").resolve(path.getFileName());
+      var witness = new WitnessLocation.OtherDevice(path, Path.of("/witness"));
       opened.add(
           new DataDirectory(
               getDirectoryId(opened.size()),
               path,
-              LogStore.open(disk, path, witness, StoreConfig.from(config))));
+              LogStore.open(disk, witness, getDirectoryId(opened.size()), StoreConfig.from(config))));
     }
     scheduler = new ManualScheduler();
     directories = new LogDirectories(opened, scheduler.getWallClockMs());

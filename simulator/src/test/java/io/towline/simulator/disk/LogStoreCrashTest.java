@@ -1,5 +1,6 @@
 package io.towline.simulator.disk;
 
+import io.towline.storage.witness.WitnessLocation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -30,7 +31,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Crashes and damages a data directory. */
 class LogStoreCrashTest {
   private static final Path DIRECTORY = Path.of("/data");
-  private static final Path WITNESS = Path.of("/witness/data.commits");
+  private static final WitnessLocation OTHER_DEVICE = new WitnessLocation.OtherDevice(DIRECTORY, Path.of("/witness"));
+  private static final WitnessLocation MEMORY = new WitnessLocation.Memory(DIRECTORY, Path.of("/memory"), DIRECTORY.resolve("home"));
   private static final Uuid TOPIC_ID = new Uuid(7, 7);
   private static final long BROKER_EPOCH = 42;
   private static final int MAX_OPEN_FILE_COUNT = 4;
@@ -100,9 +102,7 @@ class LogStoreCrashTest {
     disk.loseNextSync();
     store.create(TOPIC_ID, "events", 1);
     store.commit();
-    try (DiskFile witness = disk.openForWrite(WITNESS)) {
-      witness.sync();
-    }
+    
     disk.losePower(random);
     assertDamaged("witness");
   }
@@ -111,8 +111,37 @@ class LogStoreCrashTest {
   void withholdsTheEpochAfterACrashWithoutAWitness() throws IOException {
     openWithRecords();
     disk.killProcess();
-    disk.delete(WITNESS);
+    disk.erase(OTHER_DEVICE.directory());
     assertThat(open(disk, 0).getCleanShutdownEpoch()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void withholdsTheEpochAfterARollbackOfTheWholeVolume(boolean isRebooted) throws IOException {
+    LogStore store = open(disk, MEMORY, 0);
+    store.saveBrokerEpoch(BROKER_EPOCH);
+    MemoryDisk.Backup backup = disk.createBackup(DIRECTORY);
+    store.create(TOPIC_ID, "events", 1);
+    store.commit();
+    disk.killProcess();
+    disk.restore(backup);
+    if (isRebooted) {
+      disk.erase(MEMORY.directory());
+    }
+    assertThat(open(disk, MEMORY, 0).getCleanShutdownEpoch()).isEmpty();
+    disk.killProcess();
+    assertThat(open(disk, MEMORY, 0).getCleanShutdownEpoch()).isEmpty();
+  }
+
+  @Test
+  void keepsTheEpochAcrossAKillAndAcrossACleanShutdownWithAReboot() throws IOException {
+    open(disk, MEMORY, 0).saveBrokerEpoch(BROKER_EPOCH);
+    disk.killProcess();
+    LogStore store = open(disk, MEMORY, 0);
+    assertThat(store.getCleanShutdownEpoch()).hasValue(BROKER_EPOCH);
+    store.close(BROKER_EPOCH);
+    disk.erase(MEMORY.directory());
+    assertThat(open(disk, MEMORY, 0).getCleanShutdownEpoch()).hasValue(BROKER_EPOCH);
   }
 
   @Test
@@ -221,11 +250,14 @@ class LogStoreCrashTest {
   }
 
   private static LogStore open(Disk disk, int bypassBytes) throws IOException {
+    return open(disk, OTHER_DEVICE, bypassBytes);
+  }
+
+  private static LogStore open(Disk disk, WitnessLocation location, int bypassBytes) throws IOException {
     disk.createDirectories(DIRECTORY);
     return LogStore.open(
         disk,
-        DIRECTORY,
-        WITNESS,
+        location, Uuid.ZERO,
         new StoreConfig(1 << 20, bypassBytes, 8192, MAX_OPEN_FILE_COUNT, 1, 1, 1, 1 << 20, 0));
   }
 

@@ -1,5 +1,6 @@
 package io.towline.storage.recovery;
 
+import io.towline.storage.wal.CommitWitness;
 import io.towline.protocol.Uuid;
 import io.towline.storage.cache.FileCache;
 import io.towline.storage.disk.Disk;
@@ -83,7 +84,7 @@ public final class StoreRecovery {
     return directory.resolve(Uuid.generate(new SecureRandom()) + STRAY_SUFFIX);
   }
 
-  public void recover(Volume volume, OptionalLong witnessedCount, int threadCount)
+  public void recover(Volume volume, CommitWitness witness, int threadCount)
       throws IOException {
     // After a kill, the checkpoint's rename and new log directories may be visible but not durable.
     volume.sync();
@@ -92,16 +93,17 @@ public final class StoreRecovery {
       adoptDirectories();
     } else {
       readWriteAheadLog(checkpoint);
-      // Without a witness, only a clean shutdown shows that no commit is missing at the end.
-      if (checkpoint.isClosed() || witnessedCount.isPresent()) {
+      // A closed checkpoint ends its broker epoch, so the controller detects an old copy of it by
+      // that epoch. An open one may be a volume snapshot from the middle of the epoch.
+      if (checkpoint.isClosed() || witness.isTrusted()) {
         brokerEpoch = checkpoint.brokerEpoch();
       }
     }
-    if (witnessedCount.orElse(0) > nextSequence) {
+    if (witness.getInitialCount() > nextSequence) {
       damage.add(
           "%s has %d commits, but its witness counts %d"
-              .formatted(directory, nextSequence, witnessedCount.getAsLong()));
-      nextSequence = witnessedCount.getAsLong();
+              .formatted(directory, nextSequence, witness.getInitialCount()));
+      nextSequence = witness.getInitialCount();
     }
     removeUnknownDirectories(checkpoint != null);
     Parallel.forEach(

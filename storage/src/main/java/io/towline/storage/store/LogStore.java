@@ -1,5 +1,6 @@
 package io.towline.storage.store;
 
+import io.towline.storage.witness.WitnessLocation;
 import io.towline.protocol.Uuid;
 import io.towline.storage.cache.FileCache;
 import io.towline.storage.compaction.Compactor;
@@ -76,10 +77,10 @@ public final class LogStore implements Closeable {
     this.witness = witness;
     this.config = config;
     var recovery = new StoreRecovery(files, directory);
-    recovery.recover(volume, witness.getInitialCount(), config.threadCount());
+    recovery.recover(volume, witness, config.threadCount());
     damage = List.copyOf(recovery.getDamage());
     recoveredBrokerEpoch = recovery.getBrokerEpoch();
-    workers = new StoreWorkers(this, config, witness);
+    workers = new StoreWorkers(this, config);
     repairs = new RepairQueue(workers::signalRepairer);
     var walStart = new WalPosition(new SecureRandom().nextLong(), recovery.getNextSequence(), 0);
     wal =
@@ -94,19 +95,15 @@ public final class LogStore implements Closeable {
     checkpointer = new Checkpointer(this, registry, files.getDisk(), volume, walStart);
     // This first checkpoint names the new write-ahead log.
     checkpointer.saveBrokerEpoch(recoveredBrokerEpoch);
-    witness.recordCommitCount(walStart.sequence());
-    witness.sync();
+    witness.startCounting(walStart.sequence());
   }
 
-  /**
-   * Recovers {@code directory}. Every record in the returned store is durable.
-   *
-   * @param witnessFile a file for this directory alone, outside it and outside its backups
-   */
-  public static LogStore open(Disk disk, Path directory, Path witnessFile, StoreConfig config)
+  /** Recovers the data directory of {@code location}. Every record in the returned store is durable. */
+  public static LogStore open(Disk disk, WitnessLocation location, Uuid directoryId, StoreConfig config)
       throws IOException {
+    Path directory = location.dataDirectory();
     var files = new FileCache(disk, config.maxOpenFileCount());
-    var witness = new CommitWitness(disk, witnessFile);
+    var witness = new CommitWitness(disk, location, directoryId);
     Volume volume = disk.openVolume(directory);
     try {
       var store = new LogStore(files, volume, directory, witness, config);
@@ -147,7 +144,7 @@ public final class LogStore implements Closeable {
 
   /**
    * Returns the broker epoch of the previous run, if this directory provably holds everything that
-   * became durable under it. That is so after a clean shutdown, and after a crash if the witness
+   * became durable under it. That is so after a clean shutdown, and after a crash if a trusted witness
    * agrees, unless there is {@link #getDamage}.
    */
   public OptionalLong getCleanShutdownEpoch() {
@@ -275,7 +272,7 @@ public final class LogStore implements Closeable {
     workers.stop();
     try {
       checkpointer.saveShutdown(lastBrokerEpoch);
-      witness.sync();
+      
     } finally {
       close();
     }

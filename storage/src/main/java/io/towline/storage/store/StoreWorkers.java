@@ -23,7 +23,7 @@ final class StoreWorkers {
   private long commitNanos = System.nanoTime();
 
   /** Creates the threads, which use {@code store} only after {@link #start}. */
-  StoreWorkers(LogStore store, StoreConfig config, CommitWitness witness) {
+  StoreWorkers(LogStore store, StoreConfig config) {
     this.store = store;
     committer = addWorker("commit", Worker.NO_INTERVAL, this::commitWriteAheadLog);
     cacheWriter = addWorker("write", Worker.NO_INTERVAL, store::writeBehind);
@@ -33,7 +33,7 @@ final class StoreWorkers {
     for (int index = 0; index < config.threadCount(); index++) {
       flushers.add(addWorker("flush-" + index, Worker.NO_INTERVAL, store::flushBypassingLogs));
     }
-    addWorker("witness", MAINTENANCE_INTERVAL_MS, witness::sync);
+    
     addWorker(
         "retention",
         config.retentionIntervalMs(),

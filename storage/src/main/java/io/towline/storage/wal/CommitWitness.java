@@ -1,5 +1,8 @@
 package io.towline.storage.wal;
 
+import io.towline.storage.witness.WitnessLocation;
+import io.towline.protocol.Uuid;
+import io.towline.storage.witness.WitnessBinding;
 import io.towline.protocol.WireReader;
 import io.towline.storage.disk.ChecksummedFile;
 import io.towline.storage.disk.Disk;
@@ -11,16 +14,20 @@ import java.nio.file.Path;
 import java.util.OptionalLong;
 
 /**
- * Counts a store's commits in a file outside its directory, which reveals a directory that was
- * restored from a copy or lost the end of its write-ahead log. The count is written before a commit
- * is acknowledged but synced only periodically, so after a power loss it is a lower bound.
+ * Counts a store's commits outside its volume, which reveals a directory that was restored from a
+ * copy or lost the end of its write-ahead log. A trusted count includes every acknowledged commit:
+ * in memory it disappears with the power, and on another device it is synced first.
  */
 public final class CommitWitness implements Closeable {
+  private final WitnessBinding binding;
   private final DiskFile file;
   private final OptionalLong initialCount;
-  private volatile boolean needsSync;
+  private final boolean needsSync;
 
-  public CommitWitness(Disk disk, Path path) throws IOException {
+  public CommitWitness(Disk disk, WitnessLocation location, Uuid directoryId) throws IOException {
+    binding = new WitnessBinding(disk, location, directoryId, "commits");
+    needsSync = location instanceof WitnessLocation.OtherDevice;
+    Path path = binding.getFile();
     initialCount =
         disk.exists(path)
             ? ChecksummedFile.read(disk, path).stream().mapToLong(WireReader::readLong).findAny()
@@ -30,19 +37,25 @@ public final class CommitWitness implements Closeable {
     disk.syncDirectory(Disk.getParent(path));
   }
 
-  /** Returns the count that the previous run left, if any. */
-  public OptionalLong getInitialCount() {
-    return initialCount;
+  /** Returns a lower bound of the commits that earlier runs acknowledged. */
+  public long getInitialCount() {
+    return initialCount.orElse(0);
   }
 
-  public void recordCommitCount(long commitCount) throws IOException {
+  /** Returns whether {@link #getInitialCount} is also an upper bound. */
+  public boolean isTrusted() {
+    return binding.isTrusted() && initialCount.isPresent();
+  }
+
+  /** Makes later starts trust the count. Call it once the result of the recovery is stored. */
+  public void startCounting(long commitCount) throws IOException {
+    recordCommitCount(commitCount);
+    binding.bind();
+  }
+
+  void recordCommitCount(long commitCount) throws IOException {
     file.write(ByteBuffer.wrap(ChecksummedFile.encode(writer -> writer.writeLong(commitCount))), 0);
-    needsSync = true;
-  }
-
-  public void sync() throws IOException {
     if (needsSync) {
-      needsSync = false;
       file.sync();
     }
   }

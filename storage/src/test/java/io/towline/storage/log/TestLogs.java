@@ -1,5 +1,6 @@
 package io.towline.storage.log;
 
+import io.towline.storage.witness.WitnessLocation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.towline.protocol.Uuid;
@@ -35,8 +36,7 @@ public final class TestLogs {
   public static LogStore openStore(Path root, long compactionBufferBytes) throws IOException {
     return LogStore.open(
         LocalDisk.INSTANCE,
-        Files.createDirectories(root.resolve("data")),
-        root.resolve("witness"),
+        new WitnessLocation.Memory(Files.createDirectories(root.resolve("data")), root.resolve("witness"), root), Uuid.ZERO,
         new StoreConfig(256 << 10, 8 << 10, 128 << 10, 6, 3, 20, 20, compactionBufferBytes, 0));
   }
 
