@@ -38,13 +38,14 @@ public final class ForcedRecovery {
    * yields to it, and marks the directory as current. It can be repeated after a crash.
    *
    * @param dynamicVoters the new voter set; null in a static quorum
+   * @param dataBatches appended in {@code epoch} before that record
    */
   public static void apply(
       Disk disk,
       DirectoryConfig directoryConfig,
       RaftConfig config,
       int epoch,
-      @Nullable VoterSet dynamicVoters,
+      @Nullable VoterSet dynamicVoters, List<ByteBuffer> dataBatches,
       long wallClockMs)
       throws IOException {
     var records = new ArrayList<ControlRecord>();
@@ -54,17 +55,22 @@ public final class ForcedRecovery {
     }
     try (var directory = MetadataDirectory.open(disk, directoryConfig, config)) {
       StoredState stored = directory.storedState();
-      ByteBuffer batch =
-          ControlRecords.buildBatch(stored.log().endOffset(), epoch, wallClockMs, records);
+      var batches = new ArrayList<>(dataBatches);
+batches.add(ControlRecords.buildBatch(0, epoch, wallClockMs, records));
       var election = new ElectionState(epoch, config.localId(), null);
-      new DiskWorker(directory, stored, true)
-          .execute(
-              List.of(
+      var tasks = new ArrayList<DiskTask>(); tasks.add(
                   new DiskTask.WriteElection(
-                      election, (short) (dynamicVoters == null ? 0 : 1), config.staticVoters()),
-                  new DiskTask.Append(
-                      batch, new LogPosition(RecordBatch.wrap(batch).endOffset(), epoch)),
-                  new DiskTask.SetWitnessStatus(Witness.Status.CURRENT)));
+                      election, (short) (dynamicVoters == null ? 0 : 1), config.staticVoters()));
+long endOffset = stored.log().endOffset();
+for (ByteBuffer buffer : batches) {
+  RecordBatch batch = RecordBatch.wrap(buffer);
+  batch.setBaseOffset(endOffset);
+  batch.setLeaderEpoch(epoch);
+  endOffset = batch.endOffset();
+  tasks.add(new DiskTask.Append(batch.toBuffer(), new LogPosition(endOffset, epoch)));
+}
+tasks.add(new DiskTask.SetWitnessStatus(Witness.Status.CURRENT));
+new DiskWorker(directory, stored, true).execute(tasks);
     }
   }
 }

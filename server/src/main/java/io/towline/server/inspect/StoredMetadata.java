@@ -1,5 +1,6 @@
 package io.towline.server.inspect;
 
+import io.towline.raft.core.model.LogView;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.towline.metadata.MetadataImage;
@@ -32,7 +33,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Replays the snapshots and the log of a metadata directory, and changes no file. */
-final class StoredMetadata {
+public final class StoredMetadata {
   private static final LogConfig READ_ONLY_CONFIG =
       new LogConfig(Integer.MAX_VALUE, Long.MAX_VALUE, 0, 0);
 
@@ -50,7 +51,7 @@ final class StoredMetadata {
   private final Path directory;
   private final List<LogPosition> snapshots;
 
-  StoredMetadata(Path metadataDirectory) throws IOException {
+  public StoredMetadata(Path metadataDirectory) throws IOException {
     directory = MetadataPaths.getPartitionDirectory(metadataDirectory);
     snapshots =
         Files.isDirectory(directory)
@@ -63,13 +64,21 @@ final class StoredMetadata {
     if (!Files.isDirectory(directory)) {
       return MetadataImage.EMPTY;
     }
-    try (Log log = openLog()) {
-      return replay(
+    try (Log log = openLog()) { requireIntact(log); return replay(
           log,
           snapshots.isEmpty() ? MetadataPaths.BOOTSTRAP_ID : snapshots.getLast(),
           log.getEndOffset());
     }
   }
+
+  /** Replays {@code intactLog}, the part of a possibly damaged directory that start-up keeps. */
+  public MetadataImage replayPrefix(LogView intactLog) throws IOException {
+    if (intactLog.endOffset() == 0) {
+      return MetadataImage.EMPTY;
+    }
+    try (Log log = openLog()) {
+    return replay(log, intactLog.snapshots().isEmpty() ? MetadataPaths.BOOTSTRAP_ID : intactLog.snapshots().getLast().id(), intactLog.endOffset());
+  } }
 
   /**
    * Compares the latest snapshot with a replay of the longest stretch of log that leads to it, or
@@ -91,7 +100,8 @@ final class StoredMetadata {
       if (start.equals(latest) || log.getEndOffset() < latest.endOffset()) {
         return Optional.empty();
       }
-      Set<RecordValue> stored = listRecords(replay(log, latest, latest.endOffset()));
+      requireIntact(log);
+Set<RecordValue> stored = listRecords(replay(log, latest, latest.endOffset()));
       Set<RecordValue> replayed = listRecords(replay(log, start, latest.endOffset()));
       SortedSet<String> differingTypes =
           Stream.concat(stored.stream(), replayed.stream())
@@ -107,13 +117,16 @@ final class StoredMetadata {
     return Log.open(LocalDisk.INSTANCE, directory, Uuid.METADATA_TOPIC_ID, READ_ONLY_CONFIG, 0);
   }
 
-  private MetadataImage replay(Log log, LogPosition start, long endOffset) throws IOException {
+  private static void requireIntact(Log log) {
     log.getDamage()
         .ifPresent(damage -> {
           throw new CommandException(
               damage + ". A voter repairs this from its peers at start-up; see docs/recovery.md.");
         });
-    var reader = new ImageReader();
+    }
+
+private MetadataImage replay(Log log, LogPosition start, long endOffset) throws IOException {
+var reader = new ImageReader();
     if (snapshots.contains(start)) {
       SnapshotReader.forEachBatch(
           LocalDisk.INSTANCE,

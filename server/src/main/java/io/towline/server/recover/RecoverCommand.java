@@ -1,5 +1,9 @@
 package io.towline.server.recover;
 
+import io.towline.server.inspect.StoredMetadata;
+import java.nio.ByteBuffer;
+import io.towline.metadata.config.EffectiveConfigs;
+import java.time.Instant;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.config.Config;
@@ -76,6 +80,11 @@ public final class RecoverCommand implements Callable<Integer> {
       description = "Execute even if this log is empty or a compared directory has a later one.")
   private boolean isLossAccepted;
 
+  @Option(
+      names = "--keep-leaders",
+      description = "Leave partition leaders, epochs and producer ids unchanged. Only for a log that has every committed record.")
+  private boolean keepsLeaders;
+
   @Override
   public Integer call() throws IOException {
     Config config = ConfigFile.load(configFile);
@@ -90,14 +99,13 @@ public final class RecoverCommand implements Callable<Integer> {
                 .get(directory));
     // The lock fails while the node runs, and keeps it from starting meanwhile.
     try (Closeable _ = LocalDisk.INSTANCE.lockDirectory(directory)) {
-      recoverDirectory(
-          DirectoryConfig.create(config),
+      recoverDirectory(new EffectiveConfigs(config), DirectoryConfig.create(config),
           RaftConfigs.create(config, identity, new Listeners(config)));
     }
     return 0;
   }
 
-  private void recoverDirectory(DirectoryConfig directoryConfig, RaftConfig config)
+  private void recoverDirectory(EffectiveConfigs topicConfigs,DirectoryConfig directoryConfig, RaftConfig config)
       throws IOException {
     var copies = new ArrayList<RecoveryPlan.Copy>();
     copies.add(readCopy(directoryConfig.metadataDirectory(), directoryConfig, config));
@@ -115,7 +123,10 @@ public final class RecoverCommand implements Callable<Integer> {
         config.localId(),
         plan.chooseEpoch(),
         formatVoters(dynamicVoters == null ? config.staticVoters() : dynamicVoters, config));
-    if (!isExecuted) {
+    if (!keepsLeaders) {
+      System.out.println("Leader epochs and producer ids are raised. A replicated partition has no leader until the controller has compared the logs of all its replicas.");
+    }
+if (!isExecuted) {
       System.out.println("Nothing was changed. Add --execute to apply the plan.");
       return;
     }
@@ -131,13 +142,15 @@ public final class RecoverCommand implements Callable<Integer> {
           "Nothing was changed: node %d has no records, so keeping its log would erase all metadata. Recover from the controller with the latest log, or add --accept-loss."
               .formatted(config.localId()));
     }
-    ForcedRecovery.apply(
+    List<ByteBuffer> dataBatches =
+        keepsLeaders ? List.of()
+            : new RecoveryRecords(new StoredMetadata(directoryConfig.metadataDirectory()).replayPrefix(copies.getFirst().summary().log()), topicConfigs, Instant.now()).buildBatches();
+ForcedRecovery.apply(
         LocalDisk.INSTANCE,
         directoryConfig,
         config,
         plan.chooseEpoch(),
-        dynamicVoters,
-        System.currentTimeMillis());
+        dynamicVoters, dataBatches, System.currentTimeMillis());
     System.out.println(
         "Done. Start this controller with towline server, even if it ran stock. Then start the other voters.");
   }

@@ -1,0 +1,96 @@
+package io.towline.server.recover;
+
+import io.towline.metadata.MetadataImage;
+import io.towline.metadata.Topic;
+import io.towline.protocol.metadata.ProducerIdsRecord;
+import java.time.Instant;
+import io.towline.metadata.config.TopicConfigs;
+import io.towline.protocol.metadata.MetadataRecord;
+import java.util.ArrayList;
+import io.towline.config.ConfigException;
+import java.util.List;
+import io.towline.metadata.BrokerIds;
+import java.time.Duration;
+import io.towline.metadata.log.MetadataBatchBuilder;
+import java.nio.ByteBuffer;
+import io.towline.metadata.config.EffectiveConfigs;
+import io.towline.metadata.Partition;
+import java.util.stream.Gatherers;
+/**
+ * The records that make outdated metadata safe beside the brokers' newer logs. They raise the
+ * counters that those logs contain, and withdraw the leaders and ISRs, which the controller then
+ * restores by comparing logs. See journal/restored-metadata.md.
+ */
+final class RecoveryRecords {
+  /**
+   * Epochs become at least the seconds since this instant. A constant increment would repeat the
+   * epochs of an earlier recovery from the same backup.
+   */
+  private static final Instant EPOCH_ORIGIN = Instant.parse("2026-01-01T00:00:00Z");
+
+  private static final int MIN_EPOCH_INCREMENT = 1_000;
+  private static final long PRODUCER_IDS_PER_EPOCH = 1_000_000;
+  private static final int MAX_RECORDS_PER_BATCH = 1_000;
+
+  private final MetadataImage image;
+  private final EffectiveConfigs configs;
+  private final Instant now;
+  private final int minEpoch;
+
+  RecoveryRecords(MetadataImage image, EffectiveConfigs configs, Instant now) {
+    this.image = image;
+    this.configs = configs;
+    this.now = now;
+    long elapsedSeconds = Duration.between(EPOCH_ORIGIN, now).toSeconds();
+    if (elapsedSeconds < 0 || elapsedSeconds > Integer.MAX_VALUE / 2) {
+      throw new ConfigException(
+          "Nothing was changed: the system clock shows %s, and the new leader epochs derive from it. Set the clock.".formatted(now));
+    }
+    minEpoch = (int) elapsedSeconds;
+  }
+
+  List<ByteBuffer> buildBatches() {
+    return listRecords().stream()
+        .gather(Gatherers.windowFixed(MAX_RECORDS_PER_BATCH))
+        .map(records -> MetadataBatchBuilder.encode(records, image.metadataVersion(), now.toEpochMilli()))
+        .toList();
+  }
+
+  private List<MetadataRecord> listRecords() {
+    var records = new ArrayList<MetadataRecord>();
+    if (!image.features().isBootstrapped()) {
+      return records;
+    }
+    records.add(
+        new ProducerIdsRecord(-1, -1,
+            Math.max(image.nextProducerId() + MIN_EPOCH_INCREMENT * PRODUCER_IDS_PER_EPOCH, minEpoch * PRODUCER_IDS_PER_EPOCH)));
+    for (Topic topic : image.getTopics()) {
+      // Without a leader, such a topic would elect its first replica before any comparison.
+      boolean electsUncleanly = configs.getTopicValue(image, topic.name(), TopicConfigs.UNCLEAN_LEADER_ELECTION_ENABLE);
+      for (int index = 0; index < topic.partitionCount(); index++) {
+        Partition partition = topic.requirePartition(index);
+        records.add(resetPartition(partition, electsUncleanly || partition.replicas().length == 1).toRecord(topic.id(), index));
+      }
+    }
+    return records;
+  }
+
+  private Partition resetPartition(Partition partition, boolean keepsLeader) {
+    return new Partition(
+        partition.replicas(),
+        partition.directories(),
+        keepsLeader ? partition.isr() : BrokerIds.NONE,
+        partition.removingReplicas(),
+        partition.addingReplicas(),
+        keepsLeader ? partition.elr() : BrokerIds.NONE,
+        keepsLeader ? partition.lastKnownElr() : BrokerIds.NONE,
+        keepsLeader ? partition.leader() : Partition.NO_LEADER,
+        partition.leaderRecoveryState(),
+        raiseEpoch(partition.leaderEpoch()),
+        raiseEpoch(partition.partitionEpoch()));
+  }
+
+  private int raiseEpoch(int epoch) {
+    return Math.max(Math.addExact(epoch, MIN_EPOCH_INCREMENT), minEpoch);
+  }
+}

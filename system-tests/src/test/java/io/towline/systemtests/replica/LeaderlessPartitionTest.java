@@ -1,0 +1,126 @@
+package io.towline.systemtests.replica;
+
+import java.nio.file.Path;
+import java.util.Optional;
+import org.apache.kafka.clients.admin.NewTopic;
+import io.towline.testkit.ClusterBuilder;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.nio.file.Files;
+import io.towline.testkit.Waits;
+import java.time.Duration;
+import io.towline.testkit.Distribution;
+import org.junit.jupiter.api.io.TempDir;
+import static org.assertj.core.api.Assertions.assertThat;
+import io.towline.testkit.Cluster;
+import io.towline.testkit.Node;
+
+/** Every broker stops at once. No case uses an unclean election. */
+class LeaderlessPartitionTest {
+  @TempDir Path directory;
+
+  @Test
+  void towlineBrokersKeepEveryRecordAfterAVolumeRollbackARestartAndAPowerLoss() throws Exception {
+    try (Cluster cluster = describeCluster(Distribution.TOWLINE).enableSecurity().start()) {
+      Node first = cluster.getNode(101);
+      Node second = cluster.getNode(102);
+      Node third = cluster.getNode(103);
+      var topic = TopicFixture.create(cluster, "events");
+      rollBackLastLeader(cluster, topic);
+
+      // A restarted process finds its witness, so it needs no other broker.
+      killInOrder(topic, second, first);
+      second.start();
+      topic.waitForIsrSize(1);
+      third.start();
+      topic.waitForIsrSize(2);
+      topic.sendRecords(1);
+
+      // After a power loss, the absent broker may have the only copy that was not rolled back.
+      killInOrder(topic, third, second);
+      for (Node broker : cluster.getBrokers()) {
+        broker.deleteMemoryWitnesses();
+      }
+      first.start();
+      second.start();
+      assertLeaderless(cluster, topic);
+      third.start();
+      topic.waitForIsrSize(3);
+      topic.assertRecords();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"STOCK_4_4", "STOCK_4_0"})
+  void stockBrokersKeepEveryRecordAfterACrashOfAllAndAVolumeRollback(Distribution distribution) throws Exception {
+    try (Cluster cluster =
+        describeCluster(distribution)
+            .addFormatArguments("--release-version", "4.0-IV3", "--feature", "eligible.leader.replicas.version=1")
+            .start()) {
+      var emptyTopic = TopicFixture.create(cluster, "empty");
+      rollBackLastLeader(cluster, TopicFixture.create(cluster, "events"));
+      emptyTopic.waitForIsrSize(2);
+      assertThat(cluster.findStockFaults()).isEmpty();
+    }
+  }
+
+  @Test
+  void topicIsCreatedBesideStoppedBrokersAndSurvivesAWipeOfItsOnlyInSyncReplica() throws Exception {
+    try (Cluster cluster = describeCluster(Distribution.TOWLINE).start()) {
+      // Only a broker that leads a partition is marked as in controlled shutdown.
+      TopicFixture.create(cluster, "events").sendRecords(1);
+      cluster.getNode(101).terminate();
+      cluster.getNode(102).terminate();
+      var topic = new TopicFixture(cluster, new NewTopic("empty", Optional.of(1), Optional.empty()));
+      topic.waitForIsrSize(1);
+      assertThat(topic.describePartition().replicas()).hasSize(3);
+
+      Node wiped = cluster.getNode(103);
+      wiped.kill();
+      Files.move(wiped.getDataDirectory(), wiped.getDirectory().resolve("lost"));
+      wiped.formatStorage();
+      cluster.getBrokers().forEach(Node::start);
+      topic.waitForIsrSize(3);
+      topic.sendRecords(1);
+      topic.assertRecords();
+    }
+  }
+
+  private ClusterBuilder describeCluster(Distribution brokerDistribution) {
+    return new ClusterBuilder(directory).addControllers(1, Distribution.TOWLINE).addBrokers(3, brokerDistribution);
+  }
+
+  /** Restores the last leader from an old snapshot and starts it first. Broker 103 stays absent. */
+  private static void rollBackLastLeader(Cluster cluster, TopicFixture topic) throws Exception {
+    Node leader = cluster.getNode(101);
+    topic.sendRecords(10);
+    leader.pause();
+    VolumeSnapshot snapshot = VolumeSnapshot.create(leader);
+    leader.resume();
+    topic.sendRecords(90);
+    topic.waitForIsrSize(3);
+    killInOrder(topic, cluster.getNode(103), cluster.getNode(102), leader);
+    snapshot.restore();
+
+    leader.start();
+    cluster.waitUntilServing();
+    cluster.getNode(102).start();
+    topic.waitForIsrSize(2);
+    topic.assertRecords();
+  }
+
+  /** Kills every member of the ISR, so that the last two of {@code brokers} stay eligible. */
+  private static void killInOrder(TopicFixture topic, Node... brokers) {
+    for (int index = 0; index < brokers.length; index++) {
+      topic.waitForIsrSize(brokers.length - index);
+      brokers[index].kill();
+    }
+  }
+
+  private static void assertLeaderless(Cluster cluster, TopicFixture topic) throws Exception {
+    cluster.waitUntilServing();
+    Waits.sleep(Duration.ofSeconds(1));
+    assertThat(topic.describePartition().leader()).isNull();
+  }
+}
