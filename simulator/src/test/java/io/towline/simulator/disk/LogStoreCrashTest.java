@@ -57,7 +57,7 @@ class LogStoreCrashTest {
 
   @Test
   void commitsManyPartitionsWithOneSyncAndFewFiles() throws IOException {
-    LogStore store = open(disk, Integer.MAX_VALUE);
+    LogStore store = open(disk, MEMORY, Integer.MAX_VALUE);
     for (int partition = 0; partition < 100; partition++) {
       new LogModel(random).appendBatches(store.create(TOPIC_ID, "events", partition));
     }
