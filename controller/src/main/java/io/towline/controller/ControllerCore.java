@@ -1,7 +1,5 @@
 package io.towline.controller;
 
-import io.towline.controller.comparison.LogComparisons;
-import io.towline.controller.comparison.BrokerChannel;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
 import io.towline.controller.cluster.AllocateProducerIdsHandler;
@@ -12,6 +10,8 @@ import io.towline.controller.cluster.BrokerSessions;
 import io.towline.controller.cluster.ControllerRegistrationHandler;
 import io.towline.controller.cluster.UnregisterBrokerHandler;
 import io.towline.controller.cluster.UnregisterControllerHandler;
+import io.towline.controller.comparison.BrokerChannel;
+import io.towline.controller.comparison.LogComparisons;
 import io.towline.controller.engine.ControllerEngine;
 import io.towline.controller.engine.Task;
 import io.towline.controller.operation.Instants;
@@ -54,11 +54,15 @@ public final class ControllerCore {
   private final ElectionRules electionRules;
   private final BrokerFencing fencing;
   private final LeaderElections elections;
-private final LogComparisons comparisons;
+  private final LogComparisons comparisons;
   private final List<RequestHandler<?, ?>> handlers;
 
   public ControllerCore(
-      Config config, String clusterId, QuorumAccess quorum, BrokerChannel brokerChannel, RandomGenerator random) {
+      Config config,
+      String clusterId,
+      QuorumAccess quorum,
+      BrokerChannel brokerChannel,
+      RandomGenerator random) {
     this.quorum = quorum;
     nodeId = config.get(NodeSettings.NODE_ID);
     configs = new EffectiveConfigs(config);
@@ -94,7 +98,9 @@ private final LogComparisons comparisons;
         () -> Task.ofSingleStep("check leases", Priority.URGENT, fencing::checkLeases),
         BrokerFencing.CHECK_INTERVAL_MS);
     engine.scheduleTask(
-        () -> Task.ofSingleStep("check leaderless partitions", Priority.FAILOVER, comparisons::checkPartitions),
+        () ->
+            Task.ofSingleStep(
+                "check leaderless partitions", Priority.FAILOVER, comparisons::checkPartitions),
         LogComparisons.CHECK_INTERVAL_MS);
     if (config.get(PartitionSettings.AUTO_LEADER_REBALANCE)) {
       engine.scheduleTask(
@@ -146,8 +152,8 @@ private final LogComparisons comparisons;
           leaderId < 0 ? "unknown" : leaderId);
       engine.deactivate();
       sessions.deactivate();
-elections.deactivate();
-comparisons.deactivate();
+      elections.deactivate();
+      comparisons.deactivate();
     }
     if (leaderId == nodeId) {
       LOG.info(

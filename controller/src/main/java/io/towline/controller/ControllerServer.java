@@ -1,6 +1,5 @@
 package io.towline.controller;
 
-import io.towline.controller.comparison.NetworkBrokerChannel;
 import io.netty.channel.EventLoopGroup;
 import io.towline.config.Config;
 import io.towline.config.ConfigException;
@@ -10,6 +9,7 @@ import io.towline.controller.cluster.BrokerExitDetector;
 import io.towline.controller.cluster.ClusterSettings;
 import io.towline.controller.cluster.ControllerRegistrar;
 import io.towline.controller.cluster.DescribeControllersHandler;
+import io.towline.controller.comparison.NetworkBrokerChannel;
 import io.towline.controller.engine.EngineStatistics;
 import io.towline.controller.engine.RequestOperation;
 import io.towline.controller.operation.Priority;
@@ -84,7 +84,9 @@ public final class ControllerServer implements AutoCloseable {
                 raft,
                 publisher::addPendingImage,
                 raft::getBootstrapBatches,
-                () -> raft.getStatus().kraftVersion()), new NetworkBrokerChannel(network, this::executeOnControllerThread), random);
+                () -> raft.getStatus().kraftVersion()),
+            new NetworkBrokerChannel(network, this::executeOnControllerThread),
+            random);
     thread = new ControllerThread(core.getEngine());
     queueTimeMs = core.getEngine().getStatistics().queueTimeMs.getIntervalHistogram();
     processingTimeMicros = thread.getProcessingTimeMicros().getIntervalHistogram();

@@ -65,7 +65,7 @@ public final class ControllerFixture {
 
   public final ManualLog log = new ManualLog();
   public final ScriptedLogs brokerLogs = new ScriptedLogs();
-public final ControllerCore core;
+  public final ControllerCore core;
   private final ArrayDeque<Optional<MetadataImage>> pendingImages = new ArrayDeque<>();
   private final List<List<MetadataRecord>> committedBatches = new ArrayList<>();
   private final RandomGenerator random = new SplittableRandom(7);
@@ -94,7 +94,9 @@ public final ControllerCore core;
                 log,
                 (_, pending) -> pendingImages.add(Optional.ofNullable(pending)),
                 bootstrap::duplicate,
-                () -> 0), brokerLogs, random);
+                () -> 0),
+            brokerLogs,
+            random);
     startNewEpoch();
   }
 

@@ -1,21 +1,22 @@
 package io.towline.controller;
 
 import io.towline.controller.comparison.BrokerChannel;
-import io.towline.protocol.message.fetch.FetchResponseBuilder;
-import io.towline.protocol.Response;
-import java.util.concurrent.CompletableFuture;
 import io.towline.metadata.Broker;
-import java.util.List;
-import io.towline.protocol.message.data.ListOffsetsRequest;
-import java.io.IOException;
-import io.towline.protocol.message.fetch.FetchResponse;
-import io.towline.protocol.message.data.ListOffsetsResponse;
-import io.towline.protocol.Request;
-import io.towline.protocol.message.fetch.FetchRequest;
-import java.util.HashMap;
-import java.util.ArrayDeque;
 import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Request;
+import io.towline.protocol.Response;
+import io.towline.protocol.message.data.ListOffsetsRequest;
+import io.towline.protocol.message.data.ListOffsetsResponse;
+import io.towline.protocol.message.fetch.FetchRequest;
+import io.towline.protocol.message.fetch.FetchResponse;
+import io.towline.protocol.message.fetch.FetchResponseBuilder;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
 /** Brokers that answer log comparisons. Each has the same log for all of its partitions. */
 public final class ScriptedLogs implements BrokerChannel {
   private record ScriptedLog(long startOffset, long highWatermark, List<Integer> recordEpochs) {}
@@ -49,24 +50,37 @@ public final class ScriptedLogs implements BrokerChannel {
 
   @Override
   @SuppressWarnings("unchecked") // A request type determines its response type.
-  public <R extends Response> CompletableFuture<R> send(Broker broker, int listenerIndex, Request<R> request) {
+  public <R extends Response> CompletableFuture<R> send(
+      Broker broker, int listenerIndex, Request<R> request) {
     requestCount++;
     var future = new CompletableFuture<R>();
     ScriptedLog log = logs.get(broker.id());
     if (log == null) {
       pendingResponses.add(() -> future.completeExceptionally(new IOException("refused")));
     } else {
-      R response = (R) (request instanceof FetchRequest fetch ? answerFetch(log, fetch) : answerListOffsets(log, (ListOffsetsRequest) request));
+      R response =
+          (R)
+              (request instanceof FetchRequest fetch
+                  ? answerFetch(log, fetch)
+                  : answerListOffsets(log, (ListOffsetsRequest) request));
       pendingResponses.add(() -> future.complete(response));
     }
     return future;
   }
 
   private FetchResponse answerFetch(ScriptedLog log, FetchRequest request) {
-    return new FetchResponse(0, ErrorCode.NONE.code(), 0,
+    return new FetchResponse(
+        0,
+        ErrorCode.NONE.code(),
+        0,
         request.topics().stream()
-            .map(topic -> new FetchResponse.Topic("", topic.topicId(),
-                topic.partitions().stream().map(position -> findEpochEnd(log, position)).toList()))
+            .map(topic ->
+                new FetchResponse.Topic(
+                    "",
+                    topic.topicId(),
+                    topic.partitions().stream()
+                        .map(position -> findEpochEnd(log, position))
+                        .toList()))
             .toList(),
         List.of());
   }
@@ -78,21 +92,33 @@ public final class ScriptedLogs implements BrokerChannel {
       return result.setErrorCode(ErrorCode.OFFSET_OUT_OF_RANGE.code()).build();
     }
     List<Integer> prefix = log.recordEpochs.stream().filter(epoch -> epoch <= queryEpoch).toList();
-    int lastEpoch = log.recordEpochs.isEmpty() ? -1 : prefix.isEmpty() ? queryEpoch : prefix.getLast();
+    int lastEpoch =
+        log.recordEpochs.isEmpty() ? -1 : prefix.isEmpty() ? queryEpoch : prefix.getLast();
     return result
         .setHighWatermark(log.highWatermark)
-        .setDivergingEpoch(new FetchResponse.DivergingEpoch(lastEpoch, log.startOffset + prefix.size()))
+        .setDivergingEpoch(
+            new FetchResponse.DivergingEpoch(lastEpoch, log.startOffset + prefix.size()))
         .build();
   }
 
-  private static ListOffsetsResponse answerListOffsets(ScriptedLog log, ListOffsetsRequest request) {
+  private static ListOffsetsResponse answerListOffsets(
+      ScriptedLog log, ListOffsetsRequest request) {
     long endOffset = log.startOffset + log.recordEpochs.size();
-    return new ListOffsetsResponse(0,
+    return new ListOffsetsResponse(
+        0,
         request.topics().stream()
-            .map(topic -> new ListOffsetsResponse.Topic(topic.name(),
-                topic.partitions().stream()
-                    .map(lookup -> new ListOffsetsResponse.Partition(lookup.partitionIndex(), ErrorCode.NONE.code(), -1, endOffset, lookup.currentLeaderEpoch()))
-                    .toList()))
+            .map(topic ->
+                new ListOffsetsResponse.Topic(
+                    topic.name(),
+                    topic.partitions().stream()
+                        .map(lookup ->
+                            new ListOffsetsResponse.Partition(
+                                lookup.partitionIndex(),
+                                ErrorCode.NONE.code(),
+                                -1,
+                                endOffset,
+                                lookup.currentLeaderEpoch()))
+                        .toList()))
             .toList());
   }
 }

@@ -27,7 +27,8 @@ public record Cluster(
       new Cluster(IntTrie.createEmpty(), IntTrie.createEmpty(), HashTrie.createEmpty());
 
   /**
-   * Returns 3, or the broker count if that is lower. Stopped brokers count, so that a rolling restart does not lower it.
+   * Returns 3, or the broker count if that is lower. Stopped brokers count, so that a rolling
+   * restart does not lower it.
    */
   public int getSafeReplicationFactor() {
     return Math.clamp(brokers.size(), 1, SAFE_REPLICATION_FACTOR);

@@ -1,11 +1,11 @@
 package io.towline.network;
 
-import org.jspecify.annotations.Nullable;
 import io.netty.channel.EventLoopGroup;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings.Role;
 import io.towline.config.resource.ResourceBudget;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** A process's event loops and security contexts, from which its servers and clients are made. */
 public interface Network extends AutoCloseable {

@@ -1,10 +1,10 @@
 package io.towline.bench.controller;
 
-import io.towline.controller.comparison.BrokerChannel;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
 import io.towline.controller.ControllerCore;
 import io.towline.controller.QuorumAccess;
+import io.towline.controller.comparison.BrokerChannel;
 import io.towline.controller.engine.RequestOperation;
 import io.towline.controller.operation.Instants;
 import io.towline.controller.operation.RequestContext;
@@ -68,7 +68,9 @@ final class InstantController implements ReplicatedLog {
     var config =
         new Config("benchmark", settings)
             .withOverrides(Map.of(NodeSettings.NODE_ID.name(), Integer.toString(NODE_ID)));
-    core = new ControllerCore(config, CLUSTER_ID, quorum, BrokerChannel.DISCONNECTED, new SplittableRandom(1));
+    core =
+        new ControllerCore(
+            config, CLUSTER_ID, quorum, BrokerChannel.DISCONNECTED, new SplittableRandom(1));
     core.handleLeaderChange(NODE_ID, EPOCH, image, time);
     runUntilIdle();
   }

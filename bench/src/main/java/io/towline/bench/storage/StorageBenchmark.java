@@ -1,6 +1,5 @@
 package io.towline.bench.storage;
 
-import io.towline.storage.witness.WitnessLocation;
 import io.towline.config.Config;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.record.RecordBatch;
@@ -13,6 +12,7 @@ import io.towline.storage.log.LogConfig;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.store.LogStore;
 import io.towline.storage.store.StoreConfig;
+import io.towline.storage.witness.WitnessLocation;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -113,7 +113,11 @@ public final class StorageBenchmark {
                 Map.of(StorageSettings.WAL_BYPASS_BYTES.name(), Integer.toString(bypassBytes))));
     var latencies = new ConcurrentHistogram(3);
     try (LogStore store =
-        LogStore.open(LocalDisk.INSTANCE, new WitnessLocation.Memory(directory, directory.resolve("witness"), directory), Uuid.ZERO, config)) {
+        LogStore.open(
+            LocalDisk.INSTANCE,
+            new WitnessLocation.Memory(directory, directory.resolve("witness"), directory),
+            Uuid.ZERO,
+            config)) {
       for (int partition = 0; partition < shape.partitionCount; partition++) {
         store
             .create(new Uuid(1, 1), "events", partition)

@@ -18,7 +18,6 @@ import java.util.random.RandomGenerator;
 
 /** Serves Fetch to consumers and followers, and keeps their sessions. Thread-safe. */
 public final class FetchHandler {
-  
 
   private static final int INITIAL_EPOCH = 0;
   private static final int FINAL_EPOCH = -1;

@@ -1,7 +1,5 @@
 package io.towline.broker.lifecycle;
 
-import io.towline.storage.disk.LocalDisk;
-import java.security.SecureRandom;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.towline.config.Config;
@@ -16,9 +14,11 @@ import io.towline.node.ActiveControllerChannel;
 import io.towline.node.ControllerChannel;
 import io.towline.protocol.Uuid;
 import io.towline.raft.RaftNode;
+import io.towline.storage.disk.LocalDisk;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -125,7 +125,8 @@ public final class BrokerLifecycle implements AutoCloseable {
       waitUntilCaughtUp();
       StockBrokerCheck.requireAdmission(applier.getReceivedImage().getImage(), brokerId);
     }
-    var pending = new PendingRegistration(LocalDisk.INSTANCE,Collections.min(directoryIds.keySet()));
+    var pending =
+        new PendingRegistration(LocalDisk.INSTANCE, Collections.min(directoryIds.keySet()));
     long epoch =
         registrar.register(
             pending.reserveIncarnationId(previousEpoch, new SecureRandom()),

@@ -1,18 +1,15 @@
 package io.towline.broker.lifecycle;
 
-import java.util.random.RandomGenerator;
-import io.towline.storage.disk.Disk;
-import java.util.Optional;
-import io.towline.protocol.WireReader;
-import io.towline.storage.disk.ChecksummedFile;
 import io.towline.node.IncarnationIds;
 import io.towline.protocol.Uuid;
-import io.towline.storage.disk.LocalDisk;
+import io.towline.protocol.WireReader;
+import io.towline.storage.disk.ChecksummedFile;
+import io.towline.storage.disk.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.SecureRandom;
+import java.util.Optional;
+import java.util.random.RandomGenerator;
 
 /**
  * Keeps the incarnation id until the new broker epoch is stored. If the registration commits and
@@ -41,10 +38,12 @@ final class PendingRegistration {
     if (stored != null && stored.readLong() == previousEpoch) {
       return stored.readUuid();
     }
-    disk.replace(path, ChecksummedFile.encode(writer -> {
-      writer.writeLong(previousEpoch);
-      writer.writeUuid(id);
-    }));
+    disk.replace(
+        path,
+        ChecksummedFile.encode(writer -> {
+          writer.writeLong(previousEpoch);
+          writer.writeUuid(id);
+        }));
     return id;
   }
 

@@ -1,6 +1,5 @@
 package io.towline.broker.manager;
 
-import io.towline.storage.witness.WitnessLocation;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.broker.directory.DataDirectory;
@@ -27,11 +26,11 @@ import io.towline.protocol.message.data.ListOffsetsRequest;
 import io.towline.protocol.message.data.OffsetForLeaderEpochRequest;
 import io.towline.protocol.message.data.ProduceRequest;
 import io.towline.protocol.message.fetch.FetchRequest;
-import io.towline.raft.QuorumSettings;
 import io.towline.storage.MetaProperties;
 import io.towline.storage.disk.LocalDisk;
 import io.towline.storage.store.LogStore;
 import io.towline.storage.store.StoreConfig;
+import io.towline.storage.witness.WitnessLocation;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -227,9 +226,13 @@ public final class ReplicaManager implements Closeable {
 
   private static DataDirectory openDirectory(Config config, Path path, Uuid id) {
     try {
-      
+
       LogStore store =
-          LogStore.open(LocalDisk.INSTANCE, WitnessLocation.choose(config, path), id, StoreConfig.from(config));
+          LogStore.open(
+              LocalDisk.INSTANCE,
+              WitnessLocation.choose(config, path),
+              id,
+              StoreConfig.from(config));
       store
           .getDamage()
           .forEach(damage ->

@@ -269,7 +269,9 @@ public final class Replica {
   public synchronized ReadBounds getLogBounds(FetchRequest.Partition position) {
     ErrorCode error = checkLeadership(position.currentLeaderEpoch());
     boolean isFollower = closeError == ErrorCode.NONE && error == ErrorCode.NOT_LEADER_OR_FOLLOWER;
-    return error == ErrorCode.NONE || isFollower ? log.getBounds(position) : ReadBounds.ofError(error);
+    return error == ErrorCode.NONE || isFollower
+        ? log.getBounds(position)
+        : ReadBounds.ofError(error);
   }
 
   /**

@@ -194,7 +194,12 @@ public final class ReplicaLog {
               .findEnd(position.lastFetchedEpoch(), log.getEndOffset())
               .orElse(new EpochCache.EpochEnd(EpochCache.NO_EPOCH, log.getEndOffset()));
       if (end.epoch() < position.lastFetchedEpoch() || end.endOffset() < position.fetchOffset()) {
-        return new ReadBounds(ErrorCode.NONE, log.getStartOffset(), log.getHighWatermark(), -1, Replica.ANY_EPOCH,
+        return new ReadBounds(
+            ErrorCode.NONE,
+            log.getStartOffset(),
+            log.getHighWatermark(),
+            -1,
+            Replica.ANY_EPOCH,
             new FetchResponse.DivergingEpoch(end.epoch(), end.endOffset()));
       }
     }

@@ -1,6 +1,5 @@
 package io.towline.broker.replication;
 
-import io.towline.broker.fetch.FetchHandler;
 import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.PartitionId;
 import io.towline.metadata.Broker;

@@ -1,15 +1,17 @@
 package io.towline.broker.lifecycle;
 
-import org.junit.jupiter.api.Test;
-import java.util.SplittableRandom;
-import io.towline.protocol.Uuid;
-import java.nio.file.Files;
-import org.junit.jupiter.api.io.TempDir;
-import io.towline.storage.disk.LocalDisk;
-import java.nio.ByteBuffer;
-import java.nio.file.Path;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.protocol.Uuid;
+import io.towline.storage.disk.LocalDisk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 class PendingRegistrationTest {
   private final SplittableRandom random = new SplittableRandom(1);
 
@@ -49,6 +51,7 @@ class PendingRegistrationTest {
   }
 
   private Uuid reserveId(long previousEpoch) throws IOException {
-    return new PendingRegistration(LocalDisk.INSTANCE, directory).reserveIncarnationId(previousEpoch, random);
+    return new PendingRegistration(LocalDisk.INSTANCE, directory)
+        .reserveIncarnationId(previousEpoch, random);
   }
 }

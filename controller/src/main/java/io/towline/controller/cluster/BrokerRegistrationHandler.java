@@ -1,6 +1,5 @@
 package io.towline.controller.cluster;
 
-import io.towline.node.IncarnationIds;
 import io.towline.controller.operation.ChangeSet;
 import io.towline.controller.operation.Priority;
 import io.towline.controller.operation.RequestContext;
@@ -9,6 +8,7 @@ import io.towline.controller.partition.LeaderElections;
 import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataView;
 import io.towline.metadata.feature.Feature;
+import io.towline.node.IncarnationIds;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
@@ -110,7 +110,8 @@ public final class BrokerRegistrationHandler
     } else {
       // Without the ELR feature, stock brokers keep stock's rule: a stock controller never elects
       // for an empty ISR, so a rollback to it would leave their partitions offline.
-      elections.removeFromIsrsAndElrs(changes, request.brokerId(), IncarnationIds.isFromTowline(request.incarnationId()));
+      elections.removeFromIsrsAndElrs(
+          changes, request.brokerId(), IncarnationIds.isFromTowline(request.incarnationId()));
     }
     changes.append(record.setBrokerEpoch(epoch).build());
     sessions.open(request.brokerId(), epoch);

@@ -1,18 +1,19 @@
 package io.towline.controller.comparison;
 
-import org.slf4j.Logger;
-import java.util.ArrayList;
-import java.util.function.Consumer;
-import io.towline.protocol.Response;
-import io.towline.metadata.Broker;
 import io.towline.controller.partition.PartitionKey;
-import java.util.List;
-import io.towline.protocol.Request;
-import java.util.ArrayDeque;
-import org.slf4j.LoggerFactory;
-import io.towline.protocol.ErrorCode;
+import io.towline.metadata.Broker;
 import io.towline.network.Futures;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Request;
+import io.towline.protocol.Response;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** Sends the probes of one broker in batches, with one request in flight. */
 final class BrokerQueue {
   private static final Logger LOG = LoggerFactory.getLogger(BrokerQueue.class);
@@ -33,7 +34,9 @@ final class BrokerQueue {
   private int failureCount;
   private long nextRequestMs = Long.MIN_VALUE;
 
-  /** After each request, {@code responseListener} receives the partitions of the completed probes. */
+  /**
+   * After each request, {@code responseListener} receives the partitions of the completed probes.
+   */
   BrokerQueue(BrokerChannel channel, Consumer<List<PartitionKey>> responseListener) {
     this.channel = channel;
     this.responseListener = responseListener;
@@ -51,7 +54,8 @@ final class BrokerQueue {
       return;
     }
     // The kinds alternate, so that a partition that always fails does not block the other kind.
-    wasLastRequestFetch = offsetQueries.isEmpty() || (!epochQueries.isEmpty() && !wasLastRequestFetch);
+    wasLastRequestFetch =
+        offsetQueries.isEmpty() || (!epochQueries.isEmpty() && !wasLastRequestFetch);
     List<LogProbe> probes = pollProbes(wasLastRequestFetch ? epochQueries : offsetQueries);
     if (probes.isEmpty()) {
       return;
@@ -83,7 +87,10 @@ final class BrokerQueue {
   }
 
   private <R extends Response> void sendRequest(
-      Broker broker, Request<R> request, Consumer<R> responseHandler, Consumer<@Nullable Throwable> completion) {
+      Broker broker,
+      Request<R> request,
+      Consumer<R> responseHandler,
+      Consumer<@Nullable Throwable> completion) {
     Futures.handleResult(
         channel.send(broker, listenerIndex, request),
         (response, failure) -> {
@@ -94,7 +101,8 @@ final class BrokerQueue {
         });
   }
 
-  private void updateBackoff(Broker broker, ProbeBatch batch, @Nullable Throwable failure, long sendMs) {
+  private void updateBackoff(
+      Broker broker, ProbeBatch batch, @Nullable Throwable failure, long sendMs) {
     if (batch.getAnswerCount() > 0) {
       failureCount = 0;
       return;
@@ -112,13 +120,15 @@ final class BrokerQueue {
   }
 
   private void requeueProbes(List<LogProbe> probes) {
-var completedKeys = new ArrayList<PartitionKey>();
-for (LogProbe probe : probes) {
-    probe.isQueued = false;
-    if (probe.needsAnswer()) {
-      addProbe(probe);
-    } else if (!probe.isCancelled) {
-      completedKeys.add(probe.key); } }
-responseListener.accept(completedKeys);
+    var completedKeys = new ArrayList<PartitionKey>();
+    for (LogProbe probe : probes) {
+      probe.isQueued = false;
+      if (probe.needsAnswer()) {
+        addProbe(probe);
+      } else if (!probe.isCancelled) {
+        completedKeys.add(probe.key);
+      }
+    }
+    responseListener.accept(completedKeys);
   }
 }

@@ -1,31 +1,31 @@
 package io.towline.controller.comparison;
 
-import io.towline.controller.partition.LeaderElections;
-import io.towline.controller.operation.Priority;
-import org.slf4j.Logger;
-import io.towline.metadata.Partition;
-import io.towline.controller.engine.Task;
-import java.util.LinkedHashMap;
-import io.towline.metadata.collection.IntTrie;
-import io.towline.metadata.PartitionEntry;
 import io.towline.controller.engine.ControllerEngine;
-import java.util.TreeMap;
-import io.towline.metadata.Broker;
-import java.util.List;
+import io.towline.controller.engine.Task;
 import io.towline.controller.operation.ChangeSet;
-import io.towline.metadata.MetadataView;
-import java.util.LinkedHashSet;
-import org.slf4j.LoggerFactory;
+import io.towline.controller.operation.Priority;
+import io.towline.controller.partition.LeaderElections;
 import io.towline.controller.partition.PartitionKey;
+import io.towline.metadata.Broker;
+import io.towline.metadata.MetadataView;
+import io.towline.metadata.Partition;
 import io.towline.metadata.PartitionCondition;
-import java.util.Map;
+import io.towline.metadata.PartitionEntry;
+import io.towline.metadata.collection.IntTrie;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.SequencedSet;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Asks the live replicas of each leaderless partition where their logs end, and elects the latest
- * log once the answers must include one with every committed record. It is deterministic and belongs
- * to the controller thread. See journal/log-comparison.md.
+ * log once the answers must include one with every committed record. It is deterministic and
+ * belongs to the controller thread. See journal/log-comparison.md.
  */
 public final class LogComparisons {
   /** The period of {@link #checkPartitions}. */
@@ -75,7 +75,8 @@ public final class LogComparisons {
         return;
       }
     }
-    if (pendingKeys.isEmpty() && (nowMs >= nextScanMs || !image.cluster().brokers().equals(scannedBrokers))) {
+    if (pendingKeys.isEmpty()
+        && (nowMs >= nextScanMs || !image.cluster().brokers().equals(scannedBrokers))) {
       nextScanMs = nowMs + SCAN_INTERVAL_MS;
       scannedBrokers = image.cluster().brokers();
       pendingKeys.addAll(comparisons.keySet());
@@ -98,14 +99,15 @@ public final class LogComparisons {
   }
 
   private void handleResponse(List<PartitionKey> completedKeys) {
-pendingKeys.addAll(completedKeys);
+    pendingKeys.addAll(completedKeys);
     submitTask();
   }
 
   private void submitTask() {
     if (!isTaskQueued) {
       isTaskQueued = true;
-      engine.submit(new Task("compare logs", Priority.FAILOVER, this::runStep), () -> isTaskQueued = false);
+      engine.submit(
+          new Task("compare logs", Priority.FAILOVER, this::runStep), () -> isTaskQueued = false);
     }
   }
 
@@ -146,7 +148,9 @@ pendingKeys.addAll(completedKeys);
             .addProbe(probe);
       }
     }
-    if (changes.getMonotonicMs() >= nextWarningMs && !probes.isEmpty() && probes.size() < partition.replicas().length) {
+    if (changes.getMonotonicMs() >= nextWarningMs
+        && !probes.isEmpty()
+        && probes.size() < partition.replicas().length) {
       nextWarningMs = changes.getMonotonicMs() + WARNING_INTERVAL_MS;
       LOG.warn(
           "{} partitions have no leader. For example, {}-{} has replicas {}, and the live ones {} may lack acknowledged records. Start the others, or accept that risk: kafka-leader-election --election-type unclean",

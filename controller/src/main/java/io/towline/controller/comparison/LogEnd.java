@@ -10,6 +10,8 @@ record LogEnd(int epoch, long offset) implements Comparable<LogEnd> {
 
   @Override
   public int compareTo(LogEnd other) {
-    return epoch != other.epoch ? Integer.compare(epoch, other.epoch) : Long.compare(offset, other.offset);
+    return epoch != other.epoch
+        ? Integer.compare(epoch, other.epoch)
+        : Long.compare(offset, other.offset);
   }
 }

@@ -1,11 +1,13 @@
 package io.towline.controller.comparison;
 
-import java.util.HashMap;
+import static java.util.Objects.requireNonNull;
+
 import io.towline.controller.partition.PartitionKey;
 import io.towline.metadata.Broker;
+import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
+
 /**
  * What one broker process has reported about its log of one partition in one leaderless epoch, in
  * which that log neither grows nor is truncated.
@@ -80,7 +82,9 @@ final class LogProbe {
     if (isEndKnown()) {
       return requestedPrefixEpoch;
     }
-    return leaderEpoch - maxEpoch <= LINEAR_STEP_COUNT ? maxEpoch : maxEpoch - (maxEpoch - answeredEpoch) / 2;
+    return leaderEpoch - maxEpoch <= LINEAR_STEP_COUNT
+        ? maxEpoch
+        : maxEpoch - (maxEpoch - answeredEpoch) / 2;
   }
 
   /** Records the answer to {@link #getQueryEpoch}. */

@@ -1,17 +1,22 @@
 package io.towline.controller.comparison;
 
-import java.util.List;
+import io.towline.metadata.BrokerIds;
 import io.towline.metadata.Partition;
 import java.util.ArrayList;
 import java.util.Comparator;
-import io.towline.metadata.BrokerIds;
+import java.util.List;
+
 /**
  * Chooses the latest of several logs: the longest of the highest epoch, unless it lacks records of
  * an earlier log that may be committed. That exception exists because a partition leader can commit
  * its predecessors' records without writing one in its own epoch. See journal/log-comparison.md.
  */
 final class LogRanking {
-  private enum Verdict { SUPERSEDES, LACKS_RECORDS, UNKNOWN }
+  private enum Verdict {
+    SUPERSEDES,
+    LACKS_RECORDS,
+    UNKNOWN
+  }
 
   private LogRanking() {}
 
@@ -38,7 +43,8 @@ final class LogRanking {
 
   private static Verdict compareLogs(LogProbe later, LogProbe earlier, int[] completeIds) {
     LogEnd earlierEnd = earlier.getEnd();
-    if (later.getEnd().epoch() == earlierEnd.epoch() || later.getHighWatermark() >= earlierEnd.offset()) {
+    if (later.getEnd().epoch() == earlierEnd.epoch()
+        || later.getHighWatermark() >= earlierEnd.offset()) {
       return Verdict.SUPERSEDES;
     }
     long commonEndOffset = later.getEnd().offset();
@@ -51,7 +57,9 @@ final class LogRanking {
         return Verdict.SUPERSEDES;
       }
       LogEnd earlierPrefixEnd =
-          prefixEnd.epoch() == earlierEnd.epoch() ? earlierEnd : earlier.requestPrefixEnd(prefixEnd.epoch());
+          prefixEnd.epoch() == earlierEnd.epoch()
+              ? earlierEnd
+              : earlier.requestPrefixEnd(prefixEnd.epoch());
       if (earlierPrefixEnd == null) {
         return Verdict.UNKNOWN;
       }
@@ -62,7 +70,8 @@ final class LogRanking {
       return Verdict.SUPERSEDES;
     }
     boolean isOnlyEarlierComplete =
-        BrokerIds.contains(completeIds, earlier.brokerId) && !BrokerIds.contains(completeIds, later.brokerId);
+        BrokerIds.contains(completeIds, earlier.brokerId)
+            && !BrokerIds.contains(completeIds, later.brokerId);
     return earlier.getHighWatermark() > commonEndOffset || isOnlyEarlierComplete
         ? Verdict.LACKS_RECORDS
         : Verdict.SUPERSEDES;

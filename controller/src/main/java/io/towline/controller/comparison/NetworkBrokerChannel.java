@@ -1,22 +1,24 @@
 package io.towline.controller.comparison;
 
+import static java.util.Objects.requireNonNull;
+
+import io.towline.config.NodeSettings;
+import io.towline.metadata.Broker;
+import io.towline.network.Client;
+import io.towline.network.Network;
 import io.towline.network.RequestSender;
 import io.towline.network.SecurityProtocol;
-import io.towline.protocol.Response;
-import java.util.concurrent.CompletableFuture;
-import io.towline.network.Client;
-import io.towline.metadata.Broker;
-import java.util.List;
-import java.io.IOException;
-import java.util.concurrent.Executor;
-import io.towline.network.Network;
-import io.towline.protocol.metadata.RegisteredEndpoint;
 import io.towline.protocol.Request;
-import java.util.HashMap;
+import io.towline.protocol.Response;
+import io.towline.protocol.metadata.RegisteredEndpoint;
+import java.io.IOException;
 import java.util.Comparator;
-import io.towline.config.NodeSettings;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import static java.util.Objects.requireNonNull;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
 /** Opens one connection for each request, since comparisons are rare and their requests large. */
 public final class NetworkBrokerChannel implements BrokerChannel {
   private static final int TIMEOUT_MS = 10_000;
@@ -38,15 +40,19 @@ public final class NetworkBrokerChannel implements BrokerChannel {
   }
 
   @Override
-  public <R extends Response> CompletableFuture<R> send(Broker broker, int listenerIndex, Request<R> request) {
-    return sendOnce(broker, listenerIndex, request).whenCompleteAsync((_, _) -> {}, controllerThread);
+  public <R extends Response> CompletableFuture<R> send(
+      Broker broker, int listenerIndex, Request<R> request) {
+    return sendOnce(broker, listenerIndex, request)
+        .whenCompleteAsync((_, _) -> {}, controllerThread);
   }
 
-  private <R extends Response> CompletableFuture<R> sendOnce(Broker broker, int listenerIndex, Request<R> request) {
+  private <R extends Response> CompletableFuture<R> sendOnce(
+      Broker broker, int listenerIndex, Request<R> request) {
     List<RegisteredEndpoint> endpoints =
         broker.endpoints().stream()
             .filter(endpoint -> clientsByProtocolId.containsKey(endpoint.securityProtocol()))
-            .sorted(Comparator.comparing(endpoint -> !endpoint.name().equals(interBrokerListenerName)))
+            .sorted(
+                Comparator.comparing(endpoint -> !endpoint.name().equals(interBrokerListenerName)))
             .toList();
     if (endpoints.isEmpty()) {
       return CompletableFuture.failedFuture(

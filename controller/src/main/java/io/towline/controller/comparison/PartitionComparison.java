@@ -1,13 +1,15 @@
 package io.towline.controller.comparison;
 
-import java.util.List;
-import io.towline.metadata.Partition;
-import io.towline.metadata.MetadataView;
-import java.util.ArrayList;
-import io.towline.controller.partition.PartitionKey;
-import io.towline.metadata.BrokerIds;
-import io.towline.metadata.Broker;
 import static java.util.Objects.requireNonNull;
+
+import io.towline.controller.partition.PartitionKey;
+import io.towline.metadata.Broker;
+import io.towline.metadata.BrokerIds;
+import io.towline.metadata.MetadataView;
+import io.towline.metadata.Partition;
+import java.util.ArrayList;
+import java.util.List;
+
 /** The probes of one leaderless partition, and the rule for when their answers suffice. */
 final class PartitionComparison {
   /** One disk may have lost records, so two complete replicas include an intact one. */
@@ -32,7 +34,9 @@ final class PartitionComparison {
     cancelProbes();
     for (int brokerId : partition.replicas()) {
       Broker broker = image.getBroker(brokerId);
-      if (broker != null && broker.isActive() && broker.isDirectoryOnline(partition.getDirectory(brokerId))) {
+      if (broker != null
+          && broker.isActive()
+          && broker.isDirectoryOnline(partition.getDirectory(brokerId))) {
         updated.add(getOrCreateProbe(image, partition, broker));
       }
     }
@@ -55,7 +59,8 @@ final class PartitionComparison {
     }
     // An unclean election needs the ranking too, so its questions are asked in any case.
     int brokerId = LogRanking.findLatestLog(probes, completeIds);
-    return completeCount >= MIN_COMPLETE_REPLICA_COUNT || probes.size() == partition.replicas().length
+    return completeCount >= MIN_COMPLETE_REPLICA_COUNT
+            || probes.size() == partition.replicas().length
         ? brokerId
         : Partition.NO_LEADER;
   }
@@ -69,11 +74,14 @@ final class PartitionComparison {
 
   private LogProbe getOrCreateProbe(MetadataView image, Partition partition, Broker broker) {
     for (LogProbe probe : probes) {
-      if (probe.brokerId == broker.id() && probe.brokerEpoch == broker.epoch() && probe.leaderEpoch == partition.leaderEpoch()) {
+      if (probe.brokerId == broker.id()
+          && probe.brokerEpoch == broker.epoch()
+          && probe.leaderEpoch == partition.leaderEpoch()) {
         probe.isCancelled = false;
         return probe;
       }
     }
-    return new LogProbe(key, requireNonNull(image.getTopic(key.topicId())).name(), partition.leaderEpoch(), broker);
+    return new LogProbe(
+        key, requireNonNull(image.getTopic(key.topicId())).name(), partition.leaderEpoch(), broker);
   }
 }

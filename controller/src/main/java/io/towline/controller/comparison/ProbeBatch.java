@@ -1,18 +1,20 @@
 package io.towline.controller.comparison;
 
+import static java.util.Objects.requireNonNull;
+
+import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.message.data.ListOffsetsRequest;
+import io.towline.protocol.message.data.ListOffsetsResponse;
+import io.towline.protocol.message.fetch.FetchRequest;
+import io.towline.protocol.message.fetch.FetchRequestBuilder;
+import io.towline.protocol.message.fetch.FetchResponse;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import io.towline.protocol.message.data.ListOffsetsRequest;
-import io.towline.protocol.message.fetch.FetchResponse;
-import io.towline.protocol.message.data.ListOffsetsResponse;
-import io.towline.protocol.message.fetch.FetchRequestBuilder;
-import io.towline.protocol.message.fetch.FetchRequest;
 import java.util.Map;
-import io.towline.protocol.ErrorCode;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
+
 /** The probes of one request to one broker. */
 final class ProbeBatch {
   private final Map<Uuid, Map<Integer, LogProbe>> probesByTopicId = new LinkedHashMap<>();
@@ -22,7 +24,9 @@ final class ProbeBatch {
 
   ProbeBatch(List<LogProbe> probes) {
     for (LogProbe probe : probes) {
-      probesByTopicId.computeIfAbsent(probe.key.topicId(), _ -> new LinkedHashMap<>()).put(probe.key.index(), probe);
+      probesByTopicId
+          .computeIfAbsent(probe.key.topicId(), _ -> new LinkedHashMap<>())
+          .put(probe.key.index(), probe);
       topicIdsByName.put(probe.topicName, probe.key.topicId());
     }
   }
@@ -39,15 +43,19 @@ final class ProbeBatch {
   FetchRequest buildFetch() {
     var topics = new ArrayList<FetchRequest.Topic>();
     probesByTopicId.forEach((topicId, probes) ->
-        topics.add(new FetchRequest.Topic("", topicId,
-            probes.values().stream()
-                .map(probe -> new FetchRequestBuilder.Partition()
-                    .setPartition(probe.key.index())
-                    .setCurrentLeaderEpoch(probe.leaderEpoch)
-                    .setLastFetchedEpoch(probe.getQueryEpoch())
-                    .setFetchOffset(Long.MAX_VALUE)
-                    .build())
-                .toList())));
+        topics.add(
+            new FetchRequest.Topic(
+                "",
+                topicId,
+                probes.values().stream()
+                    .map(probe ->
+                        new FetchRequestBuilder.Partition()
+                            .setPartition(probe.key.index())
+                            .setCurrentLeaderEpoch(probe.leaderEpoch)
+                            .setLastFetchedEpoch(probe.getQueryEpoch())
+                            .setFetchOffset(Long.MAX_VALUE)
+                            .build())
+                    .toList())));
     return new FetchRequestBuilder()
         .setReplicaId(FetchRequest.ANY_REPLICA_READER_ID)
         .setReplicaState(new FetchRequest.ReplicaState(FetchRequest.ANY_REPLICA_READER_ID, -1))
@@ -70,17 +78,23 @@ final class ProbeBatch {
   ListOffsetsRequest buildListOffsets() {
     var topics = new ArrayList<ListOffsetsRequest.Topic>();
     topicIdsByName.forEach((name, topicId) ->
-        topics.add(new ListOffsetsRequest.Topic(name,
-            requireNonNull(probesByTopicId.get(topicId)).values().stream()
-                .map(probe -> new ListOffsetsRequest.Partition(probe.key.index(), probe.leaderEpoch, ListOffsetsRequest.LATEST))
-                .toList())));
+        topics.add(
+            new ListOffsetsRequest.Topic(
+                name,
+                requireNonNull(probesByTopicId.get(topicId)).values().stream()
+                    .map(probe ->
+                        new ListOffsetsRequest.Partition(
+                            probe.key.index(), probe.leaderEpoch, ListOffsetsRequest.LATEST))
+                    .toList())));
     return new ListOffsetsRequest(FetchRequest.ANY_REPLICA_READER_ID, (byte) 0, topics, 0);
   }
 
   void applyListOffsetsResponse(ListOffsetsResponse response) {
     for (ListOffsetsResponse.Topic topic : response.topics()) {
       for (ListOffsetsResponse.Partition result : topic.partitions()) {
-        LogProbe probe = removeProbe(topicIdsByName.getOrDefault(topic.name(), Uuid.ZERO), result.partitionIndex());
+        LogProbe probe =
+            removeProbe(
+                topicIdsByName.getOrDefault(topic.name(), Uuid.ZERO), result.partitionIndex());
         if (probe != null && result.errorCode() == ErrorCode.NONE.code() && result.offset() >= 0) {
           probe.recordEnd(new LogEnd(LogEnd.NO_EPOCH, result.offset()), result.offset());
           answerCount++;
@@ -95,7 +109,9 @@ final class ProbeBatch {
     ErrorCode error = ErrorCode.forCode(result.errorCode());
     FetchResponse.DivergingEpoch end = result.divergingEpoch();
     if (error == ErrorCode.NONE && end.endOffset() >= 0) {
-      probe.recordEnd(new LogEnd(end.epoch(), end.endOffset()), Math.max(result.highWatermark(), result.logStartOffset()));
+      probe.recordEnd(
+          new LogEnd(end.epoch(), end.endOffset()),
+          Math.max(result.highWatermark(), result.logStartOffset()));
       answerCount++;
     } else if (error == ErrorCode.OFFSET_OUT_OF_RANGE && !probe.isEndKnown()) {
       probe.recordMissingEpoch();

@@ -1,9 +1,9 @@
 package io.towline.controller.partition;
 
-import io.towline.metadata.Partition;
 import io.towline.config.Config;
 import io.towline.metadata.Configs;
 import io.towline.metadata.MetadataView;
+import io.towline.metadata.Partition;
 import io.towline.metadata.Topic;
 import io.towline.metadata.config.EffectiveConfigs;
 import io.towline.metadata.config.TopicConfigs;
@@ -18,8 +18,9 @@ public final class ElectionRules {
   private final LongAdder uncleanElectionCount = new LongAdder();
   private final LongAdder elrElectionCount = new LongAdder();
   private final UnverifiedReplicas unverifiedReplicas = new UnverifiedReplicas();
-  private ToIntBiFunction<PartitionKey, MetadataView> latestLogFinder = (_, _) -> Partition.NO_LEADER;
-private @Nullable Configs cachedConfigs;
+  private ToIntBiFunction<PartitionKey, MetadataView> latestLogFinder =
+      (_, _) -> Partition.NO_LEADER;
+  private @Nullable Configs cachedConfigs;
   private String cachedTopicName = "";
   private int cachedMinIsr;
 
@@ -50,7 +51,7 @@ private @Nullable Configs cachedConfigs;
     return unverifiedReplicas;
   }
 
-void countUncleanElection() {
+  void countUncleanElection() {
     uncleanElectionCount.increment();
   }
 

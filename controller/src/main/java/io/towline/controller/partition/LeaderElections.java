@@ -1,12 +1,13 @@
 package io.towline.controller.partition;
 
-import io.towline.metadata.Partition;
 import static java.util.Objects.requireNonNull;
+
 import io.towline.controller.engine.Task;
 import io.towline.controller.operation.ChangeSet;
 import io.towline.controller.operation.Priority;
 import io.towline.metadata.BrokerIds;
 import io.towline.metadata.MetadataView;
+import io.towline.metadata.Partition;
 import io.towline.metadata.PartitionCondition;
 import io.towline.metadata.PartitionEntry;
 import io.towline.metadata.Topic;
@@ -138,7 +139,7 @@ public final class LeaderElections {
     boolean runStep(ChangeSet changes) {
       MetadataView image = changes.getImage();
       if (candidates == null) {
-rules.getUnverifiedReplicas().removeDeletedTopics(image);
+        rules.getUnverifiedReplicas().removeDeletedTopics(image);
         candidates = image.getPartitions(condition).iterator();
       }
       for (int count = 0; count < MAX_PARTITIONS_PER_STEP && candidates.hasNext(); count++) {

@@ -1,6 +1,7 @@
 package io.towline.controller.partition;
 
 import static java.util.Objects.requireNonNull;
+
 import io.towline.controller.operation.ChangeSet;
 import io.towline.metadata.Broker;
 import io.towline.metadata.BrokerIds;
@@ -43,7 +44,7 @@ final class PartitionChange {
   private int untrustedBrokerId = NO_BROKER;
   private boolean mayEmptyIsr;
   private boolean isUncleanElection;
-private int movedBrokerId = NO_BROKER;
+  private int movedBrokerId = NO_BROKER;
   private Uuid movedDirectoryId = DirectoryIds.UNASSIGNED;
 
   PartitionChange(
@@ -231,9 +232,11 @@ private int movedBrokerId = NO_BROKER;
 
     int leader =
         allowsAnyReplica
-            ? findElectable(new int[] {rules.findLatestLog(new PartitionKey(topic.id(), index), image)})
+            ? findElectable(
+                new int[] {rules.findLatestLog(new PartitionKey(topic.id(), index), image)})
             : Partition.NO_LEADER;
-    if (leader == Partition.NO_LEADER && (allowsAnyReplica || allowsLastLeader())
+    if (leader == Partition.NO_LEADER
+        && (allowsAnyReplica || allowsLastLeader())
         && isElrEnabled
         && isr.length == 0
         && elr.length == 0
@@ -252,7 +255,7 @@ private int movedBrokerId = NO_BROKER;
           Arrays.toString(current.isr()),
           Arrays.toString(current.elr()));
       rules.countUncleanElection();
-isUncleanElection = true;
+      isUncleanElection = true;
       isr = new int[] {leader};
       elr = BrokerIds.NONE;
       recoveryState = Partition.RECOVERING;

@@ -1,10 +1,11 @@
 package io.towline.controller.partition;
 
-import io.towline.metadata.Partition;
-import io.towline.metadata.MetadataView;
-import java.util.HashMap;
 import io.towline.metadata.BrokerIds;
+import io.towline.metadata.MetadataView;
+import io.towline.metadata.Partition;
+import java.util.HashMap;
 import java.util.Map;
+
 /**
  * The replicas that left the ISR or the ELR only because their broker could not verify its disk,
  * while the partition was below its minimum ISR. Each has every committed record unless its disk

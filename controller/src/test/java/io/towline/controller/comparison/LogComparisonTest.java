@@ -1,21 +1,22 @@
 package io.towline.controller.comparison;
 
-import io.towline.metadata.Partition;
-import java.util.SplittableRandom;
-import io.towline.protocol.metadata.MetadataRecord;
-import io.towline.protocol.message.topic.ElectLeadersRequest;
-import org.junit.jupiter.api.Test;
-import io.towline.protocol.metadata.PartitionChangeRecordBuilder;
-import java.util.stream.IntStream;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.towline.controller.ControllerFixture;
-import java.util.Collections;
+import io.towline.metadata.Partition;
 import io.towline.metadata.PartitionCondition;
 import io.towline.metadata.feature.MetadataVersion;
 import io.towline.node.IncarnationIds;
+import io.towline.protocol.message.topic.ElectLeadersRequest;
+import io.towline.protocol.metadata.MetadataRecord;
+import io.towline.protocol.metadata.PartitionChangeRecordBuilder;
+import java.util.Collections;
 import java.util.Map;
-import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each case runs with brokers that answer as Towline does, and as stock does. */
 @ParameterizedClass
@@ -153,7 +154,10 @@ class LogComparisonTest {
     controller.killBrokers(3, 2, 1);
     controller.brokerLogs.setLog(1, 0, 1, 7);
     controller.startBroker(
-        controller.beginRegistration(1).setIncarnationId(IncarnationIds.generate(new SplittableRandom(1))).build());
+        controller
+            .beginRegistration(1)
+            .setIncarnationId(IncarnationIds.generate(new SplittableRandom(1)))
+            .build());
     startBroker(2, 1, 7, 7);
     assertThat(compareLogs()).isEqualTo(-1);
     startBroker(3, 1, 7);
@@ -167,7 +171,8 @@ class LogComparisonTest {
     IntStream.of(1, 2, 3).forEach(brokerId -> startBroker(brokerId, 1, 0));
     controller.takeBatches();
     compareLogs();
-    assertThat(controller.getImage().countPartitions(PartitionCondition.NOT_ON_PREFERRED_LEADER)).isZero();
+    assertThat(controller.getImage().countPartitions(PartitionCondition.NOT_ON_PREFERRED_LEADER))
+        .isZero();
     assertThat(controller.brokerLogs.getRequestCount()).isLessThanOrEqualTo(isStock ? 45 : 6);
     assertThat(controller.takeBatches()).allMatch(batch -> batch.size() <= 1_000);
   }
@@ -178,7 +183,11 @@ class LogComparisonTest {
     fixture.brokerLogs.setStock(isStock);
     fixture.createTopic("a", 1, 2, 3);
     MetadataRecord election =
-        new PartitionChangeRecordBuilder().setTopicId(fixture.getTopic("a").id()).setPartitionId(0).setLeader(1).build();
+        new PartitionChangeRecordBuilder()
+            .setTopicId(fixture.getTopic("a").id())
+            .setPartitionId(0)
+            .setLeader(1)
+            .build();
     fixture.commitRecords(Collections.nCopies(100, election).toArray(MetadataRecord[]::new));
     return fixture;
   }

@@ -1,9 +1,5 @@
 package io.towline.network.transport;
 
-import io.towline.network.SecurityProtocol;
-import io.towline.network.sasl.SaslClientConfig;
-import io.towline.network.tls.TlsContext;
-import org.jspecify.annotations.Nullable;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -21,8 +17,11 @@ import io.towline.network.Listeners;
 import io.towline.network.Network;
 import io.towline.network.NetworkSettings;
 import io.towline.network.NetworkStatus;
+import io.towline.network.SecurityProtocol;
 import io.towline.network.Server;
 import io.towline.network.sasl.CredentialStore;
+import io.towline.network.sasl.SaslClientConfig;
+import io.towline.network.tls.TlsContext;
 import io.towline.network.tls.TlsSettings;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -32,6 +31,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -118,24 +118,31 @@ public final class NettyNetwork implements Network {
 
   @Override
   public Client createClient(Role peerRole, String clientId) {
-    return buildClient(clientId, security.findOutboundTls(peerRole), security.findOutboundSasl(peerRole));
+    return buildClient(
+        clientId, security.findOutboundTls(peerRole), security.findOutboundSasl(peerRole));
   }
 
   @Override
   public @Nullable Client findBrokerClient(SecurityProtocol protocol, String clientId) {
     Role role = security.findCredentialRole(protocol);
-    return role == null ? null : buildClient(clientId,
-        protocol.usesTls() ? security.findOutboundTls(role) : null,
-        protocol.usesSasl() ? security.findOutboundSasl(role) : null);
+    return role == null
+        ? null
+        : buildClient(
+            clientId,
+            protocol.usesTls() ? security.findOutboundTls(role) : null,
+            protocol.usesSasl() ? security.findOutboundSasl(role) : null);
   }
 
-  private Client buildClient(String clientId, @Nullable TlsContext tls, @Nullable SaslClientConfig sasl) {
+  private Client buildClient(
+      String clientId, @Nullable TlsContext tls, @Nullable SaslClientConfig sasl) {
     return new NettyClient(
         clientId,
         new AtomicInteger(),
         eventLoops,
         new Dialer(blockingExecutor),
-        options, tls, sasl);
+        options,
+        tls,
+        sasl);
   }
 
   @Override

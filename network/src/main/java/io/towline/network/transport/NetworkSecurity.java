@@ -1,19 +1,14 @@
 package io.towline.network.transport;
 
-import java.util.EnumSet;
-import org.slf4j.Logger;
-import io.towline.config.ConfigException;
-import io.towline.network.NetworkSettings;
-import java.util.stream.Stream;
-import java.util.Set;
-import org.slf4j.LoggerFactory;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.config.Config;
+import io.towline.config.ConfigException;
 import io.towline.config.NodeSettings.Role;
 import io.towline.config.Setting;
 import io.towline.network.Endpoint;
 import io.towline.network.Listeners;
+import io.towline.network.NetworkSettings;
 import io.towline.network.SecurityProtocol;
 import io.towline.network.sasl.CredentialStore;
 import io.towline.network.sasl.SaslClientConfig;
@@ -23,21 +18,26 @@ import io.towline.network.sasl.SaslSettings;
 import io.towline.network.tls.TlsContext;
 import java.time.Instant;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The key stores and logins of all listeners, inbound and outbound, loaded at start-up. */
 final class NetworkSecurity {
   private static final Logger LOG = LoggerFactory.getLogger(NetworkSecurity.class);
 
-private final Listeners listeners;
+  private final Listeners listeners;
   private final Map<String, TlsContext> tlsContexts = new HashMap<>();
   private final Map<String, ListenerSecurity> inbound = new HashMap<>();
   private final Map<Role, SaslClientConfig> logins = new EnumMap<>(Role.class);
   private final Set<Role> outboundRoles = EnumSet.noneOf(Role.class);
-private volatile Config config;
+  private volatile Config config;
 
   NetworkSecurity(Config config, Listeners listeners, CredentialStore credentials) {
     this.config = config;
@@ -93,19 +93,22 @@ private volatile Config config;
   }
 
   /**
-   * Returns the role whose outbound credentials suit a listener of {@code protocol}, or null. A SASL
-   * login is only sent over the protocol for which it was configured, so that it keeps its TLS.
+   * Returns the role whose outbound credentials suit a listener of {@code protocol}, or null. A
+   * SASL login is only sent over the protocol for which it was configured, so that it keeps its
+   * TLS.
    */
   @Nullable Role findCredentialRole(SecurityProtocol protocol) {
     return Stream.of(Role.BROKER, Role.CONTROLLER)
         .filter(outboundRoles::contains)
-        .filter(role -> protocol.usesSasl() ? listeners.getOutboundProtocol(role) == protocol
-            : !protocol.usesTls() || listeners.getOutboundProtocol(role).usesTls())
+        .filter(role ->
+            protocol.usesSasl()
+                ? listeners.getOutboundProtocol(role) == protocol
+                : !protocol.usesTls() || listeners.getOutboundProtocol(role).usesTls())
         .findFirst()
         .orElse(null);
   }
 
-Map<String, Instant> getCertificateExpiries() {
+  Map<String, Instant> getCertificateExpiries() {
     var expiries = new TreeMap<String, Instant>();
     tlsContexts.forEach(
         (name, tls) -> tls.findCertificateExpiry().ifPresent(expiry -> expiries.put(name, expiry)));
@@ -138,6 +141,6 @@ Map<String, Instant> getCertificateExpiries() {
     if (protocol.usesSasl()) {
       logins.put(peerRole, SaslClientConfig.forListener(config, name, config.get(mechanism)));
     }
- outboundRoles.add(peerRole);
+    outboundRoles.add(peerRole);
   }
 }

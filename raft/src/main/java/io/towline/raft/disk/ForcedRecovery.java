@@ -2,6 +2,7 @@ package io.towline.raft.disk;
 
 import io.towline.protocol.control.ControlRecord;
 import io.towline.protocol.control.ControlRecords;
+import io.towline.protocol.control.LeaderChangeMessage;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.raft.LogPosition;
 import io.towline.raft.core.io.DiskTask;
@@ -45,7 +46,8 @@ public final class ForcedRecovery {
       DirectoryConfig directoryConfig,
       RaftConfig config,
       int epoch,
-      @Nullable VoterSet dynamicVoters, List<ByteBuffer> dataBatches,
+      @Nullable VoterSet dynamicVoters,
+      List<ByteBuffer> dataBatches,
       long wallClockMs)
       throws IOException {
     var records = new ArrayList<ControlRecord>();
@@ -56,21 +58,27 @@ public final class ForcedRecovery {
     try (var directory = MetadataDirectory.open(disk, directoryConfig, config)) {
       StoredState stored = directory.storedState();
       var batches = new ArrayList<>(dataBatches);
-batches.add(ControlRecords.buildBatch(0, epoch, wallClockMs, records));
+      if (!batches.isEmpty()) {
+        // Start-up takes an epoch that begins without a LeaderChange record for damage.
+        var opening = new LeaderChangeMessage((short) 0, config.localId(), List.of(), List.of());
+        batches.addFirst(ControlRecords.buildBatch(0, epoch, wallClockMs, List.of(opening)));
+      }
+      batches.add(ControlRecords.buildBatch(0, epoch, wallClockMs, records));
       var election = new ElectionState(epoch, config.localId(), null);
-      var tasks = new ArrayList<DiskTask>(); tasks.add(
-                  new DiskTask.WriteElection(
-                      election, (short) (dynamicVoters == null ? 0 : 1), config.staticVoters()));
-long endOffset = stored.log().endOffset();
-for (ByteBuffer buffer : batches) {
-  RecordBatch batch = RecordBatch.wrap(buffer);
-  batch.setBaseOffset(endOffset);
-  batch.setLeaderEpoch(epoch);
-  endOffset = batch.endOffset();
-  tasks.add(new DiskTask.Append(batch.toBuffer(), new LogPosition(endOffset, epoch)));
-}
-tasks.add(new DiskTask.SetWitnessStatus(Witness.Status.CURRENT));
-new DiskWorker(directory, stored, true).execute(tasks);
+      var tasks = new ArrayList<DiskTask>();
+      tasks.add(
+          new DiskTask.WriteElection(
+              election, (short) (dynamicVoters == null ? 0 : 1), config.staticVoters()));
+      long endOffset = stored.log().endOffset();
+      for (ByteBuffer buffer : batches) {
+        RecordBatch batch = RecordBatch.wrap(buffer);
+        batch.setBaseOffset(endOffset);
+        batch.setLeaderEpoch(epoch);
+        endOffset = batch.endOffset();
+        tasks.add(new DiskTask.Append(batch.toBuffer(), new LogPosition(endOffset, epoch)));
+      }
+      tasks.add(new DiskTask.SetWitnessStatus(Witness.Status.CURRENT));
+      new DiskWorker(directory, stored, true).execute(tasks);
     }
   }
 }

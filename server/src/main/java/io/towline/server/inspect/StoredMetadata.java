@@ -1,6 +1,5 @@
 package io.towline.server.inspect;
 
-import io.towline.raft.core.model.LogView;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.towline.metadata.MetadataImage;
@@ -13,6 +12,7 @@ import io.towline.protocol.metadata.RegisterBrokerRecord;
 import io.towline.protocol.metadata.RegisterControllerRecord;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.raft.LogPosition;
+import io.towline.raft.core.model.LogView;
 import io.towline.raft.disk.MetadataPaths;
 import io.towline.raft.disk.SnapshotReader;
 import io.towline.server.cli.CommandException;
@@ -64,7 +64,9 @@ public final class StoredMetadata {
     if (!Files.isDirectory(directory)) {
       return MetadataImage.EMPTY;
     }
-    try (Log log = openLog()) { requireIntact(log); return replay(
+    try (Log log = openLog()) {
+      requireIntact(log);
+      return replay(
           log,
           snapshots.isEmpty() ? MetadataPaths.BOOTSTRAP_ID : snapshots.getLast(),
           log.getEndOffset());
@@ -77,8 +79,14 @@ public final class StoredMetadata {
       return MetadataImage.EMPTY;
     }
     try (Log log = openLog()) {
-    return replay(log, intactLog.snapshots().isEmpty() ? MetadataPaths.BOOTSTRAP_ID : intactLog.snapshots().getLast().id(), intactLog.endOffset());
-  } }
+      return replay(
+          log,
+          intactLog.snapshots().isEmpty()
+              ? MetadataPaths.BOOTSTRAP_ID
+              : intactLog.snapshots().getLast().id(),
+          intactLog.endOffset());
+    }
+  }
 
   /**
    * Compares the latest snapshot with a replay of the longest stretch of log that leads to it, or
@@ -101,7 +109,7 @@ public final class StoredMetadata {
         return Optional.empty();
       }
       requireIntact(log);
-Set<RecordValue> stored = listRecords(replay(log, latest, latest.endOffset()));
+      Set<RecordValue> stored = listRecords(replay(log, latest, latest.endOffset()));
       Set<RecordValue> replayed = listRecords(replay(log, start, latest.endOffset()));
       SortedSet<String> differingTypes =
           Stream.concat(stored.stream(), replayed.stream())
@@ -123,10 +131,10 @@ Set<RecordValue> stored = listRecords(replay(log, latest, latest.endOffset()));
           throw new CommandException(
               damage + ". A voter repairs this from its peers at start-up; see docs/recovery.md.");
         });
-    }
+  }
 
-private MetadataImage replay(Log log, LogPosition start, long endOffset) throws IOException {
-var reader = new ImageReader();
+  private MetadataImage replay(Log log, LogPosition start, long endOffset) throws IOException {
+    var reader = new ImageReader();
     if (snapshots.contains(start)) {
       SnapshotReader.forEachBatch(
           LocalDisk.INSTANCE,

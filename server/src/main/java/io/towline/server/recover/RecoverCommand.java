@@ -1,15 +1,12 @@
 package io.towline.server.recover;
 
-import io.towline.server.inspect.StoredMetadata;
-import java.nio.ByteBuffer;
-import io.towline.metadata.config.EffectiveConfigs;
-import java.time.Instant;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.config.Config;
 import io.towline.config.ConfigException;
 import io.towline.config.ConfigFile;
 import io.towline.config.NodeSettings;
+import io.towline.metadata.config.EffectiveConfigs;
 import io.towline.network.Listeners;
 import io.towline.raft.QuorumSettings;
 import io.towline.raft.core.model.Endpoint;
@@ -22,12 +19,15 @@ import io.towline.raft.disk.DirectoryConfig;
 import io.towline.raft.disk.DirectorySummary;
 import io.towline.raft.disk.ForcedRecovery;
 import io.towline.raft.driver.RaftConfigs;
+import io.towline.server.inspect.StoredMetadata;
 import io.towline.storage.MetaProperties;
 import io.towline.storage.disk.LocalDisk;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -82,7 +82,8 @@ public final class RecoverCommand implements Callable<Integer> {
 
   @Option(
       names = "--keep-leaders",
-      description = "Leave partition leaders, epochs and producer ids unchanged. Only for a log that has every committed record.")
+      description =
+          "Leave partition leaders, epochs and producer ids unchanged. Only for a log that has every committed record.")
   private boolean keepsLeaders;
 
   @Override
@@ -99,13 +100,16 @@ public final class RecoverCommand implements Callable<Integer> {
                 .get(directory));
     // The lock fails while the node runs, and keeps it from starting meanwhile.
     try (Closeable _ = LocalDisk.INSTANCE.lockDirectory(directory)) {
-      recoverDirectory(new EffectiveConfigs(config), DirectoryConfig.create(config),
+      recoverDirectory(
+          new EffectiveConfigs(config),
+          DirectoryConfig.create(config),
           RaftConfigs.create(config, identity, new Listeners(config)));
     }
     return 0;
   }
 
-  private void recoverDirectory(EffectiveConfigs topicConfigs,DirectoryConfig directoryConfig, RaftConfig config)
+  private void recoverDirectory(
+      EffectiveConfigs topicConfigs, DirectoryConfig directoryConfig, RaftConfig config)
       throws IOException {
     var copies = new ArrayList<RecoveryPlan.Copy>();
     copies.add(readCopy(directoryConfig.metadataDirectory(), directoryConfig, config));
@@ -124,9 +128,10 @@ public final class RecoverCommand implements Callable<Integer> {
         plan.chooseEpoch(),
         formatVoters(dynamicVoters == null ? config.staticVoters() : dynamicVoters, config));
     if (!keepsLeaders) {
-      System.out.println("Leader epochs and producer ids are raised. A replicated partition has no leader until the controller has compared the logs of all its replicas.");
+      System.out.println(
+          "Leader epochs and producer ids are raised. A replicated partition has no leader until the controller has compared the logs of all its replicas.");
     }
-if (!isExecuted) {
+    if (!isExecuted) {
       System.out.println("Nothing was changed. Add --execute to apply the plan.");
       return;
     }
@@ -143,14 +148,22 @@ if (!isExecuted) {
               .formatted(config.localId()));
     }
     List<ByteBuffer> dataBatches =
-        keepsLeaders ? List.of()
-            : new RecoveryRecords(new StoredMetadata(directoryConfig.metadataDirectory()).replayPrefix(copies.getFirst().summary().log()), topicConfigs, Instant.now()).buildBatches();
-ForcedRecovery.apply(
+        keepsLeaders
+            ? List.of()
+            : new RecoveryRecords(
+                    new StoredMetadata(directoryConfig.metadataDirectory())
+                        .replayPrefix(copies.getFirst().summary().log()),
+                    topicConfigs,
+                    Instant.now())
+                .buildBatches();
+    ForcedRecovery.apply(
         LocalDisk.INSTANCE,
         directoryConfig,
         config,
         plan.chooseEpoch(),
-        dynamicVoters, dataBatches, System.currentTimeMillis());
+        dynamicVoters,
+        dataBatches,
+        System.currentTimeMillis());
     System.out.println(
         "Done. Start this controller with towline server, even if it ran stock. Then start the other voters.");
   }

@@ -1,21 +1,22 @@
 package io.towline.server.recover;
 
-import io.towline.metadata.MetadataImage;
-import io.towline.metadata.Topic;
-import io.towline.protocol.metadata.ProducerIdsRecord;
-import java.time.Instant;
-import io.towline.metadata.config.TopicConfigs;
-import io.towline.protocol.metadata.MetadataRecord;
-import java.util.ArrayList;
 import io.towline.config.ConfigException;
-import java.util.List;
 import io.towline.metadata.BrokerIds;
-import java.time.Duration;
-import io.towline.metadata.log.MetadataBatchBuilder;
-import java.nio.ByteBuffer;
-import io.towline.metadata.config.EffectiveConfigs;
+import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Partition;
+import io.towline.metadata.Topic;
+import io.towline.metadata.config.EffectiveConfigs;
+import io.towline.metadata.config.TopicConfigs;
+import io.towline.metadata.log.MetadataBatchBuilder;
+import io.towline.protocol.metadata.MetadataRecord;
+import io.towline.protocol.metadata.ProducerIdsRecord;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Gatherers;
+
 /**
  * The records that make outdated metadata safe beside the brokers' newer logs. They raise the
  * counters that those logs contain, and withdraw the leaders and ISRs, which the controller then
@@ -44,7 +45,8 @@ final class RecoveryRecords {
     long elapsedSeconds = Duration.between(EPOCH_ORIGIN, now).toSeconds();
     if (elapsedSeconds < 0 || elapsedSeconds > Integer.MAX_VALUE / 2) {
       throw new ConfigException(
-          "Nothing was changed: the system clock shows %s, and the new leader epochs derive from it. Set the clock.".formatted(now));
+          "Nothing was changed: the system clock shows %s, and the new leader epochs derive from it. Set the clock."
+              .formatted(now));
     }
     minEpoch = (int) elapsedSeconds;
   }
@@ -52,7 +54,8 @@ final class RecoveryRecords {
   List<ByteBuffer> buildBatches() {
     return listRecords().stream()
         .gather(Gatherers.windowFixed(MAX_RECORDS_PER_BATCH))
-        .map(records -> MetadataBatchBuilder.encode(records, image.metadataVersion(), now.toEpochMilli()))
+        .map(records ->
+            MetadataBatchBuilder.encode(records, image.metadataVersion(), now.toEpochMilli()))
         .toList();
   }
 
@@ -62,14 +65,21 @@ final class RecoveryRecords {
       return records;
     }
     records.add(
-        new ProducerIdsRecord(-1, -1,
-            Math.max(image.nextProducerId() + MIN_EPOCH_INCREMENT * PRODUCER_IDS_PER_EPOCH, minEpoch * PRODUCER_IDS_PER_EPOCH)));
+        new ProducerIdsRecord(
+            -1,
+            -1,
+            Math.max(
+                image.nextProducerId() + MIN_EPOCH_INCREMENT * PRODUCER_IDS_PER_EPOCH,
+                minEpoch * PRODUCER_IDS_PER_EPOCH)));
     for (Topic topic : image.getTopics()) {
       // Without a leader, such a topic would elect its first replica before any comparison.
-      boolean electsUncleanly = configs.getTopicValue(image, topic.name(), TopicConfigs.UNCLEAN_LEADER_ELECTION_ENABLE);
+      boolean electsUncleanly =
+          configs.getTopicValue(image, topic.name(), TopicConfigs.UNCLEAN_LEADER_ELECTION_ENABLE);
       for (int index = 0; index < topic.partitionCount(); index++) {
         Partition partition = topic.requirePartition(index);
-        records.add(resetPartition(partition, electsUncleanly || partition.replicas().length == 1).toRecord(topic.id(), index));
+        records.add(
+            resetPartition(partition, electsUncleanly || partition.replicas().length == 1)
+                .toRecord(topic.id(), index));
       }
     }
     return records;

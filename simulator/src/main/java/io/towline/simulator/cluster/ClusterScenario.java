@@ -12,7 +12,6 @@ import io.towline.metadata.feature.Feature;
 import io.towline.metadata.feature.MetadataVersion;
 import io.towline.node.follower.SnapshotSettings;
 import io.towline.protocol.message.topic.CreateTopicsRequest;
-import io.towline.protocol.message.topic.ElectLeadersRequest;
 import io.towline.simulator.Scenario;
 import io.towline.simulator.engine.Scheduler;
 import io.towline.simulator.fault.FaultInjector;
@@ -20,7 +19,6 @@ import io.towline.simulator.fault.FaultKind;
 import io.towline.simulator.quorum.ClusterSpec;
 import io.towline.simulator.quorum.Implementation;
 import io.towline.simulator.quorum.QuorumCluster;
-import io.towline.simulator.quorum.QuorumNode;
 import io.towline.storage.StorageSettings;
 import java.util.Arrays;
 import java.util.Collections;
@@ -32,11 +30,11 @@ import java.util.random.RandomGenerator;
 /**
  * Controllers and brokers under producers, consumers, admin requests and a random subset of the
  * faults. After every step, each partition's leader must hold every acknowledged record, and every
- * answer must be true. Once the faults stop, all replicas must return to their ISRs without an unclean election.
+ * answer must be true. Once the faults stop, all replicas must return to their ISRs without an
+ * unclean election.
  */
 public final class ClusterScenario implements Scenario {
   private static final int PROGRESS_TIMEOUT_MS = 120_000;
-  
 
   /** Enough that records which were in flight when the faults stopped do not count as recovery. */
   private static final int MIN_RECOVERY_RECORD_COUNT = 5;
@@ -150,9 +148,8 @@ public final class ClusterScenario implements Scenario {
     }
   }
 
-  private static void checkRecovery(
-      SimulatedCluster cluster, List<DataClients> clients) {
-    
+  private static void checkRecovery(SimulatedCluster cluster, List<DataClients> clients) {
+
     List<BooleanSupplier> progress = clients.stream().map(DataClients::expectProgress).toList();
     waitUntil(
         cluster,

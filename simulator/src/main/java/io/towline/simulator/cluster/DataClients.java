@@ -56,13 +56,12 @@ final class DataClients {
     long previousCount = acknowledgedCount;
     long previousEndOffset = tracker.getEndOffset();
     return () ->
-        acknowledgedCount > previousCount + PRODUCER_COUNT
-                && consumedOffset > previousEndOffset;
+        acknowledgedCount > previousCount + PRODUCER_COUNT && consumedOffset > previousEndOffset;
   }
 
   /** Sends one record, and repeats it with the same sequence number until it is acknowledged. */
   private void produce(int producerId, int sequence) {
-    if (!isProducing ) {
+    if (!isProducing) {
       return;
     }
     long value = (long) sequence * PRODUCER_COUNT + producerId;

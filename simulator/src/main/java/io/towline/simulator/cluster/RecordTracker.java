@@ -26,7 +26,7 @@ final class RecordTracker {
   private final Map<Long, Long> valuesByOffset = new HashMap<>();
   private final Map<Long, Long> offsetsByValue = new HashMap<>();
   private long endOffset;
-  
+
   private int checkedEpoch = -1;
   private int checkedCount;
 
@@ -43,8 +43,6 @@ final class RecordTracker {
     return endOffset;
   }
 
-  
-
   void addRecord(long offset, long value) {
     Long knownValue = valuesByOffset.putIfAbsent(offset, value);
     Long knownOffset = offsetsByValue.putIfAbsent(value, offset);
@@ -60,7 +58,7 @@ final class RecordTracker {
 
   /** Checks the log of the partition's current leader, if that has taken its role. */
   void checkLeader(int leaderEpoch, @Nullable Replica replica) {
-    if (replica == null || replica.getLeaderEpoch() != leaderEpoch ) {
+    if (replica == null || replica.getLeaderEpoch() != leaderEpoch) {
       return;
     }
     if (replica.getLog().getEndOffset() < endOffset) {
@@ -83,8 +81,8 @@ final class RecordTracker {
   }
 
   void reportViolation(String problem) {
-    
-      throw new SafetyViolation("Records: in partition %d, %s".formatted(id.index(), problem));
+
+    throw new SafetyViolation("Records: in partition %d, %s".formatted(id.index(), problem));
   }
 
   /** Returns the value of a batch, which has one record. */

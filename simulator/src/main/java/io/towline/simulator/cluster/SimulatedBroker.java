@@ -1,7 +1,5 @@
 package io.towline.simulator.cluster;
 
-import io.towline.simulator.engine.Machine;
-import io.towline.storage.witness.WitnessLocation;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.broker.directory.DataDirectory;
@@ -24,9 +22,11 @@ import io.towline.protocol.message.data.ProduceRequest;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.raft.RaftListener;
 import io.towline.simulator.disk.MemoryDisk;
+import io.towline.simulator.engine.Machine;
 import io.towline.simulator.quorum.ReplicaHost;
 import io.towline.storage.store.LogStore;
 import io.towline.storage.store.StoreConfig;
+import io.towline.storage.witness.WitnessLocation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedBroker implements MetadataListener, Peers {
   static final Path DATA_DIRECTORY = Path.of("/data");
   static final String LISTENER_NAME = "PLAINTEXT";
-  
+
   private static final int MAINTENANCE_INTERVAL_MS = 400;
 
   /** Work on the log store. */
@@ -158,7 +158,12 @@ final class SimulatedBroker implements MetadataListener, Peers {
     MemoryDisk disk = host.getNode().getMachine().getDisk();
     try {
       disk.createDirectories(DATA_DIRECTORY);
-      store = LogStore.open(disk, getWitnessLocation(), cluster.getDirectoryId(brokerId), StoreConfig.from(config));
+      store =
+          LogStore.open(
+              disk,
+              getWitnessLocation(),
+              cluster.getDirectoryId(brokerId),
+              StoreConfig.from(config));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,9 +1,8 @@
 package io.towline.simulator.cluster;
 
-import io.towline.controller.comparison.BrokerChannel;
-import java.util.concurrent.CompletableFuture;
 import io.towline.controller.ControllerCore;
 import io.towline.controller.QuorumAccess;
+import io.towline.controller.comparison.BrokerChannel;
 import io.towline.controller.engine.RequestOperation;
 import io.towline.controller.operation.Instants;
 import io.towline.controller.operation.RequestContext;
@@ -20,11 +19,12 @@ import io.towline.raft.RaftListener;
 import io.towline.simulator.check.SafetyViolation;
 import io.towline.simulator.quorum.QuorumCluster;
 import io.towline.simulator.quorum.ReplicaHost;
+import java.util.concurrent.CompletableFuture;
 
 /** The counterpart of the controller server: the production core in one simulated process. */
 final class SimulatedController implements MetadataListener, BrokerChannel {
   private static final int BROKER_TIMEOUT_MS = 1_000;
-private static final Endpoint LISTENER =
+  private static final Endpoint LISTENER =
       new Endpoint(QuorumCluster.LISTENER_NAME, "", 0, SecurityProtocol.PLAINTEXT);
 
   private final ReplicaHost host;
@@ -49,7 +49,9 @@ private static final Endpoint LISTENER =
         new ControllerCore(
             cluster.createConfig(host.getNode()),
             QuorumCluster.CLUSTER_ID,
-            quorum, this, cluster.getScheduler().getRandom());
+            quorum,
+            this,
+            cluster.getScheduler().getRandom());
     core.getHandlers().forEach(this::registerHandler);
   }
 
@@ -63,10 +65,14 @@ private static final Endpoint LISTENER =
   }
 
   @Override
-  public <R extends Response> CompletableFuture<R> send(Broker broker, int listenerIndex, Request<R> request) {
+  public <R extends Response> CompletableFuture<R> send(
+      Broker broker, int listenerIndex, Request<R> request) {
     cluster.getScheduler().countEvent("log comparison request");
     return new SimulatedSender(
-            host.getCluster().getNetwork().connect(host.getProcess(), broker.endpoints().getFirst().host()), thread)
+            host.getCluster()
+                .getNetwork()
+                .connect(host.getProcess(), broker.endpoints().getFirst().host()),
+            thread)
         .send(request, BROKER_TIMEOUT_MS);
   }
 

@@ -1,9 +1,9 @@
 package io.towline.simulator.engine;
 
+import io.towline.simulator.disk.MemoryDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import io.towline.simulator.disk.MemoryDisk;
 import org.jspecify.annotations.Nullable;
 
 /** A host with one disk and one wall clock, which runs at most one process at a time. */

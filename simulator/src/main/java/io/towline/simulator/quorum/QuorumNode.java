@@ -154,7 +154,8 @@ public final class QuorumNode {
           cluster.createDirectoryConfig(),
           cluster.createRaftConfig(this),
           ForcedRecovery.chooseEpoch(highestEpoch, getId()),
-          isDynamic ? new VoterSet(List.of(self)) : null, List.of(),
+          isDynamic ? new VoterSet(List.of(self)) : null,
+          List.of(),
           machine.getWallClockMs());
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -24,7 +24,10 @@ class ClusterScenarioTest {
             "reassignment ended",
             "controlled shutdown completed",
             "data directory wiped",
-            "data directory restored", "whole volume restored with a reboot", "power loss on all brokers with a lost disk", "log comparison request",
+            "data directory restored",
+            "whole volume restored with a reboot",
+            "power loss on all brokers with a lost disk",
+            "log comparison request",
             FaultKind.POWER_LOSS_ON_ALL.name());
   }
 

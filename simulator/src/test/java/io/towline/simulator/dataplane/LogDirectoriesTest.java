@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.towline.broker.fetch.FetchHandler;
 import io.towline.metadata.ConfigResource;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.data.AlterReplicaLogDirsRequest;

@@ -1,6 +1,5 @@
 package io.towline.simulator.dataplane;
 
-import io.towline.storage.witness.WitnessLocation;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.broker.directory.DataDirectory;
@@ -34,6 +33,7 @@ import io.towline.simulator.disk.MemoryDisk;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.store.LogStore;
 import io.towline.storage.store.StoreConfig;
+import io.towline.storage.witness.WitnessLocation;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
@@ -120,7 +120,8 @@ final class ScriptedBroker {
           new DataDirectory(
               getDirectoryId(opened.size()),
               path,
-              LogStore.open(disk, witness, getDirectoryId(opened.size()), StoreConfig.from(config))));
+              LogStore.open(
+                  disk, witness, getDirectoryId(opened.size()), StoreConfig.from(config))));
     }
     scheduler = new ManualScheduler();
     directories = new LogDirectories(opened, scheduler.getWallClockMs());

@@ -1,6 +1,5 @@
 package io.towline.simulator.disk;
 
-import io.towline.storage.witness.WitnessLocation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,11 +8,11 @@ import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordBatchBuilder;
 import io.towline.protocol.record.RecordCursor;
 import io.towline.storage.disk.Disk;
-import io.towline.storage.disk.DiskFile;
 import io.towline.storage.log.LogPolicy;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.store.LogStore;
 import io.towline.storage.store.StoreConfig;
+import io.towline.storage.witness.WitnessLocation;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -31,8 +30,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Crashes and damages a data directory. */
 class LogStoreCrashTest {
   private static final Path DIRECTORY = Path.of("/data");
-  private static final WitnessLocation OTHER_DEVICE = new WitnessLocation.OtherDevice(DIRECTORY, Path.of("/witness"));
-  private static final WitnessLocation MEMORY = new WitnessLocation.Memory(DIRECTORY, Path.of("/memory"), DIRECTORY.resolve("home"));
+  private static final WitnessLocation OTHER_DEVICE =
+      new WitnessLocation.OtherDevice(DIRECTORY, Path.of("/witness"));
+  private static final WitnessLocation MEMORY =
+      new WitnessLocation.Memory(DIRECTORY, Path.of("/memory"), DIRECTORY.resolve("home"));
   private static final Uuid TOPIC_ID = new Uuid(7, 7);
   private static final long BROKER_EPOCH = 42;
   private static final int MAX_OPEN_FILE_COUNT = 4;
@@ -102,7 +103,7 @@ class LogStoreCrashTest {
     disk.loseNextSync();
     store.create(TOPIC_ID, "events", 1);
     store.commit();
-    
+
     disk.losePower(random);
     assertDamaged("witness");
   }
@@ -253,11 +254,13 @@ class LogStoreCrashTest {
     return open(disk, OTHER_DEVICE, bypassBytes);
   }
 
-  private static LogStore open(Disk disk, WitnessLocation location, int bypassBytes) throws IOException {
+  private static LogStore open(Disk disk, WitnessLocation location, int bypassBytes)
+      throws IOException {
     disk.createDirectories(DIRECTORY);
     return LogStore.open(
         disk,
-        location, Uuid.ZERO,
+        location,
+        Uuid.ZERO,
         new StoreConfig(1 << 20, bypassBytes, 8192, MAX_OPEN_FILE_COUNT, 1, 1, 1, 1 << 20, 0));
   }
 

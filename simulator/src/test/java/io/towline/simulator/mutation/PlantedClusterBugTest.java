@@ -1,10 +1,10 @@
 package io.towline.simulator.mutation;
 
-import io.towline.storage.recovery.StoreRecovery;
 import io.towline.broker.partition.Replica;
 import io.towline.controller.cluster.BrokerRegistrationHandler;
 import io.towline.controller.engine.ControllerEngine;
 import io.towline.simulator.cluster.ClusterScenario;
+import io.towline.storage.recovery.StoreRecovery;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Supplier;
@@ -51,9 +51,16 @@ class PlantedClusterBugTest {
                 "Records:",
                 new Mutation(
                     partitionChange, "&& isr.length < rules.getMinIsr(image, topic);", ";")),
-            new PlantedBug("elect after the first answer of a log comparison", "Records:",
-                new Mutation(Class.forName("io.towline.controller.comparison.PartitionComparison"), "completeCount >= MIN_COMPLETE_REPLICA_COUNT", "completeCount >= 1")),
-            new PlantedBug("trust a volume after a reboot", "Records:",
+            new PlantedBug(
+                "elect after the first answer of a log comparison",
+                "Records:",
+                new Mutation(
+                    Class.forName("io.towline.controller.comparison.PartitionComparison"),
+                    "completeCount >= MIN_COMPLETE_REPLICA_COUNT",
+                    "completeCount >= 1")),
+            new PlantedBug(
+                "trust a volume after a reboot",
+                "Records:",
                 new Mutation(StoreRecovery.class, "witness.isTrusted()", "true")),
             new PlantedBug(
                 "elect outside the ISR",

@@ -1,6 +1,5 @@
 package io.towline.storage.recovery;
 
-import io.towline.storage.wal.CommitWitness;
 import io.towline.protocol.Uuid;
 import io.towline.storage.cache.FileCache;
 import io.towline.storage.disk.Disk;
@@ -10,6 +9,7 @@ import io.towline.storage.log.Log;
 import io.towline.storage.log.LogCheckpoint;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.segment.PartitionMetadataFile;
+import io.towline.storage.wal.CommitWitness;
 import io.towline.storage.wal.LogIdentity;
 import io.towline.storage.wal.Revision;
 import io.towline.storage.wal.WalEntry;
@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.regex.Matcher;
@@ -84,8 +83,7 @@ public final class StoreRecovery {
     return directory.resolve(Uuid.generate(new SecureRandom()) + STRAY_SUFFIX);
   }
 
-  public void recover(Volume volume, CommitWitness witness, int threadCount)
-      throws IOException {
+  public void recover(Volume volume, CommitWitness witness, int threadCount) throws IOException {
     // After a kill, the checkpoint's rename and new log directories may be visible but not durable.
     volume.sync();
     Checkpoint checkpoint = Checkpoint.read(disk, directory).orElse(null);

@@ -1,6 +1,5 @@
 package io.towline.storage.store;
 
-import io.towline.storage.witness.WitnessLocation;
 import io.towline.protocol.Uuid;
 import io.towline.storage.cache.FileCache;
 import io.towline.storage.compaction.Compactor;
@@ -17,6 +16,7 @@ import io.towline.storage.segment.Segment;
 import io.towline.storage.wal.CommitWitness;
 import io.towline.storage.wal.WalPosition;
 import io.towline.storage.wal.WriteAheadLog;
+import io.towline.storage.witness.WitnessLocation;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -98,8 +98,11 @@ public final class LogStore implements Closeable {
     witness.startCounting(walStart.sequence());
   }
 
-  /** Recovers the data directory of {@code location}. Every record in the returned store is durable. */
-  public static LogStore open(Disk disk, WitnessLocation location, Uuid directoryId, StoreConfig config)
+  /**
+   * Recovers the data directory of {@code location}. Every record in the returned store is durable.
+   */
+  public static LogStore open(
+      Disk disk, WitnessLocation location, Uuid directoryId, StoreConfig config)
       throws IOException {
     Path directory = location.dataDirectory();
     var files = new FileCache(disk, config.maxOpenFileCount());
@@ -144,8 +147,8 @@ public final class LogStore implements Closeable {
 
   /**
    * Returns the broker epoch of the previous run, if this directory provably holds everything that
-   * became durable under it. That is so after a clean shutdown, and after a crash if a trusted witness
-   * agrees, unless there is {@link #getDamage}.
+   * became durable under it. That is so after a clean shutdown, and after a crash if a trusted
+   * witness agrees, unless there is {@link #getDamage}.
    */
   public OptionalLong getCleanShutdownEpoch() {
     return recoveredBrokerEpoch < 0 ? OptionalLong.empty() : OptionalLong.of(recoveredBrokerEpoch);
@@ -272,7 +275,7 @@ public final class LogStore implements Closeable {
     workers.stop();
     try {
       checkpointer.saveShutdown(lastBrokerEpoch);
-      
+
     } finally {
       close();
     }

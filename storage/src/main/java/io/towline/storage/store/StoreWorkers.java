@@ -1,6 +1,5 @@
 package io.towline.storage.store;
 
-import io.towline.storage.wal.CommitWitness;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,7 +32,7 @@ final class StoreWorkers {
     for (int index = 0; index < config.threadCount(); index++) {
       flushers.add(addWorker("flush-" + index, Worker.NO_INTERVAL, store::flushBypassingLogs));
     }
-    
+
     addWorker(
         "retention",
         config.retentionIntervalMs(),

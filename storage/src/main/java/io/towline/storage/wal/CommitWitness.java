@@ -1,12 +1,12 @@
 package io.towline.storage.wal;
 
-import io.towline.storage.witness.WitnessLocation;
 import io.towline.protocol.Uuid;
-import io.towline.storage.witness.WitnessBinding;
 import io.towline.protocol.WireReader;
 import io.towline.storage.disk.ChecksummedFile;
 import io.towline.storage.disk.Disk;
 import io.towline.storage.disk.DiskFile;
+import io.towline.storage.witness.WitnessBinding;
+import io.towline.storage.witness.WitnessLocation;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -1,6 +1,5 @@
 package io.towline.storage.log;
 
-import io.towline.storage.witness.WitnessLocation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.towline.protocol.Uuid;
@@ -10,6 +9,7 @@ import io.towline.protocol.record.RecordCursor;
 import io.towline.storage.disk.LocalDisk;
 import io.towline.storage.store.LogStore;
 import io.towline.storage.store.StoreConfig;
+import io.towline.storage.witness.WitnessLocation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,7 +36,9 @@ public final class TestLogs {
   public static LogStore openStore(Path root, long compactionBufferBytes) throws IOException {
     return LogStore.open(
         LocalDisk.INSTANCE,
-        new WitnessLocation.Memory(Files.createDirectories(root.resolve("data")), root.resolve("witness"), root), Uuid.ZERO,
+        new WitnessLocation.Memory(
+            Files.createDirectories(root.resolve("data")), root.resolve("witness"), root),
+        Uuid.ZERO,
         new StoreConfig(256 << 10, 8 << 10, 128 << 10, 6, 3, 20, 20, compactionBufferBytes, 0));
   }
 

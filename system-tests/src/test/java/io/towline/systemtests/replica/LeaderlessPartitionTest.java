@@ -1,20 +1,21 @@
 package io.towline.systemtests.replica;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.testkit.Cluster;
+import io.towline.testkit.ClusterBuilder;
+import io.towline.testkit.Distribution;
+import io.towline.testkit.Node;
+import io.towline.testkit.Waits;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Optional;
 import org.apache.kafka.clients.admin.NewTopic;
-import io.towline.testkit.ClusterBuilder;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Files;
-import io.towline.testkit.Waits;
-import java.time.Duration;
-import io.towline.testkit.Distribution;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.towline.testkit.Cluster;
-import io.towline.testkit.Node;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Every broker stops at once. No case uses an unclean election. */
 class LeaderlessPartitionTest {
@@ -53,10 +54,12 @@ class LeaderlessPartitionTest {
 
   @ParameterizedTest
   @EnumSource(names = {"STOCK_4_4", "STOCK_4_0"})
-  void stockBrokersKeepEveryRecordAfterACrashOfAllAndAVolumeRollback(Distribution distribution) throws Exception {
+  void stockBrokersKeepEveryRecordAfterACrashOfAllAndAVolumeRollback(Distribution distribution)
+      throws Exception {
     try (Cluster cluster =
         describeCluster(distribution)
-            .addFormatArguments("--release-version", "4.0-IV3", "--feature", "eligible.leader.replicas.version=1")
+            .addFormatArguments(
+                "--release-version", "4.0-IV3", "--feature", "eligible.leader.replicas.version=1")
             .start()) {
       var emptyTopic = TopicFixture.create(cluster, "empty");
       rollBackLastLeader(cluster, TopicFixture.create(cluster, "events"));
@@ -72,7 +75,8 @@ class LeaderlessPartitionTest {
       TopicFixture.create(cluster, "events").sendRecords(1);
       cluster.getNode(101).terminate();
       cluster.getNode(102).terminate();
-      var topic = new TopicFixture(cluster, new NewTopic("empty", Optional.of(1), Optional.empty()));
+      var topic =
+          new TopicFixture(cluster, new NewTopic("empty", Optional.of(1), Optional.empty()));
       topic.waitForIsrSize(1);
       assertThat(topic.describePartition().replicas()).hasSize(3);
 
@@ -88,7 +92,9 @@ class LeaderlessPartitionTest {
   }
 
   private ClusterBuilder describeCluster(Distribution brokerDistribution) {
-    return new ClusterBuilder(directory).addControllers(1, Distribution.TOWLINE).addBrokers(3, brokerDistribution);
+    return new ClusterBuilder(directory)
+        .addControllers(1, Distribution.TOWLINE)
+        .addBrokers(3, brokerDistribution);
   }
 
   /** Restores the last leader from an old snapshot and starts it first. Broker 103 stays absent. */

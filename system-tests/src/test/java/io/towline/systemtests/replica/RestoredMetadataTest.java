@@ -1,19 +1,20 @@
 package io.towline.systemtests.replica;
 
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import org.apache.kafka.clients.admin.NewTopic;
-import java.util.Map;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.towline.testkit.ChildProcess;
-import java.nio.file.Files;
-import org.junit.jupiter.api.io.TempDir;
+import io.towline.testkit.Cluster;
 import io.towline.testkit.ClusterBuilder;
 import io.towline.testkit.Distribution;
-import org.junit.jupiter.params.provider.EnumSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.towline.testkit.Cluster;
 import io.towline.testkit.Node;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The whole quorum is restored from a backup that is older than the brokers' logs. */
 class RestoredMetadataTest {
@@ -23,14 +24,17 @@ class RestoredMetadataTest {
   @EnumSource(names = {"TOWLINE", "STOCK_4_4", "STOCK_3_9"})
   void topicsKeepTheirRecordsAndAcceptWrites(Distribution distribution) throws Exception {
     ClusterBuilder builder =
-        new ClusterBuilder(directory).addControllers(1, Distribution.TOWLINE).addBrokers(3, distribution);
+        new ClusterBuilder(directory)
+            .addControllers(1, Distribution.TOWLINE)
+            .addBrokers(3, distribution);
     if (distribution == Distribution.STOCK_3_9) {
       builder.addFormatArguments("--release-version", "3.9-IV0");
     }
     try (Cluster cluster = builder.start()) {
       Node controller = cluster.getNode(1);
       var topic = TopicFixture.create(cluster, "events");
-      var singleReplicaTopic = new TopicFixture(cluster, new NewTopic("single", Map.of(0, List.of(103))));
+      var singleReplicaTopic =
+          new TopicFixture(cluster, new NewTopic("single", Map.of(0, List.of(103))));
       controller.pause();
       VolumeSnapshot backup = VolumeSnapshot.create(controller);
       controller.resume();
@@ -46,11 +50,18 @@ class RestoredMetadataTest {
 
       backup.restore();
       ChildProcess.run(
-              Distribution.TOWLINE.createCommand("quorum", "recover", "--config", controller.getConfigFile().toString(), "--execute"),
+              Distribution.TOWLINE.createCommand(
+                  "quorum",
+                  "recover",
+                  "--config",
+                  controller.getConfigFile().toString(),
+                  "--execute"),
               directory)
           .requireSuccess();
       for (Node broker : cluster.getBrokers()) {
-        Files.move(broker.getDataDirectory().resolve("__cluster_metadata-0"), broker.getDirectory().resolve("lost"));
+        Files.move(
+            broker.getDataDirectory().resolve("__cluster_metadata-0"),
+            broker.getDirectory().resolve("lost"));
       }
       cluster.getNodes().forEach(Node::start);
       cluster.waitUntilServing();

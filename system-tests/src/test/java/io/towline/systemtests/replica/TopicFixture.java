@@ -1,24 +1,25 @@
 package io.towline.systemtests.replica;
 
-import org.apache.kafka.clients.producer.KafkaProducer;
-import io.towline.testkit.Security;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.common.serialization.StringDeserializer;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.clients.admin.NewTopic;
-import java.util.Map;
-import java.util.HashMap;
-import org.apache.kafka.common.TopicPartitionInfo;
-import java.util.ArrayList;
-import java.util.List;
-import io.towline.testkit.AdminOperations;
-import org.apache.kafka.common.serialization.StringSerializer;
-import java.time.Duration;
-import static org.assertj.core.api.Assertions.assertThat;
 import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.testkit.AdminOperations;
 import io.towline.testkit.Cluster;
 import io.towline.testkit.Node;
+import io.towline.testkit.Security;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
 
 /** A topic of one partition, and the values that it has acknowledged. */
 final class TopicFixture {
@@ -40,7 +41,8 @@ final class TopicFixture {
 
   /** Sends with {@code acks=all} from a new idempotent producer. */
   void sendRecords(int recordCount) throws Exception {
-    try (var producer = new KafkaProducer<>(buildProperties(), new StringSerializer(), new StringSerializer())) {
+    try (var producer =
+        new KafkaProducer<>(buildProperties(), new StringSerializer(), new StringSerializer())) {
       for (int index = 0; index < recordCount; index++) {
         String value = "value-" + acknowledgedValues.size();
         producer.send(new ProducerRecord<>(partition.topic(), value)).get();
@@ -52,7 +54,9 @@ final class TopicFixture {
   /** Asserts that a consumer reads exactly the acknowledged values. */
   void assertRecords() {
     var values = new ArrayList<String>();
-    try (var consumer = new KafkaConsumer<>(buildProperties(), new StringDeserializer(), new StringDeserializer())) {
+    try (var consumer =
+        new KafkaConsumer<>(
+            buildProperties(), new StringDeserializer(), new StringDeserializer())) {
       consumer.assign(List.of(partition));
       consumer.seek(partition, 0);
       long endOffset = requireNonNull(consumer.endOffsets(List.of(partition)).get(partition));

@@ -1,19 +1,23 @@
 package io.towline.systemtests.replica;
 
-import java.util.List;
-import java.nio.file.Path;
+import static java.util.Objects.requireNonNull;
+
+import io.towline.testkit.ChildProcess;
+import io.towline.testkit.Node;
 import java.io.IOException;
 import java.nio.file.Files;
-import io.towline.testkit.ChildProcess;
-import static java.util.Objects.requireNonNull;
-import io.towline.testkit.Node;
+import java.nio.file.Path;
+import java.util.List;
 
 /** A copy of a node's whole directory, which includes its {@code towline.witness.dir}. */
 record VolumeSnapshot(Node node, Path copy) {
   /** The node must be stopped or paused. */
   static VolumeSnapshot create(Node node) throws IOException {
-    Path copy = Files.createTempDirectory(requireNonNull(node.getDirectory().getParent()), "snapshot");
-    ChildProcess.run(new ProcessBuilder("cp", "-aT", node.getDirectory().toString(), copy.toString()), node.getDirectory())
+    Path copy =
+        Files.createTempDirectory(requireNonNull(node.getDirectory().getParent()), "snapshot");
+    ChildProcess.run(
+            new ProcessBuilder("cp", "-aT", node.getDirectory().toString(), copy.toString()),
+            node.getDirectory())
         .requireSuccess();
     return new VolumeSnapshot(node, copy);
   }

@@ -26,6 +26,7 @@ public record FetchRequest(
     implements Request<FetchResponse> {
   /** The replica id of a reader that any replica answers, whether it leads or not. */
   public static final int ANY_REPLICA_READER_ID = -2;
+
   /** Returns the sender's node id from whichever field its version has, or -1 for a consumer. */
   public int getSenderId() {
     return replicaId != -1 ? replicaId : replicaState.replicaId();
