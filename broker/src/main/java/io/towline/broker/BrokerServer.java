@@ -86,7 +86,12 @@ public final class BrokerServer implements Closeable {
     ApiRegistry registry = new ClientQuotas(config, server, publisher::getImage);
     replicas.registerApis(registry);
     admin.registerApis(registry, server::getApiVersions);
-    groups = new GroupApis(config, network, publisher::getImage);
+    groups =
+        new GroupApis(
+            config,
+            network,
+            publisher::getImage,
+            replicas.getDataPlane().getReplicas().getConfirmer());
     groups.registerApis(registry, admin.getTopicCreator());
     replicas.getDataPlane().addLeadershipListener(groups);
     publisher.addListener(applier);

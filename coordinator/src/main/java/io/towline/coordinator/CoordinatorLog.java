@@ -11,10 +11,26 @@ import java.util.function.Consumer;
  */
 public interface CoordinatorLog {
   /**
-   * Reads the whole partition in the background, and calls back once all that it read is committed.
+   * The committed records of a partition.
+   *
+   * @param isComplete false if the log has further records, which cannot be committed now
+   */
+  record Contents(LatestRecords records, boolean isComplete) {}
+
+  /**
+   * Reads the partition in the background, and calls back with at least every acknowledged record.
    * Never calls back if the leadership ends first.
    */
-  void load(Consumer<LatestRecords> callback);
+  void load(Consumer<Contents> callback);
+
+  /** Whether the partition has too few in-sync replicas for an append. */
+  boolean isBelowMinIsr();
+
+  /**
+   * Calls back with whether it is proven that no successor had served the partition before this
+   * call.
+   */
+  void confirmLeadership(Consumer<Boolean> callback);
 
   /**
    * Appends {@code batch} and calls back, in order, once it is committed or may never be.

@@ -29,6 +29,12 @@ public final class GroupCoordinator {
   private static final Logger LOG = LoggerFactory.getLogger(GroupCoordinator.class);
   private static final long RELOAD_DELAY_MS = 500;
 
+  /** Whether an operation may write records. Only reads are served below the minimum ISR. */
+  public enum Access {
+    READ,
+    WRITE
+  }
+
   /** A partition that this broker leads. It has no runtime while it loads. */
   private static final class LedPartition {
     final CoordinatorLog log;
@@ -74,12 +80,13 @@ public final class GroupCoordinator {
    * Runs an operation on the partition of {@code groupId}. Its result may wait for other members.
    */
   public <T> CompletableFuture<T> runDeferred(
-      String groupId, Function<GroupShard, CompletableFuture<T>> operation) {
+      String groupId, Access access, Function<GroupShard, CompletableFuture<T>> operation) {
     var response = new CompletableFuture<T>();
     environment.execute(() -> {
       Topic topic = environment.getMetadata().getTopic(TOPIC);
       runOn(
           topic == null ? null : partitions.get(getPartitionIndex(groupId, topic.partitionCount())),
+          access,
           operation,
           response);
     });
@@ -97,6 +104,7 @@ public final class GroupCoordinator {
                 var groups = new CompletableFuture<List<ListGroupsResponse.Group>>();
                 runOn(
                     partition,
+                    Access.READ,
                     shard -> CompletableFuture.completedFuture(shard.listGroups()),
                     groups);
                 all =
@@ -111,10 +119,11 @@ public final class GroupCoordinator {
 
   private static <T> void runOn(
       @Nullable LedPartition partition,
+      Access access,
       Function<GroupShard, CompletableFuture<T>> operation,
       CompletableFuture<T> response) {
     if (partition != null && partition.runtime != null) {
-      partition.runtime.run(operation, response);
+      partition.runtime.run(access, operation, response);
     } else {
       response.completeExceptionally(
           new ApiException(
@@ -134,7 +143,7 @@ public final class GroupCoordinator {
     if (partitions.get(partitionIndex) != partition) {
       return;
     }
-    partition.log.load(records -> {
+    partition.log.load(contents -> {
       if (partitions.get(partitionIndex) != partition) {
         return;
       }
@@ -145,8 +154,8 @@ public final class GroupCoordinator {
                 environment,
                 memory,
                 partition.log,
-                records,
-                error -> reloadPartition(partitionIndex, partition, error));
+                contents,
+                reason -> reloadPartition(partitionIndex, partition, reason));
       } catch (MalformedInputException e) {
         // Serving without a record could hand a consumer an older offset than it committed.
         LOG.error(
@@ -158,9 +167,8 @@ public final class GroupCoordinator {
     });
   }
 
-  private void reloadPartition(int partitionIndex, LedPartition partition, ErrorCode error) {
-    LOG.info(
-        "Reloading the groups of {}-{}: an append failed with {}", TOPIC, partitionIndex, error);
+  private void reloadPartition(int partitionIndex, LedPartition partition, String reason) {
+    LOG.info("Reloading the groups of {}-{}: {}", TOPIC, partitionIndex, reason);
     partition.runtime = null;
     environment.schedule(RELOAD_DELAY_MS, () -> loadPartition(partitionIndex, partition));
   }

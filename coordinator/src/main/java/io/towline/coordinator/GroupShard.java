@@ -207,7 +207,6 @@ public final class GroupShard {
     if (group != null) {
       group.validateFetch(request);
     }
-    context.requireCommit();
     return offsets.fetch(
         request.groupId(),
         request.topics() != null ? request.topics() : offsets.listPartitions(request.groupId()));
@@ -232,7 +231,6 @@ public final class GroupShard {
 
   /** Deletes an empty group with its offsets, and returns the outcome. */
   public ErrorCode deleteGroup(String groupId) {
-    context.requireCommit();
     Group group = groups.get(groupId);
     if (group == null || !group.isEmpty()) {
       return group == null ? ErrorCode.GROUP_ID_NOT_FOUND : ErrorCode.NON_EMPTY_GROUP;
@@ -244,7 +242,6 @@ public final class GroupShard {
   }
 
   public List<ListGroupsResponse.Group> listGroups() {
-    context.requireCommit();
     return groups.values().stream().map(Group::createListEntry).toList();
   }
 
@@ -314,10 +311,8 @@ public final class GroupShard {
     request.protocols().forEach(protocol -> ShardContext.checkLengths(protocol.name()));
   }
 
-  /** The group, or its absence, reaches the client only after a commit confirms the leadership. */
   private Group requireGroup(String groupId) {
     ShardContext.checkLengths(groupId);
-    context.requireCommit();
     Group group = groups.get(groupId);
     if (group == null) {
       throw new ApiException(

@@ -1,7 +1,6 @@
 package io.towline.coordinator;
 
 import io.towline.config.Config;
-import io.towline.coordinator.record.LatestRecords;
 import io.towline.coordinator.shard.CoordinatorEnvironment;
 import io.towline.coordinator.shard.GroupMemory;
 import io.towline.coordinator.shard.ShardContext;
@@ -12,9 +11,11 @@ import java.lang.ref.WeakReference;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -23,6 +24,9 @@ import java.util.function.Function;
  * Connects a {@link GroupShard} to its log for one load. The shard runs ahead of the log, so every
  * response is held until all records written before it are committed. If an append fails, the state
  * is discarded, not rolled back.
+ *
+ * <p>A response also needs proof that this broker still led when it was computed: the commit of a
+ * batch that was appended afterwards, or else a leadership confirmation.
  */
 final class ShardRuntime {
   /** Operations that arrive together share a batch up to about this size. */
@@ -30,41 +34,69 @@ final class ShardRuntime {
 
   private static final int MAX_UNCOMMITTED_BYTES = 64 << 20;
 
+  private static final long READ_ONLY_POLL_MS = 500;
+
+  private record HeldResponse(long requestId, Runnable completion) {}
+
+  /** The responses of one flush. */
+  private static final class Flush {
+    final List<HeldResponse> responses;
+
+    /** Whether the responses wait only for those of earlier flushes. */
+    boolean isResolved;
+
+    Flush(List<HeldResponse> responses) {
+      this.responses = responses;
+    }
+  }
+
   private final CoordinatorEnvironment environment;
   private final CoordinatorLog log;
-  private final Consumer<ErrorCode> failureHandler;
+  private final Consumer<String> reloadHandler;
   private final ShardContext context;
   private final GroupShard shard;
   private final Map<Long, CompletableFuture<?>> unanswered = new LinkedHashMap<>();
   private long requestCount;
 
-  /** The responses that wait for each uncommitted batch. */
-  private final Deque<List<Runnable>> awaitingCommit = new ArrayDeque<>();
-
-  private List<Runnable> awaitingBatch = new ArrayList<>();
+  private final Deque<Flush> flushes = new ArrayDeque<>();
+  private List<HeldResponse> awaitingBatch = new ArrayList<>();
   private long uncommittedBytes;
   private long armedDeadlineMs = Long.MAX_VALUE;
   private boolean isFlushScheduled;
   private boolean isClosed;
+
+  /** Set below the minimum ISR. Writes are refused and timers stop until the next load. */
+  private boolean isReadOnly;
 
   ShardRuntime(
       Config config,
       CoordinatorEnvironment environment,
       GroupMemory memory,
       CoordinatorLog log,
-      LatestRecords records,
-      Consumer<ErrorCode> failureHandler) {
+      CoordinatorLog.Contents contents,
+      Consumer<String> reloadHandler) {
     this.environment = environment;
     this.log = log;
-    this.failureHandler = failureHandler;
+    this.reloadHandler = reloadHandler;
+    isReadOnly = !contents.isComplete();
     context = new ShardContext(config, environment, memory);
-    shard = new GroupShard(context, records);
+    shard = new GroupShard(context, contents.records());
     armTimer();
   }
 
   /** Runs {@code operation}, and completes {@code response} once its outcome is committed. */
   <T> void run(
-      Function<GroupShard, CompletableFuture<T>> operation, CompletableFuture<T> response) {
+      GroupCoordinator.Access access,
+      Function<GroupShard, CompletableFuture<T>> operation,
+      CompletableFuture<T> response) {
+    updateMode();
+    if (isClosed || (isReadOnly && access == GroupCoordinator.Access.WRITE)) {
+      response.completeExceptionally(
+          new ApiException(
+              ErrorCode.COORDINATOR_NOT_AVAILABLE,
+              "The group's partition has had fewer in-sync replicas than min.insync.replicas"));
+      return;
+    }
     if (uncommittedBytes > MAX_UNCOMMITTED_BYTES) {
       response.completeExceptionally(
           new ApiException(
@@ -103,10 +135,20 @@ final class ShardRuntime {
   }
 
   private void deferResponse(long requestId, Runnable completion) {
-    awaitingBatch.add(() -> {
-      unanswered.remove(requestId);
-      completion.run();
-    });
+    awaitingBatch.add(new HeldResponse(requestId, completion));
+  }
+
+  /**
+   * The load after a read-only period restarts the sessions and adds the records that it has
+   * committed.
+   */
+  private void updateMode() {
+    if (log.isBelowMinIsr()) {
+      isReadOnly = true;
+    } else if (isReadOnly) {
+      close(ErrorCode.COORDINATOR_NOT_AVAILABLE);
+      reloadHandler.accept("it is no longer below min.insync.replicas");
+    }
   }
 
   private void flushBatch() {
@@ -114,48 +156,78 @@ final class ShardRuntime {
     if (isClosed) {
       return;
     }
-    List<Runnable> responses = awaitingBatch;
+    var flush = new Flush(awaitingBatch);
     awaitingBatch = new ArrayList<>();
     RecordBatch batch = context.takeBatch();
     armTimer();
     if (batch != null) {
-      appendBatch(batch, responses);
-    } else if (!awaitingCommit.isEmpty()) {
-      awaitingCommit.getLast().addAll(responses);
-    } else {
-      responses.forEach(Runnable::run);
+      appendBatch(batch, flush);
+    } else if (!flush.responses.isEmpty()) {
+      flushes.add(flush);
+      log.confirmLeadership(isConfirmed -> completeConfirmation(flush, isConfirmed));
     }
   }
 
-  private void appendBatch(RecordBatch batch, List<Runnable> responses) {
+  private void appendBatch(RecordBatch batch, Flush flush) {
     int sizeBytes = batch.sizeBytes();
     uncommittedBytes += sizeBytes;
-    awaitingCommit.add(responses);
+    flushes.add(flush);
     try {
-      log.append(batch, error -> completeAppend(error, sizeBytes));
+      log.append(batch, error -> completeAppend(flush, error, sizeBytes));
     } catch (ApiException e) {
-      completeAppend(e.error(), sizeBytes);
+      completeAppend(flush, e.error(), sizeBytes);
     }
   }
 
-  private void completeAppend(ErrorCode error, int sizeBytes) {
+  private void completeAppend(Flush flush, ErrorCode error, int sizeBytes) {
     if (isClosed) {
       return;
     }
     uncommittedBytes -= sizeBytes;
-    if (error == ErrorCode.NONE) {
-      awaitingCommit.removeFirst().forEach(Runnable::run);
-    } else {
+    if (error != ErrorCode.NONE) {
       close(
           error == ErrorCode.NOT_LEADER_OR_FOLLOWER
               ? ErrorCode.NOT_COORDINATOR
               : ErrorCode.COORDINATOR_NOT_AVAILABLE);
-      failureHandler.accept(error);
+      reloadHandler.accept("an append failed with " + error);
+      return;
+    }
+    // The commit also confirms the leadership for every earlier flush.
+    for (Iterator<Flush> earlier = flushes.iterator(); !flush.isResolved; ) {
+      earlier.next().isResolved = true;
+    }
+    releaseResponses();
+  }
+
+  private void completeConfirmation(Flush flush, boolean isConfirmed) {
+    if (isClosed || flush.isResolved) {
+      return;
+    }
+    if (!isConfirmed) {
+      for (HeldResponse held : flush.responses) {
+        Objects.requireNonNull(unanswered.remove(held.requestId))
+            .completeExceptionally(new ApiException(ErrorCode.NOT_COORDINATOR));
+      }
+      flush.responses.clear();
+    }
+    flush.isResolved = true;
+    releaseResponses();
+  }
+
+  private void releaseResponses() {
+    while (!flushes.isEmpty() && flushes.getFirst().isResolved) {
+      for (HeldResponse held : flushes.removeFirst().responses) {
+        unanswered.remove(held.requestId);
+        held.completion.run();
+      }
     }
   }
 
   private void armTimer() {
-    long deadlineMs = context.getTimers().getNextDeadlineMs();
+    long deadlineMs =
+        isReadOnly
+            ? environment.getNowMs() + READ_ONLY_POLL_MS
+            : context.getTimers().getNextDeadlineMs();
     if (deadlineMs < armedDeadlineMs) {
       armedDeadlineMs = deadlineMs;
       // The task must not keep a closed shard's state alive until its deadline.
@@ -174,7 +246,10 @@ final class ShardRuntime {
   private void runTimers(long deadlineMs) {
     if (!isClosed && deadlineMs == armedDeadlineMs) {
       armedDeadlineMs = Long.MAX_VALUE;
-      context.getTimers().runExpired();
+      updateMode();
+      if (!isReadOnly) {
+        context.getTimers().runExpired();
+      }
       flushBatch();
     }
   }

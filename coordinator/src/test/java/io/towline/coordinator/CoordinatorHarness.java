@@ -39,6 +39,9 @@ final class CoordinatorHarness implements CoordinatorEnvironment, CoordinatorLog
   private record Task(long timeMs, long sequence, Runnable action) {}
 
   final GroupCoordinator coordinator;
+  boolean isDeposed;
+  boolean isBelowMinIsr;
+  int loadCount;
   private final PriorityQueue<Task> tasks =
       new PriorityQueue<>(Comparator.comparingLong(Task::timeMs).thenComparingLong(Task::sequence));
   private final RandomGenerator random = new SplittableRandom(1);
@@ -102,7 +105,12 @@ final class CoordinatorHarness implements CoordinatorEnvironment, CoordinatorLog
   }
 
   <T> CompletableFuture<T> runDeferred(Function<GroupShard, CompletableFuture<T>> operation) {
-    CompletableFuture<T> response = coordinator.runDeferred(GROUP, operation);
+    return submitOperation(GroupCoordinator.Access.WRITE, operation);
+  }
+
+  private <T> CompletableFuture<T> submitOperation(
+      GroupCoordinator.Access access, Function<GroupShard, CompletableFuture<T>> operation) {
+    CompletableFuture<T> response = coordinator.runDeferred(GROUP, access, operation);
     advance(0);
     return response;
   }
@@ -126,8 +134,11 @@ final class CoordinatorHarness implements CoordinatorEnvironment, CoordinatorLog
             null,
             -1,
             List.of(new OffsetFetchRequest.Topic(TOPIC, Uuid.ZERO, new int[] {0})));
-    return run(
-        shard -> shard.fetchOffsets(request).getFirst().partitions().getFirst().committedOffset());
+    return submitOperation(
+        GroupCoordinator.Access.READ,
+        shard ->
+            CompletableFuture.completedFuture(
+                shard.fetchOffsets(request).getFirst().partitions().getFirst().committedOffset()));
   }
 
   void holdAppends() {
@@ -151,14 +162,29 @@ final class CoordinatorHarness implements CoordinatorEnvironment, CoordinatorLog
   }
 
   @Override
-  public void load(Consumer<LatestRecords> callback) {
+  public boolean isBelowMinIsr() {
+    return isBelowMinIsr;
+  }
+
+  @Override
+  public void confirmLeadership(Consumer<Boolean> callback) {
+    awaitFollowers(
+        outcome -> execute(() -> callback.accept(outcome == ErrorCode.NONE && !isDeposed)));
+  }
+
+  @Override
+  public void load(Consumer<Contents> callback) {
+    loadCount++;
     var records = new LatestRecords();
     committed.forEach(records::addBatch);
-    execute(() -> callback.accept(records));
+    execute(() -> callback.accept(new Contents(records, true)));
   }
 
   @Override
   public void append(RecordBatch batch, Consumer<ErrorCode> callback) {
+    if (isBelowMinIsr) {
+      throw new ApiException(ErrorCode.NOT_ENOUGH_REPLICAS);
+    }
     Consumer<ErrorCode> completion =
         outcome -> {
           if (outcome == ErrorCode.NONE) {
@@ -166,6 +192,10 @@ final class CoordinatorHarness implements CoordinatorEnvironment, CoordinatorLog
           }
           execute(() -> callback.accept(outcome));
         };
+    awaitFollowers(completion);
+  }
+
+  private void awaitFollowers(Consumer<ErrorCode> completion) {
     if (holdsAppends) {
       pendingAppends.add(completion);
     } else {

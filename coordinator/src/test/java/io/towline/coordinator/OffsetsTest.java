@@ -8,6 +8,7 @@ import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.group.OffsetCommitRequest;
 import io.towline.protocol.metadata.RemoveTopicRecord;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -43,6 +44,33 @@ class OffsetsTest {
     assertThat(getError(harness.fetchOffset())).isEqualTo(ErrorCode.COORDINATOR_LOAD_IN_PROGRESS);
     harness.advance(1000);
     assertThat(harness.fetchOffset()).isCompletedWithValue(7L);
+  }
+
+  @Test
+  void refusesNoMemberWithoutAConfirmedLeadership() {
+    harness.isDeposed = true;
+    assertThat(getError(harness.commit("joined-the-successor", 3, 0, 7)))
+        .isEqualTo(ErrorCode.NOT_COORDINATOR);
+    harness.isDeposed = false;
+    assertThat(getError(harness.commit("joined-the-successor", 3, 0, 7)))
+        .isEqualTo(ErrorCode.GROUP_ID_NOT_FOUND);
+    assertThat(harness.loadCount).isOne();
+  }
+
+  @Test
+  void servesReadsAndRefusesWritesBelowTheMinimumIsr() {
+    assertThat(harness.commit("", -1, 0, 7)).isCompleted();
+    harness.isBelowMinIsr = true;
+    assertThat(getError(harness.commit("", -1, 0, 8)))
+        .isEqualTo(ErrorCode.COORDINATOR_NOT_AVAILABLE);
+    // The offset's expiry would need a write as well.
+    harness.advance(Duration.ofHours(2).toMillis());
+    assertThat(harness.fetchOffset()).isCompletedWithValue(7L);
+    assertThat(harness.loadCount).isOne();
+
+    harness.isBelowMinIsr = false;
+    harness.advance(1000);
+    assertThat(harness.commit("", -1, 0, 9)).isCompletedWithValue(List.of(ErrorCode.NONE));
   }
 
   @Test

@@ -154,12 +154,18 @@ public final class FetchHandler {
                 totalSize);
       } while (sessions.putIfAbsent(session.getId(), session) != null);
     }
-    FetchSession previous =
-        isFollower ? followerSessions.put(request.getSenderId(), session) : null;
+    if (isFollower) {
+      replaceFollowerSession(session);
+    }
+    return session;
+  }
+
+  private synchronized void replaceFollowerSession(FetchSession session) {
+    replicas.getConfirmer().setSession(session.getFollowerId(), session);
+    FetchSession previous = followerSessions.put(session.getFollowerId(), session);
     if (previous != null) {
       removeSession(previous);
     }
-    return session;
   }
 
   private boolean isRegisteredFollower(FetchRequest request) {

@@ -1,6 +1,8 @@
 package io.towline.broker.fetch;
 
 import io.towline.broker.partition.DeadlineTimer;
+import io.towline.broker.partition.FollowerSession;
+import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.Replicas;
 import io.towline.broker.partition.Scheduler;
 import io.towline.network.Caller;
@@ -22,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * gets one that ends with its response. The cost of a request follows the number of partitions that
  * it lists or that have changed, not the size of the session.
  */
-final class FetchSession {
+final class FetchSession implements FollowerSession {
   static final int NO_SESSION_ID = 0;
 
   /** The shortest poll that {@link #shortenPolls} causes. */
@@ -56,6 +58,7 @@ final class FetchSession {
 
   private final ChangeQueue changes = new ChangeQueue(this::resumePoll);
   private final DeadlineTimer timer = new DeadlineTimer(this::resumePoll);
+  private final RoundTrip roundTrip = new RoundTrip();
   private int nextEpoch = 1;
   private @Nullable Poll poll;
   private long shortenedAtMs;
@@ -124,6 +127,7 @@ final class FetchSession {
       } else {
         nextEpoch = nextEpoch == Integer.MAX_VALUE ? 1 : nextEpoch + 1;
         startPoll(request, fetcher);
+        roundTrip.handleRequest();
       }
     }
     continueRequest(error, fetcher);
@@ -141,6 +145,23 @@ final class FetchSession {
     }
   }
 
+  @Override
+  public synchronized void requestRoundTrip(Runnable callback) {
+    roundTrip.start(callback);
+    if (isClosed) {
+      roundTrip.finish();
+    } else if (poll != null) {
+      poll.fetcher.scheduler().execute(this::resumePoll);
+    }
+  }
+
+  @Override
+  public synchronized boolean isFollowing(PartitionId partitionId, int leaderEpoch) {
+    SessionEntry entry =
+        entries.get(new SessionEntry.Key("", partitionId.topicId(), partitionId.index()));
+    return entry != null && entry.getLeaderEpoch() == leaderEpoch;
+  }
+
   /** Stops watching the replicas, and fails a waiting request. */
   synchronized void close() {
     isClosed = true;
@@ -150,6 +171,7 @@ final class FetchSession {
     candidates.clear();
     joining.clear();
     updateSize();
+    roundTrip.finish();
     if (poll != null) {
       Fetcher fetcher = poll.fetcher;
       poll = null;
@@ -237,12 +259,15 @@ final class FetchSession {
       finished = poll;
       Scheduler scheduler = poll.fetcher.scheduler();
       plans = planReads(poll.fetcher.caller());
-      if (scheduler.getNowMs() < poll.deadlineMs && !isSatisfied(plans, poll.request.minBytes())) {
+      if (scheduler.getNowMs() < poll.deadlineMs
+          && !roundTrip.needsResponse()
+          && !isSatisfied(plans, poll.request.minBytes())) {
         timer.arm(scheduler, poll.deadlineMs);
         changes.park(scheduler);
         return;
       }
       poll = null;
+      roundTrip.handleResponse();
       // The candidates are now exactly the entries that have a plan, in the same order.
       Iterator<ReadPlan> nextPlan = plans.iterator();
       candidates.forEach(entry -> entry.markReported(nextPlan.next().bounds()));
@@ -250,7 +275,15 @@ final class FetchSession {
         close();
       }
     }
-    reader.respond(id, plans, finished.request, finished.fetcher);
+    if (followerId >= 0) {
+      reader.respond(id, plans, finished.request, finished.fetcher);
+    } else {
+      PositionRefusals.confirmRefusals(
+          replicas,
+          plans,
+          finished.fetcher.scheduler(),
+          checked -> reader.respond(id, checked, finished.request, finished.fetcher));
+    }
   }
 
   private List<ReadPlan> planReads(Caller caller) {

@@ -1,5 +1,6 @@
 package io.towline.broker.fetch;
 
+import io.towline.broker.partition.ConfirmedLeaders;
 import io.towline.broker.partition.LeaderView;
 import io.towline.broker.partition.Replica;
 import io.towline.broker.partition.Replicas;
@@ -7,6 +8,7 @@ import io.towline.network.Caller;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.acl.AclOperation;
+import io.towline.protocol.acl.ResourceType;
 import io.towline.protocol.message.data.ListOffsetsRequest;
 import io.towline.protocol.message.data.ListOffsetsResponse;
 import io.towline.protocol.message.data.OffsetForLeaderEpochRequest;
@@ -16,15 +18,18 @@ import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.TimestampedOffset;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Serves ListOffsets and OffsetForLeaderEpoch. */
+/** Serves ListOffsets and OffsetForLeaderEpoch, from confirmed leaders only. */
 public final class OffsetLookups {
   private static final Logger LOG = LoggerFactory.getLogger(OffsetLookups.class);
   private static final int FIRST_OFFSET_NOT_AVAILABLE_VERSION = 5;
@@ -48,7 +53,58 @@ public final class OffsetLookups {
             lookup.timestamp() >= 0 || lookup.timestamp() == ListOffsetsRequest.MAX_TIMESTAMP);
   }
 
-  public ListOffsetsResponse listOffsets(ListOffsetsRequest request, short version, Caller caller) {
+  /** Searches the logs and calls {@code responder} on {@code executor}. */
+  public void listOffsets(
+      ListOffsetsRequest request,
+      short version,
+      Caller caller,
+      Executor executor,
+      Consumer<ListOffsetsResponse> responder) {
+    var requested = new LinkedHashSet<Replica>();
+    for (ListOffsetsRequest.Topic topic : request.topics()) {
+      if (caller.isAllowed(AclOperation.DESCRIBE, ResourceType.TOPIC, topic.name())) {
+        requested.addAll(
+            replicas.findAll(
+                topic.name(),
+                topic.partitions().stream()
+                    .mapToInt(ListOffsetsRequest.Partition::partitionIndex)));
+      }
+    }
+    replicas
+        .getConfirmer()
+        .confirm(
+            requested,
+            executor,
+            confirmed -> responder.accept(readOffsets(request, version, caller, confirmed)));
+  }
+
+  /** Calls {@code responder} on {@code executor}. */
+  public void findEpochEnds(
+      OffsetForLeaderEpochRequest request,
+      Caller caller,
+      Executor executor,
+      Consumer<OffsetForLeaderEpochResponse> responder) {
+    boolean isBroker = caller.isAllowedOnCluster(AclOperation.CLUSTER_ACTION);
+    var requested = new LinkedHashSet<Replica>();
+    for (OffsetForLeaderEpochRequest.Topic topic : request.topics()) {
+      if (isBroker || caller.isAllowed(AclOperation.DESCRIBE, ResourceType.TOPIC, topic.topic())) {
+        requested.addAll(
+            replicas.findAll(
+                topic.topic(),
+                topic.partitions().stream()
+                    .mapToInt(OffsetForLeaderEpochRequest.Partition::partition)));
+      }
+    }
+    replicas
+        .getConfirmer()
+        .confirm(
+            requested,
+            executor,
+            confirmed -> responder.accept(readEpochEnds(request, caller, isBroker, confirmed)));
+  }
+
+  private ListOffsetsResponse readOffsets(
+      ListOffsetsRequest request, short version, Caller caller, ConfirmedLeaders confirmed) {
     Map<List<Object>, Long> lookupCounts =
         request.topics().stream()
             .flatMap(topic ->
@@ -70,6 +126,7 @@ public final class OffsetLookups {
             throw new ApiException(ErrorCode.INVALID_REQUEST);
           }
           LeaderView leader = replica.getLeaderView(lookup.currentLeaderEpoch());
+          confirmed.requireLeader(replica, leader.leaderEpoch());
           TimestampedOffset candidate =
               findOffset(leader, lookup.timestamp(), version, request.replicaId() >= 0);
           replica.confirmRead(leader.log(), leader.leaderEpoch());
@@ -98,9 +155,11 @@ public final class OffsetLookups {
     return new ListOffsetsResponse(0, topics);
   }
 
-  public OffsetForLeaderEpochResponse findEpochEnds(
-      OffsetForLeaderEpochRequest request, Caller caller) {
-    boolean isBroker = caller.isAllowedOnCluster(AclOperation.CLUSTER_ACTION);
+  private OffsetForLeaderEpochResponse readEpochEnds(
+      OffsetForLeaderEpochRequest request,
+      Caller caller,
+      boolean isBroker,
+      ConfirmedLeaders confirmed) {
     var topics = new ArrayList<OffsetForLeaderEpochResponse.Topic>();
     for (OffsetForLeaderEpochRequest.Topic topic : request.topics()) {
       var results = new ArrayList<OffsetForLeaderEpochResponse.Partition>();
@@ -113,7 +172,9 @@ public final class OffsetLookups {
                   ? replicas.require(topic.topic(), lookup.partition())
                   : replicas.require(
                       caller, AclOperation.DESCRIBE, topic.topic(), lookup.partition());
-          end = replica.findEpochEnd(lookup.currentLeaderEpoch(), lookup.leaderEpoch()).orElse(end);
+          int leaderEpoch = replica.getLeaderView(lookup.currentLeaderEpoch()).leaderEpoch();
+          confirmed.requireLeader(replica, leaderEpoch);
+          end = replica.findEpochEnd(leaderEpoch, lookup.leaderEpoch()).orElse(end);
         } catch (ApiException e) {
           error = e.error();
         }

@@ -62,6 +62,10 @@ final class SessionEntry implements ReplicaWatcher {
     this.position = position;
   }
 
+  int getLeaderEpoch() {
+    return position.currentLeaderEpoch();
+  }
+
   /** Whether the leader has changed state since {@link #recordProgress}. */
   boolean isProgressStale() {
     return isProgressStale;

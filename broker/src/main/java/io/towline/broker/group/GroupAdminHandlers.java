@@ -81,8 +81,12 @@ record GroupAdminHandlers(GroupRequests requests) {
                         .toList()));
     respond(
         exchange,
+        // A listing has no coordinator to find again, so clients do not retry NOT_COORDINATOR.
         GroupRequests.recover(
-            response, refused -> new ListGroupsResponse(0, refused.error().code(), List.of())));
+            response,
+            _ ->
+                new ListGroupsResponse(
+                    0, ErrorCode.COORDINATOR_LOAD_IN_PROGRESS.code(), List.of())));
   }
 
   private CompletableFuture<DescribeGroupsResponse.Group> describeClassic(

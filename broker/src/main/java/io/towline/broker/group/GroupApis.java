@@ -2,6 +2,7 @@ package io.towline.broker.group;
 
 import io.towline.broker.admin.TopicCreator;
 import io.towline.broker.manager.EventLoopScheduler;
+import io.towline.broker.partition.LeadershipConfirmer;
 import io.towline.broker.partition.LeadershipListener;
 import io.towline.broker.partition.Replica;
 import io.towline.broker.partition.Scheduler;
@@ -27,6 +28,7 @@ public final class GroupApis implements LeadershipListener, AutoCloseable {
   private final Config config;
   private final Supplier<MetadataImage> images;
   private final Scheduler scheduler;
+  private final LeadershipConfirmer confirmer;
   private final GroupCoordinator coordinator;
 
   /** Reads partitions after an election. Its queue holds about one task for each. */
@@ -34,7 +36,12 @@ public final class GroupApis implements LeadershipListener, AutoCloseable {
       Executors.newFixedThreadPool(
           LOADER_THREAD_COUNT, Thread.ofPlatform().name("group-loader-", 0).daemon().factory());
 
-  public GroupApis(Config config, Network network, Supplier<MetadataImage> images) {
+  public GroupApis(
+      Config config,
+      Network network,
+      Supplier<MetadataImage> images,
+      LeadershipConfirmer confirmer) {
+    this.confirmer = confirmer;
     this.config = config;
     this.images = images;
     scheduler = new EventLoopScheduler(network.createEventLoops("group-coordinator", 1).next());
@@ -58,6 +65,7 @@ public final class GroupApis implements LeadershipListener, AutoCloseable {
           new ReplicaCoordinatorLog(
               replica,
               leaderEpoch,
+              confirmer,
               config.get(GroupSettings.COMMIT_TIMEOUT_MS),
               scheduler,
               loader));

@@ -89,7 +89,15 @@ record GroupRequests(GroupCoordinator coordinator) {
       return CompletableFuture.completedFuture(
           refusal.apply(new ApiException(ErrorCode.INVALID_GROUP_ID)));
     }
-    return recover(coordinator.runDeferred(groupId, action), refusal);
+    return recover(coordinator.runDeferred(groupId, getAccess(exchange.api()), action), refusal);
+  }
+
+  private static GroupCoordinator.Access getAccess(ApiKey api) {
+    return switch (api) {
+      case OFFSET_FETCH, DESCRIBE_GROUPS, CONSUMER_GROUP_DESCRIBE, HEARTBEAT ->
+          GroupCoordinator.Access.READ;
+      default -> GroupCoordinator.Access.WRITE;
+    };
   }
 
   /** Old consumers keep offsets under the empty id. A KIP-848 heartbeat has an error of its own. */

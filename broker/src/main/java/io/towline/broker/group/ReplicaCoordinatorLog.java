@@ -2,6 +2,7 @@ package io.towline.broker.group;
 
 import io.towline.broker.partition.AppendRequest;
 import io.towline.broker.partition.LeaderView;
+import io.towline.broker.partition.LeadershipConfirmer;
 import io.towline.broker.partition.Replica;
 import io.towline.broker.partition.Scheduler;
 import io.towline.coordinator.CoordinatorLog;
@@ -12,6 +13,7 @@ import io.towline.protocol.MalformedInputException;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.log.PartitionLog;
 import java.io.IOException;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -20,45 +22,77 @@ import org.slf4j.LoggerFactory;
 
 /** A partition of {@code __consumer_offsets} that this broker leads in {@code leaderEpoch}. */
 record ReplicaCoordinatorLog(
-    Replica replica, int leaderEpoch, int timeoutMs, Scheduler scheduler, ExecutorService loader)
+    Replica replica,
+    int leaderEpoch,
+    LeadershipConfirmer confirmer,
+    int timeoutMs,
+    Scheduler scheduler,
+    ExecutorService loader)
     implements CoordinatorLog {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaCoordinatorLog.class);
   private static final long POLL_INTERVAL_MS = 10;
   private static final long RETRY_DELAY_MS = 10_000;
 
   @Override
-  public void load(Consumer<LatestRecords> callback) {
-    if (findView() != null && !loader.isShutdown()) {
-      loader.execute(() -> readRecords(callback));
+  public void load(Consumer<Contents> callback) {
+    LeaderView view = findView();
+    if (view == null || loader.isShutdown()) {
+      return;
     }
+    if (!isBelowMinIsr()) {
+      // Only the coordinator appends, so the end does not move.
+      loader.execute(() -> readRecords(view.log(), view.log().getEndOffset(), callback));
+    } else if (view.isHighWatermarkCurrent()) {
+      loader.execute(() -> readRecords(view.log(), view.highWatermark(), callback));
+    } else {
+      // The previous leader may have acknowledged records above this high watermark.
+      scheduler.schedule(() -> load(callback), POLL_INTERVAL_MS);
+    }
+  }
+
+  @Override
+  public boolean isBelowMinIsr() {
+    return replica.isBelowMinIsr();
+  }
+
+  @Override
+  public void confirmLeadership(Consumer<Boolean> callback) {
+    confirmer.confirm(
+        Set.of(replica),
+        scheduler,
+        confirmed -> callback.accept(confirmed.contains(replica, leaderEpoch)));
   }
 
   @Override
   public void append(RecordBatch batch, Consumer<ErrorCode> callback) {
 
-    replica.append(
-        batch, new AppendRequest(leaderEpoch, true, timeoutMs, _ -> false, scheduler, callback));
+    replica.append(batch, new AppendRequest(leaderEpoch, true, timeoutMs, scheduler, callback));
   }
 
-  private void readRecords(Consumer<LatestRecords> callback) {
-    PartitionLog log = replica.getLog();
+  private void readRecords(PartitionLog log, long endOffset, Consumer<Contents> callback) {
     var records = new LatestRecords();
     try {
-      log.forEachBatch(log.getStartOffset(), batch -> records.addBatch(RecordBatch.wrap(batch)));
+      log.forEachBatch(
+          log.getStartOffset(),
+          bytes -> {
+            RecordBatch batch = RecordBatch.wrap(bytes);
+            if (batch.baseOffset() < endOffset) {
+              records.addBatch(batch);
+            }
+          });
     } catch (IOException | MalformedInputException e) {
       LOG.error("Cannot load the groups of {}: {}", replica, e.toString());
 
       scheduler.schedule(() -> load(callback), RETRY_DELAY_MS);
       return;
     }
-    // Only the coordinator appends, so the end has not moved.
-    long endOffset = log.getEndOffset();
+
     scheduler.execute(() -> awaitCommit(log, endOffset, records, callback));
   }
 
   /** A new leader's log may end in records that another failover could still remove. */
   private void awaitCommit(
-      PartitionLog log, long endOffset, LatestRecords records, Consumer<LatestRecords> callback) {
+      PartitionLog log, long endOffset, LatestRecords records, Consumer<Contents> callback) {
     LeaderView view = findView();
     if (view == null) {
       return;
@@ -67,7 +101,9 @@ record ReplicaCoordinatorLog(
       // The replica moved to another directory, which emptied the log that was being read.
       load(callback);
     } else if (view.highWatermark() >= endOffset) {
-      callback.accept(records);
+      callback.accept(new Contents(records, endOffset == log.getEndOffset()));
+    } else if (isBelowMinIsr()) {
+      load(callback);
     } else {
       scheduler.schedule(() -> awaitCommit(log, endOffset, records, callback), POLL_INTERVAL_MS);
     }

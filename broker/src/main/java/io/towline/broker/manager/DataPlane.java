@@ -36,6 +36,7 @@ import org.slf4j.LoggerFactory;
 public final class DataPlane {
   private static final Logger LOG = LoggerFactory.getLogger(DataPlane.class);
   private static final long MAX_REVIEW_INTERVAL_MS = 1_000;
+  private static final long CONFIRMATION_INTERVAL_MS = 1_000;
   private static final long SESSION_EXPIRY_INTERVAL_MS = 60_000;
   private static final long PRODUCER_EXPIRY_INTERVAL_MS = 600_000;
 
@@ -61,7 +62,7 @@ public final class DataPlane {
             config.get(NodeSettings.NODE_ID),
             environment.scheduler(),
             config.get(ReplicaSettings.REPLICA_LAG_TIME_MAX_MS));
-    replicas = new Replicas(broker);
+    replicas = new Replicas(broker, environment.controller());
     produceHandler = new ProduceHandler(replicas);
     responseMemory = new ResponseMemory(config.get(ReplicaSettings.FETCH_MAX_BYTES));
     fetchHandler =
@@ -99,6 +100,7 @@ public final class DataPlane {
     scheduler.repeat(
         () -> replicas.getAll().forEach(Replica::reviewIsr),
         Math.clamp(broker.getMaxLagMs() / 2, 1, MAX_REVIEW_INTERVAL_MS));
+    scheduler.repeat(replicas::confirmConsumedLeaders, CONFIRMATION_INTERVAL_MS);
     scheduler.repeat(fetchHandler::removeIdleSessions, SESSION_EXPIRY_INTERVAL_MS);
     scheduler.repeat(this::expireProducers, PRODUCER_EXPIRY_INTERVAL_MS);
   }

@@ -1,5 +1,6 @@
 package io.towline.broker.manager;
 
+import io.towline.broker.partition.ConfirmedLeaders;
 import io.towline.broker.partition.Replica;
 import io.towline.broker.partition.Replicas;
 import io.towline.broker.partition.Scheduler;
@@ -8,13 +9,17 @@ import io.towline.network.Caller;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.acl.AclOperation;
+import io.towline.protocol.acl.ResourceType;
 import io.towline.protocol.message.data.DeleteRecordsRequest;
 import io.towline.protocol.message.data.DeleteRecordsResponse;
 import io.towline.protocol.message.data.DescribeProducersRequest;
 import io.towline.protocol.message.data.DescribeProducersResponse;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Serves DeleteRecords and DescribeProducers. */
@@ -48,21 +53,71 @@ public final class ReplicaAdmin {
   /** Advances start offsets, and responds once the live replicas have followed. */
   public void deleteRecords(
       DeleteRecordsRequest request, Caller caller, Consumer<DeleteRecordsResponse> responder) {
-    List<TopicDeletions> topics =
-        request.topics().stream()
-            .map(topic ->
-                new TopicDeletions(
-                    topic.name(),
-                    topic.partitions().stream()
-                        .map(partition -> startDeletion(topic.name(), partition, caller))
-                        .toList()))
-            .toList();
-    awaitDeletions(
-        topics, replicas.getBroker().getScheduler().getNowMs() + request.timeoutMs(), responder);
+    Scheduler scheduler = replicas.getBroker().getScheduler();
+    long deadlineMs = scheduler.getNowMs() + request.timeoutMs();
+    var requested = new LinkedHashSet<Replica>();
+    for (DeleteRecordsRequest.Topic topic : request.topics()) {
+      if (caller.isAllowed(AclOperation.DELETE, ResourceType.TOPIC, topic.name())) {
+        requested.addAll(
+            replicas.findAll(
+                topic.name(),
+                topic.partitions().stream()
+                    .mapToInt(DeleteRecordsRequest.Partition::partitionIndex)));
+      }
+    }
+    replicas
+        .getConfirmer()
+        .confirm(
+            requested,
+            scheduler,
+            confirmed ->
+                awaitDeletions(startDeletions(request, caller, confirmed), deadlineMs, responder));
   }
 
-  public DescribeProducersResponse describeProducers(
-      DescribeProducersRequest request, Caller caller) {
+  /**
+   * Calls {@code responder} on {@code executor}. A follower describes its own replica, as on stock.
+   */
+  public void describeProducers(
+      DescribeProducersRequest request,
+      Caller caller,
+      Executor executor,
+      Consumer<DescribeProducersResponse> responder) {
+    var requested = new LinkedHashSet<Replica>();
+    for (DescribeProducersRequest.Topic topic : request.topics()) {
+      if (caller.isAllowed(AclOperation.READ, ResourceType.TOPIC, topic.name())) {
+        requested.addAll(replicas.findAll(topic.name(), Arrays.stream(topic.partitionIndexes())));
+      }
+    }
+    requested.removeIf(replica -> !replica.isLeader());
+    replicas
+        .getConfirmer()
+        .confirm(
+            requested,
+            executor,
+            confirmed ->
+                responder.accept(
+                    readProducers(
+                        request,
+                        caller,
+                        replica ->
+                            requested.contains(replica)
+                                && !confirmed.contains(replica, replica.getLeaderEpoch()))));
+  }
+
+  private List<TopicDeletions> startDeletions(
+      DeleteRecordsRequest request, Caller caller, ConfirmedLeaders confirmed) {
+    return request.topics().stream()
+        .map(topic ->
+            new TopicDeletions(
+                topic.name(),
+                topic.partitions().stream()
+                    .map(partition -> startDeletion(topic.name(), partition, caller, confirmed))
+                    .toList()))
+        .toList();
+  }
+
+  private DescribeProducersResponse readProducers(
+      DescribeProducersRequest request, Caller caller, Predicate<Replica> isUnconfirmed) {
     return new DescribeProducersResponse(
         0,
         request.topics().stream()
@@ -70,16 +125,20 @@ public final class ReplicaAdmin {
                 new DescribeProducersResponse.Topic(
                     topic.name(),
                     Arrays.stream(topic.partitionIndexes())
-                        .mapToObj(index -> describePartition(topic.name(), index, caller))
+                        .mapToObj(
+                            index -> describePartition(topic.name(), index, caller, isUnconfirmed))
                         .toList()))
             .toList());
   }
 
   private DescribeProducersResponse.Partition describePartition(
-      String topic, int index, Caller caller) {
+      String topic, int index, Caller caller, Predicate<Replica> isUnconfirmed) {
     try {
       TopicNames.validate(topic);
       Replica replica = replicas.require(caller, AclOperation.READ, topic, index);
+      if (isUnconfirmed.test(replica)) {
+        throw new ApiException(ErrorCode.NOT_LEADER_OR_FOLLOWER);
+      }
       return new DescribeProducersResponse.Partition(
           index, ErrorCode.NONE.code(), null, replica.describeProducers());
     } catch (ApiException e) {
@@ -89,13 +148,17 @@ public final class ReplicaAdmin {
   }
 
   private Deletion startDeletion(
-      String topic, DeleteRecordsRequest.Partition partition, Caller caller) {
+      String topic,
+      DeleteRecordsRequest.Partition partition,
+      Caller caller,
+      ConfirmedLeaders confirmed) {
     int index = partition.partitionIndex();
     try {
       Replica replica = replicas.require(caller, AclOperation.DELETE, topic, index);
       if (TopicNames.isInternal(topic)) {
         throw new ApiException(ErrorCode.INVALID_TOPIC_EXCEPTION);
       }
+      confirmed.requireLeader(replica, replica.getLeaderView(Replica.ANY_EPOCH).leaderEpoch());
       return new Deletion(
           index, replica, replica.deleteRecords(partition.offset()), ErrorCode.NONE);
     } catch (ApiException e) {

@@ -146,15 +146,22 @@ public final class ReplicaManager implements Closeable {
         ListOffsetsRequest.class,
         exchange -> {
           Executor executor =
-              OffsetLookups.needsDisk(exchange.request()) ? diskExecutor : Runnable::run;
-          executor.execute(() ->
-              exchange.sendResponse(
-                  lookups.listOffsets(exchange.request(), exchange.version(), exchange.caller())));
+              OffsetLookups.needsDisk(exchange.request()) ? diskExecutor : exchange.eventLoop();
+          lookups.listOffsets(
+              exchange.request(),
+              exchange.version(),
+              exchange.caller(),
+              executor,
+              exchange::sendResponse);
         });
     registry.register(
         OffsetForLeaderEpochRequest.class,
         exchange ->
-            exchange.sendResponse(lookups.findEpochEnds(exchange.request(), exchange.caller())));
+            lookups.findEpochEnds(
+                exchange.request(),
+                exchange.caller(),
+                exchange.eventLoop(),
+                exchange::sendResponse));
     registry.register(
         InitProducerIdRequest.class,
         exchange ->
@@ -179,7 +186,11 @@ public final class ReplicaManager implements Closeable {
     registry.register(
         DescribeProducersRequest.class,
         exchange ->
-            exchange.sendResponse(admin.describeProducers(exchange.request(), exchange.caller())));
+            admin.describeProducers(
+                exchange.request(),
+                exchange.caller(),
+                exchange.eventLoop(),
+                exchange::sendResponse));
   }
 
   /** Starts under the epoch of this run's registration, before any metadata is applied. */

@@ -8,6 +8,7 @@ import io.towline.protocol.message.cluster.AlterPartitionRequest;
 import io.towline.protocol.message.cluster.AlterPartitionResponse;
 import io.towline.storage.log.FollowerOffsets;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,17 @@ final class Leadership {
   private final long epochStartOffset;
   private FollowerProgress[] followers = {};
   private int[] isr = BrokerIds.NONE;
+
+  /**
+   * A superset of the ISR and the eligible leader replicas. The controller's answer to a proposal
+   * omits the latter, so a former member remains here until the metadata log has caught up.
+   */
+  private int[] electable = BrokerIds.NONE;
+
+  /** Whether the latest attempt to confirm this leadership has failed. */
+  boolean isUnconfirmed;
+
+  boolean hasServedConsumer;
   private int partitionEpoch = -1;
   private @Nullable IsrProposal proposal;
   private long nextProposalMs = Long.MIN_VALUE;
@@ -57,6 +69,22 @@ final class Leadership {
                 Objects.requireNonNullElseGet(findFollower(id), () -> new FollowerProgress(id)))
             .toArray(FollowerProgress[]::new);
     commitIsr(state.isr(), state.partitionEpoch());
+    if (state.partitionEpoch() == partitionEpoch) {
+      electable = mergeIds(state.isr(), state.elr());
+    }
+  }
+
+  /**
+   * Returns the followers that the controller can elect without a further proposal of this leader.
+   */
+  List<Integer> listPossibleSuccessors(boolean allowsUncleanElection) {
+    return Arrays.stream(followers)
+        .map(follower -> follower.brokerId)
+        .filter(id ->
+            allowsUncleanElection
+                || BrokerIds.contains(electable, id)
+                || (proposal != null && proposal.contains(id)))
+        .toList();
   }
 
   boolean isPending(IsrProposal candidate) {
@@ -72,6 +100,7 @@ final class Leadership {
       nextProposalMs = broker.getScheduler().getNowMs() + PROPOSAL_BACKOFF_MS;
     } else if (error == ErrorCode.NONE && result.leaderEpoch() == epoch) {
       commitIsr(result.isr(), result.partitionEpoch());
+      electable = mergeIds(electable, result.isr());
     }
     // After any other answer an earlier attempt may have committed, so the proposal stays pending
     // until the newer state arrives through the metadata log.
@@ -190,6 +219,12 @@ final class Leadership {
     partitionEpoch = committedPartitionEpoch;
     // A proposal is valid for one partition epoch: it is part of this state, or it can never be.
     proposal = null;
+  }
+
+  private static int[] mergeIds(int[] first, int[] second) {
+    return second.length == 0
+        ? first
+        : IntStream.concat(Arrays.stream(first), Arrays.stream(second)).distinct().toArray();
   }
 
   private boolean canPropose(long nowMs) {

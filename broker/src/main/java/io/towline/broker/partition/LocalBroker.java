@@ -5,6 +5,7 @@ import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Partition;
 import io.towline.protocol.Uuid;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** What all replicas of a broker share: its identity, its clock and the latest metadata. */
 public final class LocalBroker {
@@ -14,6 +15,8 @@ public final class LocalBroker {
   private final Throttle leaderThrottle;
   private final Throttle followerThrottle;
   private final Throttle moveThrottle;
+  private final DeferredBatches deferredBatches = new DeferredBatches();
+  private final AtomicLong electionCount = new AtomicLong();
   private volatile long epoch = -1;
   private volatile MetadataImage image = MetadataImage.EMPTY;
 
@@ -68,6 +71,21 @@ public final class LocalBroker {
     return registration == null || registration.cordonedLogDirs() == null
         ? List.of()
         : registration.cordonedLogDirs();
+  }
+
+  /**
+   * Returns a count that grows before any replica of this broker first acts as leader in an epoch.
+   */
+  public long getElectionCount() {
+    return electionCount.get();
+  }
+
+  void recordElection() {
+    electionCount.incrementAndGet();
+  }
+
+  DeferredBatches getDeferredBatches() {
+    return deferredBatches;
   }
 
   public long getEpoch() {

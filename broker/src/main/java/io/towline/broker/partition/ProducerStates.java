@@ -15,7 +15,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -58,22 +57,19 @@ final class ProducerStates {
   /**
    * Checks the epoch and the sequence of a client's batch.
    *
-   * @param mustStartAtZero whether a producer without state is known to have an earlier batch that
-   *     was refused
    * @return the earlier outcome if the batch is a retry, or null if it is to be appended
    * @throws ApiException if the batch is fenced or out of order
    */
-  @Nullable AppendResult validateBatch(RecordBatch batch, Predicate<RecordBatch> mustStartAtZero) {
+  @Nullable AppendResult validateBatch(RecordBatch batch) {
     if (batch.producerId() < 0) {
       return null;
     }
     ProducerEntry entry = entries.get(batch.producerId());
-    int expectedSequence;
     if (entry == null) {
-      // State expires, so an unknown producer may otherwise continue at any sequence.
-      expectedSequence =
-          batch.baseSequence() == 0 || mustStartAtZero.test(batch) ? 0 : batch.baseSequence();
-    } else if (batch.producerEpoch() < entry.getEpoch()) {
+      return null;
+    }
+    int expectedSequence;
+    if (batch.producerEpoch() < entry.getEpoch()) {
       throw new ApiException(
           ErrorCode.INVALID_PRODUCER_EPOCH,
           "Producer %d has epoch %d, below its latest epoch %d"
@@ -94,6 +90,13 @@ final class ProducerStates {
               .formatted(batch.producerId(), batch.baseSequence(), expectedSequence));
     }
     return null;
+  }
+
+  /** Whether {@code batch} continues the sequence of a producer that has no entry. */
+  boolean lacksPredecessor(RecordBatch batch) {
+    return batch.producerId() >= 0
+        && batch.baseSequence() != 0
+        && !entries.containsKey(batch.producerId());
   }
 
   /** Records a batch that has its offset. */

@@ -24,4 +24,9 @@ public record ReadBounds(
   public boolean isRefusal() {
     return maxOffset < 0;
   }
+
+  /** Whether the leader's log does not contain the fetcher's position. */
+  public boolean refusesPosition() {
+    return error == ErrorCode.OFFSET_OUT_OF_RANGE || divergingEpoch.endOffset() >= 0;
+  }
 }

@@ -104,8 +104,17 @@ public final class Replica {
     return isAtMinIsr;
   }
 
+  /** Whether this replica leads with too few in-sync replicas to advance the high watermark. */
+  public synchronized boolean isBelowMinIsr() {
+    return leadership != null && leadership.getIsrSize() < getMinIsrSize();
+  }
+
   public boolean isLeader() {
     return leadership != null;
+  }
+
+  boolean isLeaderIn(int epoch) {
+    return isLeader() && leaderEpoch == epoch;
   }
 
   /**
@@ -131,7 +140,7 @@ public final class Replica {
    * @throws ApiException unless this replica still leads in {@code epoch} on {@code source}
    */
   public void confirmRead(PartitionLog source, int epoch) {
-    if ((epoch != ANY_EPOCH && (!isLeader() || leaderEpoch != epoch)) || !source.equals(getLog())) {
+    if ((epoch != ANY_EPOCH && !isLeaderIn(epoch)) || !source.equals(getLog())) {
       throw new ApiException(ErrorCode.NOT_LEADER_OR_FOLLOWER);
     }
   }
@@ -153,6 +162,7 @@ public final class Replica {
       if (state.leader() == broker.getId()) {
         // Produce requests keep waiting across an epoch change that keeps this leader.
         leadership = new Leadership(broker, leaderEpoch, getLog().getEndOffset());
+        broker.recordElection();
       } else {
         resignLeadership(ErrorCode.NOT_LEADER_OR_FOLLOWER);
       }
@@ -218,7 +228,7 @@ public final class Replica {
    */
   public synchronized AppendResult append(RecordBatch batch, AppendRequest request) {
     Leadership leader = requireLeadership(request.expectedLeaderEpoch());
-    if (request.waitsForReplicas() && leader.getIsrSize() < getMinIsrSize()) {
+    if (request.waitsForReplicas() && isBelowMinIsr()) {
       throw new ApiException(
           ErrorCode.NOT_ENOUGH_REPLICAS,
           "%s has %d in-sync replicas, fewer than min.insync.replicas=%d"
@@ -226,8 +236,11 @@ public final class Replica {
     }
     Scheduler scheduler = broker.getScheduler();
     long nowMs = scheduler.getNowMs();
-    AppendResult result = log.getProducers().validateBatch(batch, request.mustStartAtZero());
+    AppendResult result = log.getProducers().validateBatch(batch);
     if (result == null) {
+      if (log.getProducers().lacksPredecessor(batch)) {
+        broker.getDeferredBatches().requireRetry(id, batch);
+      }
       result = new AppendResult(getLog().getEndOffset(), batch.maxTimestamp());
       batch.setBaseOffset(result.baseOffset());
       batch.setLeaderEpoch(leaderEpoch);
@@ -251,13 +264,20 @@ public final class Replica {
     if (error != ErrorCode.NONE) {
       return ReadBounds.ofError(error);
     }
+    Leadership leader = requireNonNull(leadership);
     if (followerId >= 0) {
-      FollowerProgress follower = requireNonNull(leadership).findFollower(followerId);
+      FollowerProgress follower = leader.findFollower(followerId);
       if (follower == null) {
         // The follower has seen a reassignment that this broker has not.
         return ReadBounds.ofError(ErrorCode.UNKNOWN_LEADER_EPOCH);
       }
       follower.recordRead(position, getLog().getHighWatermark());
+    } else {
+      leader.hasServedConsumer = true;
+      if (leader.isUnconfirmed && position.fetchOffset() >= getLog().getHighWatermark()) {
+        // A successor may have further records.
+        return ReadBounds.ofError(ErrorCode.NOT_LEADER_OR_FOLLOWER);
+      }
     }
     return log.getReadBounds(position, leaderEpoch, followerId >= 0);
   }
@@ -337,10 +357,14 @@ public final class Replica {
 
   /** Deletes the records before {@code offset}, or before the high watermark if it is -1. */
   public synchronized long deleteRecords(long offset) {
-    long highWatermark = getLeaderView(ANY_EPOCH).highWatermark();
+    LeaderView view = getLeaderView(ANY_EPOCH);
+    long highWatermark = view.highWatermark();
     long startOffset = offset == -1 ? highWatermark : offset;
     if (!policy.logPolicy().deletes()) {
       throw new ApiException(ErrorCode.POLICY_VIOLATION);
+    }
+    if ((offset == -1 || offset > highWatermark) && !view.isHighWatermarkCurrent()) {
+      throw new ApiException(ErrorCode.LEADER_NOT_AVAILABLE);
     }
     if (startOffset < 0 || startOffset > highWatermark) {
       throw new ApiException(ErrorCode.OFFSET_OUT_OF_RANGE);
@@ -414,6 +438,31 @@ public final class Replica {
 
   private synchronized FollowerOffsets getFollowerOffsets() {
     return leadership == null ? FollowerOffsets.NONE : leadership.getFollowerOffsets();
+  }
+
+  /**
+   * Returns what {@link LeadershipConfirmer} has to prove, or null if this replica does not lead.
+   */
+  synchronized @Nullable LeadershipClaim createClaim() {
+    return leadership == null
+        ? null
+        : new LeadershipClaim(
+            this, leaderEpoch, leadership.listPossibleSuccessors(policy.allowsUncleanElection()));
+  }
+
+  synchronized void recordConfirmation(int epoch, boolean isConfirmed) {
+    if (leadership != null && epoch == leaderEpoch && leadership.isUnconfirmed == isConfirmed) {
+      leadership.isUnconfirmed = !isConfirmed;
+      notifyWatchers(ReplicaWatcher.Change.STATE);
+    }
+  }
+
+  synchronized boolean isUnconfirmedLeader() {
+    return leadership != null && leadership.isUnconfirmed;
+  }
+
+  synchronized boolean hasServedConsumer() {
+    return leadership != null && leadership.hasServedConsumer;
   }
 
   private void attachLog() {

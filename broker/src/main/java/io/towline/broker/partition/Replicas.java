@@ -5,6 +5,7 @@ import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Partition;
 import io.towline.metadata.Topic;
 import io.towline.network.Caller;
+import io.towline.node.ControllerChannel;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
@@ -12,17 +13,55 @@ import io.towline.protocol.acl.AclOperation;
 import io.towline.protocol.acl.ResourceType;
 import io.towline.protocol.metadata.RegisteredEndpoint;
 import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the replicas on this broker, and says why one is absent. Thread-safe. */
 public final class Replicas {
   private final LocalBroker broker;
+  private final LeadershipConfirmer confirmer;
   private final Map<PartitionId, Replica> replicas = new ConcurrentHashMap<>();
 
-  public Replicas(LocalBroker broker) {
+  public Replicas(LocalBroker broker, ControllerChannel controller) {
     this.broker = broker;
+    confirmer = new LeadershipConfirmer(broker, controller);
+  }
+
+  public LeadershipConfirmer getConfirmer() {
+    return confirmer;
+  }
+
+  /**
+   * Confirms the leaders that consumers read from. A Fetch waits for no confirmation, so this is
+   * what redirects the consumers of a leader that is cut off from the cluster.
+   */
+  public void confirmConsumedLeaders() {
+    confirmer.confirm(
+        replicas.values().stream()
+            .filter(Replica::hasServedConsumer)
+            .collect(Collectors.toCollection(LinkedHashSet::new)),
+        broker.getScheduler(),
+        _ -> {});
+  }
+
+  /**
+   * Returns the replicas on this broker among the partitions {@code indexes} of topic {@code name}.
+   */
+  public List<Replica> findAll(String name, IntStream indexes) {
+    Topic topic = broker.getImage().getTopic(name);
+    return topic == null
+        ? List.of()
+        : indexes
+            .mapToObj(index -> replicas.get(new PartitionId(topic.id(), index)))
+            .filter(Objects::nonNull)
+            .distinct()
+            .toList();
   }
 
   public LocalBroker getBroker() {
@@ -91,6 +130,11 @@ public final class Replicas {
     MetadataImage image = broker.getImage();
     Partition partition = image.getPartition(topicId, index);
     if (partition == null || !partition.hasLeader()) {
+      return null;
+    }
+    Replica local = replicas.get(new PartitionId(topicId, index));
+    if (local != null && local.isUnconfirmedLeader()) {
+      // A hint would send the client back to this broker without a metadata refresh.
       return null;
     }
     Broker leader = image.getBroker(partition.leader());

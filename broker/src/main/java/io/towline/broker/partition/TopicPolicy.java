@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 public record TopicPolicy(
     LogPolicy logPolicy,
     int minInSyncReplicas,
+    boolean allowsUncleanElection,
     int maxBatchBytes,
     int maxDecompressedBytes,
     @Nullable Compression compression,
@@ -55,6 +56,7 @@ public record TopicPolicy(
             values.get(TopicConfigs.MAX_COMPACTION_LAG_MS),
             values.get(TopicConfigs.MIN_CLEANABLE_DIRTY_RATIO)),
         values.get(TopicConfigs.MIN_INSYNC_REPLICAS),
+        values.get(TopicConfigs.UNCLEAN_LEADER_ELECTION_ENABLE),
         values.get(TopicConfigs.MAX_MESSAGE_BYTES),
         Math.min(
             values.get(TopicConfigs.MAX_DECOMPRESSED_MESSAGE_BYTES),

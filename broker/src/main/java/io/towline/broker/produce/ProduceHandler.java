@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +44,7 @@ public final class ProduceHandler {
 
   private final Replicas replicas;
   private final Scheduler clock;
-  private final RefusedFirstBatches refusedFirstBatches = new RefusedFirstBatches();
+
   private final Map<LogStore, Long> overloadStartsMs = new ConcurrentHashMap<>();
   private final LongAdder recordCount = new LongAdder();
   private final LongAdder byteCount = new LongAdder();
@@ -173,19 +174,40 @@ public final class ProduceHandler {
       }
 
       void start(@Nullable Records records, ErrorCode topicError) {
-        RecordBatch batch = null;
+        Replica replica = null;
+        int leaderEpoch = -1;
         try {
-          batch = BatchValidator.parse(records, producer.version());
+          RecordBatch batch = BatchValidator.parse(records, producer.version());
           if (topicError != ErrorCode.NONE) {
             throw new ApiException(topicError);
           }
-          append(replicas.require(topic, index), batch);
+          replica = replicas.require(topic, index);
+          leaderEpoch = replica.getLeaderEpoch();
+          append(replica, batch);
         } catch (ApiException e) {
-          if (batch != null && e.error().isRetriable()) {
-            refusedFirstBatches.add(batch, index);
+          if (replica == null || e.error().isRetriable()) {
+            fail(e);
+          } else {
+            failOnceConfirmed(replica, leaderEpoch, e);
           }
-          fail(e);
         }
+      }
+
+      /**
+       * A producer gives a batch up or raises its epoch on {@code refusal}, which a successor may
+       * not give.
+       */
+      private void failOnceConfirmed(Replica replica, int leaderEpoch, ApiException refusal) {
+        replicas
+            .getConfirmer()
+            .confirm(
+                Set.of(replica),
+                producer.executor(),
+                confirmed ->
+                    fail(
+                        confirmed.contains(replica, leaderEpoch)
+                            ? refusal
+                            : new ApiException(ErrorCode.NOT_LEADER_OR_FOLLOWER)));
       }
 
       private void append(Replica replica, RecordBatch received) {
@@ -205,7 +227,6 @@ public final class ProduceHandler {
                     request.acks() == -1,
                     // Without a response the client's timeout means nothing.
                     request.acks() == 0 ? Integer.MAX_VALUE : request.timeoutMs(),
-                    other -> refusedFirstBatches.contains(other, index),
                     producer.executor(),
                     error -> complete(error, batchRecordCount, batchBytes)));
         results[slot] =

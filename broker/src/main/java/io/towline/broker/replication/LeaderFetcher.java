@@ -82,6 +82,7 @@ final class LeaderFetcher {
   private final Runnable durabilityCallback = this::handleDurable;
   private @Nullable RequestSender sender;
   private long connectedBrokerEpoch;
+  private long seenElectionCount;
   private int sessionId;
   private int sessionEpoch;
   private boolean isInFlight;
@@ -141,6 +142,7 @@ final class LeaderFetcher {
     if (isInFlight || unsyncedCount > 0) {
       return;
     }
+    removeOutdatedEntries();
     long nowMs = scheduler.getNowMs();
     while (!delays.isEmpty() && canResume(delays.element(), nowMs)) {
       Entry entry = delays.remove().entry;
@@ -163,6 +165,21 @@ final class LeaderFetcher {
           delays.isEmpty()
               ? limits.maxWaitMs()
               : Math.clamp(nextDelayEndMs - nowMs, 0, limits.maxWaitMs()));
+    }
+  }
+
+  /**
+   * The leader takes a partition that remains in the session as proof that this broker has not led
+   * it since. A replica can act as leader before its {@link #remove} reaches this thread.
+   */
+  private void removeOutdatedEntries() {
+    long electionCount = broker.getElectionCount();
+    if (electionCount != seenElectionCount) {
+      seenElectionCount = electionCount;
+      entries.values().stream()
+          .filter(entry -> entry.replica.getLeaderEpoch() != entry.leaderEpoch)
+          .toList()
+          .forEach(entry -> remove(entry.replica.getId()));
     }
   }
 

@@ -2,7 +2,6 @@ package io.towline.coordinator.shard;
 
 import io.towline.config.Config;
 import io.towline.config.Setting;
-import io.towline.coordinator.record.OffsetKey;
 import io.towline.coordinator.record.RecordType;
 import io.towline.metadata.ConfigResource;
 import io.towline.metadata.MetadataView;
@@ -101,16 +100,6 @@ public final class ShardContext {
   public <K, V> void write(RecordType<K, V> type, K key, @Nullable V value) {
     batch.append(
         getWallClockMs(), type.encodeKey(key), value == null ? null : type.encodeValue(value));
-  }
-
-  /**
-   * Makes the current response wait for a commit even if nothing changed. A deposed leader cannot
-   * commit, so it cannot answer from outdated state.
-   */
-  public void requireCommit() {
-    if (batch.recordCount() == 0) {
-      write(RecordType.OFFSET, new OffsetKey("", "", -1), null);
-    }
   }
 
   public int getBatchBytes() {

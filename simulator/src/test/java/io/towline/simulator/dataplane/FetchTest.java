@@ -188,13 +188,15 @@ class FetchTest {
     cluster.runFor(ScriptedCluster.MAX_LAG_MS);
     cluster.writeAndCommit("a");
     assertThat(listOffset(1, ListOffsetsRequest.LATEST).offset()).isEqualTo(1);
+    // The confirmation of that answer has told them the high watermark.
+    cluster.writeAndCommit("b");
     cluster.getBroker(3).isIsolated = true;
     cluster.electLeader(2, 2, 3);
     assertThat(listOffset(2, ListOffsetsRequest.LATEST).errorCode())
         .isEqualTo(ErrorCode.OFFSET_NOT_AVAILABLE.code());
     cluster.getBroker(3).isIsolated = false;
     cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
-    assertThat(listOffset(2, ListOffsetsRequest.LATEST).offset()).isEqualTo(1);
+    assertThat(listOffset(2, ListOffsetsRequest.LATEST).offset()).isEqualTo(2);
     assertThat(listOffset(2, Batches.TIMESTAMP).offset()).isZero();
     assertThat(listOffset(2, Batches.TIMESTAMP + 1).offset()).isEqualTo(-1);
   }
@@ -203,12 +205,15 @@ class FetchTest {
     var topic =
         new ListOffsetsRequest.Topic(
             ScriptedCluster.TOPIC, List.of(new ListOffsetsRequest.Partition(0, -1, timestamp)));
-    return new OffsetLookups(cluster.getBroker(brokerId).getPlane().getReplicas())
-        .listOffsets(new ListOffsetsRequest(-1, (byte) 0, List.of(topic), 0), (short) 11, CALLER)
-        .topics()
-        .getFirst()
-        .partitions()
-        .getFirst();
+    var result = new CompletableFuture<ListOffsetsResponse>();
+    new OffsetLookups(cluster.getBroker(brokerId).getPlane().getReplicas())
+        .listOffsets(
+            new ListOffsetsRequest(-1, (byte) 0, List.of(topic), 0),
+            (short) 11,
+            CALLER,
+            Runnable::run,
+            result::complete);
+    return cluster.awaitResponse(result).topics().getFirst().partitions().getFirst();
   }
 
   private List<FetchResponse.Partition> getPartitions(CompletableFuture<FetchResponse> response) {

@@ -74,6 +74,7 @@ class ProduceTest {
 
   @Test
   void recognizesARetryThatFiveLaterBatchesHaveOvertaken() throws IOException {
+    assertDeferred(createIdempotentBatch(0, 2, "v2"));
     for (int sequence = 2; sequence < 12; sequence++) {
       cluster.writeAndCommit(createIdempotentBatch(0, sequence, "v" + sequence));
     }
@@ -121,6 +122,7 @@ class ProduceTest {
   void takesNoSequenceInAGapForWrittenUnlessCompactionSaysSo() {
     cluster.writeAndCommit(createKeyedBatch(0));
     cluster.getBroker(1).getReplica(0).expireProducers(Long.MAX_VALUE);
+    assertDeferred(createKeyedBatch(2));
     cluster.writeAndCommit(createKeyedBatch(2));
     cluster.electLeader(2, 1, 2, 3);
     assertThat(cluster.awaitError(cluster.getBroker(2).produce(-1, createKeyedBatch(1))))
@@ -164,6 +166,7 @@ class ProduceTest {
 
   @Test
   void refusesGapsAndOldEpochsAndWrapsSequences() {
+    assertDeferred(createIdempotentBatch(1, Integer.MAX_VALUE, "a", "b"));
     cluster.writeAndCommit(createIdempotentBatch(1, Integer.MAX_VALUE, "a", "b"));
     assertThat(produce(createIdempotentBatch(1, 2, "gap")))
         .isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
@@ -182,7 +185,37 @@ class ProduceTest {
     assertThat(refused.currentLeader()).isEqualTo(new ProduceResponse.CurrentLeader(1, 0));
     cluster.electLeader(2, 1, 2, 3);
     assertThat(cluster.awaitError(second.produce(-1, createIdempotentBatch(0, 1, "b"))))
-        .isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
+        .isEqualTo(ErrorCode.NOT_ENOUGH_REPLICAS);
+    assertThat(cluster.writeAndCommit(createIdempotentBatch(0, 0, "a"))).isZero();
+  }
+
+  @Test
+  void laterBatchesDoNotOvertakeAFirstThatWaitsOnTheFormerLeader() throws IOException {
+    first.isIsolated = true;
+    first.isMetadataDelayed = true;
+    assertThat(first.produce(-1, createIdempotentBatch(0, 0, "v0"))).isNotDone();
+    cluster.electLeader(2, 2, 3);
+    ScriptedBroker second = cluster.getBroker(2);
+    for (int sequence = 1; sequence < 3; sequence++) {
+      assertThat(
+              cluster.awaitError(
+                  second.produce(-1, createIdempotentBatch(0, sequence, "v" + sequence))))
+          .isEqualTo(ErrorCode.NOT_ENOUGH_REPLICAS);
+    }
+    for (int sequence = 0; sequence < 3; sequence++) {
+      cluster.writeAndCommit(createIdempotentBatch(0, sequence, "v" + sequence));
+    }
+    assertThat(second.readLog()).containsExactly("v0", "v1", "v2");
+  }
+
+  @Test
+  void expiredProducerContinuesAlthoughItsFirstBatchWasOnceRefused() {
+    cluster.electLeader(1, 1);
+    assertThat(produce(createIdempotentBatch(0, 0, "a"))).isEqualTo(ErrorCode.NOT_ENOUGH_REPLICAS);
+    cluster.writeAndCommit(createIdempotentBatch(0, 0, "a"));
+    first.getReplica(0).expireProducers(Long.MAX_VALUE);
+    assertDeferred(createIdempotentBatch(0, 1, "b"));
+    assertThat(cluster.writeAndCommit(createIdempotentBatch(0, 1, "b"))).isOne();
   }
 
   @Test
@@ -251,6 +284,11 @@ class ProduceTest {
     assertThat(stored.isValid()).isTrue();
     assertThat(stored.compression()).isEqualTo(Compression.GZIP);
     assertThat(stored.maxTimestamp()).isEqualTo(appendTimeMs);
+  }
+
+  /** Sends the first attempt of an unknown producer's batch whose sequence is not 0. */
+  private void assertDeferred(ByteBuffer batch) {
+    assertThat(produce(batch)).isEqualTo(ErrorCode.NOT_ENOUGH_REPLICAS);
   }
 
   private ErrorCode produce(ByteBuffer batch) {

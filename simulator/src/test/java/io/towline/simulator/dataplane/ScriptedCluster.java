@@ -237,6 +237,9 @@ final class ScriptedCluster {
         }
         Partition state = requireNonNull(metadata.getPartition(topicId, index));
         ErrorCode error = isCurrent ? ErrorCode.NONE : ErrorCode.INVALID_UPDATE_VERSION;
+        if (proposal.leaderEpoch() < state.leaderEpoch()) {
+          error = ErrorCode.FENCED_LEADER_EPOCH;
+        }
         results.add(
             new AlterPartitionResponse.Partition(
                 index,

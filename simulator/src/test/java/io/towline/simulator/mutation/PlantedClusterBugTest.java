@@ -74,7 +74,8 @@ class PlantedClusterBugTest {
                 "commit below the minimum ISR",
                 "Records:",
                 new Mutation(Replica.class, "leadership.getIsrSize() >= getMinIsrSize() &&", ""),
-                new Mutation(Replica.class, "leader.getIsrSize() < getMinIsrSize()", "false")),
+                new Mutation(
+                    Replica.class, "request.waitsForReplicas() && isBelowMinIsr()", "false")),
             new PlantedBug(
                 "fetch before the follower's fsync",
                 "Records:",

@@ -1,0 +1,17 @@
+package io.towline.broker.partition;
+
+import java.util.List;
+
+/**
+ * A replica's belief that it leads in {@code leaderEpoch}.
+ *
+ * @param successorIds the other brokers, one of which is the first to act in any later epoch
+ */
+record LeadershipClaim(Replica replica, int leaderEpoch, List<Integer> successorIds) {
+  /** What a follower or the controller says about a claim. */
+  enum Verdict {
+    SUPPORTED,
+    REFUTED,
+    UNKNOWN
+  }
+}

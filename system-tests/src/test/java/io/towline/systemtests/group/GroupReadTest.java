@@ -1,0 +1,117 @@
+package io.towline.systemtests.group;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.coordinator.GroupCoordinator;
+import io.towline.testkit.Cluster;
+import io.towline.testkit.ClusterBuilder;
+import io.towline.testkit.Node;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.GroupListing;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.ElectionType;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Reads of groups and offsets while coordinators move or cannot commit. */
+class GroupReadTest {
+  private static final int GROUP_COUNT = 30;
+  private static final int OFFSETS_PARTITION_COUNT = 12;
+  private static final int MOVE_COUNT = 40;
+  private static final TopicPartition PARTITION = new TopicPartition("events", 0);
+
+  @TempDir Path directory;
+
+  @Test
+  void listsGroupsWhileCoordinatorsMove() throws Exception {
+    try (Cluster cluster = describeCluster().start();
+        Admin lister =
+            Admin.create(
+                Map.of("bootstrap.servers", cluster.getBootstrapServers(), "retry.backoff.ms", 1));
+        ExecutorService executor = Executors.newSingleThreadExecutor()) {
+      List<String> groupIds = createGroups(cluster);
+      Future<?> moves =
+          executor.submit(() -> {
+            for (int round = 0; round < MOVE_COUNT; round++) {
+              moveCoordinators(cluster.getAdmin(), round);
+            }
+            return null;
+          });
+      do {
+        assertThat(listGroupIds(lister)).isSubsetOf(groupIds);
+      } while (!moves.isDone());
+      moves.get();
+    }
+  }
+
+  @Test
+  void servesReadsBelowTheMinimumIsr() throws Exception {
+    try (Cluster cluster =
+        describeCluster()
+            .setProperty("offsets.topic.replication.factor", "2")
+            .setProperty("min.insync.replicas", "2")
+            .start()) {
+      List<String> groupIds = createGroups(cluster);
+      var group = new GroupFixture(cluster, groupIds.getFirst());
+      group.findCoordinator().terminate();
+
+      assertThat(group.readCommittedOffsets()).isEqualTo(Map.of(0, 7L));
+      assertThat(group.describeGroup().members()).isEmpty();
+      assertThat(listGroupIds(cluster.getAdmin())).containsExactlyInAnyOrderElementsOf(groupIds);
+      for (Node broker : cluster.getBrokers().stream().filter(Node::isStarted).toList()) {
+        assertThat(broker.readLog()).doesNotContain("Reloading the groups");
+      }
+    }
+  }
+
+  private ClusterBuilder describeCluster() {
+    return GroupFixture.describeCluster(directory)
+        .setProperty("offsets.topic.num.partitions", Integer.toString(OFFSETS_PARTITION_COUNT));
+  }
+
+  private static List<String> createGroups(Cluster cluster) throws Exception {
+    GroupFixture.create(cluster, PARTITION.topic());
+    List<String> groupIds =
+        IntStream.range(0, GROUP_COUNT).mapToObj(index -> "group-" + index).toList();
+    for (String groupId : groupIds) {
+      cluster
+          .getAdmin()
+          .alterConsumerGroupOffsets(groupId, Map.of(PARTITION, new OffsetAndMetadata(7)))
+          .all()
+          .get();
+    }
+    return groupIds;
+  }
+
+  private static List<String> listGroupIds(Admin admin) throws Exception {
+    return admin.listGroups().all().get().stream().map(GroupListing::groupId).toList();
+  }
+
+  /** Rotates the replicas of every partition of the offsets topic, and elects the first. */
+  private static void moveCoordinators(Admin admin, int round) throws Exception {
+    Map<TopicPartition, Optional<NewPartitionReassignment>> targets = new HashMap<>();
+    for (int index = 0; index < OFFSETS_PARTITION_COUNT; index++) {
+      List<Integer> replicas =
+          IntStream.range(index + round, index + round + 3)
+              .mapToObj(position -> 101 + position % 3)
+              .toList();
+      targets.put(
+          new TopicPartition(GroupCoordinator.TOPIC, index),
+          Optional.of(new NewPartitionReassignment(replicas)));
+    }
+    admin.alterPartitionReassignments(targets).all().get();
+    admin.electLeaders(ElectionType.PREFERRED, targets.keySet()).partitions().get();
+    Thread.sleep(50);
+  }
+}
