@@ -18,11 +18,21 @@ public final class ConfigFile {
 
   private static final Pattern PRINTABLE_ASCII = Pattern.compile("[!-~]*");
 
+  /** Older names that stock reads if the current key is absent. */
+  private static final Map<String, String> KEYS_BY_ALIAS =
+      Map.of("broker.id", "node.id", "delegation.token.master.key", "delegation.token.secret.key");
+
   private ConfigFile() {}
 
   /** Reads {@code file} and resolves its config provider references. */
   public static Config load(Path file) {
-    return ConfigProviders.resolveReferences(new Config(file.toString(), readProperties(file)));
+    Map<String, String> values = readProperties(file);
+    KEYS_BY_ALIAS.forEach((alias, key) -> {
+      if (values.containsKey(alias) && !values.containsKey(key)) {
+        values.put(key, values.remove(alias));
+      }
+    });
+    return ConfigProviders.resolveReferences(new Config(file.toString(), values));
   }
 
   static Map<String, String> readProperties(Path file) {

@@ -8,6 +8,7 @@ import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,6 +32,14 @@ class ConfigFileTest {
       })
   void readsCommonVariantsLikeTheCleanFile(String text) throws IOException {
     assertThat(load(text).values()).isEqualTo(load(CLEAN_TEXT).values()).hasSize(2);
+  }
+
+  @Test
+  void readsAnOlderKeyNameUnlessTheCurrentOneIsSet() throws IOException {
+    assertThat(load("broker.id=4\ndelegation.token.master.key=old").values())
+        .isEqualTo(Map.of("node.id", "4", "delegation.token.secret.key", "old"));
+    assertThat(load("delegation.token.master.key=old\ndelegation.token.secret.key=new").values())
+        .containsEntry("delegation.token.secret.key", "new");
   }
 
   @Test

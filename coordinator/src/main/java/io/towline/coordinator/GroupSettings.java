@@ -10,7 +10,7 @@ public final class GroupSettings {
       Setting.defineInt(
           "group.min.session.timeout.ms",
           6_000,
-          1,
+          Integer.MIN_VALUE,
           "The shortest session timeout that a classic member may ask for.");
   public static final Setting<Integer> MAX_SESSION_TIMEOUT_MS =
       Setting.defineInt(
@@ -20,10 +20,11 @@ public final class GroupSettings {
           "The longest session timeout that a classic member may ask for.");
   public static final Setting<Integer> INITIAL_REBALANCE_DELAY_MS =
       Setting.defineInt(
-          "group.initial.rebalance.delay.ms",
-          3_000,
-          0,
-          "How long an empty classic group waits for further members after one has joined.");
+              "group.initial.rebalance.delay.ms",
+              3_000,
+              Integer.MIN_VALUE,
+              "How long an empty classic group waits for further members after one has joined.")
+          .map(delayMs -> Math.max(delayMs, 0));
   public static final Setting<Integer> CLASSIC_MAX_SIZE =
       Setting.defineInt("group.max.size", 10_000, 1, "The most members of a classic group.");
   public static final Setting<Integer> CONSUMER_MAX_SIZE =
@@ -72,17 +73,19 @@ public final class GroupSettings {
           1,
           "The partitions with which __consumer_offsets is created.");
   public static final Setting<Integer> TOPIC_REPLICATION_FACTOR =
-      Setting.defineInt(
+      new Setting<>(
           "offsets.topic.replication.factor",
+          Setting.Type.SHORT,
           null,
-          1,
+          text -> (int) Setting.parseLong(text, 1, Short.MAX_VALUE),
           "The replicas with which __consumer_offsets is created. Default: one for each registered broker up to 3, and replicas are added as brokers join.");
   public static final Setting<Integer> TOPIC_SEGMENT_BYTES =
       Setting.defineInt(
-          "offsets.topic.segment.bytes",
-          100 << 20,
-          1 << 20,
-          "The segment size with which __consumer_offsets is created.");
+              "offsets.topic.segment.bytes",
+              100 << 20,
+              1,
+              "The segment size with which __consumer_offsets is created. A value below 1 MiB counts as 1 MiB.")
+          .map(sizeBytes -> Math.max(sizeBytes, 1 << 20));
 
   private GroupSettings() {}
 }

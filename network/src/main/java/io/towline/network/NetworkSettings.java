@@ -26,10 +26,11 @@ public final class NetworkSettings {
           null,
           "The names of the controllers' listeners. The first is used to connect to a controller.");
   public static final Setting<Map<String, SecurityProtocol>> SECURITY_PROTOCOL_MAP =
-      Setting.defineList(
+      Setting.defineString(
               "listener.security.protocol.map",
               "PLAINTEXT:PLAINTEXT,SSL:SSL,SASL_PLAINTEXT:SASL_PLAINTEXT,SASL_SSL:SASL_SSL",
               "The security protocol of each listener, as NAME:PROTOCOL.")
+          .map(Setting::parseList)
           .map(entries ->
               parsePairs(entries, name -> name.toUpperCase(Locale.ROOT), SecurityProtocol::parse));
   public static final Setting<String> INTER_BROKER_LISTENER_NAME =
@@ -55,13 +56,13 @@ public final class NetworkSettings {
       Setting.defineInt(
           "socket.send.buffer.bytes",
           -1,
-          -1,
+          Integer.MIN_VALUE,
           "SO_SNDBUF of each socket; -1 lets the kernel tune it.");
   public static final Setting<Integer> RECEIVE_BUFFER_BYTES =
       Setting.defineInt(
           "socket.receive.buffer.bytes",
           -1,
-          -1,
+          Integer.MIN_VALUE,
           "SO_RCVBUF of each socket; -1 lets the kernel tune it.");
   public static final Setting<Integer> LISTEN_BACKLOG =
       Setting.defineInt(
@@ -79,7 +80,7 @@ public final class NetworkSettings {
       Setting.defineLong(
           "connections.max.idle.ms",
           600_000L,
-          -1,
+          Long.MIN_VALUE,
           "Inbound connections without traffic for this long are closed; -1 keeps them.");
   public static final Setting<Integer> MAX_CONNECTIONS =
       Setting.defineInt(
@@ -94,10 +95,11 @@ public final class NetworkSettings {
           0,
           "The number of inbound connections from one address.");
   public static final Setting<Map<String, Integer>> MAX_CONNECTIONS_PER_IP_OVERRIDES =
-      Setting.defineList(
+      Setting.defineString(
               "max.connections.per.ip.overrides",
               "",
               "Exceptions to max.connections.per.ip, as host:count.")
+          .map(Setting::parseList)
           .map(entries ->
               parsePairs(
                   entries,

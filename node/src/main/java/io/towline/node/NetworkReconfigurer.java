@@ -11,18 +11,16 @@ import io.towline.node.follower.MetadataListener;
 import io.towline.node.follower.MetadataUpdate;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Applies a node's dynamic connection limits and TLS stores to its network. */
 public final class NetworkReconfigurer implements MetadataListener {
-  /** Other keys, such as those that select a listener's security, need a restart. */
-  private static final Pattern DYNAMIC_KEY =
-      Pattern.compile(
-          "(listener\\.name\\.[^.]+\\.)?max\\.connections.*|listener\\.name\\.[^.]+\\.ssl\\.(keystore\\..+|truststore\\..+|key\\.password)");
-
   private final Config config;
   private final Network network;
-  private Map<String, String> applied = Map.of();
+
+  /** Null until the first call of {@link Network#reconfigure}, which completes the start-up. */
+  private @Nullable Map<String, String> applied;
+
   private Configs examined = MetadataImage.EMPTY.configs();
 
   public NetworkReconfigurer(Config config, Network network) {
@@ -32,7 +30,9 @@ public final class NetworkReconfigurer implements MetadataListener {
 
   /** Returns whether a change of the network key {@code key} takes effect without a restart. */
   public static boolean isDynamic(String key) {
-    return DYNAMIC_KEY.matcher(key).matches();
+    String plainKey = BrokerConfigs.removeListenerPrefix(key);
+    return plainKey.startsWith("max.connections")
+        || (!plainKey.equals(key) && BrokerConfigs.isTlsStoreKey(plainKey));
   }
 
   @Override

@@ -95,14 +95,14 @@ public final class QuorumSettings {
       Setting.defineLong(
           "metadata.max.retention.bytes",
           100L << 20,
-          -1,
+          Long.MIN_VALUE,
           "The size of log and snapshots above which the oldest snapshot and the log before the next one are deleted; -1 for no limit.");
 
   public static final Setting<Long> RETENTION_MS =
       Setting.defineLong(
           "metadata.max.retention.ms",
           604_800_000L,
-          -1,
+          Long.MIN_VALUE,
           "The age at which a superseded snapshot and the log before the next one are deleted; -1 for no limit.");
 
   /**

@@ -7,6 +7,7 @@ import io.towline.config.NodeSettings.Role;
 import io.towline.controller.ControllerServer;
 import io.towline.network.Network;
 import io.towline.network.transport.NettyNetwork;
+import io.towline.node.IgnoredDynamicKeys;
 import io.towline.node.NetworkReconfigurer;
 import io.towline.node.admin.LocalAdminApis;
 import io.towline.node.follower.MetadataPublisher;
@@ -60,6 +61,7 @@ public final class Node implements AutoCloseable {
     // First, so that no other listener acts on metadata whose ACLs are not in force yet.
     publisher.addListener(security);
     publisher.addListener(new NetworkReconfigurer(config, network));
+    publisher.addListener(new IgnoredDynamicKeys(identity.nodeId()));
     var adminApis =
         new LocalAdminApis(
             config, SettingCatalog.getSettings(), new LogbackLevels(), publisher::getLatestUpdate);

@@ -16,6 +16,7 @@ import io.towline.controller.partition.PartitionSettings;
 import io.towline.controller.topic.TopicSettings;
 import io.towline.coordinator.GroupSettings;
 import io.towline.metadata.config.BrokerConfigs;
+import io.towline.metadata.config.ConfigValidator;
 import io.towline.metadata.config.GroupConfigs;
 import io.towline.network.NetworkSettings;
 import io.towline.network.sasl.SaslSettings;
@@ -59,7 +60,8 @@ public final class SettingCatalog {
                   ClusterSettings.class,
                   TopicSettings.class,
                   PartitionSettings.class,
-                  TokenSettings.class)),
+                  TokenSettings.class,
+                  ConfigValidator.class)),
           Map.entry(
               "Broker",
               List.of(
@@ -96,6 +98,7 @@ public final class SettingCatalog {
             section.getKey(),
             section.getValue().stream().flatMap(SettingCatalog::readSettings).toList()));
     sections.put("Topic defaults", List.copyOf(BrokerConfigs.getDefaultSettings()));
+    sections.put("Group defaults", BrokerConfigs.getGroupDefaultSettings());
     sections.put("Group limits", List.copyOf(GroupConfigs.getLimitSettings()));
     return sections;
   }

@@ -55,6 +55,11 @@ public final class StorageSettings {
           300_000L,
           1,
           "The interval at which expired segments are deleted.");
+  public static final Setting<Boolean> CLEANER_ENABLE =
+      Setting.defineBoolean(
+          "log.cleaner.enable",
+          true,
+          "Whether compaction runs. Without it, compacted topics grow without limit.");
   public static final Setting<Long> CLEANER_BACKOFF_MS =
       Setting.defineLong(
           "log.cleaner.backoff.ms",

@@ -161,7 +161,7 @@ record AlterConfigsHandler(
       }
     }
     result.putAll(changes);
-    brokerChecks.validateChanges(resource.resourceName(), changes, result);
+    brokerChecks.validateChanges(images.get(), resource.resourceName(), changes, result);
   }
 
   private static IncrementalAlterConfigsRequest.Resource toOperations(

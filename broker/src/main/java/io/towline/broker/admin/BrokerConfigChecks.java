@@ -5,6 +5,7 @@ import io.towline.config.Config;
 import io.towline.config.ConfigException;
 import io.towline.config.NodeSettings;
 import io.towline.config.Setting;
+import io.towline.metadata.MetadataImage;
 import io.towline.metadata.config.BrokerConfigs;
 import io.towline.network.Network;
 import io.towline.node.NetworkReconfigurer;
@@ -15,10 +16,15 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** The checks of a dynamic broker config that only the broker itself can make. */
 final class BrokerConfigChecks {
+
+  /** The keys of SASL mechanisms that no Towline listener can enable. */
+  private static final Pattern UNUSED_LOGIN_KEY =
+      Pattern.compile("sasl\\.(kerberos|login\\.refresh)\\..+");
 
   private final Config config;
   private final Network network;
@@ -37,11 +43,12 @@ final class BrokerConfigChecks {
    * @param changes the keys that the request sets, with their values
    * @param result all overrides that the resource would then have
    */
-  void validateChanges(String name, Map<String, String> changes, Map<String, String> result) {
+  void validateChanges(
+      MetadataImage image, String name, Map<String, String> changes, Map<String, String> result) {
     if (!name.isEmpty()) {
       ConfigAccess.requireLocalNode(name, config.get(NodeSettings.NODE_ID));
     }
-    changes.forEach((key, value) -> checkKey(key, value, name.isEmpty()));
+    changes.forEach((key, value) -> checkKey(image, key, value, name.isEmpty()));
     try {
       Config next = config.withOverrides(result);
       network.validate(next);
@@ -51,27 +58,36 @@ final class BrokerConfigChecks {
     }
   }
 
-  private void checkKey(String key, String value, boolean isClusterDefault) {
+  private void checkKey(MetadataImage image, String key, String value, boolean isClusterDefault) {
     String plainKey = BrokerConfigs.removeListenerPrefix(key);
-    boolean isSecurityKey = BrokerConfigs.isSecurityKey(key);
+
     if (BrokerConfigs.findDynamicType(key) == null && knownKeys.contains(key)) {
       throw createError(
           key + " cannot be changed at run time. Change the properties file and restart.");
     }
-    if (isSecurityKey && key.equals(plainKey)) {
+    if (BrokerConfigs.isTlsStoreKey(key)) {
       throw createError(key + " needs the prefix listener.name.NAME.");
     }
     if (isClusterDefault && BrokerConfigs.isPerBroker(key)) {
       throw createError(key + " can be set only for one broker, not as the cluster default.");
     }
     // Accepting a security change that does not take effect would mislead the operator.
-    if ((isSecurityKey || key.startsWith("listener")) && !NetworkReconfigurer.isDynamic(key)) {
+    if (BrokerConfigs.isPerBroker(key)
+        && !key.equals(BrokerConfigs.CORDONED_LOG_DIRS)
+        && !UNUSED_LOGIN_KEY.matcher(plainKey).matches()
+        && !NetworkReconfigurer.isDynamic(key)) {
       throw createError(
           "Towline cannot change %s at run time. Change the properties file and restart."
               .formatted(key));
     }
+    if (key.equals("metric.reporters")
+        && !Setting.parseList(value).stream()
+            .allMatch(name -> name.equals(BrokerConfigs.findListDefault(key)))) {
+      throw createError(
+          "metric.reporters=%.200s: Towline does not support plug-in classes.".formatted(value));
+    }
     try {
-      BrokerConfigs.validateValue(key, value);
+      BrokerConfigs.validateValue(image, key, value);
     } catch (ApiException e) {
       throw createError(e.getMessage());
     }

@@ -12,7 +12,11 @@ public final class ReplicaSettings {
           "How long a follower may lag before its leader removes it from the ISR.");
   public static final Setting<Integer> REPLICA_FETCH_WAIT_MAX_MS =
       Setting.defineInt(
-          "replica.fetch.wait.max.ms", 500, 1, "The longest poll of an idle follower.");
+              "replica.fetch.wait.max.ms",
+              500,
+              Integer.MIN_VALUE,
+              "The longest poll of an idle follower.")
+          .map(waitMs -> Math.max(waitMs, 1));
   public static final Setting<Integer> REPLICA_FETCH_MAX_BYTES =
       Setting.defineInt(
           "replica.fetch.max.bytes",

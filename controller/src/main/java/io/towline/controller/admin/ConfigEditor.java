@@ -183,14 +183,14 @@ final class ConfigEditor {
         Lookups.requireTopic(image, resource.name());
       }
       case ConfigResource.GROUP -> validator.validateGroup(next);
-      case ConfigResource.CLIENT_METRICS -> validator.validateClientMetrics(next);
+      case ConfigResource.CLIENT_METRICS -> validator.validateClientMetrics(image, previous, next);
       default -> {
         if (!resource.name().isEmpty()) {
           requireNode(ConfigAccess.parseNodeId(resource.name()), image);
         }
         next.entrySet().stream()
             .filter(entry -> !entry.getValue().equals(previous.get(entry.getKey())))
-            .forEach(entry -> BrokerConfigs.validateValue(entry.getKey(), entry.getValue()));
+            .forEach(entry -> BrokerConfigs.validateValue(image, entry.getKey(), entry.getValue()));
       }
     }
   }

@@ -10,17 +10,19 @@ public final class PartitionSettings {
           true,
           "Whether leadership returns to each partition's first replica periodically.");
   public static final Setting<Integer> IMBALANCE_CHECK_INTERVAL_SECONDS =
-      Setting.defineInt(
-          "leader.imbalance.check.interval.seconds",
-          300,
-          1,
-          "The period of auto.leader.rebalance.enable.");
+      Setting.defineLong(
+              "leader.imbalance.check.interval.seconds",
+              300L,
+              1,
+              "The period of auto.leader.rebalance.enable.")
+          .map(seconds -> Math.clamp(seconds, 1, Integer.MAX_VALUE));
   public static final Setting<Integer> UNCLEAN_ELECTION_INTERVAL_MS =
-      Setting.defineInt(
-          "unclean.leader.election.interval.ms",
-          300_000,
-          1,
-          "How often leaderless partitions are checked for a leader that their topic's settings allow.");
+      Setting.defineLong(
+              "unclean.leader.election.interval.ms",
+              300_000L,
+              1,
+              "How often leaderless partitions are checked for a leader that their topic's settings allow.")
+          .map(intervalMs -> Math.clamp(intervalMs, 1, Integer.MAX_VALUE));
 
   /**
    * Elects the last leader of a partition when no replica is known to hold every acknowledged

@@ -26,7 +26,17 @@ public enum Assignor {
   record Subscribers(Uuid topicId, int partitionCount, List<Integer> memberIndexes) {}
 
   /** Parses the value of {@code group.consumer.assignors}. */
-  public static List<Assignor> parseNames(List<String> names) {
+  public static List<Assignor> parseNames(List<String> entries) {
+    // Stock also accepts the class name of a built-in assignor, and 3.9 only that.
+    List<String> names =
+        entries.stream()
+            .map(entry ->
+                switch (entry) {
+                  case "org.apache.kafka.coordinator.group.assignor.UniformAssignor" -> "uniform";
+                  case "org.apache.kafka.coordinator.group.assignor.RangeAssignor" -> "range";
+                  default -> entry;
+                })
+            .toList();
     if (names.isEmpty() || !Set.of("uniform", "range").containsAll(names)) {
       throw new IllegalArgumentException(
           "expected uniform, range or both; custom assignors are not supported");

@@ -1,7 +1,9 @@
 package io.towline.metadata.config;
 
 import io.towline.config.Setting;
+import io.towline.metadata.MetadataView;
 import io.towline.protocol.ApiException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +11,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The broker keys that can be set at run time, whether or not a Towline broker uses them. */
@@ -37,42 +40,72 @@ public final class BrokerConfigs {
           "DEFAULT",
           "ssl.enabled.protocols",
           "TLSv1.2,TLSv1.3");
+  private static final Pattern TLS_STORE_KEY =
+      Pattern.compile("ssl\\.(keystore\\..+|truststore\\..+|key\\.password)");
+  private static final Set<String> PER_BROKER_KEYS =
+      Set.of(
+          CORDONED_LOG_DIRS,
+          "listeners",
+          "listener.security.protocol.map",
+          "principal.builder.class");
+
+  /** The only keys that can have a listener prefix in the cluster default. */
+  private static final Set<String> CLUSTER_LISTENER_KEYS =
+      Set.of("max.connections", "max.connection.creation.rate", "num.network.threads");
+
+  private static final Map<String, Long> MINIMUMS = new HashMap<>();
   private static final SortedMap<String, Setting<?>> DEFAULT_SETTINGS = new TreeMap<>();
   private static final Map<String, Setting.Type> DYNAMIC_TYPES = new HashMap<>();
 
   static {
     for (ConfigKey<?> key : TopicConfigs.KEYS.list()) {
       for (ConfigKey.Synonym synonym : key.synonyms()) {
-        DEFAULT_SETTINGS.put(synonym.name(), defineDefault(key, synonym));
+        DEFAULT_SETTINGS.put(synonym.name(), defineDefault("topic", key, synonym));
         if (!STATIC_SYNONYMS.contains(synonym.name())) {
           DYNAMIC_TYPES.put(synonym.name(), key.setting().type());
         }
       }
     }
-    addKeys(
+    addIntegerKeys(
         Setting.Type.INT,
+        0,
         """
-        background.threads group.consumer.assignment.interval.ms
-        group.coordinator.cached.buffer.max.bytes group.share.assignment.interval.ms
-        group.streams.assignment.interval.ms log.cleaner.io.buffer.size log.cleaner.threads
-        max.connection.creation.rate max.connections max.connections.per.ip num.io.threads
-        num.network.threads num.recovery.threads.per.data.dir num.replica.fetchers
-        producer.id.expiration.ms remote.fetch.max.wait.ms remote.log.reader.threads
-        remote.log.manager.copier.thread.pool.size remote.log.manager.expiration.thread.pool.size
-        remote.log.manager.follower.thread.pool.size share.coordinator.cached.buffer.max.bytes
+        group.consumer.assignment.interval.ms group.share.assignment.interval.ms
+        group.streams.assignment.interval.ms log.cleaner.io.buffer.size
+        max.connection.creation.rate max.connections max.connections.per.ip
         """);
+    addIntegerKeys(
+        Setting.Type.INT,
+        1,
+        """
+        background.threads log.cleaner.threads num.io.threads num.network.threads
+        num.recovery.threads.per.data.dir num.replica.fetchers producer.id.expiration.ms
+        remote.fetch.max.wait.ms remote.log.reader.threads remote.log.manager.copier.thread.pool.size
+        remote.log.manager.expiration.thread.pool.size remote.log.manager.follower.thread.pool.size
+        """);
+    addIntegerKeys(
+        Setting.Type.INT,
+        512 << 10,
+        "group.coordinator.cached.buffer.max.bytes share.coordinator.cached.buffer.max.bytes");
     addKeys(
         Setting.Type.SHORT,
         "sasl.login.refresh.buffer.seconds sasl.login.refresh.min.period.seconds");
-    addKeys(
+    addIntegerKeys(
         Setting.Type.LONG,
+        0,
         """
         follower.replication.throttled.rate leader.replication.throttled.rate log.cleaner.backoff.ms
+        replica.alter.log.dirs.io.max.bytes.per.second
+        """);
+    addIntegerKeys(
+        Setting.Type.LONG,
+        1,
+        """
         log.cleaner.dedupe.buffer.size remote.list.offsets.request.timeout.ms
         remote.log.index.file.cache.total.size.bytes remote.log.manager.copy.max.bytes.per.second
-        remote.log.manager.fetch.max.bytes.per.second replica.alter.log.dirs.io.max.bytes.per.second
-        sasl.kerberos.min.time.before.relogin
+        remote.log.manager.fetch.max.bytes.per.second
         """);
+    addKeys(Setting.Type.LONG, "sasl.kerberos.min.time.before.relogin");
     addKeys(
         Setting.Type.DOUBLE,
         """
@@ -119,6 +152,20 @@ public final class BrokerConfigs {
     return List.copyOf(DEFAULT_SETTINGS.values());
   }
 
+  /** Returns the broker keys that supply the defaults of group configs. */
+  public static List<Setting<?>> getGroupDefaultSettings() {
+    var settings = new ArrayList<Setting<?>>();
+    for (ConfigKey<?> key : GroupConfigs.KEYS.list()) {
+      key.synonyms().forEach(synonym -> settings.add(defineDefault("group", key, synonym)));
+    }
+    return List.copyOf(settings);
+  }
+
+  /** Returns whether {@code name}, which has no listener prefix, configures a TLS store. */
+  public static boolean isTlsStoreKey(String name) {
+    return TLS_STORE_KEY.matcher(name).matches();
+  }
+
   /** Returns whether {@code name}, with or without a listener prefix, is a TLS or SASL key. */
   public static boolean isSecurityKey(String name) {
     String plainName = removeListenerPrefix(name);
@@ -129,7 +176,9 @@ public final class BrokerConfigs {
 
   /** Returns whether {@code name} has an effect only for one broker, not as a cluster default. */
   public static boolean isPerBroker(String name) {
-    return isSecurityKey(name) || name.equals(CORDONED_LOG_DIRS) || name.equals("listeners");
+    return name.startsWith(LISTENER_PREFIX)
+        ? !CLUSTER_LISTENER_KEYS.contains(removeListenerPrefix(name))
+        : isSecurityKey(name) || PER_BROKER_KEYS.contains(name);
   }
 
   /** Returns {@code name} without a {@code listener.name.NAME.} prefix. */
@@ -152,8 +201,8 @@ public final class BrokerConfigs {
         : null;
   }
 
-  /** Throws {@link ApiException} if a known key has a value that no broker could use. */
-  public static void validateValue(String name, String text) {
+  /** Throws {@link ApiException} if a known key has a value that the brokers cannot use. */
+  public static void validateValue(MetadataView metadata, String name, String text) {
     // Each broker resolves config providers itself.
     if (text.contains("${")) {
       return;
@@ -161,26 +210,27 @@ public final class BrokerConfigs {
     Setting<?> setting = DEFAULT_SETTINGS.get(name);
     try {
       var _ =
-          setting != null
-              ? setting.parser().apply(text.strip())
-              : parseByType(findDynamicType(name), text.strip());
+          setting != null ? setting.parser().apply(text.strip()) : parseByType(name, text.strip());
     } catch (IllegalArgumentException e) {
       throw ValueRules.createValueError(name, text, e);
     }
+    ReleaseRules.validateBrokerValue(metadata, name, text);
   }
 
-  private static Object parseByType(Setting.@Nullable Type type, String text) {
-    return switch (type) {
+  private static Object parseByType(String name, String text) {
+    long minimum = MINIMUMS.getOrDefault(removeListenerPrefix(name), Long.MIN_VALUE);
+    return switch (findDynamicType(name)) {
       case BOOLEAN -> Setting.parseBoolean(text);
       case SHORT -> Setting.parseLong(text, Short.MIN_VALUE, Short.MAX_VALUE);
-      case INT -> Setting.parseLong(text, Integer.MIN_VALUE, Integer.MAX_VALUE);
-      case LONG -> Setting.parseLong(text, Long.MIN_VALUE, Long.MAX_VALUE);
+      case INT -> Setting.parseLong(text, Math.max(minimum, Integer.MIN_VALUE), Integer.MAX_VALUE);
+      case LONG -> Setting.parseLong(text, minimum, Long.MAX_VALUE);
       case DOUBLE -> Double.valueOf(text);
       case null, default -> text;
     };
   }
 
-  private static <T> Setting<T> defineDefault(ConfigKey<T> key, ConfigKey.Synonym synonym) {
+  private static <T> Setting<T> defineDefault(
+      String resourceName, ConfigKey<T> key, ConfigKey.Synonym synonym) {
     Setting<T> setting = key.setting();
     boolean isPrimary = synonym.equals(key.synonyms().getFirst());
     return new Setting<>(
@@ -189,11 +239,21 @@ public final class BrokerConfigs {
         isPrimary ? setting.defaultText() : null,
         text -> key.parse(synonym.convert(text)),
         isPrimary
-            ? "%s The default of the topic config %s.".formatted(setting.description(), key.name())
+            ? "%s The default of the %s config %s."
+                .formatted(setting.description(), resourceName, key.name())
             : "Used if %s is not set.".formatted(key.synonyms().getFirst().name()));
   }
 
+  private static void addIntegerKeys(Setting.Type type, long minimum, String names) {
+    addKeys(type, names);
+    splitNames(names).forEach(name -> MINIMUMS.put(name, minimum));
+  }
+
   private static void addKeys(Setting.Type type, String names) {
-    Pattern.compile("\\s+").splitAsStream(names).forEach(name -> DYNAMIC_TYPES.put(name, type));
+    splitNames(names).forEach(name -> DYNAMIC_TYPES.put(name, type));
+  }
+
+  private static Stream<String> splitNames(String names) {
+    return Pattern.compile("\\s+").splitAsStream(names);
   }
 }

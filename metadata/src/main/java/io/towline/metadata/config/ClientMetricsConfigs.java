@@ -37,8 +37,7 @@ public final class ClientMetricsConfigs {
 
   static {
     KEYS.add(
-        ValueRules.defineNameList(
-            "metrics", "", "The prefixes of the metrics that clients report."));
+        ValueRules.defineList("metrics", "", "The prefixes of the metrics that clients report."));
   }
 
   private ClientMetricsConfigs() {}

@@ -27,6 +27,9 @@ public record ConfigKey<T>(Setting<T> setting, List<Synonym> synonyms, boolean i
         if (duration == 0) {
           throw new IllegalArgumentException("expected at least 1, or -1 for no limit");
         }
+        if (duration < 0 && unitFactor == 1) {
+          return "-1";
+        }
       }
       if (unitFactor == 1) {
         return text;

@@ -7,6 +7,7 @@ import io.towline.config.Setting;
 import io.towline.metadata.MetadataView;
 import io.towline.protocol.ApiException;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Checks the whole set of overrides that a resource would have. Brokers apply whatever is logged,
@@ -37,6 +38,8 @@ public final class ConfigValidator {
   public void validateTopic(
       MetadataView metadata, Map<String, String> previous, Map<String, String> values) {
     TopicConfigs.KEYS.validateEach(values);
+    selectChanges(previous, values)
+        .forEach((name, text) -> ReleaseRules.validateTopicValue(metadata, name, text));
     var topic = new TopicValues(defaults, metadata, values);
     requireValidConfig(
         topic.get(TopicConfigs.MIN_COMPACTION_LAG_MS)
@@ -71,8 +74,19 @@ public final class ConfigValidator {
     GroupConfigs.validate(values, config, defaults);
   }
 
-  public void validateClientMetrics(Map<String, String> values) {
+  public void validateClientMetrics(
+      MetadataView metadata, Map<String, String> previous, Map<String, String> values) {
     ClientMetricsConfigs.validate(values);
+    selectChanges(previous, values)
+        .forEach((name, text) -> ReleaseRules.validateClientMetricsValue(metadata, name, text));
+  }
+
+  /** A value that an older release has stored must not block the change of another key. */
+  private static Map<String, String> selectChanges(
+      Map<String, String> previous, Map<String, String> values) {
+    var changes = new TreeMap<>(values);
+    previous.forEach(changes::remove);
+    return changes;
   }
 
   private static void validateLocalRetention(

@@ -39,7 +39,7 @@ public final class TopicConfigs {
           "unclean.leader.election.enable");
   public static final ConfigKey<Integer> SEGMENT_BYTES =
       KEYS.add(
-          defineInt("segment.bytes", 1 << 30, 1 << 20, "The size at which a new segment starts."),
+          defineInt("segment.bytes", 1 << 30, 14, "The size at which a new segment starts."),
           "log.segment.bytes");
   public static final ConfigKey<Integer> INTERNAL_SEGMENT_BYTES =
       KEYS.add(
@@ -127,7 +127,7 @@ public final class TopicConfigs {
                   "0.5",
                   Double::valueOf,
                   "The uncompacted fraction at which a partition is due for compaction."),
-              ratio -> ratio >= 0 && ratio <= 1,
+              ratio -> ratio.isNaN() || (ratio >= 0 && ratio <= 1),
               "expected a number from 0 to 1"),
           "log.cleaner.min.cleanable.ratio");
   public static final ConfigKey<String> COMPRESSION_TYPE =
@@ -213,6 +213,29 @@ public final class TopicConfigs {
               false,
               "Whether turning tiered storage off deletes the copied segments."));
 
+  /** The keys that Kafka 4.0 removed. */
+  static final List<ConfigKey<?>> REMOVED_KEYS =
+      List.of(
+          addRemovedKey(
+              defineBoolean(
+                  "message.downconversion.enable",
+                  true,
+                  "On 3.9 brokers, whether old consumers get converted batches.")),
+          addRemovedKey(
+              require(
+                  Setting.defineString(
+                      "message.format.version",
+                      "3.0-IV1",
+                      "Accepted for 3.9 brokers, which always write the latest format."),
+                  FormatVersions::isKnown,
+                  "expected a Kafka version from 0.8.0 to 4.0-IV1")),
+          addRemovedKey(
+              defineLong(
+                  "message.timestamp.difference.max.ms",
+                  Long.MAX_VALUE,
+                  0,
+                  "On 3.9 brokers, how far a record's timestamp may be from the broker's clock.")));
+
   // Keys that the controller validates and stores for stock brokers.
   static {
     KEYS.add(
@@ -281,6 +304,10 @@ public final class TopicConfigs {
   }
 
   private TopicConfigs() {}
+
+  private static <T> ConfigKey<T> addRemovedKey(Setting<T> setting) {
+    return KEYS.add(ConfigKey.define(setting, "log." + setting.name()).markInternal());
+  }
 
   private static Setting<List<String>> defineThrottledReplicas(String side) {
     return require(

@@ -56,7 +56,7 @@ class ConfigRulesTest {
   @ParameterizedTest
   @CsvSource({"log.retention.ms", "log.retention.minutes", "log.retention.hours"})
   void defaultRetentionOfZeroIsRefusedAndNeverApplied(String key) {
-    assertThatThrownBy(() -> BrokerConfigs.validateValue(key, "0"))
+    assertThatThrownBy(() -> BrokerConfigs.validateValue(MetadataImage.EMPTY, key, "0"))
         .isInstanceOf(ApiException.class);
     assertThatThrownBy(() -> new EffectiveConfigs(NODE.withOverrides(Map.of(key, "0"))))
         .isInstanceOf(ConfigException.class);
@@ -102,6 +102,29 @@ class ConfigRulesTest {
 
     assertThat(failure == null ? ErrorCode.NONE : ((ApiException) failure).error())
         .isEqualTo(isValid ? ErrorCode.NONE : ErrorCode.INVALID_CONFIG);
+  }
+
+  @Test
+  void valueOfAnOlderReleaseStaysButCannotBeSetForNewerBrokers() {
+    var validator = new ConfigValidator(NODE);
+    Map<String, String> stored = Map.of("segment.bytes", "524288");
+    Map<String, String> next = Map.of("segment.bytes", "524288", "retention.ms", "5");
+
+    assertThatCode(() -> validator.validateTopic(MetadataImage.EMPTY, stored, next))
+        .doesNotThrowAnyException();
+    assertThat(
+            new EffectiveConfigs(NODE)
+                .getValue(MetadataImage.EMPTY, stored, TopicConfigs.SEGMENT_BYTES))
+        .isEqualTo(524_288);
+    assertThatThrownBy(() -> validator.validateTopic(MetadataImage.EMPTY, Map.of(), next))
+        .hasMessageContaining("at least 1048576");
+    assertThatThrownBy(
+            () -> BrokerConfigs.validateValue(MetadataImage.EMPTY, "log.segment.bytes", "524288"))
+        .hasMessageContaining("at least 1048576");
+    assertThatThrownBy(() ->
+            validator.validateTopic(
+                MetadataImage.EMPTY, Map.of(), Map.of("message.format.version", "3.0")))
+        .hasMessageContaining("Kafka 3.9");
   }
 
   @Test

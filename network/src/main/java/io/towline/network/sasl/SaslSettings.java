@@ -29,10 +29,11 @@ public final class SaslSettings {
           "The login module and its options, under the prefix listener.name.NAME.MECHANISM. Default: section KafkaServer of the JAAS file.");
   public static final Setting<Long> MAX_REAUTH_MS =
       Setting.defineLong(
-          "connections.max.reauth.ms",
-          0L,
-          0,
-          "The time after which a SASL connection must authenticate again; 0 for never.");
+              "connections.max.reauth.ms",
+              0L,
+              Long.MIN_VALUE,
+              "The time after which a SASL connection must authenticate again; 0 for never.")
+          .map(durationMs -> Math.max(durationMs, 0));
   public static final Setting<Integer> MAX_RECEIVE_BYTES =
       Setting.defineInt(
           "sasl.server.max.receive.size",

@@ -9,6 +9,7 @@ import io.towline.metadata.config.EffectiveConfigs;
 import io.towline.metadata.feature.Feature;
 import io.towline.network.Listeners;
 import io.towline.network.transport.NettyNetwork;
+import io.towline.node.IgnoredDynamicKeys;
 import io.towline.node.IncarnationIds;
 import io.towline.node.security.ClusterSecurity;
 import io.towline.protocol.message.common.ApiVersionsRequestBuilder;
@@ -115,6 +116,12 @@ public final class PreflightCommand implements Callable<Integer> {
                 image.topicCount(),
                 image.partitionCount()));
     stored.compareLatestSnapshot().ifPresent(this::reportComparison);
+    List<String> ignoredKeys =
+        new IgnoredDynamicKeys(config.get(NodeSettings.NODE_ID)).listKeys(image);
+    if (!ignoredKeys.isEmpty()) {
+      findings.reportWarning(
+          "Towline ignores the dynamic broker keys " + String.join(", ", ignoredKeys));
+    }
   }
 
   private void reportComparison(StoredMetadata.Comparison comparison) {

@@ -47,8 +47,8 @@ final class RecordFilter {
 
   /** Learns the keys of a batch. Batches must be added in offset order. */
   void addBatch(RecordBatch batch) {
-
-    if (batch.isControl()) {
+    // An earlier release may have copied a transaction from a stock broker, and it may be aborted.
+    if (batch.isControl() || batch.isTransactional()) {
       return;
     }
     for (RecordCursor record = batch.openCursor(); record.next(); ) {
@@ -106,7 +106,7 @@ final class RecordFilter {
     for (RecordCursor record = plain.openCursor(); record.next(); ) {
       int start = source.limit() - frames.remaining();
       frames.skipBytes(frames.readVarint());
-      if (shouldKeep(record)) {
+      if (shouldKeep(batch, record)) {
         kept.put(source.slice(start, source.limit() - frames.remaining() - start));
         keptCount++;
         maxTimestamp = Math.max(maxTimestamp, record.timestamp());
@@ -128,19 +128,20 @@ final class RecordFilter {
 
   private boolean keepsAnyRecord(RecordBatch batch) {
     for (RecordCursor record = batch.openCursor(); record.next(); ) {
-      if (shouldKeep(record)) {
+      if (shouldKeep(batch, record)) {
         return true;
       }
     }
     return false;
   }
 
-  private boolean shouldKeep(RecordCursor record) {
+  private boolean shouldKeep(RecordBatch batch, RecordCursor record) {
     ByteBuffer key = record.key();
     if (key == null || latestOffsets.getOrDefault(key, -1L) > record.offset()) {
       return false;
     }
-    if (record.valueSize() >= 0) {
+    // A transaction's tombstone has removed no earlier record, so it cannot expire.
+    if (record.valueSize() >= 0 || batch.isTransactional()) {
       return true;
     }
     boolean isKept = record.offset() >= expiredTombstoneOffset;

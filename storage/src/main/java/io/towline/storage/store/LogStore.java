@@ -251,6 +251,9 @@ public final class LogStore implements Closeable {
 
   /** Runs one compaction pass on each log that is due for one. */
   public void compact(long nowMs) throws IOException {
+    if (!config.isCompactionEnabled()) {
+      return;
+    }
     for (PartitionLog log : registry.getLogs()) {
       try {
         if (log.getPolicy().compacts()

@@ -12,6 +12,7 @@ public record StoreConfig(
     int maxOpenFileCount,
     int threadCount,
     long retentionIntervalMs,
+    boolean isCompactionEnabled,
     long compactionIntervalMs,
     long compactionBufferBytes,
     long commitIntervalNanos) {
@@ -23,6 +24,7 @@ public record StoreConfig(
         config.get(StorageSettings.MAX_OPEN_FILES),
         config.get(StorageSettings.SYNC_THREADS),
         config.get(StorageSettings.RETENTION_CHECK_INTERVAL_MS),
+        config.get(StorageSettings.CLEANER_ENABLE),
         config.get(StorageSettings.CLEANER_BACKOFF_MS),
         config.get(StorageSettings.CLEANER_BUFFER_BYTES),
         TimeUnit.MICROSECONDS.toNanos(config.get(StorageSettings.WAL_COMMIT_INTERVAL_US)));

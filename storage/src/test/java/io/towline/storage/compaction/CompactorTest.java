@@ -13,6 +13,7 @@ import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.TestLogs;
 import io.towline.storage.store.LogStore;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -51,6 +52,25 @@ class CompactorTest {
     assertThat(first.compression()).isEqualTo(compression);
     assertThat(first.endOffset()).isEqualTo(3);
     assertThat(RecordBatch.wrap(log.read(3, 7, 0, true)).baseOffset()).isEqualTo(4);
+  }
+
+  @Test
+  void removesNoRecordBecauseOfATransaction() throws IOException {
+    createLog(1 << 20, 0, Long.MAX_VALUE);
+    TestLogs.append(log, 0, "a=1");
+    ByteBuffer tombstone =
+        new RecordBatchBuilder().append(0, ByteBuffer.wrap(new byte[] {'a'}), null).build(1, 0);
+    short transactionalFlag = 0x10;
+    RecordBatch batch =
+        RecordBatch.wrap(tombstone.putShort(RecordBatch.ATTRIBUTES_INDEX, transactionalFlag));
+    batch.setMaxTimestamp(0, false); // Updates the checksum.
+    log.append(batch.toBuffer());
+    sealSegments();
+
+    store.compact(5000);
+    store.compact(5000 + TOMBSTONE_MS);
+
+    assertThat(TestLogs.readRecords(log)).containsExactly("0:a=1", "1:a");
   }
 
   @Test

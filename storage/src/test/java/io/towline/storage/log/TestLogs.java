@@ -39,7 +39,8 @@ public final class TestLogs {
         new WitnessLocation.Memory(
             Files.createDirectories(root.resolve("data")), root.resolve("witness"), root),
         Uuid.ZERO,
-        new StoreConfig(256 << 10, 8 << 10, 128 << 10, 6, 3, 20, 20, compactionBufferBytes, 0));
+        new StoreConfig(
+            256 << 10, 8 << 10, 128 << 10, 6, 3, 20, true, 20, compactionBufferBytes, 0));
   }
 
   /** Appends one batch. A record without {@code =} is a tombstone. */
