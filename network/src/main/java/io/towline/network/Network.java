@@ -40,7 +40,8 @@ public interface Network extends AutoCloseable {
 
   /**
    * Applies the connection limits and TLS stores of {@code config}, in the background. What cannot
-   * be loaded is logged and stays as it was.
+   * be loaded, or after the first call would break the peers' connections, is logged and stays as
+   * it was.
    */
   void reconfigure(Config config);
 

@@ -21,6 +21,7 @@ import java.util.Base64;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -32,11 +33,11 @@ import org.jspecify.annotations.Nullable;
  * One listener's private key, certificate chain and trusted certificates.
  *
  * @param keyInstaller gives a builder the private key; null if none is configured
- * @param expiry when the first of this node's certificates expires; null if it has none
+ * @param chains the certificate chain of each private key, which starts with this node's own
  */
 record KeyMaterial(
     @Nullable Consumer<SslContextBuilder> keyInstaller,
-    @Nullable Instant expiry,
+    List<List<X509Certificate>> chains,
     TrustManagerFactory trustManagers) {
   private static final String PEM = "PEM";
   private static final Pattern PEM_CERTIFICATE =
@@ -51,7 +52,7 @@ record KeyMaterial(
             ? TlsSettings.KEYSTORE_KEY
             : TlsSettings.KEYSTORE_LOCATION;
     if (config.find(source).orElse("").isEmpty()) {
-      return new KeyMaterial(null, null, trustManagers);
+      return new KeyMaterial(null, List.of(), trustManagers);
     }
     try {
       return config.isSet(TlsSettings.KEYSTORE_KEY)
@@ -61,6 +62,14 @@ record KeyMaterial(
     } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
       throw config.createError(source, "cannot load the key store: " + e);
     }
+  }
+
+  /** Returns when the first of this node's certificates expires, if it has one. */
+  Optional<Instant> findExpiry() {
+    return chains.stream()
+        .flatMap(List::stream)
+        .map(certificate -> certificate.getNotAfter().toInstant())
+        .min(Comparator.naturalOrder());
   }
 
   private static KeyMaterial loadKeyStore(Config config, TrustManagerFactory trustManagers)
@@ -74,16 +83,19 @@ record KeyMaterial(
     var keyManagers = KeyManagerFactory.getInstance(config.get(TlsSettings.KEY_MANAGER_ALGORITHM));
     keyManagers.init(
         store, config.find(TlsSettings.KEY_PASSWORD).orElse(storePassword).toCharArray());
-    var chain = new ArrayList<X509Certificate>();
+    var chains = new ArrayList<List<X509Certificate>>();
     for (String alias : Collections.list(store.aliases())) {
       if (store.entryInstanceOf(alias, KeyStore.PrivateKeyEntry.class)) {
-        Arrays.stream(store.getCertificateChain(alias))
-            .map(X509Certificate.class::cast)
-            .forEach(chain::add);
+        chains.add(
+            Arrays.stream(store.getCertificateChain(alias))
+                .map(X509Certificate.class::cast)
+                .toList());
       }
     }
-    return new KeyMaterial(
-        builder -> builder.keyManager(keyManagers), getExpiry(chain), trustManagers);
+    if (chains.isEmpty()) {
+      throw new GeneralSecurityException("it has no private key");
+    }
+    return new KeyMaterial(builder -> builder.keyManager(keyManagers), chains, trustManagers);
   }
 
   private static KeyMaterial loadPemKey(Config config, TrustManagerFactory trustManagers)
@@ -98,7 +110,7 @@ record KeyMaterial(
     Consumer<SslContextBuilder> installer =
         builder -> builder.keyManager(openPem(chain), openPem(key), password);
     installer.accept(SslContextBuilder.forClient()); // Reports a bad key or password now.
-    return new KeyMaterial(installer, getExpiry(parseCertificates(chain)), trustManagers);
+    return new KeyMaterial(installer, List.of(parseCertificates(chain)), trustManagers);
   }
 
   private static TrustManagerFactory loadTrustStore(Config config) {
@@ -159,12 +171,5 @@ record KeyMaterial(
       throw new GeneralSecurityException("the PEM text has no certificate");
     }
     return certificates;
-  }
-
-  private static Instant getExpiry(List<X509Certificate> chain) throws GeneralSecurityException {
-    return chain.stream()
-        .map(certificate -> certificate.getNotAfter().toInstant())
-        .min(Comparator.naturalOrder())
-        .orElseThrow(() -> new GeneralSecurityException("it has no private key"));
   }
 }

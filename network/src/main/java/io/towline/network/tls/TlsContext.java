@@ -47,10 +47,10 @@ public final class TlsContext {
   private final boolean isBound;
   private final PrincipalMapper principalMapper;
   private volatile Contexts contexts;
+  private volatile boolean connectsNodes;
   private List<Object> loadedRevision;
 
-  private record Contexts(
-      @Nullable SslContext server, SslContext client, @Nullable Instant expiry) {}
+  private record Contexts(@Nullable SslContext server, SslContext client, KeyMaterial material) {}
 
   /**
    * Loads the stores, or throws {@link ConfigException}.
@@ -100,27 +100,37 @@ public final class TlsContext {
   }
 
   public Optional<Instant> findCertificateExpiry() {
-    return Optional.ofNullable(contexts.expiry());
+    return contexts.material().findExpiry();
   }
 
-  /** Throws {@link ConfigException} if the stores of {@code config} cannot be loaded. */
+  /** Notes that the cluster's nodes connect to each other under this listener name. */
+  public void markAsNodeListener() {
+    connectsNodes = true;
+  }
+
+  /** Throws {@link ConfigException} unless the stores of {@code config} can replace the current. */
   public void validate(Config config) {
-    load(config);
+    loadReplacement(config);
   }
 
-  /** Reloads if a TLS key or a store's file has changed. On failure the old stores stay in use. */
-  public synchronized void reloadIfChanged(Config config) {
+  /**
+   * Reloads if a TLS key or a store's file has changed. On failure the old stores stay in use.
+   *
+   * @param isStartUp whether the current stores are only those of the properties file, which can be
+   *     several accepted changes older than the dynamic ones
+   */
+  public synchronized void reloadIfChanged(Config config, boolean isStartUp) {
     List<Object> revision = getRevision(config);
     if (revision.equals(loadedRevision)) {
       return;
     }
     loadedRevision = revision;
     try {
-      contexts = load(config);
+      contexts = isStartUp ? load(config) : loadReplacement(config);
       LOG.info(
           "Reloaded the TLS stores of {}; the certificate expires at {}",
           listenerName,
-          contexts.expiry());
+          findCertificateExpiry().orElse(null));
     } catch (ConfigException e) {
       LOG.error("Kept the previous TLS stores of {}: {}", listenerName, e.getMessage());
     }
@@ -144,6 +154,17 @@ public final class TlsContext {
     return revision;
   }
 
+  private Contexts loadReplacement(Config nodeConfig) {
+    Config config = Listeners.getListenerConfig(nodeConfig, listenerName);
+    Contexts next = load(nodeConfig);
+    var change = new StoreChange(config, contexts.material(), next.material());
+    change.requireSameIdentity();
+    if (connectsNodes) {
+      change.requireMutualTrust(!isBound || getClientAuth(config) != ClientAuth.NONE);
+    }
+    return next;
+  }
+
   private Contexts load(Config nodeConfig) {
     Config config = Listeners.getListenerConfig(nodeConfig, listenerName);
     KeyMaterial material = KeyMaterial.load(config);
@@ -160,23 +181,25 @@ public final class TlsContext {
             config,
             material);
     return new Contexts(
-        isBound ? build(createServerBuilder(config), config, material) : null,
-        client,
-        material.expiry());
+        isBound ? build(createServerBuilder(config), config, material) : null, client, material);
   }
 
-  private SslContextBuilder createServerBuilder(Config config) {
+  private ClientAuth getClientAuth(Config config) {
     // A SASL client is identified by its login, so the node-wide key does not apply to it.
     boolean ignoresKey =
         protocol.usesSasl()
             && !config
                 .values()
                 .containsKey(config.prefixes().getFirst() + TlsSettings.CLIENT_AUTH.name());
+    return ignoresKey ? ClientAuth.NONE : config.get(TlsSettings.CLIENT_AUTH);
+  }
+
+  private SslContextBuilder createServerBuilder(Config config) {
     try {
       // Netty has no server builder without a key; the real one replaces this empty factory.
       return SslContextBuilder.forServer(
               KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm()))
-          .clientAuth(ignoresKey ? ClientAuth.NONE : config.get(TlsSettings.CLIENT_AUTH));
+          .clientAuth(getClientAuth(config));
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("The JDK lacks its default key manager", e);
     }

@@ -76,6 +76,16 @@ public final class TlsSettings {
               "DEFAULT",
               "Rules that turn a certificate's subject into a user name: DEFAULT, or RULE:pattern/replacement/ with an optional L or U.")
           .map(PrincipalMapper::parse);
+  public static final Setting<Boolean> ALLOW_DN_CHANGES =
+      Setting.defineBoolean(
+          "ssl.allow.dn.changes",
+          false,
+          "Whether a running node accepts a new certificate with another subject.");
+  public static final Setting<Boolean> ALLOW_SAN_CHANGES =
+      Setting.defineBoolean(
+          "ssl.allow.san.changes",
+          false,
+          "Whether a running node accepts a new certificate that lacks a current subject alternative name.");
   public static final Setting<Long> RELOAD_CHECK_INTERVAL_MS =
       Setting.defineLong(
           "towline.ssl.reload.check.interval.ms",

@@ -37,7 +37,9 @@ final class NetworkSecurity {
   private final Map<String, ListenerSecurity> inbound = new HashMap<>();
   private final Map<Role, SaslClientConfig> logins = new EnumMap<>(Role.class);
   private final Set<Role> outboundRoles = EnumSet.noneOf(Role.class);
-  private volatile Config config;
+  private final Config config;
+  private volatile @Nullable Config dynamicConfig;
+  private boolean hasLoadedDynamicConfig;
 
   NetworkSecurity(Config config, Listeners listeners, CredentialStore credentials) {
     this.config = config;
@@ -120,7 +122,7 @@ final class NetworkSecurity {
   }
 
   void setConfig(Config next) {
-    config = next;
+    dynamicConfig = next;
   }
 
   void validateStores(Config next) {
@@ -129,14 +131,21 @@ final class NetworkSecurity {
 
   /** Reloads each key store and trust store whose settings or file have changed. */
   synchronized void reloadChangedStores() {
-    tlsContexts.values().forEach(tls -> tls.reloadIfChanged(config));
+    Config latest = dynamicConfig;
+    boolean isStartUp = latest != null && !hasLoadedDynamicConfig;
+    hasLoadedDynamicConfig = latest != null;
+    tlsContexts
+        .values()
+        .forEach(tls -> tls.reloadIfChanged(latest == null ? config : latest, isStartUp));
   }
 
   private void loadOutbound(Role peerRole, Setting<SaslMechanism> mechanism) {
     String name = listeners.getOutboundName(peerRole);
     SecurityProtocol protocol = listeners.getOutboundProtocol(peerRole);
     if (protocol.usesTls()) {
-      tlsContexts.computeIfAbsent(name, _ -> new TlsContext(config, name, protocol, false));
+      tlsContexts
+          .computeIfAbsent(name, _ -> new TlsContext(config, name, protocol, false))
+          .markAsNodeListener();
     }
     if (protocol.usesSasl()) {
       logins.put(peerRole, SaslClientConfig.forListener(config, name, config.get(mechanism)));

@@ -57,6 +57,12 @@ record SocketOptions(
       tlsHandler.setHandshakeTimeoutMillis(setupTimeoutMs);
       // Closing must not wait for a peer that has stopped reading.
       tlsHandler.setCloseNotifyFlushTimeoutMillis(1);
+      // In TLS 1.3 close_notify closes one direction only, and clients wait for the other.
+      tlsHandler
+          .sslCloseFuture()
+          .addListener(_ -> {
+            var _ = channel.close();
+          });
       ChannelPipeline pipeline = channel.pipeline().addLast(tlsHandler);
       pipeline.addLast(new TlsEncryptor(pipeline.context(tlsHandler)), new ChunkedWriteHandler());
     }

@@ -10,6 +10,8 @@ import io.towline.config.Config;
 import io.towline.config.ConfigException;
 import io.towline.network.ConnectionException.Reason;
 import io.towline.network.RequestSender;
+import io.towline.network.SecurityProtocol;
+import io.towline.network.tls.TlsContext;
 import io.towline.protocol.ApiKey;
 import io.towline.protocol.Records;
 import io.towline.protocol.message.client.MetadataRequest;
@@ -17,6 +19,8 @@ import io.towline.protocol.message.client.MetadataRequestBuilder;
 import io.towline.protocol.message.client.MetadataResponseBuilder;
 import io.towline.protocol.message.fetch.FetchRequestBuilder;
 import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -30,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -212,6 +217,7 @@ final class TlsTest {
   void reloadsAChangedKeyStoreAndSurvivesABrokenOne() throws Exception {
     Map<String, String> config = createConfig("PKCS12", issueCertificate("old", TestNode.HOST));
     config.put("towline.ssl.reload.check.interval.ms", "10");
+    config.put("ssl.allow.dn.changes", "true");
     try (var node = new TestNode(config).start()) {
       RequestSender established = node.createSender();
       TestNode.getPrincipal(established);
@@ -245,6 +251,90 @@ final class TlsTest {
         .isInstanceOf(ConfigException.class)
         .hasMessageContaining(expectedMessage)
         .hasMessageNotContaining(PASSWORD);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "subject, has the subject",
+    "address, lacks the subject alternative names",
+    "issuer, does not accept the new certificate",
+    "trust, does not accept this node"
+  })
+  void refusesStoresWithWhichPeersCouldNotConnect(String change, String expectedMessage)
+      throws Exception {
+    X509Bundle current = issueCertificate("node", TestNode.HOST);
+    Map<String, String> config = createConfig("PEM", current);
+    try (var node = new TestNode(config)) {
+      Config nodeConfig = node.createConfig(config);
+      var tls = new TlsContext(nodeConfig, "CONTROLLER", SecurityProtocol.SSL, true);
+      tls.markAsNodeListener();
+      Instant nextExpiry = expiry.plusSeconds(1);
+      createConfig(
+          "PEM",
+          new CertificateBuilder()
+              .subject(change.equals("subject") ? "CN=other" : "CN=node,O=Towline")
+              .addSanIpAddress(change.equals("address") ? "127.0.0.2" : TestNode.HOST)
+              .addSanDnsName("added.example")
+              .notAfter(nextExpiry)
+              .buildIssuedBy(change.equals("issuer") ? createAuthority() : authority));
+      if (change.equals("trust")) {
+        Files.writeString(directory.resolve("truststore"), createAuthority().getCertificatePEM());
+      }
+
+      assertThatThrownBy(() -> node.network.validate(nodeConfig))
+          .isInstanceOf(ConfigException.class)
+          .hasMessageContaining(expectedMessage);
+      tls.reloadIfChanged(nodeConfig, /* isStartUp= */ false);
+      assertThat(tls.findCertificateExpiry()).contains(expiry);
+    }
+  }
+
+  @Test
+  void startsWithDynamicStoresThatShareNothingWithThoseOfItsFile() throws Exception {
+    X509Bundle nextAuthority = createAuthority();
+    X509Bundle next =
+        new CertificateBuilder()
+            .subject("CN=new")
+            .addSanIpAddress(TestNode.HOST)
+            .notAfter(expiry.plusSeconds(1))
+            .buildIssuedBy(nextAuthority);
+    Map<String, String> dynamic = createConfig("inline", next);
+    dynamic.put("ssl.truststore.certificates", nextAuthority.getCertificatePEM());
+    try (var node =
+        new TestNode(createConfig("inline", issueCertificate("old", TestNode.HOST))).start()) {
+      node.network.reconfigure(node.createConfig(dynamic));
+
+      while (node.network.getStatus().certificateExpiries().containsValue(expiry)) {
+        Thread.sleep(10);
+      }
+      assertThat(TestNode.getPrincipal(node.createSender())).isEqualTo("User:CN=new");
+    }
+  }
+
+  @Test
+  void answersCloseNotifyOnAnOpenTcpConnection() throws Exception {
+    Map<String, String> config = createConfig("PEM", issueCertificate("node", TestNode.HOST));
+    config.put("ssl.client.auth", "none");
+    SSLContext context = SSLContext.getInstance("TLSv1.3");
+    context.init(null, new TrustManager[] {authority.toTrustManager()}, null);
+    try (var node = new TestNode(config).start();
+        var socket =
+            new Socket(InetAddress.getLoopbackAddress(), node.port) {
+              @Override
+              public void shutdownOutput() {
+                // A FIN would close the connection even if the server ignored close_notify.
+              }
+            }) {
+      var tls =
+          (SSLSocket)
+              context.getSocketFactory().createSocket(socket, TestNode.HOST, node.port, false);
+      tls.setSoTimeout(TestNode.TIMEOUT_MS);
+      tls.startHandshake();
+
+      tls.shutdownOutput();
+
+      assertThat(tls.getInputStream().read()).isEqualTo(-1);
+    }
   }
 
   private X509Bundle createAuthority() {
