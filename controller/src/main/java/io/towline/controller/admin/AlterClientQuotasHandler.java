@@ -82,7 +82,7 @@ final class AlterClientQuotasHandler
     requireValidRequest(
         RequestItems.groupByKey(operations, Operation::key).size() == operations.size(),
         "The request lists a quota key more than once.");
-    Map<String, ValueRange> ranges = getKeysOf(entity);
+    Map<String, ValueRange> ranges = getKeysOf(entity, image.quotas().containsKey(entity));
     Map<String, Double> current = image.quotas().getOrDefault(entity, Collections.emptySortedMap());
     List<ClientQuotaRecord> records = new ArrayList<>();
     for (Operation operation : operations) {
@@ -99,7 +99,7 @@ final class AlterClientQuotasHandler
     return records;
   }
 
-  private static Map<String, ValueRange> getKeysOf(QuotaEntity entity) {
+  private static Map<String, ValueRange> getKeysOf(QuotaEntity entity, boolean isStored) {
     Set<String> types = new HashSet<>();
     for (QuotaEntityPart part : entity.parts()) {
       String name = part.entityName();
@@ -107,9 +107,9 @@ final class AlterClientQuotasHandler
           QuotaEntity.TYPES.contains(part.entityType()) && types.add(part.entityType()),
           () -> "Entity types must be distinct members of " + QuotaEntity.TYPES);
       requireValidRequest(name == null || !name.isEmpty(), "An entity name must not be empty.");
-      // A host name is refused: resolving it would block the controller thread.
-      requireValidRequest(
-          name == null
+      // A new host name is refused, because resolving it would block the controller thread. A
+// stock controller has resolved a stored one.
+ requireValidRequest(isStored || name == null
               || !part.entityType().equals(QuotaEntity.IP)
               || NetUtil.isValidIpV4Address(name)
               || NetUtil.isValidIpV6Address(name),

@@ -1,5 +1,7 @@
 package io.towline.controller.admin;
 
+import io.towline.metadata.QuotaEntity;
+import io.towline.protocol.metadata.ClientQuotaRecord;
 import static io.towline.protocol.message.admin.IncrementalAlterConfigsRequest.SET;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -129,6 +131,17 @@ class AdminHandlersTest {
 
     assertThat(cluster.getImage().configs().get(ConfigResource.CLUSTER_DEFAULT))
         .containsEntry("min.insync.replicas", expectedValue);
+  }
+
+  @Test
+  void quotaThatStockStoredForAHostNameCanBeRemoved() {
+    var entity = List.of(new QuotaEntityPart("ip", "client.example"));
+    controller.commitRecords(new ClientQuotaRecord(entity, "connection_creation_rate", 5, false));
+    var removal = new AlterClientQuotasRequest.Operation("connection_creation_rate", 0, true);
+
+    call(new AlterClientQuotasHandler(), new AlterClientQuotasRequest(List.of(new AlterClientQuotasRequest.Entry(entity, List.of(removal))), false));
+
+    assertThat(controller.getImage().quotas().containsKey(new QuotaEntity(entity))).isFalse();
   }
 
   // KAFKA-13324
