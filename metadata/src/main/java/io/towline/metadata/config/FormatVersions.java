@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 final class FormatVersions {
   private static final Pattern RELEASE =
       Pattern.compile(
-          "(0\\.(8\\.[0-2]|9\\.0|10\\.[0-2]|11\\.0)|1\\.[01]|2\\.[0-8]|3\\.\\d|4\\.0)(\\..*)?");
+          "(0\\.(8\\.[0-2]|9\\.0|10\\.[0-2]|11\\.0)|1\\.[01]|2\\.[0-8]|3\\.\\d)(\\..*)?");
 
   /** The releases that have the suffix {@code -IV0}, {@code -IV1} and so on. */
   private static final List<Pattern> RELEASES_BY_SUFFIX =

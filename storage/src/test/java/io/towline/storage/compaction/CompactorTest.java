@@ -55,6 +55,22 @@ class CompactorTest {
   }
 
   @Test
+  void removesNothingWhileTheCleanerIsDisabled() throws IOException {
+    createLog(1 << 20, 0, Long.MAX_VALUE);
+    TestLogs.append(log, 0, "a=1", "a=2");
+    LogPolicy policy = log.getPolicy();
+    store.close(1);
+    store = TestLogs.openStore(root, 1 << 20, /* isCompactionEnabled= */ false);
+    log = store.getLogs().getFirst();
+    log.setPolicy(policy);
+    sealSegments();
+
+    store.compact(0);
+
+    assertThat(TestLogs.readRecords(log)).containsExactly("0:a=1", "1:a=2");
+  }
+
+  @Test
   void removesNoRecordBecauseOfATransaction() throws IOException {
     createLog(1 << 20, 0, Long.MAX_VALUE);
     TestLogs.append(log, 0, "a=1");
