@@ -71,6 +71,28 @@ class StockBrokerSafetyTest {
   }
 
   @Test
+  void pausedTowlineBrokerStillCatchesUpFromASnapshot() throws Exception {
+    try (Cluster cluster =
+            new ClusterBuilder(directory)
+                .addControllers(1, Distribution.TOWLINE)
+                .addBrokers(1, Distribution.TOWLINE)
+                .setProperty("metadata.log.max.record.bytes.between.snapshots", "1000000")
+                .setProperty("metadata.max.retention.bytes", "-1")
+                .start();
+        var controller = new WireConnection(cluster.getNode(1))) {
+      Node paused = cluster.getNode(101);
+
+      paused.pause();
+      writeQuotaRecords(controller, 300);
+      paused.resume();
+
+      cluster.waitUntil(
+          "a log that starts at a snapshot",
+          () -> Node.parseOffset(paused.listMetadataFiles(".log").getFirst()) > 100_000);
+    }
+  }
+
+  @Test
   void towlineBrokersNeitherJoinAStockBrokerNorCopyItsTransactions() throws Exception {
     try (Cluster cluster =
         new ClusterBuilder(directory)

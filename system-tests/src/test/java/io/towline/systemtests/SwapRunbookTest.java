@@ -105,6 +105,9 @@ class SwapRunbookTest {
       node.start();
       cluster.waitUntilServing();
       admin.unregisterBroker(node.getId()).all().get();
+      // Stock reports a fatal fault if SIGTERM closes its log during its start-up.
+      cluster.waitUntil(
+          "the end of the start-up", () -> node.readLog().contains("Kafka Server started"));
       node.swap(Distribution.TOWLINE);
       Leadership.moveTo(cluster, node::equals);
       assertThatThrownBy(() ->

@@ -108,8 +108,10 @@ final class AlterClientQuotasHandler
           () -> "Entity types must be distinct members of " + QuotaEntity.TYPES);
       requireValidRequest(name == null || !name.isEmpty(), "An entity name must not be empty.");
       // A new host name is refused, because resolving it would block the controller thread. A
-// stock controller has resolved a stored one.
- requireValidRequest(isStored || name == null
+      // stock controller has resolved a stored one.
+      requireValidRequest(
+          isStored
+              || name == null
               || !part.entityType().equals(QuotaEntity.IP)
               || NetUtil.isValidIpV4Address(name)
               || NetUtil.isValidIpV6Address(name),

@@ -14,7 +14,7 @@ public final class ClusterSettings {
       Setting.defineBoolean(
           "towline.controller.fast.fencing.enable",
           true,
-          "Whether a broker is fenced before its lease ends once its heartbeat connection has closed and its listener refuses connections.");
+          "Whether a broker is fenced before its lease ends once its heartbeat connection has closed and all its listeners refuse connections.");
 
   private ClusterSettings() {}
 }

@@ -1,7 +1,5 @@
 package io.towline.controller.admin;
 
-import io.towline.metadata.QuotaEntity;
-import io.towline.protocol.metadata.ClientQuotaRecord;
 import static io.towline.protocol.message.admin.IncrementalAlterConfigsRequest.SET;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +8,7 @@ import io.towline.controller.ControllerFixture;
 import io.towline.controller.operation.RequestHandler;
 import io.towline.metadata.Acl;
 import io.towline.metadata.ConfigResource;
+import io.towline.metadata.QuotaEntity;
 import io.towline.metadata.feature.Feature;
 import io.towline.node.IncarnationIds;
 import io.towline.node.security.ClusterSecurity;
@@ -26,6 +25,7 @@ import io.towline.protocol.message.admin.DeleteAclsResponse;
 import io.towline.protocol.message.admin.IncrementalAlterConfigsRequest;
 import io.towline.protocol.message.admin.UpdateFeaturesRequest;
 import io.towline.protocol.metadata.ClearElrRecord;
+import io.towline.protocol.metadata.ClientQuotaRecord;
 import io.towline.protocol.metadata.ConfigRecord;
 import io.towline.protocol.metadata.DelegationTokenRecordBuilder;
 import io.towline.protocol.metadata.FeatureLevelRecord;
@@ -139,7 +139,10 @@ class AdminHandlersTest {
     controller.commitRecords(new ClientQuotaRecord(entity, "connection_creation_rate", 5, false));
     var removal = new AlterClientQuotasRequest.Operation("connection_creation_rate", 0, true);
 
-    call(new AlterClientQuotasHandler(), new AlterClientQuotasRequest(List.of(new AlterClientQuotasRequest.Entry(entity, List.of(removal))), false));
+    call(
+        new AlterClientQuotasHandler(),
+        new AlterClientQuotasRequest(
+            List.of(new AlterClientQuotasRequest.Entry(entity, List.of(removal))), false));
 
     assertThat(controller.getImage().quotas().containsKey(new QuotaEntity(entity))).isFalse();
   }

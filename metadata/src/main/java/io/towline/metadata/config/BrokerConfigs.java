@@ -21,7 +21,8 @@ public final class BrokerConfigs {
   private static final String LISTENER_PREFIX = "listener.name.";
   private static final Set<String> STATIC_SYNONYMS =
       Set.of(
-          "log.message.format.version", "log.roll.hours",
+          "log.message.format.version",
+          "log.roll.hours",
           "log.roll.jitter.hours",
           "log.retention.minutes",
           "log.retention.hours",

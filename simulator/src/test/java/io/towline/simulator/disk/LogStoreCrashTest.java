@@ -261,7 +261,8 @@ class LogStoreCrashTest {
         disk,
         location,
         Uuid.ZERO,
-        new StoreConfig(1 << 20, bypassBytes, 8192, MAX_OPEN_FILE_COUNT, 1, 1, true, 1, 1 << 20, 0));
+        new StoreConfig(
+            1 << 20, bypassBytes, 8192, MAX_OPEN_FILE_COUNT, 1, 1, true, 1, 1 << 20, 0));
   }
 
   /** Random changes to three partitions, with crashes at random operations, also in recovery. */

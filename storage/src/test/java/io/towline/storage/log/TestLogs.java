@@ -37,14 +37,24 @@ public final class TestLogs {
     return openStore(root, compactionBufferBytes, /* isCompactionEnabled= */ true);
   }
 
-  public static LogStore openStore(Path root, long compactionBufferBytes, boolean isCompactionEnabled) throws IOException {
+  public static LogStore openStore(
+      Path root, long compactionBufferBytes, boolean isCompactionEnabled) throws IOException {
     return LogStore.open(
         LocalDisk.INSTANCE,
         new WitnessLocation.Memory(
             Files.createDirectories(root.resolve("data")), root.resolve("witness"), root),
         Uuid.ZERO,
         new StoreConfig(
-            256 << 10, 8 << 10, 128 << 10, 6, 3, 20, isCompactionEnabled, 20, compactionBufferBytes, 0));
+            256 << 10,
+            8 << 10,
+            128 << 10,
+            6,
+            3,
+            20,
+            isCompactionEnabled,
+            20,
+            compactionBufferBytes,
+            0));
   }
 
   /** Appends one batch. A record without {@code =} is a tombstone. */
