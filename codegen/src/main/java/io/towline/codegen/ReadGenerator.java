@@ -40,7 +40,7 @@ final class ReadGenerator extends MethodGenerator {
     return startMethod("read" + list.methodSuffix())
         .addParameter(Names.READER, "reader")
         .returns(getListType(list))
-        .addStatement("int count = reader.readLength(flexible)")
+        .addStatement("int count = reader.readListLength(flexible)")
         .beginControlFlow("if (count <= 1)")
         .addStatement("return count == 0 ? $1T.of() : $1T.of($2L)", List.class, readElement)
         .endControlFlow()

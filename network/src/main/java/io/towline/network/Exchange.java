@@ -35,8 +35,21 @@ public interface Exchange<Q extends Request<R>, R extends Response> {
     return clientId();
   }
 
-  /** The header and body without the size prefix, as an Envelope carries them. */
+  /**
+   * The header and body without the size prefix, as an Envelope carries them. Unless the API can be
+   * forwarded, it is empty once the handler has returned.
+   */
   ByteBuffer frame();
+
+  RequestMemory memory();
+
+  /**
+   * Runs {@code task}, which answers this request, on an event loop where milliseconds of work
+   * delay no small request. The connection moves there, and no later request of it is handled
+   * first. If {@code task} throws, the connection is closed; if that has closed, {@code task} is
+   * dropped.
+   */
+  void continueOnBulkLoop(Runnable task);
 
   /** The connection's identity or, inside an Envelope, the forwarded one. */
   Caller caller();

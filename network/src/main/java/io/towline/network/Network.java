@@ -14,8 +14,11 @@ public interface Network extends AutoCloseable {
   /** The memory and the file descriptors of this node. */
   ResourceBudget resources();
 
-  /** The event loops that serve accepted connections and, by default, outbound ones. */
+  /** The event loops that serve clients and, by default, outbound connections. */
   EventLoopGroup eventLoops();
+
+  /** The event loops for heartbeats and replication, on which no client's request runs. */
+  EventLoopGroup clusterEventLoops();
 
   /** Starts further event loops, named {@code name-N}, that end with this network. */
   EventLoopGroup createEventLoops(String name, int threadCount);

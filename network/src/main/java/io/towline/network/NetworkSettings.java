@@ -48,7 +48,7 @@ public final class NetworkSettings {
           "towline.network.threads",
           null,
           1,
-          "The number of event loops that serve connections. Default: half of the processors, from 1 to 8.");
+          "The number of event loops that serve clients. As many more process their large requests, and half as many serve replication and heartbeats. Default: half of the processors, from 1 to 8.");
   public static final Setting<Integer> MAX_REQUEST_BYTES =
       Setting.defineInt(
           "socket.request.max.bytes", 100 << 20, 1, "The size of the largest request.");
@@ -117,7 +117,7 @@ public final class NetworkSettings {
           "towline.network.request.memory.bytes",
           null,
           1,
-          "The memory that partly received and unanswered requests may hold together. From half of it, connections are limited to one request at a time; a connection that needs more than all of it is closed. Default: a quarter of the heap.");
+          "The memory that the requests and responses of all clients may hold together. When it is full, the connections that have held the most for the longest time are closed. Default: a quarter of the heap, or of the direct memory if that is less.");
 
   private NetworkSettings() {}
 

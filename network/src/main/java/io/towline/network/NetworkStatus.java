@@ -7,6 +7,7 @@ import java.util.Map;
 /**
  * A snapshot of a process's inbound traffic. Every count but the first is a total since start-up.
  *
+ * @param evictedConnectionCount the connections closed for lack of memory or file descriptors
  * @param certificateExpiries by listener name, when the first certificate in its key store expires
  */
 public record NetworkStatus(
@@ -15,5 +16,6 @@ public record NetworkStatus(
     long rejectedConnectionCount,
     long failedAuthenticationCount,
     long malformedRequestCount,
+    long evictedConnectionCount,
     Map<ApiKey, Long> requestCounts,
     Map<String, Instant> certificateExpiries) {}

@@ -44,7 +44,7 @@ public final class ActiveControllerChannel implements ControllerChannel {
   public ActiveControllerChannel(
       Network network, RaftNode raft, String clientId, int attemptTimeoutMs) {
     this(
-        new NetworkQuorumLink(network, raft, network.eventLoops().next()),
+        new NetworkQuorumLink(network, raft, network.clusterEventLoops().next()),
         clientId,
         attemptTimeoutMs);
   }

@@ -10,10 +10,26 @@ import java.util.Arrays;
  * length is an unsigned varint of the length plus one.
  */
 public final class WireReader {
+  /**
+   * The heap for one list element of a request: its own object, its handler's state, and the
+   * element of the response. See journal/memory-accounting.md.
+   */
+  private static final int ELEMENT_BYTES = 512;
+
+  /** The same for a number in an array, such as a partition index. */
+  private static final int NUMBER_BYTES = 128;
+
+  /** A byte can decode to a character of two, and an error message can quote the string. */
+  private static final int STRING_FACTOR = 4;
+
+  private static final int METER_STEP_BYTES = 64 << 10;
+
   private final byte[] bytes;
   private int position;
   private int limit;
   private int remainingElementCount = Integer.MAX_VALUE;
+  private MemoryMeter meter = MemoryMeter.UNLIMITED;
+  private long unmeteredBytes;
 
   /**
    * Reads the remaining bytes of {@code buffer} without changing its position. A direct or
@@ -96,13 +112,33 @@ public final class WireReader {
     return checkLength(compact ? readUnsignedVarint() - 1 : readInt());
   }
 
-  /**
-   * Limits the total size of the lists that are read from now on. An element of two bytes decodes
-   * to objects many times as large, so the size of the input alone does not bound the heap.
-   */
+  /** Limits the total size of the lists that are read from now on. */
   public WireReader limitElementCount(int maxCount) {
     remainingElementCount = maxCount;
     return this;
+  }
+
+  /**
+   * Reserves the heap that a request needs for what is read from now on. An element of two bytes
+   * decodes to objects many times as large, so the size of the input alone does not bound that.
+   * Call {@link #flushMeter} at the end.
+   */
+  public WireReader setMeter(MemoryMeter contentMeter) {
+    meter = contentMeter;
+    return this;
+  }
+
+  /** Reserves the heap for what was read since the meter's last step. */
+  public void flushMeter() {
+    meter.reserve(unmeteredBytes);
+    unmeteredBytes = 0;
+  }
+
+  /** Reads the length of a non-null list. */
+  public int readListLength(boolean compact) {
+    int count = readLength(compact);
+    meterBytes((long) count * ELEMENT_BYTES);
+    return count;
   }
 
   /** Counts a list's elements, and returns a capacity that the remaining input pays for. */
@@ -128,6 +164,7 @@ public final class WireReader {
     if (length > Short.MAX_VALUE) {
       throw new MalformedInputException("String length=" + length + " exceeds " + Short.MAX_VALUE);
     }
+    meterBytes((long) STRING_FACTOR * checkLength(length));
     String value =
         length == 0 ? "" : new String(bytes, advance(length), length, StandardCharsets.UTF_8);
     // Each invalid byte decodes to a replacement character of three bytes. Responses and records
@@ -141,6 +178,7 @@ public final class WireReader {
 
   public byte[] readBytes(boolean compact) {
     int start = advance(readLength(compact));
+    meterBytes(position - start);
     return Arrays.copyOfRange(bytes, start, position);
   }
 
@@ -227,10 +265,19 @@ public final class WireReader {
     remainingElementCount -= count;
   }
 
+  private void meterBytes(long sizeBytes) {
+    unmeteredBytes += sizeBytes;
+    if (unmeteredBytes >= METER_STEP_BYTES) {
+      flushMeter();
+    }
+  }
+
   private int advanceElements(int count, int elementBytes) {
     // A handler builds a response element for each partition index in an array.
     countElements(count);
-    return advance(Math.clamp((long) count * elementBytes, 0, Integer.MAX_VALUE));
+    int start = advance(Math.clamp((long) count * elementBytes, 0, Integer.MAX_VALUE));
+    meterBytes((long) count * NUMBER_BYTES);
+    return start;
   }
 
   /** Consumes {@code length} bytes and returns the index of the first. */

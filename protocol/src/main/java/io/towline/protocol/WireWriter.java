@@ -13,6 +13,7 @@ import java.util.List;
  */
 public final class WireWriter {
   private static final int DEFAULT_CAPACITY = 128;
+  private static final int MAX_CAPACITY = 1 << 30;
 
   /** Below this size a copy costs less than one more element in a gathering write. */
   private static final int MIN_REFERENCED_BYTES = 2048;
@@ -26,6 +27,7 @@ public final class WireWriter {
   private int referencedBytes;
   private byte[] bytes;
   private int position;
+  private MemoryMeter meter = MemoryMeter.UNLIMITED;
 
   public WireWriter() {
     this(DEFAULT_CAPACITY);
@@ -33,6 +35,15 @@ public final class WireWriter {
 
   public WireWriter(int initialCapacity) {
     bytes = new byte[initialCapacity];
+  }
+
+  /** Sets the meter that reserves each larger array, until {@link #reset}. */
+  public void setMeter(MemoryMeter growthMeter) {
+    meter = growthMeter;
+  }
+
+  public int capacityBytes() {
+    return bytes.length;
   }
 
   /** Returns the size of everything written, referenced records included. */
@@ -45,6 +56,7 @@ public final class WireWriter {
     truncate(0);
     references.clear();
     referencedBytes = 0;
+    meter = MemoryMeter.UNLIMITED;
   }
 
   /** Discards all but the first {@code sizeBytes} bytes, which must precede any records field. */
@@ -295,6 +307,14 @@ public final class WireWriter {
 
   /** Separate from {@link #advance}, which must stay small enough for every compiler to inline. */
   private void growArray(int addedBytes) {
-    bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(position, addedBytes), 2 * bytes.length));
+    long requiredBytes = (long) position + addedBytes;
+    if (requiredBytes > MAX_CAPACITY) {
+      throw new IllegalArgumentException("The encoded size exceeds " + MAX_CAPACITY + " bytes");
+    }
+    // The spare bytes keep the fields after one large value from doubling the array.
+    int capacity =
+        (int) Math.min(MAX_CAPACITY, Math.max(2L * bytes.length, requiredBytes + DEFAULT_CAPACITY));
+    meter.reserve(capacity);
+    bytes = Arrays.copyOf(bytes, capacity);
   }
 }

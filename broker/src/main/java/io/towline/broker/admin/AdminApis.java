@@ -92,14 +92,13 @@ public final class AdminApis implements AutoCloseable {
             request -> clusterId.equals(request.clusterId()) && request.nodeId() == brokerId);
     registry.register(
         MetadataRequest.class,
-        new MetadataHandler(config, clusterId, images, topicCreator, background)::handle);
+        new MetadataHandler(config, clusterId, images, topicCreator)::handle);
     registry.register(
         DescribeClusterRequest.class,
         new DescribeClusterHandler(brokerId, clusterId, images)::handle);
 
     registry.register(
-        DescribeTopicPartitionsRequest.class,
-        new TopicPartitionsHandler(config, images, background)::handle);
+        DescribeTopicPartitionsRequest.class, new TopicPartitionsHandler(config, images)::handle);
     localAdmin.registerBrokerApis(registry);
     registerCheckedApis(registry);
     for (ApiKey key : ApiKey.values()) {

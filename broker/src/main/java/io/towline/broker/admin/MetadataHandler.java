@@ -26,6 +26,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers Metadata, and starts the creation of requested topics that do not exist. */
 final class MetadataHandler {
+  /** A response with more topics or partitions is built on a bulk event loop. */
+  static final int MAX_INLINE_ENTRY_COUNT = 2_000;
+
+  /** The heap for one partition of a response, and for its topic if it is the only one. */
+  private static final int PARTITION_BYTES = 112;
+
   private static final int FIRST_VERSION_WITH_LISTENER_ERROR = 6;
   private static final int FIRST_VERSION_WITH_TOPIC_IDS = 12;
 
@@ -34,18 +40,12 @@ final class MetadataHandler {
   private final boolean createsTopics;
   private final Supplier<MetadataImage> images;
   private final TopicCreator topicCreator;
-  private final BackgroundResponder background;
 
   MetadataHandler(
-      Config config,
-      String clusterId,
-      Supplier<MetadataImage> images,
-      TopicCreator topicCreator,
-      BackgroundResponder background) {
+      Config config, String clusterId, Supplier<MetadataImage> images, TopicCreator topicCreator) {
     this.clusterId = clusterId;
     this.images = images;
     this.topicCreator = topicCreator;
-    this.background = background;
     brokerId = config.get(NodeSettings.NODE_ID);
     createsTopics = config.get(AdminSettings.AUTO_CREATE_TOPICS);
   }
@@ -55,12 +55,18 @@ final class MetadataHandler {
     List<MetadataRequest.Topic> requested = exchange.request().topics();
     List<MetadataRequest.Topic> selection =
         requested != null && requested.isEmpty() && exchange.version() == 0 ? null : requested;
-    if (estimatePartitionCount(view.getImage(), selection)
-        <= BackgroundResponder.MAX_INLINE_ENTRY_COUNT) {
+    long partitionCount = estimatePartitionCount(view.getImage(), selection);
+    if (partitionCount <= MAX_INLINE_ENTRY_COUNT) {
       exchange.sendResponse(createResponse(exchange, view, selection));
       return;
     }
-    background.respond(exchange, () -> createResponse(exchange, view, selection));
+    exchange.continueOnBulkLoop(() -> {
+      // A repeated topic is described once.
+      exchange
+          .memory()
+          .reserve(Math.min(partitionCount, view.getImage().partitionCount()) * PARTITION_BYTES);
+      exchange.sendResponse(createResponse(exchange, view, selection));
+    });
   }
 
   private static long estimatePartitionCount(

@@ -26,12 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class TopicPartitionsHandler {
   private final int maxPagePartitions;
   private final Supplier<MetadataImage> images;
-  private final BackgroundResponder background;
 
-  TopicPartitionsHandler(
-      Config config, Supplier<MetadataImage> images, BackgroundResponder background) {
+  TopicPartitionsHandler(Config config, Supplier<MetadataImage> images) {
     this.images = images;
-    this.background = background;
     maxPagePartitions = config.get(AdminSettings.MAX_PAGE_PARTITIONS);
   }
 
@@ -39,12 +36,12 @@ final class TopicPartitionsHandler {
     int topicCount = exchange.request().topics().size();
     // An empty list selects all topics.
     if (topicCount > 0
-        && topicCount <= BackgroundResponder.MAX_INLINE_ENTRY_COUNT
+        && topicCount <= MetadataHandler.MAX_INLINE_ENTRY_COUNT
         && Math.min(maxPagePartitions, exchange.request().responsePartitionLimit())
-            <= BackgroundResponder.MAX_INLINE_ENTRY_COUNT) {
+            <= MetadataHandler.MAX_INLINE_ENTRY_COUNT) {
       exchange.sendResponse(describe(exchange));
     } else {
-      background.respond(exchange, () -> describe(exchange));
+      exchange.continueOnBulkLoop(() -> exchange.sendResponse(describe(exchange)));
     }
   }
 

@@ -3,6 +3,7 @@ package io.towline.broker.fetch;
 import io.towline.broker.partition.ReadBounds;
 import io.towline.broker.partition.Replica;
 import io.towline.broker.partition.Replicas;
+import io.towline.config.resource.MemoryPool;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.acl.AclOperation;
@@ -12,7 +13,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.random.RandomGenerator;
 
@@ -23,14 +23,14 @@ public final class FetchHandler {
   private static final int FINAL_EPOCH = -1;
   private static final long MAX_IDLE_MS = 120_000;
 
-  /** The most partitions in all sessions, which bounds the memory that clients can hold. */
-  private static final int MAX_TOTAL_SIZE = 1_000_000;
+  /** A follower may have learned of this many partitions that this broker does not know yet. */
+  private static final int MAX_UNKNOWN_PARTITION_COUNT = 10_000;
 
   private final Replicas replicas;
   private final ResponseReader reader;
   private final int maxConsumerSessionCount;
   private final RandomGenerator random;
-  private final AtomicInteger totalSize = new AtomicInteger();
+  private final MemoryPool memory;
   private final Map<Integer, FetchSession> sessions = new ConcurrentHashMap<>();
 
   /** Each follower has one session, which does not count toward the limit. */
@@ -40,10 +40,12 @@ public final class FetchHandler {
       Replicas replicas,
       ResponseReader reader,
       int maxConsumerSessionCount,
+      MemoryPool memory,
       RandomGenerator random) {
     this.replicas = replicas;
     this.reader = reader;
     this.maxConsumerSessionCount = maxConsumerSessionCount;
+    this.memory = memory;
     this.random = random;
   }
 
@@ -71,7 +73,7 @@ public final class FetchHandler {
     boolean isFull =
         request.sessionEpoch() == INITIAL_EPOCH || request.sessionEpoch() == FINAL_EPOCH;
     if (session != null && isOwner) {
-      if (!isFull && (totalSize.get() <= MAX_TOTAL_SIZE || isRegisteredFollower(request))) {
+      if (!isFull && (hasMemoryFor(request) || isExempt(session, request))) {
         session.handleIncremental(request, fetcher);
         return;
       }
@@ -129,29 +131,40 @@ public final class FetchHandler {
     }
   }
 
+  private boolean hasMemoryFor(FetchRequest request) {
+    long sizeBytes = 0;
+    for (FetchRequest.Topic topic : request.topics()) {
+      sizeBytes += topic.partitions().size() * SessionEntry.estimateBytes(topic.topic());
+    }
+    return sizeBytes <= memory.getFreeBytes();
+  }
+
+  /** A follower keeps its session when memory is full, unless that is larger than the cluster. */
+  private boolean isExempt(FetchSession session, FetchRequest request) {
+    long maxPartitionCount =
+        (long) replicas.getBroker().getImage().partitionCount() + MAX_UNKNOWN_PARTITION_COUNT;
+    return isRegisteredFollower(request)
+        && session.getSizeBytes() <= maxPartitionCount * SessionEntry.estimateBytes("");
+  }
+
   private FetchSession createSession(FetchRequest request, Fetcher fetcher) {
     boolean isFollower = isRegisteredFollower(request);
     boolean isFull =
         sessions.size() - followerSessions.size() >= maxConsumerSessionCount
-            || totalSize.get() > MAX_TOTAL_SIZE;
+            || !hasMemoryFor(request);
     if (request.sessionEpoch() == FINAL_EPOCH
         || (isFull && !isFollower)
         // A follower that this broker does not know yet gets its session once it does.
         || (!isFollower && request.getSenderId() >= 0)) {
       return new FetchSession(
-          FetchSession.NO_SESSION_ID, request, fetcher, replicas, reader, totalSize);
+          FetchSession.NO_SESSION_ID, request, fetcher, replicas, reader, memory);
     }
     FetchSession session;
     synchronized (this) {
       do {
         session =
             new FetchSession(
-                random.nextInt(1, Integer.MAX_VALUE),
-                request,
-                fetcher,
-                replicas,
-                reader,
-                totalSize);
+                random.nextInt(1, Integer.MAX_VALUE), request, fetcher, replicas, reader, memory);
       } while (sessions.putIfAbsent(session.getId(), session) != null);
     }
     if (isFollower) {

@@ -5,6 +5,7 @@ import io.towline.broker.partition.FollowerSession;
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.Replicas;
 import io.towline.broker.partition.Scheduler;
+import io.towline.config.resource.MemoryPool;
 import io.towline.network.Caller;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Principal;
@@ -16,7 +17,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,8 +45,8 @@ final class FetchSession implements FollowerSession {
   private final Replicas replicas;
   private final ResponseReader reader;
 
-  /** The number of partitions in all sessions of the broker. */
-  private final AtomicInteger totalSize;
+  /** Counts the entries of all sessions of the broker. */
+  private final MemoryPool memory;
 
   private final Map<SessionEntry.Key, SessionEntry> entries = new HashMap<>();
 
@@ -59,12 +59,14 @@ final class FetchSession implements FollowerSession {
   private final ChangeQueue changes = new ChangeQueue(this::resumePoll);
   private final DeadlineTimer timer = new DeadlineTimer(this::resumePoll);
   private final RoundTrip roundTrip = new RoundTrip();
+  private final Runnable cancellation = this::endPoll;
   private int nextEpoch = 1;
   private @Nullable Poll poll;
   private long shortenedAtMs;
   private boolean isClosed;
   private volatile long lastUseMs;
-  private int size;
+  private long sizeBytes;
+  private long reservedBytes;
 
   FetchSession(
       int id,
@@ -72,8 +74,8 @@ final class FetchSession implements FollowerSession {
       Fetcher fetcher,
       Replicas replicas,
       ResponseReader reader,
-      AtomicInteger totalSize) {
-    this.totalSize = totalSize;
+      MemoryPool memory) {
+    this.memory = memory;
     this.id = id;
     this.replicas = replicas;
     this.reader = reader;
@@ -91,6 +93,10 @@ final class FetchSession implements FollowerSession {
 
   int getFollowerId() {
     return followerId;
+  }
+
+  synchronized long getSizeBytes() {
+    return sizeBytes;
   }
 
   long getLastUseMs() {
@@ -168,6 +174,7 @@ final class FetchSession implements FollowerSession {
     entries.values().forEach(SessionEntry::remove);
     // The timer may keep this object for the rest of a poll.
     entries.clear();
+    sizeBytes = 0;
     candidates.clear();
     joining.clear();
     updateSize();
@@ -213,6 +220,7 @@ final class FetchSession implements FollowerSession {
             Math.clamp((nowMs - shortenedAtMs) / POLL_GROWTH_DIVISOR, MIN_POLL_MS, MAX_POLL_MS));
     poll = new Poll(request, fetcher, entries.isEmpty() ? nowMs : nowMs + maxWaitMs);
     lastUseMs = nowMs;
+    fetcher.memory().setCancellation(cancellation);
   }
 
   private void updateEntries(FetchRequest request) {
@@ -221,7 +229,10 @@ final class FetchSession implements FollowerSession {
         SessionEntry entry =
             entries.computeIfAbsent(
                 new SessionEntry.Key(topic.topic(), topic.topicId(), position.partition()),
-                key -> new SessionEntry(key, position, changes, followerId));
+                key -> {
+                  sizeBytes += SessionEntry.estimateBytes(key.topic());
+                  return new SessionEntry(key, position, changes, followerId);
+                });
         entry.setPosition(position);
         // A partition that has made progress goes last, so that max bytes starve no other.
         candidates.remove(entry);
@@ -233,6 +244,7 @@ final class FetchSession implements FollowerSession {
         SessionEntry entry =
             entries.remove(new SessionEntry.Key(topic.topic(), topic.topicId(), index));
         if (entry != null) {
+          sizeBytes -= SessionEntry.estimateBytes(topic.topic());
           entry.remove();
           candidates.remove(entry);
           joining.remove(entry);
@@ -243,10 +255,17 @@ final class FetchSession implements FollowerSession {
   }
 
   private void updateSize() {
-    if (size != entries.size() && id != NO_SESSION_ID) {
-      totalSize.addAndGet(entries.size() - size);
-      size = entries.size();
+    if (reservedBytes != sizeBytes && id != NO_SESSION_ID) {
+      memory.forceReserve(sizeBytes - reservedBytes);
+      reservedBytes = sizeBytes;
     }
+  }
+
+  private void endPoll() {
+    synchronized (this) {
+      poll = poll == null ? null : new Poll(poll.request, poll.fetcher, Long.MIN_VALUE);
+    }
+    resumePoll();
   }
 
   private void resumePoll() {

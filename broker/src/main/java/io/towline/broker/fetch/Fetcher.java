@@ -2,6 +2,7 @@ package io.towline.broker.fetch;
 
 import io.towline.broker.partition.Scheduler;
 import io.towline.network.Caller;
+import io.towline.network.RequestMemory;
 import io.towline.protocol.message.fetch.FetchResponse;
 import java.util.function.Consumer;
 
@@ -16,4 +17,5 @@ public record Fetcher(
     short version,
     String listenerName,
     Scheduler scheduler,
+    RequestMemory memory,
     Consumer<FetchResponse> responder) {}

@@ -6,6 +6,7 @@ import io.towline.broker.partition.LeaderHint;
 import io.towline.broker.partition.ReadBounds;
 import io.towline.broker.partition.Replica;
 import io.towline.broker.partition.Replicas;
+import io.towline.network.MemoryLimitException;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Records;
@@ -16,6 +17,7 @@ import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.segment.CorruptLogException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,12 +40,12 @@ public final class ResponseReader {
 
   private final Replicas replicas;
   private final Executor diskExecutor;
-  private final ResponseMemory memory;
+  private final int maxResponseBytes;
 
-  public ResponseReader(Replicas replicas, Executor diskExecutor, ResponseMemory memory) {
+  public ResponseReader(Replicas replicas, Executor diskExecutor, int maxResponseBytes) {
     this.replicas = replicas;
     this.diskExecutor = diskExecutor;
-    this.memory = memory;
+    this.maxResponseBytes = maxResponseBytes;
   }
 
   /** Returns the bytes that {@code plan} would read, or {@code limit} if they are at least that. */
@@ -85,11 +87,11 @@ public final class ResponseReader {
       this.plans = plans;
       this.fetcher = fetcher;
       readsCommitted = request.isolationLevel() != 0;
-      remainingBytes = request.maxBytes();
+      remainingBytes = Math.min(request.maxBytes(), maxResponseBytes);
     }
 
     void run(boolean mayBlock) {
-      remainingBytes = Math.clamp(remainingBytes, 0, memory.getMaxResponseBytes());
+      remainingBytes = Math.clamp(remainingBytes, 0, fetcher.memory().getResponseAllowanceBytes());
       for (; nextIndex < plans.size(); nextIndex++) {
         ReadPlan plan = plans.get(nextIndex);
         try {
@@ -103,6 +105,11 @@ public final class ResponseReader {
           }
         } catch (ApiException e) {
           addPartition(plan, ReadBounds.ofError(e.error()), Records.EMPTY);
+        } catch (MemoryLimitException _) {
+          // The fetcher asks again for these records, as after any response that is full.
+          remainingBytes = 0;
+          hasRecords = true;
+          addPartition(plan, plan.bounds(), Records.EMPTY);
         } catch (IOException e) {
           LOG.error(
               "Cannot read {} at offset {}: {}",
@@ -143,7 +150,7 @@ public final class ResponseReader {
       // The first batch goes out whole even above the limits, so that the fetcher makes progress.
       Records records =
           mayBlock
-              ? new Records.Memory(log.read(offset, maxOffset, maxBytes, !hasRecords))
+              ? readFromDisk(log, offset, maxOffset, maxBytes)
               : log.readCached(offset, maxOffset, maxBytes, !hasRecords);
       if (records == null) {
         return null;
@@ -159,6 +166,20 @@ public final class ResponseReader {
         plan.throttle().recordBytes(records.sizeBytes());
       }
       return records;
+    }
+
+    private Records readFromDisk(PartitionLog log, long offset, long maxOffset, int maxBytes)
+        throws IOException {
+      fetcher.memory().reserve(maxBytes);
+      ByteBuffer batches = log.read(offset, maxOffset, maxBytes, !hasRecords);
+      int excessBytes =
+          (batches.hasArray() ? batches.array().length : batches.capacity()) - maxBytes;
+      if (excessBytes > 0) {
+        fetcher.memory().reserve(excessBytes);
+      } else {
+        fetcher.memory().release(-excessBytes);
+      }
+      return new Records.Memory(batches);
     }
 
     private void addPartition(ReadPlan plan, ReadBounds bounds, Records records) {

@@ -20,6 +20,9 @@ final class SessionEntry implements ReplicaWatcher {
   /** A partition as requests name it: {@code topic} is empty or {@code topicId} is zero. */
   record Key(String topic, Uuid topicId, int index) {}
 
+  /** An entry with its key, its position, and its nodes in the session and in the replica. */
+  private static final long ENTRY_BYTES = 320;
+
   private final Key key;
   private final ChangeQueue changes;
   private final int followerId;
@@ -38,6 +41,10 @@ final class SessionEntry implements ReplicaWatcher {
     this.position = position;
     this.changes = changes;
     this.followerId = followerId;
+  }
+
+  static long estimateBytes(String topicName) {
+    return ENTRY_BYTES + 2L * topicName.length();
   }
 
   @Override

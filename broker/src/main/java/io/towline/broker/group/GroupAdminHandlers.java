@@ -22,6 +22,7 @@ import io.towline.protocol.message.group.DescribeGroupsResponseBuilder;
 import io.towline.protocol.message.group.ListGroupsRequest;
 import io.towline.protocol.message.group.ListGroupsResponse;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -62,6 +63,8 @@ record GroupAdminHandlers(GroupRequests requests) {
   private void handleList(Exchange<ListGroupsRequest, ListGroupsResponse> exchange) {
     ListGroupsRequest request = exchange.request();
     Caller caller = exchange.caller();
+    Predicate<String> hasState = compileFilter(request.statesFilter());
+    Predicate<String> hasType = compileFilter(request.typesFilter());
     boolean seesAll = caller.isAllowedOnCluster(DESCRIBE);
     CompletableFuture<ListGroupsResponse> response =
         requests
@@ -73,8 +76,7 @@ record GroupAdminHandlers(GroupRequests requests) {
                     ErrorCode.NONE.code(),
                     groups.stream()
                         .filter(group ->
-                            matchesFilter(request.statesFilter(), group.groupState())
-                                && matchesFilter(request.typesFilter(), group.groupType()))
+                            hasState.test(group.groupState()) && hasType.test(group.groupType()))
                         .filter(group ->
                             seesAll
                                 || caller.isAllowed(DESCRIBE, ResourceType.GROUP, group.groupId()))
@@ -167,8 +169,9 @@ record GroupAdminHandlers(GroupRequests requests) {
         : Integer.MIN_VALUE;
   }
 
-  private static boolean matchesFilter(List<String> filter, String value) {
-    return filter.isEmpty()
-        || filter.stream().anyMatch(entry -> entry.strip().equalsIgnoreCase(value));
+  private static Predicate<String> compileFilter(List<String> filter) {
+    var values = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    filter.forEach(entry -> values.add(entry.strip()));
+    return value -> values.isEmpty() || values.contains(value);
   }
 }

@@ -12,6 +12,7 @@ import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Response;
 import io.towline.protocol.acl.AclOperation;
 import io.towline.protocol.acl.ResourceType;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -52,11 +53,13 @@ record GroupRequests(GroupCoordinator coordinator) {
     });
   }
 
-  /** Applies {@code action} to each item, and returns the results in the same order. */
+  /** Returns the result of {@code action} for each item. Repeated items share one result. */
   static <T, R> CompletableFuture<List<R>> mapAll(
       List<T> items, Function<T, CompletableFuture<R>> action) {
-    List<CompletableFuture<R>> results = items.stream().map(action).toList();
-    return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
+    var resultsByItem = new HashMap<T, CompletableFuture<R>>();
+    List<CompletableFuture<R>> results =
+        items.stream().map(item -> resultsByItem.computeIfAbsent(item, action)).toList();
+    return CompletableFuture.allOf(resultsByItem.values().toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> results.stream().map(CompletableFuture::join).toList());
   }
 

@@ -21,6 +21,7 @@ import io.towline.protocol.message.group.OffsetFetchResponseBuilder;
 import io.towline.protocol.message.group.PartitionError;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -121,7 +122,8 @@ record OffsetHandlers(GroupRequests requests, Supplier<MetadataImage> images) {
     if (exchange.version() >= BATCHED_FETCH_VERSION) {
       respond(
           exchange,
-          GroupRequests.mapAll(request.groups(), group -> fetchGroup(exchange, group))
+          GroupRequests.mapAll(
+                  unifyFullFetches(request.groups()), group -> fetchGroup(exchange, group))
               .thenApply(groups -> new OffsetFetchResponseBuilder().setGroups(groups).build()));
     } else {
       List<OffsetFetchRequest.Topic> topics =
@@ -145,6 +147,20 @@ record OffsetHandlers(GroupRequests requests, Supplier<MetadataImage> images) {
                       group.errorCode(),
                       List.of())));
     }
+  }
+
+  /**
+   * Replaces each fetch of all offsets of a group with the first, so that they share one result.
+   */
+  private static List<OffsetFetchRequest.Group> unifyFullFetches(
+      List<OffsetFetchRequest.Group> groups) {
+    var firstByGroupId = new HashMap<String, OffsetFetchRequest.Group>();
+    return groups.stream()
+        .map(group ->
+            group.topics() == null
+                ? firstByGroupId.computeIfAbsent(group.groupId(), _ -> group)
+                : group)
+        .toList();
   }
 
   private CompletableFuture<OffsetFetchResponse.Group> fetchGroup(

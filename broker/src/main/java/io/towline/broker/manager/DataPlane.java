@@ -6,7 +6,6 @@ import io.towline.broker.directory.DataDirectory;
 import io.towline.broker.directory.LogDirectories;
 import io.towline.broker.directory.LogDirsHandler;
 import io.towline.broker.fetch.FetchHandler;
-import io.towline.broker.fetch.ResponseMemory;
 import io.towline.broker.fetch.ResponseReader;
 import io.towline.broker.partition.LeadershipListener;
 import io.towline.broker.partition.LocalBroker;
@@ -20,6 +19,7 @@ import io.towline.broker.replication.Peers;
 import io.towline.broker.replication.ReplicaFetchers;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
+import io.towline.config.resource.MemoryOwner;
 import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Partition;
@@ -47,7 +47,6 @@ public final class DataPlane {
   private final DynamicConfigs configs;
   private final ProduceHandler produceHandler;
   private final FetchHandler fetchHandler;
-  private final ResponseMemory responseMemory;
   private final ReplicaRoles roles;
   private final Peers peers;
   private volatile Runnable directoryFailureListener = () -> {};
@@ -64,12 +63,13 @@ public final class DataPlane {
             config.get(ReplicaSettings.REPLICA_LAG_TIME_MAX_MS));
     replicas = new Replicas(broker, environment.controller());
     produceHandler = new ProduceHandler(replicas);
-    responseMemory = new ResponseMemory(config.get(ReplicaSettings.FETCH_MAX_BYTES));
     fetchHandler =
         new FetchHandler(
             replicas,
-            new ResponseReader(replicas, environment.diskExecutor(), responseMemory),
+            new ResponseReader(
+                replicas, environment.diskExecutor(), config.get(ReplicaSettings.FETCH_MAX_BYTES)),
             config.get(ReplicaSettings.FETCH_SESSION_COUNT),
+            environment.resources().getPool(MemoryOwner.FETCH_SESSIONS),
             environment.random());
     var limits =
         new FetchLimits(
@@ -134,10 +134,6 @@ public final class DataPlane {
 
   public FetchHandler getFetchHandler() {
     return fetchHandler;
-  }
-
-  ResponseMemory getResponseMemory() {
-    return responseMemory;
   }
 
   public ReplicaStatus getStatus() {

@@ -2,6 +2,7 @@ package io.towline.broker.manager;
 
 import io.towline.broker.partition.Scheduler;
 import io.towline.broker.replication.Peers;
+import io.towline.config.resource.ResourceBudget;
 import io.towline.node.ControllerChannel;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
@@ -17,4 +18,5 @@ public record Environment(
     Executor diskExecutor,
     Peers peers,
     ControllerChannel controller,
-    RandomGenerator random) {}
+    RandomGenerator random,
+    ResourceBudget resources) {}

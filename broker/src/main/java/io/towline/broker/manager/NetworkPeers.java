@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** Connects to other brokers from the event loops that also serve clients. */
+/** Connects to other brokers from the event loops that serve no client. */
 final class NetworkPeers implements Peers {
   private final Network network;
   private final Client client;
@@ -26,7 +26,7 @@ final class NetworkPeers implements Peers {
   @Override
   public EventLoopScheduler getScheduler(int brokerId) {
     return schedulers.computeIfAbsent(
-        brokerId, _ -> new EventLoopScheduler(network.eventLoops().next()));
+        brokerId, _ -> new EventLoopScheduler(network.clusterEventLoops().next()));
   }
 
   @Override

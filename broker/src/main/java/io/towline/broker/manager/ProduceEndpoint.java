@@ -45,6 +45,10 @@ final class ProduceEndpoint {
             exchange.listenerName(),
             scheduler,
             pause,
+            exchange.memory(),
+            task ->
+                exchange.continueOnBulkLoop(
+                    () -> task.accept(new EventLoopScheduler(exchange.eventLoop()))),
             response -> respond(exchange, response)));
   }
 

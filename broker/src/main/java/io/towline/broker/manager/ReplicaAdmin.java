@@ -15,8 +15,10 @@ import io.towline.protocol.message.data.DeleteRecordsResponse;
 import io.towline.protocol.message.data.DescribeProducersRequest;
 import io.towline.protocol.message.data.DescribeProducersResponse;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -52,8 +54,10 @@ public final class ReplicaAdmin {
 
   /** Advances start offsets, and responds once the live replicas have followed. */
   public void deleteRecords(
-      DeleteRecordsRequest request, Caller caller, Consumer<DeleteRecordsResponse> responder) {
-    Scheduler scheduler = replicas.getBroker().getScheduler();
+      DeleteRecordsRequest request,
+      Caller caller,
+      Scheduler scheduler,
+      Consumer<DeleteRecordsResponse> responder) {
     long deadlineMs = scheduler.getNowMs() + request.timeoutMs();
     var requested = new LinkedHashSet<Replica>();
     for (DeleteRecordsRequest.Topic topic : request.topics()) {
@@ -71,7 +75,8 @@ public final class ReplicaAdmin {
             requested,
             scheduler,
             confirmed ->
-                awaitDeletions(startDeletions(request, caller, confirmed), deadlineMs, responder));
+                awaitDeletions(
+                    startDeletions(request, caller, confirmed), scheduler, deadlineMs, responder));
   }
 
   /**
@@ -118,6 +123,8 @@ public final class ReplicaAdmin {
 
   private DescribeProducersResponse readProducers(
       DescribeProducersRequest request, Caller caller, Predicate<Replica> isUnconfirmed) {
+    // A repeated partition shares one list.
+    var producersByReplica = new HashMap<Replica, List<DescribeProducersResponse.Producer>>();
     return new DescribeProducersResponse(
         0,
         request.topics().stream()
@@ -125,14 +132,19 @@ public final class ReplicaAdmin {
                 new DescribeProducersResponse.Topic(
                     topic.name(),
                     Arrays.stream(topic.partitionIndexes())
-                        .mapToObj(
-                            index -> describePartition(topic.name(), index, caller, isUnconfirmed))
+                        .mapToObj(index ->
+                            describePartition(
+                                topic.name(), index, caller, isUnconfirmed, producersByReplica))
                         .toList()))
             .toList());
   }
 
   private DescribeProducersResponse.Partition describePartition(
-      String topic, int index, Caller caller, Predicate<Replica> isUnconfirmed) {
+      String topic,
+      int index,
+      Caller caller,
+      Predicate<Replica> isUnconfirmed,
+      Map<Replica, List<DescribeProducersResponse.Producer>> producersByReplica) {
     try {
       TopicNames.validate(topic);
       Replica replica = replicas.require(caller, AclOperation.READ, topic, index);
@@ -140,7 +152,10 @@ public final class ReplicaAdmin {
         throw new ApiException(ErrorCode.NOT_LEADER_OR_FOLLOWER);
       }
       return new DescribeProducersResponse.Partition(
-          index, ErrorCode.NONE.code(), null, replica.describeProducers());
+          index,
+          ErrorCode.NONE.code(),
+          null,
+          producersByReplica.computeIfAbsent(replica, Replica::describeProducers));
     } catch (ApiException e) {
       return new DescribeProducersResponse.Partition(
           index, e.error().code(), e.getMessage(), List.of());
@@ -166,8 +181,11 @@ public final class ReplicaAdmin {
     }
   }
 
-  private void awaitDeletions(
-      List<TopicDeletions> topics, long deadlineMs, Consumer<DeleteRecordsResponse> responder) {
+  private static void awaitDeletions(
+      List<TopicDeletions> topics,
+      Scheduler scheduler,
+      long deadlineMs,
+      Consumer<DeleteRecordsResponse> responder) {
     List<DeleteRecordsResponse.Topic> results =
         topics.stream()
             .map(topic ->
@@ -178,9 +196,12 @@ public final class ReplicaAdmin {
         results.stream()
             .flatMap(topic -> topic.partitions().stream())
             .anyMatch(result -> result.errorCode() == ErrorCode.REQUEST_TIMED_OUT.code());
-    Scheduler scheduler = replicas.getBroker().getScheduler();
+    // Each poll visits every partition, so a large request polls less often.
+    long intervalMs =
+        POLL_INTERVAL_MS + topics.stream().mapToLong(topic -> topic.deletions.size()).sum() / 100;
     if (isWaiting && scheduler.getNowMs() < deadlineMs) {
-      scheduler.schedule(() -> awaitDeletions(topics, deadlineMs, responder), POLL_INTERVAL_MS);
+      scheduler.schedule(
+          () -> awaitDeletions(topics, scheduler, deadlineMs, responder), intervalMs);
     } else {
       responder.accept(new DeleteRecordsResponse(0, results));
     }

@@ -69,11 +69,12 @@ public final class ReplicaManager implements Closeable {
         };
     var environment =
         new Environment(
-            new EventLoopScheduler(network.eventLoops().next()),
+            new EventLoopScheduler(network.clusterEventLoops().next()),
             diskExecutor,
             new NetworkPeers(network, config.get(NodeSettings.NODE_ID)),
             controller,
-            new SecureRandom());
+            new SecureRandom(),
+            network.resources());
     plane = new DataPlane(config, directories, environment);
     producerIds = new ProducerIdAllocator(plane.getReplicas().getBroker(), controller);
   }
@@ -141,7 +142,8 @@ public final class ReplicaManager implements Closeable {
                         exchange.version(),
                         exchange.listenerName(),
                         new EventLoopScheduler(exchange.eventLoop()),
-                        response -> plane.getResponseMemory().send(exchange, response))));
+                        exchange.memory(),
+                        exchange::sendResponse)));
     registry.register(
         ListOffsetsRequest.class,
         exchange -> {
@@ -172,6 +174,7 @@ public final class ReplicaManager implements Closeable {
             admin.deleteRecords(
                 exchange.request(),
                 exchange.caller(),
+                new EventLoopScheduler(exchange.eventLoop()),
                 response -> diskExecutor.execute(() -> respondOnceDurable(exchange, response))));
     registry.register(
         DescribeLogDirsRequest.class,

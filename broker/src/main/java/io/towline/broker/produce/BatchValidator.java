@@ -1,6 +1,7 @@
 package io.towline.broker.produce;
 
 import io.towline.broker.partition.TopicPolicy;
+import io.towline.network.MemoryLimitException;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.MalformedInputException;
@@ -24,12 +25,17 @@ final class BatchValidator {
   /** A refusal that names the records at fault. */
   static final class InvalidRecordsException extends ApiException {
     final transient List<ProduceResponse.RecordError> recordErrors;
+    private final long decompressedBytes;
 
-    InvalidRecordsException(ErrorCode error, List<ProduceResponse.RecordError> recordErrors) {
+    InvalidRecordsException(
+        ErrorCode error, List<ProduceResponse.RecordError> recordErrors, long decompressedBytes) {
       super(error, "The batch was refused. " + recordErrors.getFirst().batchIndexErrorMessage());
       this.recordErrors = recordErrors;
+      this.decompressedBytes = decompressedBytes;
     }
   }
+
+  private record ScanResult(long maxTimestamp, long decompressedBytes) {}
 
   private BatchValidator() {}
 
@@ -58,8 +64,12 @@ final class BatchValidator {
     }
   }
 
-  /** Returns the batch as the log is to store it, or throws {@link ApiException}. */
-  static RecordBatch validate(RecordBatch batch, TopicPolicy policy, long wallClockMs) {
+  /**
+   * Returns the batch as the log is to store it, or throws {@link ApiException}. If {@code budget}
+   * throws {@link ValidationBudget.InlineLimitException}, {@code batch} is unchanged.
+   */
+  static RecordBatch validate(
+      RecordBatch batch, TopicPolicy policy, long wallClockMs, ValidationBudget budget) {
     checkSize(batch, policy);
     if (!batch.isValid()) {
       throw new ApiException(
@@ -67,10 +77,13 @@ final class BatchValidator {
     }
     checkHeader(batch);
     try {
-      long maxTimestamp = checkRecords(batch, policy, wallClockMs);
+      ScanResult scan = scanBatch(batch, policy, wallClockMs, budget);
+      long maxTimestamp = scan.maxTimestamp();
       RecordBatch stored = batch;
       if (policy.compression() != null && policy.compression() != batch.compression()) {
+        budget.startRecompression(scan.decompressedBytes());
         stored = batch.recompress(policy.compression(), policy.maxDecompressedBytes());
+        budget.releaseBuffers(stored.sizeBytes());
         checkSize(stored, policy);
       }
       if (policy.usesLogAppendTime()) {
@@ -83,6 +96,37 @@ final class BatchValidator {
       throw new ApiException(ErrorCode.MESSAGE_TOO_LARGE, String.valueOf(e.getMessage()));
     } catch (MalformedInputException e) {
       throw createInvalidRecord(String.valueOf(e.getMessage()));
+    } catch (MemoryLimitException e) {
+      throw new ApiException(
+          ErrorCode.REQUEST_TIMED_OUT, "The batch was not appended: " + e.getMessage());
+    } finally {
+      budget.releaseBuffers(0);
+    }
+  }
+
+  private static ScanResult scanBatch(
+      RecordBatch batch, TopicPolicy policy, long wallClockMs, ValidationBudget budget) {
+    if (batch.compression() == Compression.NONE) {
+      return checkRecords(batch.openCursor(), policy, wallClockMs, budget);
+    }
+    int batchLimitBytes = budget.getBatchLimitBytes(policy.maxDecompressedBytes());
+    int scanLimitBytes = budget.startDecompression(batch.sizeBytes(), batchLimitBytes);
+    // A scan that fails is charged as if it had reached the limit.
+    long decompressedBytes = scanLimitBytes;
+    try {
+      ScanResult scan =
+          batch.scanRecords(
+              scanLimitBytes, budget, cursor -> checkRecords(cursor, policy, wallClockMs, budget));
+      decompressedBytes = scan.decompressedBytes();
+      return scan;
+    } catch (InvalidRecordsException e) {
+      decompressedBytes = e.decompressedBytes;
+      throw e;
+    } catch (DecompressionLimitException e) {
+      budget.requireBulkLoopIf(scanLimitBytes < batchLimitBytes);
+      throw e;
+    } finally {
+      budget.recordDecompression(decompressedBytes);
     }
   }
 
@@ -128,35 +172,41 @@ final class BatchValidator {
     }
   }
 
-  /** Returns the greatest timestamp. */
-  private static long checkRecords(RecordBatch batch, TopicPolicy policy, long wallClockMs) {
+  private static ScanResult checkRecords(
+      RecordCursor cursor, TopicPolicy policy, long wallClockMs, ValidationBudget budget) {
     long maxTimestamp = NO_TIMESTAMP;
     List<ProduceResponse.RecordError> recordErrors = new ArrayList<>(0);
     ErrorCode error = ErrorCode.INVALID_RECORD;
-    int index = 0;
-    for (RecordCursor cursor = batch.openCursor(policy.maxDecompressedBytes());
-        cursor.next();
-        index++) {
-      String problem = null;
-      if (cursor.offsetDelta() != index) {
-        problem = "Record %d has offset delta %d".formatted(index, cursor.offsetDelta());
-      } else if (cursor.keySize() < 0 && policy.logPolicy().compacts()) {
-        problem = "Record %d has no key, which a compacted topic requires".formatted(index);
-      } else if (!isTimestampAllowed(cursor.timestamp(), policy, wallClockMs)) {
-        problem =
-            "Record %d has timestamp %d, too far from the broker's time %d"
-                .formatted(index, cursor.timestamp(), wallClockMs);
-        error = ErrorCode.INVALID_TIMESTAMP;
-      }
-      if (problem != null && recordErrors.size() < MAX_RECORD_ERROR_COUNT) {
-        recordErrors.add(new ProduceResponse.RecordError(index, problem));
+    for (int index = 0; cursor.next(); index++) {
+      boolean hasWrongDelta = cursor.offsetDelta() != index;
+      boolean lacksKey = cursor.keySize() < 0 && policy.logPolicy().compacts();
+      if (hasWrongDelta
+          || lacksKey
+          || !isTimestampAllowed(cursor.timestamp(), policy, wallClockMs)) {
+        error = hasWrongDelta || lacksKey ? error : ErrorCode.INVALID_TIMESTAMP;
+        if (budget.tryAddRecordError() || recordErrors.isEmpty()) {
+          recordErrors.add(
+              new ProduceResponse.RecordError(
+                  index, describeProblem(cursor, index, lacksKey, wallClockMs)));
+        }
       }
       maxTimestamp = Math.max(maxTimestamp, cursor.timestamp());
     }
     if (!recordErrors.isEmpty()) {
-      throw new InvalidRecordsException(error, recordErrors);
+      throw new InvalidRecordsException(error, recordErrors, cursor.getPosition());
     }
-    return maxTimestamp;
+    return new ScanResult(maxTimestamp, cursor.getPosition());
+  }
+
+  private static String describeProblem(
+      RecordCursor cursor, int index, boolean lacksKey, long wallClockMs) {
+    if (cursor.offsetDelta() != index) {
+      return "Record %d has offset delta %d".formatted(index, cursor.offsetDelta());
+    }
+    return lacksKey
+        ? "Record %d has no key, which a compacted topic requires".formatted(index)
+        : "Record %d has timestamp %d, too far from the broker's time %d"
+            .formatted(index, cursor.timestamp(), wallClockMs);
   }
 
   private static boolean isTimestampAllowed(long timestamp, TopicPolicy policy, long wallClockMs) {

@@ -1,5 +1,7 @@
 package io.towline.broker.produce;
 
+import static java.util.Objects.requireNonNull;
+
 import io.towline.broker.partition.AppendRequest;
 import io.towline.broker.partition.AppendResult;
 import io.towline.broker.partition.LeaderHint;
@@ -26,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
@@ -105,18 +108,27 @@ public final class ProduceHandler {
     }
   }
 
-  /** One request in progress, confined to its connection's thread. */
+  /**
+   * One request in progress, confined to {@code executor}. That can change during validation, so no
+   * batch is appended before all are validated.
+   */
   private final class Operation {
     private final ProduceRequest request;
     private final Producer producer;
     private final List<ProduceResponse.Topic> topics;
     private final List<ProduceResponse.NodeEndpoint> endpoints = new ArrayList<>(0);
+    private final List<Append> appends;
+    private final ValidationBudget budget;
+    private Executor executor;
     private int pendingCount = 1;
 
     Operation(ProduceRequest request, Producer producer) {
       this.request = request;
       this.producer = producer;
       topics = new ArrayList<>(request.topicData().size());
+      appends = new ArrayList<>(request.topicData().size());
+      budget = new ValidationBudget(producer.memory());
+      executor = producer.executor();
     }
 
     void start() {
@@ -126,12 +138,30 @@ public final class ProduceHandler {
         var results = new ProduceResponse.Partition[data.partitionData().size()];
         topics.add(new ProduceResponse.Topic(data.name(), data.topicId(), Arrays.asList(results)));
         for (int slot = 0; slot < results.length; slot++) {
-          ProduceRequest.Partition partition = data.partitionData().get(slot);
-          pendingCount++;
-          new Append(topic, partition.index(), results, slot)
-              .start(partition.records(), topicError);
+          appends.add(new Append(topic, topicError, data.partitionData().get(slot), results, slot));
         }
       }
+      pendingCount += appends.size();
+      validateFrom(0);
+    }
+
+    private void validateFrom(int firstIndex) {
+      for (int index = firstIndex; index < appends.size(); index++) {
+        try {
+          appends.get(index).validate();
+        } catch (ValidationBudget.InlineLimitException _) {
+          int nextIndex = index;
+          producer
+              .bulkExecutor()
+              .accept(bulkExecutor -> {
+                executor = bulkExecutor;
+                budget.allowBulkWork();
+                validateFrom(nextIndex);
+              });
+          return;
+        }
+      }
+      appends.forEach(Append::start);
       countDown();
     }
 
@@ -164,31 +194,57 @@ public final class ProduceHandler {
       private final int index;
       private final ProduceResponse.Partition[] results;
       private final int slot;
+      private final ErrorCode topicError;
+      private final @Nullable Records records;
       private long logStartOffset = -1;
+      private @Nullable Replica target;
+      private int targetEpoch = -1;
+      private @Nullable RecordBatch validBatch;
+      private @Nullable ApiException validationFailure;
+      private boolean usesLogAppendTime;
 
-      Append(@Nullable Topic topic, int index, ProduceResponse.Partition[] results, int slot) {
+      Append(
+          @Nullable Topic topic,
+          ErrorCode topicError,
+          ProduceRequest.Partition partition,
+          ProduceResponse.Partition[] results,
+          int slot) {
         this.topic = topic;
-        this.index = index;
+        this.topicError = topicError;
+        index = partition.index();
+        records = partition.records();
         this.results = results;
         this.slot = slot;
       }
 
-      void start(@Nullable Records records, ErrorCode topicError) {
-        Replica replica = null;
-        int leaderEpoch = -1;
+      void validate() {
         try {
-          RecordBatch batch = BatchValidator.parse(records, producer.version());
+          RecordBatch received = BatchValidator.parse(records, producer.version());
           if (topicError != ErrorCode.NONE) {
             throw new ApiException(topicError);
           }
-          replica = replicas.require(topic, index);
-          leaderEpoch = replica.getLeaderEpoch();
-          append(replica, batch);
+          target = replicas.require(topic, index);
+          targetEpoch = target.getLeaderEpoch();
+          TopicPolicy policy = target.getPolicy();
+          usesLogAppendTime = policy.usesLogAppendTime();
+          logStartOffset = target.getLog().getStartOffset();
+          validBatch = BatchValidator.validate(received, policy, clock.getWallClockMs(), budget);
         } catch (ApiException e) {
-          if (replica == null || e.error().isRetriable()) {
+          validationFailure = e;
+        }
+      }
+
+      void start() {
+        try {
+          if (validationFailure != null) {
+            throw validationFailure;
+          }
+          append(requireNonNull(target), requireNonNull(validBatch));
+        } catch (ApiException e) {
+          if (target == null || e.error().isRetriable()) {
             fail(e);
           } else {
-            failOnceConfirmed(replica, leaderEpoch, e);
+            failOnceConfirmed(target, targetEpoch, e);
           }
         }
       }
@@ -202,7 +258,7 @@ public final class ProduceHandler {
             .getConfirmer()
             .confirm(
                 Set.of(replica),
-                producer.executor(),
+                executor,
                 confirmed ->
                     fail(
                         confirmed.contains(replica, leaderEpoch)
@@ -210,10 +266,7 @@ public final class ProduceHandler {
                             : new ApiException(ErrorCode.NOT_LEADER_OR_FOLLOWER)));
       }
 
-      private void append(Replica replica, RecordBatch received) {
-        TopicPolicy policy = replica.getPolicy();
-        logStartOffset = replica.getLog().getStartOffset();
-        RecordBatch batch = BatchValidator.validate(received, policy, clock.getWallClockMs());
+      private void append(Replica replica, RecordBatch batch) {
         checkBacklog(replica.getStore(), producer);
         int batchRecordCount = batch.recordCount();
         int batchBytes = batch.sizeBytes();
@@ -227,7 +280,7 @@ public final class ProduceHandler {
                     request.acks() == -1,
                     // Without a response the client's timeout means nothing.
                     request.acks() == 0 ? Integer.MAX_VALUE : request.timeoutMs(),
-                    producer.executor(),
+                    executor,
                     error -> complete(error, batchRecordCount, batchBytes)));
         results[slot] =
             new ProduceResponse.Partition(
@@ -238,7 +291,7 @@ public final class ProduceHandler {
                         : ErrorCode.NONE)
                     .code(),
                 result.baseOffset(),
-                policy.usesLogAppendTime() ? result.maxTimestamp() : -1,
+                usesLogAppendTime ? result.maxTimestamp() : -1,
                 logStartOffset,
                 List.of(),
                 null,

@@ -1,6 +1,7 @@
 package io.towline.broker.produce;
 
 import io.towline.network.Caller;
+import io.towline.network.RequestMemory;
 import io.towline.protocol.message.data.ProduceResponse;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -10,7 +11,9 @@ import java.util.function.Consumer;
  *
  * @param executor the thread of its connection, on which the request is handled
  * @param backpressure stops reading from the connection for a moment
- * @param responder called once, on {@code executor}
+ * @param bulkExecutor runs a long task before any later request of the connection, and passes it
+ *     the thread that replaces {@code executor}
+ * @param responder called once
  */
 public record Producer(
     Caller caller,
@@ -18,4 +21,25 @@ public record Producer(
     String listenerName,
     Executor executor,
     Runnable backpressure,
-    Consumer<ProduceResponse> responder) {}
+    RequestMemory memory,
+    Consumer<Consumer<Executor>> bulkExecutor,
+    Consumer<ProduceResponse> responder) {
+  /** Creates an origin that has one thread for all work, and whose memory is not counted. */
+  public Producer(
+      Caller caller,
+      short version,
+      String listenerName,
+      Executor executor,
+      Runnable backpressure,
+      Consumer<ProduceResponse> responder) {
+    this(
+        caller,
+        version,
+        listenerName,
+        executor,
+        backpressure,
+        RequestMemory.UNCOUNTED,
+        task -> task.accept(executor),
+        responder);
+  }
+}

@@ -3,11 +3,11 @@ package io.towline.broker.quota;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.EventLoop;
-import io.towline.broker.fetch.ResponseMemory;
 import io.towline.network.Caller;
 import io.towline.network.Connection;
 import io.towline.network.Endpoint;
 import io.towline.network.Exchange;
+import io.towline.network.RequestMemory;
 import io.towline.protocol.Api;
 import io.towline.protocol.ApiKey;
 import io.towline.protocol.Codec;
@@ -34,8 +34,7 @@ record ThrottledExchange<Q extends Request<R>, R extends Response>(
   @Override
   public void sendResponse(R response) {
     int throttleMs =
-        chargeResponse(
-            response instanceof FetchResponse fetch ? ResponseMemory.countRecordBytes(fetch) : 0);
+        chargeResponse(response instanceof FetchResponse fetch ? fetch.countRecordBytes() : 0);
     delegate.sendResponse(throttleMs == 0 ? response : setThrottleTime(response, throttleMs));
   }
 
@@ -112,6 +111,16 @@ record ThrottledExchange<Q extends Request<R>, R extends Response>(
   @Override
   public ByteBuffer frame() {
     return delegate.frame();
+  }
+
+  @Override
+  public RequestMemory memory() {
+    return delegate.memory();
+  }
+
+  @Override
+  public void continueOnBulkLoop(Runnable task) {
+    delegate.continueOnBulkLoop(task);
   }
 
   @Override

@@ -13,6 +13,8 @@ public enum MemoryOwner {
   BATCH_CACHE(8, false),
   /** The sequence numbers of idempotent producers in all partitions. */
   PRODUCER_STATE(8, false),
+  /** The partitions of fetch sessions. */
+  FETCH_SESSIONS(16, false),
   /** Consumer groups and their offsets. */
   GROUP_STATE(8, false);
 

@@ -14,14 +14,19 @@ public final class ResourceBudget {
 
   private static final int MAX_PEER_DESCRIPTORS = 4096;
 
+  /** An idle connection holds 2 KiB of heap, and several times that with TLS. */
+  private static final int HEAP_BYTES_PER_CONNECTION = 24 << 10;
+
   private final Map<MemoryOwner, MemoryPool> pools = new EnumMap<>(MemoryOwner.class);
   private final int sharedDescriptorCount;
+  private final long maxConnectionCount;
   private volatile int segmentDescriptorCount;
 
   public ResourceBudget(long heapBytes, long directBytes, int descriptorCount) {
     for (MemoryOwner owner : MemoryOwner.values()) {
       pools.put(owner, new MemoryPool(owner.computeLimitBytes(heapBytes, directBytes)));
     }
+    maxConnectionCount = heapBytes / HEAP_BYTES_PER_CONNECTION;
     sharedDescriptorCount = descriptorCount - Math.min(descriptorCount / 2, MAX_FIXED_DESCRIPTORS);
   }
 
@@ -64,8 +69,9 @@ public final class ResourceBudget {
     return Math.min(sharedDescriptorCount / 8, MAX_PEER_DESCRIPTORS);
   }
 
-  /** Returns the number of descriptors that remain for the connections of clients. */
+  /** Returns the number of descriptors that remain for accepted connections and fit the heap. */
   public int getClientDescriptorCount() {
-    return sharedDescriptorCount - segmentDescriptorCount - getPeerDescriptorCount();
+    int remainingCount = sharedDescriptorCount - segmentDescriptorCount - getPeerDescriptorCount();
+    return (int) Math.min(remainingCount, maxConnectionCount);
   }
 }

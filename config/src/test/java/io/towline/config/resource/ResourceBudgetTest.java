@@ -7,13 +7,13 @@ import org.junit.jupiter.api.Test;
 
 class ResourceBudgetTest {
   @Test
-  void leavesAQuarterOfTheHeapUnassigned() {
+  void leavesPartOfTheHeapUnassigned() {
     ResourceBudget budget = ResourceBudget.createForProcess();
     long assignedBytes =
         Arrays.stream(MemoryOwner.values())
             .mapToLong(owner -> budget.getPool(owner).getLimitBytes())
             .sum();
-    assertThat(assignedBytes).isBetween(1L, Runtime.getRuntime().maxMemory() / 4 * 3);
+    assertThat(assignedBytes).isBetween(1L, Runtime.getRuntime().maxMemory() / 16 * 13);
   }
 
   @Test
@@ -36,7 +36,7 @@ class ResourceBudgetTest {
 
   @Test
   void assignsClientsTheDescriptorsThatSegmentsAndPeersLeave() {
-    var budget = new ResourceBudget(1, 1, 4096);
+    var budget = new ResourceBudget(1 << 30, 1 << 30, 4096);
     assertThat(budget.reserveSegmentDescriptors(4096)).isEqualTo(864);
     assertThat(budget.getPeerDescriptorCount()).isEqualTo(432);
     assertThat(budget.getClientDescriptorCount()).isEqualTo(4096 - 640 - 864 - 432);

@@ -22,6 +22,9 @@ import java.util.Set;
 
 /** Removes ACLs. One that several filters match is reported for each, and removed once. */
 final class DeleteAclsHandler implements RequestHandler<DeleteAclsRequest, DeleteAclsResponse> {
+  /** Bounds the response, which lists an ACL once for each filter that matches it. */
+  private static final int MAX_MATCH_COUNT = 10 * ChangeSet.MAX_ATOMIC_RECORD_COUNT;
+
   @Override
   public Class<DeleteAclsRequest> getRequestType() {
     return DeleteAclsRequest.class;
@@ -36,7 +39,12 @@ final class DeleteAclsHandler implements RequestHandler<DeleteAclsRequest, Delet
     List<FilterResult> results = new ArrayList<>();
     List<AclFilter> filters = request.filters().stream().map(DeleteAclsHandler::toFilter).toList();
     Map<AclFilter, Map<Uuid, Acl>> matchesByFilter =
-        AclFilter.findMatches(filters, changes.getImage().acls());
+        AclFilter.findMatches(filters, changes.getImage().acls(), MAX_MATCH_COUNT);
+    AclFilter.checkMatchCount(
+        filters.stream()
+            .mapToLong(filter -> matchesByFilter.getOrDefault(filter, Map.of()).size())
+            .sum(),
+        MAX_MATCH_COUNT);
     for (AclFilter filter : filters) {
       try {
         filter.validateCodes();

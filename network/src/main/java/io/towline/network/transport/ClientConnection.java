@@ -19,9 +19,9 @@ import io.towline.network.tls.TlsContext;
 import io.towline.protocol.ApiKey;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.MalformedInputException;
+import io.towline.protocol.MemoryMeter;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
-import io.towline.protocol.WireWriter;
 import io.towline.protocol.message.common.ApiVersionsRequest;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -41,9 +41,6 @@ import org.slf4j.LoggerFactory;
 final class ClientConnection extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
 
-  /** A response is bounded by what its request asks for, so it has no budget of its own. */
-  private static final MemoryBudget UNLIMITED = new MemoryBudget(Long.MAX_VALUE);
-
   private static final int MAX_HANDSHAKE_FRAME_BYTES = 1 << 20;
   private static final int MAX_FRAME_BYTES = 1 << 30;
 
@@ -53,7 +50,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private final EventLoop eventLoop;
   private final Consumer<ConnectionException> failureListener;
   private final ClientLogin login;
-  private final FrameReader input = new FrameReader(UNLIMITED);
+
+  /** A response is bounded by what its request asks for. */
+  private final FrameReader input = new FrameReader(FrameReader.Memory.UNCOUNTED);
+
   private final ArrayDeque<Call<?>> heldCalls = new ArrayDeque<>(2);
   private final ArrayDeque<Call<?>> sentCalls = new ArrayDeque<>(2);
   private @Nullable Channel channel;
@@ -264,14 +264,16 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
                   .formatted(host, port, call.api(), call.acceptedVersions())));
       return;
     }
-    WireWriter writer = FrameWriter.beginFrame();
+    int correlationId = client.nextCorrelationId().getAndIncrement() & Integer.MAX_VALUE;
+    sentCalls.add(call);
     try {
-      call.write(
-          writer,
-          (short) common.max(),
-          client.nextCorrelationId().getAndIncrement() & Integer.MAX_VALUE,
-          client.clientId());
+      requireNonNull(output)
+          .writeFrame(
+              writer -> call.write(writer, (short) common.max(), correlationId, client.clientId()),
+              null,
+              MemoryMeter.UNLIMITED);
     } catch (IllegalArgumentException e) {
+      sentCalls.removeLast();
       call.fail(
           new ConnectionException(
               Reason.UNSUPPORTED_VERSION,
@@ -279,8 +281,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
                   .formatted(call.api(), common.max(), e.getMessage())));
       return;
     }
-    sentCalls.add(call);
-    requireNonNull(output).endFrame(writer);
+
     requireNonNull(channel).flush();
   }
 }

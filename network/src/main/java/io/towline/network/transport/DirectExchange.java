@@ -1,21 +1,27 @@
 package io.towline.network.transport;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoop;
 import io.towline.network.Connection;
 import io.towline.network.Endpoint;
+import io.towline.network.Envelopes;
+import io.towline.network.Exchange;
 import io.towline.protocol.Api;
+import io.towline.protocol.ApiKey;
+import io.towline.protocol.Records;
 import io.towline.protocol.Request;
 import io.towline.protocol.RequestHeader;
 import io.towline.protocol.Response;
-import io.towline.protocol.WireWriter;
 import java.nio.ByteBuffer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A request that arrived on a connection, and its result until its turn to be written. */
 final class DirectExchange<Q extends Request<R>, R extends Response> extends ReceivedRequest<Q, R> {
   private final ServerConnection connection;
+  private final ConnectionMemory.Reservation memory;
+  private final int frameBytes;
+  private ByteBuffer frame;
   private @Nullable Runnable writeListener;
   private @Nullable R response;
   private @Nullable ByteBuf encodedResponse;
@@ -26,9 +32,36 @@ final class DirectExchange<Q extends Request<R>, R extends Response> extends Rec
       Api<Q, R> api,
       RequestHeader header,
       Q request,
-      ByteBuffer frame) {
-    super(api, header, request, frame, connection.getCaller());
+      ByteBuffer frame,
+      ConnectionMemory.Reservation memory) {
+    super(api, header, request, connection.getCaller());
     this.connection = connection;
+    this.frame = frame;
+    this.memory = memory;
+    frameBytes = frame.limit();
+  }
+
+  @Override
+  public ByteBuffer frame() {
+    return frame;
+  }
+
+  @Override
+  public ConnectionMemory.Reservation memory() {
+    return memory;
+  }
+
+  @Override
+  public void continueOnBulkLoop(Runnable task) {
+    connection
+        .getLoops()
+        .runBulkTask(() -> {
+          if (connection.isOpen()) {
+            runHandler(task);
+          } else {
+            sendNoResponse();
+          }
+        });
   }
 
   @Override
@@ -86,21 +119,42 @@ final class DirectExchange<Q extends Request<R>, R extends Response> extends Rec
     return isComplete;
   }
 
-  void writeTo(FrameWriter output) {
+  int getFrameBytes() {
+    return frameBytes;
+  }
+
+  /** Passes the request to {@code handler}, and then drops the frame if nothing refers to it. */
+  void dispatch(Consumer<Exchange<Q, R>> handler) {
+    runHandler(() -> handler.accept(this));
+    if (!isComplete && api() != ApiKey.PRODUCE && !Envelopes.isForwardable(api())) {
+      frame = Records.EMPTY.buffer();
+      memory.release(frameBytes);
+    }
+  }
+
+  /** Queues the response, and returns the bytes that it holds until it is written. */
+  long writeTo(FrameWriter output) {
+    long queuedBytes = 0;
     if (response != null || encodedResponse != null) {
-      WireWriter writer = FrameWriter.beginFrame();
-      writeResponse(writer, response);
-      output.endFrame(writer, encodedResponse == null ? Unpooled.EMPTY_BUFFER : encodedResponse);
+      queuedBytes =
+          output.writeFrame(
+              writer -> writeResponse(writer, response),
+              encodedResponse,
+              new CodecMeter(memory, connection.getLoops()));
+      response = null;
       encodedResponse = null;
     }
     if (writeListener != null) {
       output.addWriteListener(writeListener);
       writeListener = null;
     }
+    return queuedBytes;
   }
 
   /** Releases a response that can no longer be written. */
   void discard() {
+    memory.close(0);
+    response = null;
     if (encodedResponse != null) {
       encodedResponse.release();
       encodedResponse = null;
@@ -109,6 +163,15 @@ final class DirectExchange<Q extends Request<R>, R extends Response> extends Rec
     writeListener = null;
     if (listener != null) {
       listener.run();
+    }
+  }
+
+  private void runHandler(Runnable handler) {
+    try {
+      handler.run();
+    } catch (RuntimeException | Error e) {
+      memory.close(0);
+      connection.fail(e);
     }
   }
 
@@ -125,6 +188,8 @@ final class DirectExchange<Q extends Request<R>, R extends Response> extends Rec
     response = result;
     encodedResponse = encodedResult;
     if (connection.isOpen()) {
+      // A response that waits for its turn or for a bulk loop is freed by closing the connection.
+      memory.setCancellation(() -> {});
       connection.writeCompleted();
     } else {
       discard();

@@ -7,6 +7,8 @@ import io.towline.network.Connection;
 import io.towline.network.Endpoint;
 import io.towline.network.Envelopes;
 import io.towline.network.Exchange;
+import io.towline.network.MemoryLimitException;
+import io.towline.network.RequestMemory;
 import io.towline.protocol.Api;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
@@ -30,6 +32,9 @@ final class ForwardedExchange<Q extends Request<R>, R extends Response>
     extends ReceivedRequest<Q, R> {
   private static final Logger LOG = LoggerFactory.getLogger(ForwardedExchange.class);
 
+  /** A larger request is decoded on a bulk event loop. */
+  private static final int MAX_INLINE_REQUEST_BYTES = 64 << 10;
+
   private final Exchange<EnvelopeRequest, EnvelopeResponse> envelope;
 
   private ForwardedExchange(
@@ -38,7 +43,7 @@ final class ForwardedExchange<Q extends Request<R>, R extends Response>
       RequestHeader header,
       Q request,
       Caller caller) {
-    super(api, header, request, ByteBuffer.wrap(envelope.request().requestData()), caller);
+    super(api, header, request, caller);
     this.envelope = envelope;
   }
 
@@ -48,12 +53,20 @@ final class ForwardedExchange<Q extends Request<R>, R extends Response>
       IntFunction<@Nullable Route<?, ?>> routes) {
     if (!envelope.caller().authorizeCluster(AclOperation.CLUSTER_ACTION)) {
       sendError(envelope, ErrorCode.CLUSTER_AUTHORIZATION_FAILED);
-      return;
+    } else if (envelope.request().requestData().length > MAX_INLINE_REQUEST_BYTES) {
+      envelope.continueOnBulkLoop(() -> dispatchContent(envelope, routes));
+    } else {
+      dispatchContent(envelope, routes);
     }
+  }
+
+  private static void dispatchContent(
+      Exchange<EnvelopeRequest, EnvelopeResponse> envelope,
+      IntFunction<@Nullable Route<?, ?>> routes) {
     Runnable dispatch;
     try {
       Caller caller = Envelopes.readCaller(envelope.request(), envelope.caller().authorizer());
-      WireReader reader = createReader(ByteBuffer.wrap(envelope.request().requestData()));
+      var reader = new WireReader(ByteBuffer.wrap(envelope.request().requestData()));
       RequestHeader header = RequestHeader.read(reader);
       Route<?, ?> route = routes.apply(header.apiKey());
       if (route == null || !Envelopes.isForwardable(route.api().key())) {
@@ -61,14 +74,18 @@ final class ForwardedExchange<Q extends Request<R>, R extends Response>
             ErrorCode.INVALID_REQUEST, "apiKey=%d cannot be forwarded".formatted(header.apiKey()));
       }
       dispatch = decode(envelope, route, header, reader, caller);
-    } catch (ApiException | MalformedInputException e) {
+    } catch (ApiException | MalformedInputException | MemoryLimitException e) {
       LOG.info(
           "Refused an Envelope from {}: {}",
           envelope.clientAddress().getHostAddress(),
           e.getMessage());
       sendError(
           envelope,
-          e instanceof ApiException refusal ? refusal.error() : ErrorCode.UNSUPPORTED_VERSION);
+          switch (e) {
+            case ApiException refusal -> refusal.error();
+            case MemoryLimitException _ -> ErrorCode.REQUEST_TIMED_OUT;
+            default -> ErrorCode.UNSUPPORTED_VERSION;
+          });
       return;
     }
     dispatch.run();
@@ -80,7 +97,7 @@ final class ForwardedExchange<Q extends Request<R>, R extends Response>
       RequestHeader header,
       WireReader reader,
       Caller caller) {
-    Q request = route.api().requestCodec().read(reader, header.apiVersion());
+    Q request = readRequest(route.api(), header, reader, envelope.memory());
     route.requestCount().increment();
     return () ->
         route
@@ -96,6 +113,21 @@ final class ForwardedExchange<Q extends Request<R>, R extends Response>
   @Override
   public @Nullable String peerClientId() {
     return envelope.clientId();
+  }
+
+  @Override
+  public ByteBuffer frame() {
+    return ByteBuffer.wrap(envelope.request().requestData());
+  }
+
+  @Override
+  public RequestMemory memory() {
+    return envelope.memory();
+  }
+
+  @Override
+  public void continueOnBulkLoop(Runnable task) {
+    envelope.continueOnBulkLoop(task);
   }
 
   @Override
@@ -126,16 +158,19 @@ final class ForwardedExchange<Q extends Request<R>, R extends Response>
   @Override
   public void sendResponse(R response) {
     var writer = new WireWriter();
+    writer.setMeter(memory());
     try {
       writeResponse(writer, response);
-    } catch (IllegalArgumentException e) {
+      memory().reserve(writer.sizeBytes());
+    } catch (IllegalArgumentException | MemoryLimitException e) {
       // A message may quote more of the request than a string can hold. The caller is a state
-      // machine,
-      // whose exception would halt the process.
+      // machine, whose exception would halt the process.
       LOG.warn("Cannot encode the response to a forwarded {}: {}", api(), e.getMessage());
       sendError(envelope, ErrorCode.UNKNOWN_SERVER_ERROR);
       return;
     }
+    // Encoding the Envelope needs less than the arrays of the writer, so it is not refused.
+    memory().release(2L * writer.sizeBytes());
     sendContent(writer);
   }
 

@@ -3,6 +3,7 @@ package io.towline.network.transport;
 import io.netty.buffer.ByteBuf;
 import io.towline.protocol.EmptyArrays;
 import io.towline.protocol.MalformedInputException;
+import io.towline.protocol.MemoryMeter;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -14,22 +15,48 @@ import org.jspecify.annotations.Nullable;
 final class FrameReader {
   private static final int GROWTH_FACTOR = 4;
 
-  private final MemoryBudget budget;
+  /** A frame's buffer object, array header and queue slot. */
+  private static final int FRAME_OVERHEAD_BYTES = 96;
+
+  /** Counts the arrays. A complete frame stays reserved, with {@link #getHeldBytes}. */
+  interface Memory extends MemoryMeter {
+    Memory UNCOUNTED =
+        new Memory() {
+          @Override
+          public void reserve(long sizeBytes) {}
+
+          @Override
+          public void release(long sizeBytes) {}
+        };
+
+    void release(long sizeBytes);
+  }
+
+  private final Memory memory;
   private int prefixByteCount;
   private int frameSize;
   private byte[] frame = EmptyArrays.BYTES;
   private int receivedBytes;
-  private int reservedBytes;
+  private long reservedBytes;
 
-  FrameReader(MemoryBudget budget) {
-    this.budget = budget;
+  FrameReader(Memory memory) {
+    this.memory = memory;
+  }
+
+  static long getHeldBytes(int frameSize) {
+    return (long) FRAME_OVERHEAD_BYTES + frameSize;
+  }
+
+  /** Returns the declared size of the incomplete frame, or 0 if there is none. */
+  int getIncompleteFrameSize() {
+    return prefixByteCount == Integer.BYTES ? frameSize : 0;
   }
 
   /**
    * Consumes {@code input} up to the end of the next frame.
    *
    * @return the frame without its prefix, or null if {@code input} ended first
-   * @throws MalformedInputException if the frame exceeds {@code maxSizeBytes} or the budget
+   * @throws MalformedInputException if the frame exceeds {@code maxSizeBytes}
    */
   @Nullable ByteBuffer readFrame(ByteBuf input, int maxSizeBytes) {
     if (!readPrefix(input)) {
@@ -40,7 +67,7 @@ final class FrameReader {
           "frame size=%d is outside 0 to %d".formatted(frameSize, maxSizeBytes));
     }
     int length = Math.min(input.readableBytes(), frameSize - receivedBytes);
-    if (receivedBytes + length > frame.length) {
+    if (receivedBytes + length > frame.length || frameSize == 0) {
       growFrame(receivedBytes + length);
     }
     input.readBytes(frame, receivedBytes, length);
@@ -49,6 +76,7 @@ final class FrameReader {
       return null;
     }
     ByteBuffer complete = ByteBuffer.wrap(frame);
+    reservedBytes = 0;
     reset();
     return complete;
   }
@@ -56,7 +84,7 @@ final class FrameReader {
   /** Discards any incomplete frame. */
   void reset() {
     if (reservedBytes > 0) {
-      budget.release(reservedBytes);
+      memory.release(reservedBytes);
       reservedBytes = 0;
     }
     frame = EmptyArrays.BYTES;
@@ -82,10 +110,8 @@ final class FrameReader {
     while (capacity > (long) GROWTH_FACTOR * requiredBytes) {
       capacity = Math.ceilDiv(capacity, GROWTH_FACTOR);
     }
-    if (requiredBytes < frameSize && capacity > MemoryBudget.EXEMPT_BYTES) {
-      budget.reserve(capacity - reservedBytes);
-      reservedBytes = capacity;
-    }
+    memory.reserve(getHeldBytes(capacity) - reservedBytes);
+    reservedBytes = getHeldBytes(capacity);
     frame = Arrays.copyOf(frame, capacity);
   }
 }

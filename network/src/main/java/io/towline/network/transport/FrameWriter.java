@@ -5,10 +5,13 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.DefaultFileRegion;
 import io.netty.util.concurrent.FastThreadLocal;
+import io.towline.protocol.MemoryMeter;
 import io.towline.protocol.Records;
 import io.towline.protocol.WireWriter;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Queues size-prefixed frames on one channel, without flushing. File regions go out by {@code
@@ -17,6 +20,10 @@ import java.util.List;
 @SuppressWarnings("FutureReturnValueIgnored") // A void promise reports to exceptionCaught.
 final class FrameWriter {
   private static final int SCRATCH_BYTES = 64 << 10;
+  private static final int MAX_SCRATCH_BYTES = 512 << 10;
+
+  /** Netty's objects for one queued buffer. */
+  private static final int BUFFER_OVERHEAD_BYTES = 192;
 
   private static final FastThreadLocal<WireWriter> SCRATCH =
       new FastThreadLocal<>() {
@@ -34,26 +41,46 @@ final class FrameWriter {
     this.usesTls = usesTls;
   }
 
-  /** Returns the thread's writer, positioned after a size prefix. Pass it to {@link #endFrame}. */
-  static WireWriter beginFrame() {
-    WireWriter writer = SCRATCH.get();
-    writer.reset();
-    writer.writeInt(0);
-    return writer;
-  }
-
-  void endFrame(WireWriter writer) {
-    endFrame(writer, Unpooled.EMPTY_BUFFER);
-  }
-
   /**
-   * Queues the content of {@code writer}, then {@code body}, which is released but not copied.
-   * Records in a direct buffer are not copied either, so they must stay valid until written.
+   * Queues what {@code content} writes, then {@code body}, which is released but not copied.
+   * Records in a direct buffer are not copied either, so they must stay valid until written. If
+   * {@code content} or {@code meter} throws, nothing is queued or released.
+   *
+   * @return the bytes that the frame holds until it is written, which {@code meter} has reserved
    */
-  void endFrame(WireWriter writer, ByteBuf body) {
-    int remainingBytes = writer.sizeBytes();
-    writer.setInt(0, Math.addExact(remainingBytes - Integer.BYTES, body.readableBytes()));
-    List<Records> segments = writer.toSegments();
+  long writeFrame(Consumer<WireWriter> content, @Nullable ByteBuf body, MemoryMeter meter) {
+    WireWriter writer = SCRATCH.get();
+    try {
+      writer.reset();
+      writer.setMeter(meter);
+      writer.writeInt(0);
+      content.accept(writer);
+      int bodyBytes = body == null ? 0 : body.readableBytes();
+      writer.setInt(0, Math.addExact(writer.sizeBytes() - Integer.BYTES, bodyBytes));
+      List<Records> segments = writer.toSegments();
+      long heldBytes = (long) BUFFER_OVERHEAD_BYTES + bodyBytes;
+      for (Records segment : segments) {
+        heldBytes += isOnHeap(segment) ? segment.sizeBytes() : 0;
+      }
+      meter.reserve(heldBytes);
+      writeSegments(segments);
+      if (body != null) {
+        write(body);
+      }
+      return heldBytes;
+    } finally {
+      writer.reset();
+      if (writer.capacityBytes() > MAX_SCRATCH_BYTES) {
+        SCRATCH.remove(); // One large response must not pin its array for the life of the thread.
+      }
+    }
+  }
+
+  private static boolean isOnHeap(Records segment) {
+    return segment instanceof Records.Memory(ByteBuffer buffer) && !buffer.isDirect();
+  }
+
+  private void writeSegments(List<Records> segments) {
     for (int start = 0; start < segments.size(); ) {
       if (segments.get(start) instanceof Records.File file) {
         write(createRegion(file));
@@ -66,15 +93,6 @@ final class FrameWriter {
         start = writeMemoryRun(segments, start);
       }
     }
-    if (body.isReadable()) {
-      write(body);
-    } else {
-      body.release();
-    }
-    writer.reset();
-    if (remainingBytes > 16 * SCRATCH_BYTES && segments.size() == 1) {
-      SCRATCH.remove(); // One huge response must not pin its array for the life of the thread.
-    }
   }
 
   /** Runs {@code listener} once everything queued so far is written or has failed. */
@@ -86,12 +104,8 @@ final class FrameWriter {
   private int writeMemoryRun(List<Records> segments, int start) {
     int end = start;
     int sizeBytes = 0;
-    for (;
-        end < segments.size()
-            && segments.get(end) instanceof Records.Memory memory
-            && !memory.buffer().isDirect();
-        end++) {
-      sizeBytes += memory.sizeBytes();
+    for (; end < segments.size() && isOnHeap(segments.get(end)); end++) {
+      sizeBytes += segments.get(end).sizeBytes();
     }
     ByteBuf output = channel.alloc().directBuffer(sizeBytes);
     for (int index = start; index < end; index++) {

@@ -1,13 +1,21 @@
 package io.towline.network.transport;
 
+import io.towline.config.NodeSettings.Role;
 import io.towline.network.Authorizer;
 import io.towline.network.Endpoint;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** What the connections of one listener share. */
+/**
+ * What the connections of one listener share.
+ *
+ * @param isForPeers whether other nodes of {@code role} connect to this listener
+ */
 record Listener(
     Endpoint endpoint,
+    Role role,
+    boolean isForPeers,
+    Traffic traffic,
     ListenerSecurity security,
     SocketOptions options,
     Authorizer authorizer,

@@ -10,6 +10,8 @@ import io.netty.util.concurrent.FastThreadLocalThread;
 import io.towline.config.Config;
 import io.towline.config.ConfigException;
 import io.towline.config.NodeSettings.Role;
+import io.towline.config.resource.MemoryOwner;
+import io.towline.config.resource.MemoryPool;
 import io.towline.config.resource.ResourceBudget;
 import io.towline.network.Authorizer;
 import io.towline.network.Client;
@@ -47,6 +49,7 @@ public final class NettyNetwork implements Network {
   private final SocketOptions options;
   private final NetworkSecurity security;
   private final EventLoopGroup eventLoops;
+  private final Traffic traffic;
   private final NetworkCounters counters = new NetworkCounters();
   private final List<EventLoopGroup> groups = new CopyOnWriteArrayList<>();
   private final List<NettyServer> servers = new CopyOnWriteArrayList<>();
@@ -71,9 +74,21 @@ public final class NettyNetwork implements Network {
     security = new NetworkSecurity(config, listeners, credentials);
     int defaultCount =
         Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_DEFAULT_EVENT_LOOPS);
-    eventLoops =
-        createEventLoops(
-            "network", config.find(NetworkSettings.EVENT_LOOP_COUNT).orElse(defaultCount));
+    int loopCount = config.find(NetworkSettings.EVENT_LOOP_COUNT).orElse(defaultCount);
+    eventLoops = createEventLoops("network", loopCount);
+    MemoryPool clientPool = resources.getPool(MemoryOwner.CLIENT_TRAFFIC);
+    config.find(NetworkSettings.REQUEST_MEMORY_BYTES).ifPresent(clientPool::setLimitBytes);
+    traffic =
+        new Traffic(
+            new TrafficMemory(
+                NetworkSettings.REQUEST_MEMORY_BYTES.name(), clientPool, System::nanoTime),
+            new TrafficMemory(
+                "the limit for cluster traffic",
+                resources.getPool(MemoryOwner.CLUSTER_TRAFFIC),
+                System::nanoTime),
+            createEventLoops("cluster", Math.ceilDiv(loopCount, 2)),
+            createEventLoops("bulk", loopCount),
+            new ConnectionSlots(resources));
     if (security.usesTls()) {
       long periodMs = config.get(TlsSettings.RELOAD_CHECK_INTERVAL_MS);
       eventLoops.scheduleWithFixedDelay(
@@ -97,6 +112,11 @@ public final class NettyNetwork implements Network {
   @Override
   public EventLoopGroup eventLoops() {
     return eventLoops;
+  }
+
+  @Override
+  public EventLoopGroup clusterEventLoops() {
+    return traffic.clusterLoops();
   }
 
   @Override
@@ -194,6 +214,10 @@ public final class NettyNetwork implements Network {
 
   SocketOptions getOptions() {
     return options;
+  }
+
+  Traffic getTraffic() {
+    return traffic;
   }
 
   NetworkCounters getCounters() {

@@ -4,6 +4,8 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
@@ -50,6 +52,7 @@ final class NettyServer implements Server {
   private final Executor blockingExecutor;
   private final NetworkCounters counters;
   private final ConnectionLimits limits;
+  private final ConnectionSlots slots;
   private final List<Listener> listeners;
   private final @Nullable Route<?, ?>[] routes = new Route<?, ?>[ApiKey.ID_LIMIT];
   private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
@@ -62,12 +65,17 @@ final class NettyServer implements Server {
     blockingExecutor = network.blockingExecutor();
     counters = network.getCounters();
     List<Endpoint> endpoints = network.listeners().getBound(role);
-    limits = new ConnectionLimits(config, endpoints, network.listeners().getOutboundName(role));
+    String peerListenerName = network.listeners().getOutboundName(role);
+    limits = new ConnectionLimits(config, endpoints, peerListenerName);
+    slots = network.getTraffic().slots();
     listeners =
         endpoints.stream()
             .map(endpoint ->
                 new Listener(
                     endpoint,
+                    role,
+                    endpoint.listenerName().equals(peerListenerName),
+                    network.getTraffic(),
                     network.getSecurity(endpoint.listenerName()),
                     network.getOptions(),
                     authorizer,
@@ -142,6 +150,7 @@ final class NettyServer implements Server {
             .channel(EpollServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.SO_BACKLOG, config.get(NetworkSettings.LISTEN_BACKLOG))
+            .handler(new DescriptorCounter())
             .childOption(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT)
             .childHandler(
                 new ChannelInitializer<EpollSocketChannel>() {
@@ -206,5 +215,20 @@ final class NettyServer implements Server {
       connection.throttle(throttleMs);
     }
     channels.add(channel);
+  }
+
+  /** Counts on the accepting thread, since a busy event loop would leave its sockets uncounted. */
+  private final class DescriptorCounter extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      var accepted = (Channel) message;
+      if (slots.tryAcquireDescriptor()) {
+        accepted.closeFuture().addListener(_ -> slots.releaseDescriptor());
+        context.fireChannelRead(accepted);
+      } else {
+        counters.rejectedConnections.increment();
+        accepted.unsafe().closeForcibly();
+      }
+    }
   }
 }

@@ -15,6 +15,7 @@ final class NetworkCounters {
   final LongAdder rejectedConnections = new LongAdder();
   final LongAdder failedAuthentications = new LongAdder();
   final LongAdder malformedRequests = new LongAdder();
+  final LongAdder evictedConnections = new LongAdder();
   private final Map<ApiKey, LongAdder> requests = new ConcurrentHashMap<>();
 
   LongAdder getRequestCounter(ApiKey api) {
@@ -30,6 +31,7 @@ final class NetworkCounters {
         rejectedConnections.sum(),
         failedAuthentications.sum(),
         malformedRequests.sum(),
+        evictedConnections.sum(),
         requestCounts,
         certificateExpiries);
   }

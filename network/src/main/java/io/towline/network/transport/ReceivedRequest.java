@@ -4,12 +4,12 @@ import io.towline.network.Caller;
 import io.towline.network.Exchange;
 import io.towline.protocol.Api;
 import io.towline.protocol.ApiKey;
+import io.towline.protocol.MemoryMeter;
 import io.towline.protocol.Request;
 import io.towline.protocol.RequestHeader;
 import io.towline.protocol.Response;
 import io.towline.protocol.WireReader;
 import io.towline.protocol.WireWriter;
-import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** The decoded request that direct and forwarded exchanges have in common. */
@@ -20,19 +20,24 @@ abstract class ReceivedRequest<Q extends Request<R>, R extends Response> impleme
   private final Api<Q, R> api;
   private final RequestHeader header;
   private final Q request;
-  private final ByteBuffer frame;
+
   private final Caller caller;
 
-  ReceivedRequest(Api<Q, R> api, RequestHeader header, Q request, ByteBuffer frame, Caller caller) {
+  ReceivedRequest(Api<Q, R> api, RequestHeader header, Q request, Caller caller) {
     this.api = api;
     this.header = header;
     this.request = request;
-    this.frame = frame;
     this.caller = caller;
   }
 
-  static WireReader createReader(ByteBuffer frame) {
-    return new WireReader(frame).limitElementCount(MAX_LIST_ELEMENTS);
+  /** Decodes the body that follows {@code header}, and reserves its memory with {@code meter}. */
+  static <Q extends Request<R>, R extends Response> Q readRequest(
+      Api<Q, R> api, RequestHeader header, WireReader reader, MemoryMeter meter) {
+    Q request =
+        api.requestCodec()
+            .read(reader.limitElementCount(MAX_LIST_ELEMENTS).setMeter(meter), header.apiVersion());
+    reader.flushMeter();
+    return request;
   }
 
   /** Writes the response header and, unless it is null, {@code response}. */
@@ -66,11 +71,6 @@ abstract class ReceivedRequest<Q extends Request<R>, R extends Response> impleme
   @Override
   public final @Nullable String clientId() {
     return header.clientId();
-  }
-
-  @Override
-  public final ByteBuffer frame() {
-    return frame;
   }
 
   @Override

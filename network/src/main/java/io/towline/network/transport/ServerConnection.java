@@ -14,9 +14,12 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.AttributeMap;
 import io.netty.util.concurrent.ScheduledFuture;
+import io.towline.config.NodeSettings.Role;
 import io.towline.network.Caller;
 import io.towline.network.Connection;
+import io.towline.network.Envelopes;
 import io.towline.network.Futures;
+import io.towline.network.MemoryLimitException;
 import io.towline.protocol.Api;
 import io.towline.protocol.ApiKey;
 import io.towline.protocol.MalformedInputException;
@@ -29,9 +32,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,35 +48,48 @@ import org.slf4j.LoggerFactory;
 @SuppressWarnings("FutureReturnValueIgnored") // Failures close the channel, which is observed.
 final class ServerConnection extends ChannelInboundHandlerAdapter implements Connection {
   private static final Logger LOG = LoggerFactory.getLogger(ServerConnection.class);
-  private static final int MAX_PIPELINED_BYTES = 16 << 20;
+
+  /** After handling pipelined requests for this long, a connection lets the others run. */
+  private static final long MAX_TURN_NANOS = MILLISECONDS.toNanos(1);
+
+  /** A handler may drop the request of a closed connection without answering it. */
+  private static final int ABANDONED_REQUEST_TIMEOUT_MS = 30_000;
+
+  /** A broker copies a forwarded frame into the Envelope, the encoder and the socket's buffer. */
+  private static final int FORWARDING_COPY_COUNT = 4;
 
   private final EpollSocketChannel channel;
   private final Listener listener;
   private final FrameReader input;
-  private final FrameWriter output;
-  private final MemoryBudget.Account memory;
+  private final ResponseQueue responses;
+  private final ConnectionMemory memory;
+  private final ConnectionSlots.Slot slot;
+  private final LoopAssignment loops;
   private final ConnectionIdentity identity;
   private final ConnectionTimeouts timeouts;
   private final ArrayDeque<ByteBuffer> waitingFrames = new ArrayDeque<>(2);
-  private final ArrayDeque<DirectExchange<?, ?>> unanswered = new ArrayDeque<>(2);
   private final Runnable flushTask = this::flush;
-  private long unansweredBytes;
   private boolean isReading;
   private boolean isDispatching;
-  private boolean needsFlush;
   private boolean isFlushScheduled;
+  private int turnRequestCount;
+  private long turnStartNanos;
 
-  /** The number of throttles, moves and pending closes that suspend request handling. */
+  /** The number of throttles and pending closes that suspend request handling. */
   private int pauseCount;
-
-  private @Nullable EventLoop nextEventLoop;
 
   ServerConnection(EpollSocketChannel channel, Listener listener) {
     this.channel = channel;
     this.listener = listener;
-    input = new FrameReader(listener.options().requestBudget());
-    memory = listener.options().requestBudget().openAccount();
-    output = new FrameWriter(channel, listener.security().tls() != null);
+    Traffic traffic = listener.traffic();
+    memory = new ConnectionMemory(traffic.clientMemory(), reason -> execute(() -> fail(reason)));
+    slot =
+        traffic
+            .slots()
+            .addConnection(channel.remoteAddress().getAddress(), () -> execute(this::evict));
+    input = new FrameReader(memory);
+    responses = new ResponseQueue(channel, listener.security().tls() != null, memory);
+    loops = new LoopAssignment(this, channel, traffic);
     identity = new ConnectionIdentity(this, channel.remoteAddress().getAddress(), listener);
     timeouts = new ConnectionTimeouts(this, listener.options());
   }
@@ -91,7 +107,11 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
   }
 
   boolean hasUnansweredRequests() {
-    return !unanswered.isEmpty();
+    return responses.hasUnansweredRequests();
+  }
+
+  LoopAssignment getLoops() {
+    return loops;
   }
 
   EventLoop eventLoop() {
@@ -99,8 +119,12 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
   }
 
   @Override
-  public void channelActive(ChannelHandlerContext context) {
+  public void handlerAdded(ChannelHandlerContext context) {
     addCloseListener(this::release);
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
     timeouts.start();
   }
 
@@ -117,11 +141,11 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
     var bytes = (ByteBuf) message;
     isReading = true;
     timeouts.recordActivity();
+    slot.recordActivity();
     try {
       while (bytes.isReadable() && isOpen()) {
         ByteBuffer frame = input.readFrame(bytes, identity.getMaxFrameBytes());
         if (frame != null) {
-          memory.add(frame.limit());
           waitingFrames.add(frame);
           dispatchWaiting();
         }
@@ -134,7 +158,14 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
     isReading = false;
+    turnRequestCount = 0;
     flush();
+    // A handler that has paused the connection relies on the order of this event loop's timers.
+    if (input.getIncompleteFrameSize() > CodecMeter.MAX_INLINE_BYTES
+        && pauseCount == 0
+        && !loops.isMoving()) {
+      loops.runBulkTask(() -> {});
+    }
   }
 
   @Override
@@ -167,7 +198,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
 
   @Override
   public void moveTo(EventLoop eventLoop) {
-    nextEventLoop = eventLoop.equals(eventLoop()) ? null : eventLoop;
+    loops.requestMove(eventLoop);
   }
 
   @Override
@@ -208,35 +239,39 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
 
   /** Writes a frame that answers no exchange. It is valid only while none is unanswered. */
   void writeFrame(Consumer<WireWriter> content) {
-    WireWriter writer = FrameWriter.beginFrame();
-    content.accept(writer);
-    output.endFrame(writer);
+    responses.writeFrame(content);
     requestFlush();
+  }
+
+  /** Runs {@code task} once all responses so far are written, or the connection has closed. */
+  void runWhenWritten(Runnable task) {
+    responses.addWriteListener(task);
+    requestFlush();
+  }
+
+  void continueAfterMove() {
+    writeCompleted();
+    dispatchWaiting();
   }
 
   /** Writes the responses whose turn has come, and handles the requests that waited for them. */
   void writeCompleted() {
+    if (loops.isMoving() || !isOpen()) {
+      return;
+    }
     try {
-      while (!unanswered.isEmpty() && unanswered.getFirst().isComplete()) {
-        DirectExchange<?, ?> exchange = unanswered.getFirst();
-        exchange.writeTo(output);
-        if (!isOpen()) {
-          return;
-        }
-        unanswered.removeFirst();
-        unansweredBytes -= exchange.frame().limit();
-        memory.subtract(exchange.frame().limit());
-        needsFlush = true;
-      }
+      responses.writeCompleted();
+    } catch (CodecMeter.BulkWorkException _) {
+      loops.runBulkTask(() -> {});
     } catch (RuntimeException e) {
       fail(e);
       return;
     }
     timeouts.recordActivity();
-    if (nextEventLoop != null && unanswered.isEmpty()) {
-      startMove(nextEventLoop);
+    if (!hasUnansweredRequests()) {
+      loops.startPendingMove();
     }
-    if (needsFlush) {
+    if (responses.needsFlush()) {
       requestFlush();
     }
     if (!waitingFrames.isEmpty() && !isDispatching) {
@@ -269,16 +304,14 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
   private void dispatchWaiting() {
     isDispatching = true;
     try {
-      while (!waitingFrames.isEmpty() && canDispatch(waitingFrames.getFirst())) {
-        ByteBuffer frame = waitingFrames.removeFirst();
-        if (!dispatch(frame)) {
-          memory.subtract(frame.limit());
-        }
+      while (!waitingFrames.isEmpty() && canDispatch(waitingFrames.getFirst()) && continueTurn()) {
+        dispatchFrame(waitingFrames.removeFirst());
       }
     } catch (RuntimeException e) {
       fail(e);
     } finally {
       isDispatching = false;
+      turnRequestCount = isReading ? turnRequestCount : 0;
     }
     if (channel.config().isAutoRead() != waitingFrames.isEmpty()) {
       channel.config().setAutoRead(waitingFrames.isEmpty());
@@ -286,36 +319,68 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
   }
 
   private boolean canDispatch(ByteBuffer frame) {
-    if (pauseCount > 0 || !channel.isWritable()) {
+    if (pauseCount > 0 || loops.isMoving() || !channel.isWritable()) {
       return false;
     }
     // Any other request may depend on the effect of the one before it.
-    return unanswered.isEmpty()
+    return !hasUnansweredRequests()
         || (frame.limit() >= Short.BYTES
             && frame.getShort(0) == ApiKey.PRODUCE.id()
-            && unanswered.getLast().api() == ApiKey.PRODUCE
-            && unanswered.size() < listener.options().maxPipelinedRequests()
-            && unansweredBytes < MAX_PIPELINED_BYTES
-            && !listener.options().requestBudget().isHalfUsed());
+            && !loops.hasPendingMove()
+            && responses.canPipelineProduce(listener.options().maxPipelinedRequests()));
   }
 
-  /** Returns whether {@code frame} went to a handler, which holds it until the response. */
-  private boolean dispatch(ByteBuffer frame) {
+  /** Returns false, and resumes after the next poll, if this connection's time slice has ended. */
+  private boolean continueTurn() {
+    // Most turns have one request, which then costs no clock read.
+    if (++turnRequestCount == 2) {
+      turnStartNanos = System.nanoTime();
+    } else if (turnRequestCount > 2 && System.nanoTime() - turnStartNanos > MAX_TURN_NANOS) {
+      throttle(0);
+      return false;
+    }
+    return true;
+  }
+
+  private void dispatchFrame(ByteBuffer frame) {
+    long frameBytes = FrameReader.getHeldBytes(frame.limit());
+    ConnectionMemory.Reservation reservation = memory.openReservation(frameBytes);
+    try {
+      if (!dispatch(frame, reservation)) {
+        reservation.close(0);
+      }
+    } catch (CodecMeter.BulkWorkException _) {
+      reservation.close(frameBytes);
+      waitingFrames.addFirst(frame);
+      loops.runBulkTask(() -> {});
+    } catch (RuntimeException e) {
+      reservation.close(0);
+      throw e;
+    }
+  }
+
+  /** Returns whether {@code frame} went to a handler, which holds {@code reservation} from then. */
+  private boolean dispatch(ByteBuffer frame, ConnectionMemory.Reservation reservation) {
     if (identity.consumeUnframedToken(frame)) {
       return false;
     }
-    WireReader reader = ReceivedRequest.createReader(frame);
+    var reader = new WireReader(frame);
     RequestHeader header = RequestHeader.read(reader);
     Route<?, ?> route = listener.routes().apply(header.apiKey());
     if (route == null) {
       throw new MalformedInputException(
           "apiKey=%d is not served on this listener".formatted(header.apiKey()));
     }
-    return identity.admitRequest(route.api().key()) && dispatch(route, header, reader, frame);
+    return identity.admitRequest(route.api().key())
+        && dispatch(route, header, reader, frame, reservation);
   }
 
   private <Q extends Request<R>, R extends Response> boolean dispatch(
-      Route<Q, R> route, RequestHeader header, WireReader reader, ByteBuffer frame) {
+      Route<Q, R> route,
+      RequestHeader header,
+      WireReader reader,
+      ByteBuffer frame,
+      ConnectionMemory.Reservation reservation) {
     Api<Q, R> api = route.api();
     if (api.key() == ApiKey.API_VERSIONS
         && !api.requestCodec().supportsVersion(header.apiVersion())) {
@@ -323,21 +388,36 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
           writer -> VersionNegotiation.writeUnsupportedVersion(writer, header.correlationId()));
       return false;
     }
-    Q request = api.requestCodec().read(reader, header.apiVersion());
-    var exchange = new DirectExchange<>(this, api, header, request, frame);
-    unanswered.add(exchange);
-    unansweredBytes += frame.limit();
+    loops.recordRequest();
+    boolean isClusterApi = ClusterRequests.isClusterApi(api.key());
+    setClusterTraffic(isClusterApi && loops.isClusterTraffic());
+    Q request =
+        ReceivedRequest.readRequest(api, header, reader, new CodecMeter(reservation, loops));
+    setClusterTraffic(isClusterApi && ClusterRequests.isFromNode(request, listener, getCaller()));
+    if (listener.role() == Role.BROKER && Envelopes.isForwardable(api.key())) {
+      reservation.reserve((long) FORWARDING_COPY_COUNT * frame.limit());
+    }
+    var exchange = new DirectExchange<>(this, api, header, request, frame, reservation);
+    responses.addRequest(exchange);
     route.requestCount().increment();
-    route.handler().accept(exchange);
+    exchange.dispatch(route.handler());
     return true;
   }
 
+  private void setClusterTraffic(boolean isClusterTraffic) {
+    if (isClusterTraffic != loops.isClusterTraffic()) {
+      Traffic traffic = listener.traffic();
+      memory.moveTo(isClusterTraffic ? traffic.clusterMemory() : traffic.clientMemory());
+      loops.setClusterTraffic(isClusterTraffic);
+      slot.setClusterTraffic(isClusterTraffic);
+    }
+  }
+
   private void requestFlush() {
-    needsFlush = true;
     if (isReading || isFlushScheduled) {
       return;
     }
-    if (unanswered.isEmpty() && !isDispatching) {
+    if (!hasUnansweredRequests() && !isDispatching) {
       flush();
     } else {
       // More responses may complete in the current task, and can share one system call.
@@ -348,25 +428,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
 
   private void flush() {
     isFlushScheduled = false;
-    if (needsFlush) {
-      needsFlush = false;
-      channel.flush();
-    }
-  }
-
-  private void startMove(EventLoop target) {
-    nextEventLoop = null;
-    pauseCount++;
-    // Interest in writability does not survive the move, so the output drains first.
-    output.addWriteListener(() -> execute(() -> completeMove(target)));
-  }
-
-  private void completeMove(EventLoop target) {
-    if (isOpen()) {
-      channel
-          .deregister()
-          .addListener(_ -> target.register(channel).addListener(_ -> execute(this::resume)));
-    }
+    responses.flush();
   }
 
   private void resume() {
@@ -374,9 +436,25 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
     dispatchWaiting();
   }
 
-  private void fail(Throwable cause) {
-    if (cause instanceof MalformedInputException) {
-      listener.counters().malformedRequests.increment();
+  private void evict() {
+    listener.counters().evictedConnections.increment();
+    LOG.info(
+        "Closing the connection from {} on {}: the node has as many connections as its file descriptors and its heap allow",
+        channel.remoteAddress(),
+        listener.endpoint().listenerName());
+    close();
+  }
+
+  void fail(Throwable cause) {
+    if (cause instanceof MemoryLimitException && !isOpen()) {
+      return;
+    }
+    if (cause instanceof MalformedInputException || cause instanceof MemoryLimitException) {
+      NetworkCounters counters = listener.counters();
+      (cause instanceof MemoryLimitException
+              ? counters.evictedConnections
+              : counters.malformedRequests)
+          .increment();
       LOG.info(
           "Closing the connection from {} on {}: {}",
           channel.remoteAddress(),
@@ -399,13 +477,13 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
   private void release() {
     timeouts.cancel();
     input.reset();
-    memory.close();
+    slot.remove();
+    waitingFrames.forEach(frame -> memory.release(FrameReader.getHeldBytes(frame.limit())));
     waitingFrames.clear();
-    while (!unanswered.isEmpty()) {
-      DirectExchange<?, ?> exchange = unanswered.removeFirst();
-      if (exchange.isComplete()) {
-        exchange.discard();
-      }
+    List<ConnectionMemory.Reservation> abandoned = responses.close();
+    memory.close();
+    if (memory.isCharged() && !abandoned.isEmpty() && !eventLoop().isShuttingDown()) {
+      schedule(() -> abandoned.forEach(held -> held.close(0)), ABANDONED_REQUEST_TIMEOUT_MS);
     }
   }
 }

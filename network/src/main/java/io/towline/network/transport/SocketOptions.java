@@ -18,8 +18,7 @@ record SocketOptions(
     long setupTimeoutMs,
     long maxIdleMs,
     int sendBufferBytes,
-    int receiveBufferBytes,
-    MemoryBudget requestBudget) {
+    int receiveBufferBytes) {
   /** A connection with more unsent bytes than the high mark gets no further request handled. */
   private static final WriteBufferWaterMark WATER_MARK =
       new WriteBufferWaterMark(128 << 10, 256 << 10);
@@ -35,11 +34,7 @@ record SocketOptions(
         config.get(NetworkSettings.CONNECT_TIMEOUT_MS),
         config.get(NetworkSettings.MAX_IDLE_MS),
         config.get(NetworkSettings.SEND_BUFFER_BYTES),
-        config.get(NetworkSettings.RECEIVE_BUFFER_BYTES),
-        new MemoryBudget(
-            config
-                .find(NetworkSettings.REQUEST_MEMORY_BYTES)
-                .orElse(Runtime.getRuntime().maxMemory() / 4)));
+        config.get(NetworkSettings.RECEIVE_BUFFER_BYTES));
   }
 
   /** Sets the socket options and, if {@code tlsHandler} is not null, installs it. */

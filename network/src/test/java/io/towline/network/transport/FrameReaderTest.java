@@ -1,12 +1,12 @@
 package io.towline.network.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.towline.protocol.MalformedInputException;
+import io.towline.config.resource.MemoryPool;
+import io.towline.network.MemoryLimitException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Optional;
@@ -30,7 +30,7 @@ final class FrameReaderTest {
       expected.add(ByteBuffer.wrap(frame));
       stream.writeInt(size).writeBytes(frame);
     }
-    var reader = new FrameReader(new MemoryBudget(70_000));
+    var reader = new FrameReader(FrameReader.Memory.UNCOUNTED);
     var frames = new ArrayList<ByteBuffer>();
     while (stream.isReadable()) {
       for (ByteBuf chunk = stream.readSlice(Math.min(chunkBytes, stream.readableBytes()));
@@ -43,14 +43,17 @@ final class FrameReaderTest {
 
   @Test
   void reservesMemoryForTheBytesReceivedAndNotTheDeclaredSize() {
-    var budget = new MemoryBudget(100_000);
-    var reader = new FrameReader(budget);
+    var pool = new MemoryPool(100_000);
+    var reader =
+        new FrameReader(
+            new ConnectionMemory(
+                new TrafficMemory("towline.network.request.memory.bytes", pool, () -> 0), _ -> {}));
     assertThat(reader.readFrame(Unpooled.buffer().writeInt(MAX_BYTES).writeZero(10_000), MAX_BYTES))
         .isNull();
     assertThatThrownBy(() -> reader.readFrame(Unpooled.buffer().writeZero(50_000), MAX_BYTES))
-        .isInstanceOf(MalformedInputException.class)
+        .isInstanceOf(MemoryLimitException.class)
         .hasMessageContaining("towline.network.request.memory.bytes");
     reader.reset();
-    assertThatCode(() -> budget.reserve(100_000)).doesNotThrowAnyException();
+    assertThat(pool.getUsedBytes()).isZero();
   }
 }

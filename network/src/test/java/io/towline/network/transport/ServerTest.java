@@ -11,6 +11,7 @@ import io.towline.network.ConnectionException.Reason;
 import io.towline.network.Exchange;
 import io.towline.network.RequestSender;
 import io.towline.protocol.ApiKey;
+import io.towline.protocol.Records;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.client.DescribeClusterRequest;
 import io.towline.protocol.message.client.DescribeClusterRequestBuilder;
@@ -22,6 +23,7 @@ import io.towline.protocol.message.data.ProduceRequest;
 import io.towline.protocol.message.data.ProduceRequestBuilder;
 import io.towline.protocol.message.data.ProduceResponse;
 import io.towline.protocol.message.data.ProduceResponseBuilder;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.HexFormat;
@@ -91,8 +93,12 @@ final class ServerTest {
 
   @Test
   void boundsTheUnansweredRequestsOfAllConnectionsTogether() throws Exception {
+    var partition =
+        new ProduceRequest.Partition(0, new Records.Memory(ByteBuffer.allocate(30_000)));
     ProduceRequest large =
-        new ProduceRequestBuilder().setTransactionalId("x".repeat(30_000)).build();
+        new ProduceRequestBuilder()
+            .setTopicData(List.of(new ProduceRequest.Topic("", Uuid.ZERO, List.of(partition))))
+            .build();
     try (var node = new TestNode(Map.of("towline.network.request.memory.bytes", "40000"))) {
       var produces = node.collectExchanges(ProduceRequest.class);
       try (var first = new RawClient(node.start().port);

@@ -16,6 +16,7 @@ import io.towline.metadata.config.TopicConfigs;
 import io.towline.network.Caller;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
+import io.towline.protocol.MemoryMeter;
 import io.towline.protocol.acl.AclOperation;
 import io.towline.protocol.message.admin.DescribeConfigsRequest;
 import io.towline.protocol.message.admin.DescribeConfigsResponse;
@@ -23,13 +24,19 @@ import io.towline.protocol.message.admin.DescribeConfigsResponse.Entry;
 import io.towline.protocol.message.admin.DescribeConfigsResponse.Result;
 import io.towline.protocol.message.admin.DescribeConfigsResponse.Synonym;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 
 /** Answers DescribeConfigs. A key whose type is unknown counts as sensitive. */
 final class ConfigDescriber {
+  /** What the entries of a resource depend on. Most topics have the same overrides. */
+  private record EntrySource(byte resourceType, String nodeName, Map<String, String> overrides) {}
+
   private final Config config;
   private final int nodeId;
   private final EffectiveConfigs effectiveConfigs;
@@ -45,36 +52,39 @@ final class ConfigDescriber {
   }
 
   DescribeConfigsResponse describe(
-      DescribeConfigsRequest request, Caller caller, MetadataImage image) {
-    // Most topics have the same overrides, and so the same entries.
-    var entriesByOverrides = new HashMap<Map<String, String>, List<Entry>>();
+      DescribeConfigsRequest request, Caller caller, MetadataImage image, MemoryMeter memory) {
+    var entriesBySource = new HashMap<EntrySource, List<Entry>>();
+    Function<ConfigResource, List<Entry>> describer =
+        resource -> {
+          boolean isNode =
+              resource.type() == ConfigResource.BROKER
+                  || resource.type() == ConfigResource.BROKER_LOGGER;
+          return entriesBySource.computeIfAbsent(
+              new EntrySource(
+                  resource.type(), isNode ? resource.name() : "", image.configs().get(resource)),
+              _ -> createEntries(request, resource, image, memory));
+        };
     return new DescribeConfigsResponse(
         0,
         request.resources().stream()
-            .map(resource -> describeResource(request, resource, caller, image, entriesByOverrides))
+            .map(resource -> describeResource(resource, caller, image, describer))
             .toList());
   }
 
-  private Result describeResource(
-      DescribeConfigsRequest request,
+  private static Result describeResource(
       DescribeConfigsRequest.Resource requested,
       Caller caller,
       MetadataImage image,
-      Map<Map<String, String>, List<Entry>> entriesByOverrides) {
+      Function<ConfigResource, List<Entry>> describer) {
     var resource = new ConfigResource(requested.resourceType(), requested.resourceName());
-    List<String> keys = requested.configurationKeys();
+    Set<String> keys =
+        new HashSet<>(Objects.requireNonNullElse(requested.configurationKeys(), List.of()));
     try {
       ConfigAccess.authorize(caller, AclOperation.DESCRIBE_CONFIGS, resource);
       validateResource(resource, image);
-      List<Entry> all =
-          resource.type() == ConfigResource.TOPIC
-              ? entriesByOverrides.computeIfAbsent(
-                  image.configs().get(resource), _ -> createEntries(request, resource, image))
-              : createEntries(request, resource, image);
+      List<Entry> all = describer.apply(resource);
       List<Entry> entries =
-          keys == null || keys.isEmpty()
-              ? all
-              : all.stream().filter(entry -> keys.contains(entry.name())).toList();
+          keys.isEmpty() ? all : all.stream().filter(entry -> keys.contains(entry.name())).toList();
       return new Result(ErrorCode.NONE.code(), "", resource.type(), resource.name(), entries);
     } catch (ApiException e) {
       return new Result(
@@ -94,11 +104,14 @@ final class ConfigDescriber {
   }
 
   private List<Entry> createEntries(
-      DescribeConfigsRequest request, ConfigResource resource, MetadataImage image) {
+      DescribeConfigsRequest request,
+      ConfigResource resource,
+      MetadataImage image,
+      MemoryMeter memory) {
     boolean isNode = resource.type() == ConfigResource.BROKER;
-    return getEntries(resource, image).stream()
-        .map(entry -> toResponseEntry(entry, isNode, request))
-        .toList();
+    List<ConfigEntry> entries = getEntries(resource, image);
+    memory.reserve(entries.size() * LocalAdminApis.ENTRY_BYTES);
+    return entries.stream().map(entry -> toResponseEntry(entry, isNode, request)).toList();
   }
 
   private List<ConfigEntry> getEntries(ConfigResource resource, MetadataImage image) {

@@ -78,13 +78,15 @@ final class CredentialDescriber {
       return new DescribeDelegationTokenResponse(
           ErrorCode.DELEGATION_TOKEN_AUTH_DISABLED.code(), List.of(), 0);
     }
-    List<TokenPrincipal> owners = request.owners();
+    List<String> owners =
+        request.owners() == null
+            ? null
+            : request.owners().stream().map(TokenAccess::format).distinct().toList();
     List<DescribeDelegationTokenResponse.Token> tokens =
         image.credentials().tokens().values().stream()
             .filter(token ->
                 owners == null
-                    || owners.stream()
-                        .anyMatch(owner -> TokenAccess.isHolder(token, TokenAccess.format(owner))))
+                    || owners.stream().anyMatch(owner -> TokenAccess.isHolder(token, owner)))
             .filter(token -> isVisible(token, caller))
             .map(token -> toResponseToken(token, signer.orElseThrow()))
             .toList();

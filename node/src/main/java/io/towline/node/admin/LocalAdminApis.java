@@ -21,9 +21,16 @@ import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 
 /** The admin APIs that need no active controller. A process has one. Thread-safe. */
 public final class LocalAdminApis {
+  /** The heap for the response objects of one ACL, credential, quota, resource or key. */
+  static final long ENTRY_BYTES = 256;
+
+  /** A DescribeConfigs request with more resources is served on a bulk event loop. */
+  private static final int MAX_INLINE_RESOURCE_COUNT = 32;
+
   private final Supplier<MetadataUpdate> updates;
   private final List<Setting<?>> settings;
   private final ConfigDescriber configs;
@@ -53,15 +60,18 @@ public final class LocalAdminApis {
     registerDescriber(
         registry,
         DescribeAclsRequest.class,
+        image -> image.acls().byId().size(),
         (exchange, image) -> AclDescriber.describe(exchange.request(), exchange.caller(), image));
     registerDescriber(
         registry,
         DescribeUserScramCredentialsRequest.class,
+        image -> image.credentials().scram().size(),
         (exchange, image) ->
             CredentialDescriber.describeScram(exchange.request(), exchange.caller(), image));
     registerDescriber(
         registry,
         DescribeDelegationTokenRequest.class,
+        image -> image.credentials().tokens().size(),
         (exchange, image) ->
             credentials.describeTokens(
                 exchange.request(), exchange.caller(), exchange.listener(), image));
@@ -73,10 +83,12 @@ public final class LocalAdminApis {
     registerDescriber(
         registry,
         DescribeClientQuotasRequest.class,
+        image -> image.quotas().size(),
         (exchange, image) -> QuotaDescriber.describe(exchange.request(), exchange.caller(), image));
     registerDescriber(
         registry,
         ListConfigResourcesRequest.class,
+        image -> image.topicCount(),
         (exchange, image) ->
             ConfigResourceLister.list(
                 exchange.request(), exchange.version(), exchange.caller(), image));
@@ -97,19 +109,38 @@ public final class LocalAdminApis {
     boolean needsMetadata =
         exchange.request().resources().stream()
             .anyMatch(resource -> resource.resourceType() != ConfigResource.BROKER_LOGGER);
-    respondIfCaughtUp(
-        exchange,
-        needsMetadata,
-        image -> configs.describe(exchange.request(), exchange.caller(), image));
+    Runnable task =
+        () ->
+            respondIfCaughtUp(
+                exchange,
+                needsMetadata,
+                image ->
+                    configs.describe(
+                        exchange.request(), exchange.caller(), image, exchange.memory()));
+    if (exchange.request().resources().size() > MAX_INLINE_RESOURCE_COUNT) {
+      exchange.continueOnBulkLoop(task);
+    } else {
+      task.run();
+    }
   }
 
+  /**
+   * Registers an API that scans {@code entryCounter} entries of the image, and may list them all.
+   */
   private <Q extends Request<R>, R extends Response> void registerDescriber(
       ApiRegistry registry,
       Class<Q> requestType,
+      ToIntFunction<MetadataImage> entryCounter,
       BiFunction<Exchange<Q, R>, MetadataImage, R> describer) {
     registry.register(
         requestType,
-        exchange -> respondIfCaughtUp(exchange, true, image -> describer.apply(exchange, image)));
+        exchange ->
+            exchange.continueOnBulkLoop(() -> {
+              exchange
+                  .memory()
+                  .reserve(entryCounter.applyAsInt(updates.get().image()) * ENTRY_BYTES);
+              respondIfCaughtUp(exchange, true, image -> describer.apply(exchange, image));
+            }));
   }
 
   /**

@@ -10,6 +10,7 @@ import io.towline.metadata.MetadataImageBuilder;
 import io.towline.network.Authorizer;
 import io.towline.network.Caller;
 import io.towline.protocol.ErrorCode;
+import io.towline.protocol.MemoryMeter;
 import io.towline.protocol.Principal;
 import io.towline.protocol.acl.AclOperation;
 import io.towline.protocol.message.admin.DescribeConfigsRequest;
@@ -70,7 +71,7 @@ class NodeDescriptionTest {
 
     DescribeConfigsResponse response =
         new ConfigDescriber(config, List.of(NodeSettings.NODE_ID), loggers)
-            .describe(request, CALLER, builder.build());
+            .describe(request, CALLER, builder.build(), MemoryMeter.UNLIMITED);
 
     assertThat(response.toString()).doesNotContain("secret");
     assertThat(response.results().getFirst().configs())

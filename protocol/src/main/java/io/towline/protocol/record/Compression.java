@@ -4,6 +4,7 @@ import com.github.luben.zstd.RecyclingBufferPool;
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
 import io.towline.protocol.MalformedInputException;
+import io.towline.protocol.MemoryMeter;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -14,7 +15,6 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
-import net.jpountz.lz4.LZ4FrameInputStream;
 import net.jpountz.lz4.LZ4FrameOutputStream;
 import org.xerial.snappy.SnappyOutputStream;
 
@@ -74,14 +74,15 @@ public enum Compression {
     if (this == NONE) {
       return source.slice();
     }
-    try (InputStream input = openInput(toHeapBuffer(source), maxBytes)) {
+    try (InputStream input = openInput(source, maxBytes, MemoryMeter.UNLIMITED)) {
       return readFully(input, (long) EXPECTED_RATIO * source.remaining(), maxBytes);
-    } catch (MalformedInputException e) {
-      throw e;
-    } catch (IOException | RuntimeException e) {
-      // The codec libraries report some kinds of corruption with unchecked exceptions.
-      throw new MalformedInputException("Invalid " + this + " data: " + e.getMessage(), e);
+    } catch (IOException e) {
+      throw createDataError(e);
     }
+  }
+
+  MalformedInputException createDataError(IOException cause) {
+    return new MalformedInputException("Invalid " + this + " data: " + cause.getMessage(), cause);
   }
 
   private OutputStream openOutput(OutputStream target) throws IOException {
@@ -94,13 +95,15 @@ public enum Compression {
     };
   }
 
-  private InputStream openInput(ByteBuffer heap, int maxBytes) throws IOException {
+  /** {@code meter} reserves the buffer for a block above 64 KiB. */
+  InputStream openInput(ByteBuffer data, int maxBytes, MemoryMeter meter) throws IOException {
+    ByteBuffer heap = toHeapBuffer(data);
     var source = new ByteArrayInputStream(heap.array(), heap.arrayOffset(), heap.remaining());
     return switch (this) {
       case NONE -> source;
       case GZIP -> new GZIPInputStream(source, STREAM_BUFFER_BYTES);
-      case SNAPPY -> SnappyBlocks.decompress(heap, maxBytes);
-      case LZ4 -> new LZ4FrameInputStream(source);
+      case SNAPPY -> new SnappyInput(heap, maxBytes, meter);
+      case LZ4 -> new Lz4Input(heap, meter);
       case ZSTD -> new ZstdInputStreamNoFinalizer(source, RecyclingBufferPool.INSTANCE);
     };
   }

@@ -1,9 +1,15 @@
 package io.towline.protocol.record;
 
 import io.towline.protocol.MalformedInputException;
+import io.towline.protocol.MemoryMeter;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
 import java.util.zip.CRC32C;
 
 /**
@@ -43,6 +49,9 @@ public final class RecordBatch {
   static final int LOG_APPEND_TIME_FLAG = 0x08;
   static final int TRANSACTIONAL_FLAG = 0x10;
   static final int CONTROL_FLAG = 0x20;
+
+  private static final ThreadLocal<ByteBuffer> SCAN_WINDOW =
+      ThreadLocal.withInitial(() -> ByteBuffer.allocate(64 << 10));
 
   private final ByteBuffer buffer;
   private final int start;
@@ -236,6 +245,28 @@ public final class RecordBatch {
   public RecordCursor openCursor(int maxDecompressedBytes) {
     return new RecordCursor(
         this, compression().decompress(sliceFrom(HEADER_BYTES), maxDecompressedBytes));
+  }
+
+  /**
+   * Applies {@code scan} to a cursor that decompresses as it advances, in constant memory. {@code
+   * scan} must not ask for keys or values, or read another compressed batch.
+   *
+   * @param meter reserves the buffer for a Snappy or LZ4 block above 64 KiB
+   * @throws DecompressionLimitException if compressed records exceed {@code maxDecompressedBytes}
+   */
+  public <T> T scanRecords(
+      int maxDecompressedBytes, MemoryMeter meter, Function<RecordCursor, T> scan) {
+    if (compression() == Compression.NONE) {
+      return scan.apply(new RecordCursor(this, sliceFrom(HEADER_BYTES)));
+    }
+    try (InputStream input =
+        compression().openInput(sliceFrom(HEADER_BYTES), maxDecompressedBytes, meter)) {
+      return scan.apply(new RecordCursor(this, SCAN_WINDOW.get(), input, maxDecompressedBytes));
+    } catch (IOException e) {
+      throw compression().createDataError(e);
+    } catch (UncheckedIOException e) {
+      throw compression().createDataError(Objects.requireNonNull(e.getCause()));
+    }
   }
 
   /** Returns an equivalent batch whose records are compressed with {@code target}. */

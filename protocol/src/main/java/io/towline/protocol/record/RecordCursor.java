@@ -2,6 +2,9 @@ package io.towline.protocol.record;
 
 import io.towline.protocol.MalformedInputException;
 import io.towline.protocol.WireReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -10,8 +13,22 @@ import org.jspecify.annotations.Nullable;
  * framing of every record and the record count. Returned buffers share the batch's memory.
  */
 public final class RecordCursor {
+  /** Covers the fields of a record up to its key. */
+  private static final int MAX_PREFIX_BYTES = 32;
+
+  /** All records or, while {@link #source} refills it, a window on them. */
   private final ByteBuffer records;
-  private final WireReader reader;
+
+  private final boolean isStreaming;
+  private final int maxBytes;
+  private WireReader reader;
+
+  /** Null if {@link #reader} holds all remaining bytes. */
+  private @Nullable InputStream source;
+
+  /** The number of bytes up to the end of {@link #reader}. */
+  private long loadedBytes;
+
   private final long baseOffset;
   private final long baseTimestamp;
   private final boolean logAppendTime;
@@ -24,8 +41,17 @@ public final class RecordCursor {
   private int valueSize;
 
   RecordCursor(RecordBatch batch, ByteBuffer records) {
+    this(batch, records, null, Integer.MAX_VALUE);
+  }
+
+  /** If {@code source} is not null, {@code records} is the window that it is read through. */
+  RecordCursor(RecordBatch batch, ByteBuffer records, @Nullable InputStream source, int maxBytes) {
     this.records = records.slice();
-    reader = new WireReader(records);
+    this.source = source;
+    this.maxBytes = maxBytes;
+    isStreaming = source != null;
+    reader = new WireReader(isStreaming ? records.slice(0, 0) : records);
+    loadedBytes = reader.remaining();
     baseOffset = batch.baseOffset();
     logAppendTime = batch.isLogAppendTime();
     baseTimestamp = logAppendTime ? batch.maxTimestamp() : batch.baseTimestamp();
@@ -41,29 +67,30 @@ public final class RecordCursor {
    * @throws MalformedInputException if the record is invalid, or bytes follow the last record
    */
   public boolean next() {
+    fillWindow();
     if (remainingCount == 0) {
-      requireRemaining(0);
+      requirePosition(loadedBytes);
       return false;
     }
     remainingCount--;
     int length = reader.readVarint();
-    int expectedRemaining = reader.remaining() - length;
+    long endPosition = getPosition() + length;
     reader.skipBytes(1); // The record attributes have no defined bits.
     timestampDelta = reader.readVarlong();
     offsetDelta = reader.readVarint();
     keySize = skipNullableBytes();
-    keyIndex = getIndex() - keySize;
+    keyIndex = (int) getPosition() - keySize;
     valueSize = skipNullableBytes();
-    valueIndex = getIndex() - valueSize;
+    valueIndex = (int) getPosition() - valueSize;
     int headerCount = reader.readVarint();
     if (headerCount < 0) {
       throw new MalformedInputException("Record has invalid headerCount=" + headerCount);
     }
     for (int index = 0; index < headerCount; index++) {
-      reader.skipBytes(reader.readVarint());
+      skipBytes(reader.readVarint());
       skipNullableBytes();
     }
-    requireRemaining(expectedRemaining);
+    requirePosition(endPosition);
     return true;
   }
 
@@ -91,11 +118,11 @@ public final class RecordCursor {
   }
 
   public @Nullable ByteBuffer key() {
-    return keySize < 0 ? null : records.slice(keyIndex, keySize);
+    return sliceField(keyIndex, keySize);
   }
 
   public @Nullable ByteBuffer value() {
-    return valueSize < 0 ? null : records.slice(valueIndex, valueSize);
+    return sliceField(valueIndex, valueSize);
   }
 
   /** Returns the value, and throws {@link MalformedInputException} if it is null. */
@@ -107,24 +134,65 @@ public final class RecordCursor {
     return value;
   }
 
-  private int getIndex() {
-    return records.limit() - reader.remaining();
+  /** Returns the decompressed size of the records up to and including the current one. */
+  public long getPosition() {
+    return loadedBytes - reader.remaining();
+  }
+
+  private @Nullable ByteBuffer sliceField(int index, int size) {
+    if (isStreaming) {
+      throw new IllegalStateException("A streaming cursor keeps no keys or values");
+    }
+    return size < 0 ? null : records.slice(index, size);
   }
 
   private int skipNullableBytes() {
-    int size = reader.readVarint();
-    if (size < 0) {
-      return -1;
-    }
-    reader.skipBytes(size);
+    int size = Math.max(-1, reader.readVarint());
+    skipBytes(Math.max(0, size));
     return size;
   }
 
-  private void requireRemaining(int expected) {
-    if (reader.remaining() != expected) {
+  /** Skips {@code count} bytes, and makes the lengths that follow them readable. */
+  private void skipBytes(int count) {
+    int remainingBytes = count;
+    while (source != null && remainingBytes > reader.remaining()) {
+      remainingBytes -= reader.remaining();
+      reader.skipBytes(reader.remaining());
+      fillWindow();
+    }
+    reader.skipBytes(remainingBytes);
+    fillWindow();
+  }
+
+  private void fillWindow() {
+    if (source != null && reader.remaining() < MAX_PREFIX_BYTES) {
+      readWindow(source);
+    }
+  }
+
+  private void readWindow(InputStream input) {
+    int keptBytes = reader.remaining();
+    records.put(0, reader.readSlice(keptBytes), 0, keptBytes);
+    try {
+      int freeBytes = records.limit() - keptBytes;
+      int readBytes =
+          input.readNBytes(records.array(), records.arrayOffset() + keptBytes, freeBytes);
+      source = readBytes < freeBytes ? null : input;
+      reader = new WireReader(records.slice(0, keptBytes + readBytes));
+      loadedBytes += readBytes;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    if (loadedBytes > maxBytes) {
+      throw new DecompressionLimitException(maxBytes);
+    }
+  }
+
+  private void requirePosition(long expected) {
+    if (getPosition() != expected) {
       throw new MalformedInputException(
-          "Record at offset=%d is followed by %d bytes, expected %d"
-              .formatted(offset(), reader.remaining(), expected));
+          "Record at offset=%d ends at byte %d, expected %d"
+              .formatted(offset(), getPosition(), expected));
     }
   }
 }

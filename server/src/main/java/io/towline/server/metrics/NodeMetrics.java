@@ -3,12 +3,16 @@ package io.towline.server.metrics;
 import io.towline.broker.BrokerServer;
 import io.towline.broker.manager.ReplicaStatus;
 import io.towline.config.Config;
+import io.towline.config.resource.MemoryOwner;
+import io.towline.config.resource.MemoryPool;
+import io.towline.config.resource.ResourceBudget;
 import io.towline.network.NetworkStatus;
 import io.towline.raft.QuorumSettings;
 import io.towline.server.status.NodeComponents;
 import io.towline.server.status.QuorumObservation;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** Collects every metric of a process. Thread-safe. */
@@ -65,6 +69,7 @@ public final class NodeMetrics {
       addBroker(samples, node.broker());
     }
     addNetwork(samples, node.network().getStatus());
+    addResources(samples, node.network().resources());
     addProcess(samples);
     return samples;
   }
@@ -131,6 +136,10 @@ public final class NodeMetrics {
         "malformed_requests",
         "Requests that could not be decoded.",
         status.malformedRequestCount());
+    samples.addCounter(
+        "evicted_connections",
+        "Connections closed for lack of memory or file descriptors.",
+        status.evictedConnectionCount());
     status
         .requestCounts()
         .forEach((api, count) ->
@@ -144,6 +153,21 @@ public final class NodeMetrics {
                 expiry.getEpochSecond(),
                 "listener",
                 listenerName));
+  }
+
+  private static void addResources(Samples samples, ResourceBudget budget) {
+    for (MemoryOwner owner : MemoryOwner.values()) {
+      MemoryPool pool = budget.getPool(owner);
+      String name = owner.name().toLowerCase(Locale.ROOT);
+      samples.addGauge(
+          "memory_used_bytes", "Memory that an owner holds.", pool.getUsedBytes(), "owner", name);
+      samples.addGauge(
+          "memory_limit_bytes",
+          "Memory that an owner may hold.",
+          pool.getLimitBytes(),
+          "owner",
+          name);
+    }
   }
 
   private static void addProcess(Samples samples) {

@@ -13,8 +13,10 @@ import io.towline.broker.partition.Scheduler;
 import io.towline.broker.produce.Producer;
 import io.towline.broker.replication.Peers;
 import io.towline.config.Config;
+import io.towline.config.resource.ResourceBudget;
 import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataImage;
+import io.towline.network.RequestMemory;
 import io.towline.network.RequestSender;
 import io.towline.node.follower.MetadataListener;
 import io.towline.node.follower.MetadataUpdate;
@@ -94,6 +96,7 @@ final class SimulatedBroker implements MetadataListener, Peers {
                                 call.getVersion(),
                                 LISTENER_NAME,
                                 thread,
+                                RequestMemory.UNCOUNTED,
                                 response ->
                                     call.sendResponse(
                                         Messages.copyResponse(
@@ -181,7 +184,8 @@ final class SimulatedBroker implements MetadataListener, Peers {
                 thread,
                 this,
                 new SimulatedChannel(host, thread),
-                cluster.getScheduler().getRandom()));
+                cluster.getScheduler().getRandom(),
+                new ResourceBudget(1 << 30, 1 << 30, 65_536)));
     membership = new BrokerMembership(host, thread, () -> appliedImage.endOffset() - 1);
     membership.register(directory.id(), directories.getPreviousBrokerEpoch(), this::startPlane);
     thread.repeat(

@@ -261,7 +261,11 @@ class LeadershipConfirmationTest {
         new DeleteRecordsRequest.Topic(TOPIC, List.of(new DeleteRecordsRequest.Partition(0, 2)));
     var result = new CompletableFuture<DeleteRecordsResponse>();
     new ReplicaAdmin(first.getPlane().getReplicas())
-        .deleteRecords(new DeleteRecordsRequest(List.of(topic), 1000), CALLER, result::complete);
+        .deleteRecords(
+            new DeleteRecordsRequest(List.of(topic), 1000),
+            CALLER,
+            first.getScheduler(),
+            result::complete);
     return result.thenApply(
         response -> response.topics().getFirst().partitions().getFirst().errorCode());
   }

@@ -350,6 +350,7 @@ class ReplicationTest {
         .deleteRecords(
             new DeleteRecordsRequest(List.of(deletion), 1000),
             ScriptedBroker.CALLER,
+            first.getScheduler(),
             response::complete);
     assertThat(cluster.awaitResponse(response).topics().getFirst().partitions())
         .containsExactly(new DeleteRecordsResponse.Partition(0, 2, (short) 0));

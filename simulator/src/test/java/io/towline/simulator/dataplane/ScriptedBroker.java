@@ -12,10 +12,12 @@ import io.towline.broker.partition.Scheduler;
 import io.towline.broker.produce.Producer;
 import io.towline.broker.replication.Peers;
 import io.towline.config.Config;
+import io.towline.config.resource.ResourceBudget;
 import io.towline.metadata.Broker;
 import io.towline.network.Authorizer;
 import io.towline.network.Caller;
 import io.towline.network.Futures;
+import io.towline.network.RequestMemory;
 import io.towline.network.RequestSender;
 import io.towline.network.VersionRange;
 import io.towline.protocol.Api;
@@ -134,7 +136,8 @@ final class ScriptedBroker {
                 scheduler,
                 new DirectPeers(),
                 cluster.controller,
-                new Random(brokerEpoch)));
+                new Random(brokerEpoch),
+                new ResourceBudget(1 << 30, 1 << 30, 65_536)));
     plane.start(brokerEpoch);
   }
 
@@ -185,7 +188,15 @@ final class ScriptedBroker {
     var result = new CompletableFuture<FetchResponse>();
     getPlane()
         .getFetchHandler()
-        .handle(request, new Fetcher(caller, (short) 17, LISTENER, scheduler, result::complete));
+        .handle(
+            request,
+            new Fetcher(
+                caller,
+                (short) 17,
+                LISTENER,
+                scheduler,
+                RequestMemory.UNCOUNTED,
+                result::complete));
     return result;
   }
 

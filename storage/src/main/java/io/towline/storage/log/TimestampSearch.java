@@ -1,5 +1,6 @@
 package io.towline.storage.log;
 
+import io.towline.protocol.MemoryMeter;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordCursor;
 import io.towline.storage.batch.Batches;
@@ -8,6 +9,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 
 /** Finds records by timestamp: the segment indexes narrow the range, and a scan decides. */
 final class TimestampSearch {
@@ -29,11 +31,22 @@ final class TimestampSearch {
           continue;
         }
         RecordBatch batch = RecordBatch.wrap(bytes);
-        for (RecordCursor record = batch.openCursor(); record.next(); ) {
-          if (record.timestamp() >= timestamp && record.offset() >= log.getStartOffset()) {
-            return Optional.of(
-                new TimestampedOffset(record.timestamp(), record.offset(), batch.leaderEpoch()));
-          }
+        Optional<TimestampedOffset> match =
+            scanRecords(
+                batch,
+                record -> {
+                  while (record.next()) {
+                    if (record.timestamp() >= timestamp
+                        && record.offset() >= log.getStartOffset()) {
+                      return Optional.of(
+                          new TimestampedOffset(
+                              record.timestamp(), record.offset(), batch.leaderEpoch()));
+                    }
+                  }
+                  return Optional.empty();
+                });
+        if (match.isPresent()) {
+          return match;
         }
       }
     }
@@ -70,13 +83,22 @@ final class TimestampSearch {
     if (batch.baseOffset() >= startOffset && batch.recordCount() > 0) {
       return batch.maxTimestamp();
     }
-    long maxTimestamp = Batches.NO_TIMESTAMP;
-    for (RecordCursor record = batch.openCursor(); record.next(); ) {
-      if (record.offset() >= startOffset) {
-        maxTimestamp = Math.max(maxTimestamp, record.timestamp());
-      }
-    }
-    return maxTimestamp;
+    return scanRecords(
+        batch,
+        record -> {
+          long maxTimestamp = Batches.NO_TIMESTAMP;
+          while (record.next()) {
+            if (record.offset() >= startOffset) {
+              maxTimestamp = Math.max(maxTimestamp, record.timestamp());
+            }
+          }
+          return maxTimestamp;
+        });
+  }
+
+  private static <T> T scanRecords(RecordBatch batch, Function<RecordCursor, T> scan) {
+    return batch.scanRecords(
+        RecordBatch.DEFAULT_MAX_DECOMPRESSED_BYTES, MemoryMeter.UNLIMITED, scan);
   }
 
   private static List<Segment> copySegments(Log log) {

@@ -18,6 +18,16 @@ public record FetchResponse(
     List<Topic> responses,
     @Field(since = 16, tag = 0) List<NodeEndpoint> nodeEndpoints)
     implements Response {
+  public int countRecordBytes() {
+    int sizeBytes = 0;
+    for (Topic topic : responses) {
+      for (Partition partition : topic.partitions()) {
+        sizeBytes += partition.records() == null ? 0 : partition.records().sizeBytes();
+      }
+    }
+    return sizeBytes;
+  }
+
   public record Topic(
       @Field(until = 12) String topic,
       @Field(since = 13) Uuid topicId,

@@ -1,0 +1,53 @@
+package io.towline.network;
+
+import io.towline.protocol.MemoryMeter;
+
+/**
+ * The memory of one request, all of which is released when the request is answered. It already
+ * covers the frame, the decoded request, and one response element for each request element.
+ * Thread-safe.
+ */
+public interface RequestMemory extends MemoryMeter {
+  /** For a request that has no connection, such as a simulated one. */
+  RequestMemory UNCOUNTED =
+      new RequestMemory() {
+        @Override
+        public void reserve(long sizeBytes) {}
+
+        @Override
+        public void release(long sizeBytes) {}
+
+        @Override
+        public long getLimitBytes() {
+          return Long.MAX_VALUE;
+        }
+
+        @Override
+        public int getResponseAllowanceBytes() {
+          return Integer.MAX_VALUE;
+        }
+
+        @Override
+        public void setCancellation(Runnable cancellation) {}
+      };
+
+  /**
+   * Counts {@code sizeBytes} that a handler will allocate, or throws {@link MemoryLimitException}.
+   */
+  @Override
+  void reserve(long sizeBytes);
+
+  void release(long sizeBytes);
+
+  /** Returns the memory that all connections of this traffic class may hold together. */
+  long getLimitBytes();
+
+  /** Returns the size for a response that may be partial. It falls as the memory fills. */
+  int getResponseAllowanceBytes();
+
+  /**
+   * Sets what ends the request's wait if its connection closes, which lets the server reclaim this
+   * memory by closing it. {@code cancellation} runs on the connection's event loop.
+   */
+  void setCancellation(Runnable cancellation);
+}

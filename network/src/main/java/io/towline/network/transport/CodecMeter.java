@@ -1,0 +1,37 @@
+package io.towline.network.transport;
+
+import io.towline.protocol.MemoryMeter;
+
+/**
+ * Meters the decoding of one request or the encoding of one response. The time for either follows
+ * the memory that it needs, so the meter also ends work that is too long for a shared event loop.
+ */
+final class CodecMeter implements MemoryMeter {
+  /** About 4,000 list elements, or two batches of the default maximum size. */
+  static final int MAX_INLINE_BYTES = 2 << 20;
+
+  /** The work must start again on a bulk event loop. */
+  static final class BulkWorkException extends RuntimeException {
+    private BulkWorkException() {
+      super(null, null, false, false);
+    }
+  }
+
+  private final MemoryMeter reservation;
+  private final LoopAssignment loops;
+  private long reservedBytes;
+
+  CodecMeter(MemoryMeter reservation, LoopAssignment loops) {
+    this.reservation = reservation;
+    this.loops = loops;
+  }
+
+  @Override
+  public void reserve(long sizeBytes) {
+    reservation.reserve(sizeBytes);
+    reservedBytes += sizeBytes;
+    if (reservedBytes > MAX_INLINE_BYTES && !loops.tryStartBulkWork()) {
+      throw new BulkWorkException();
+    }
+  }
+}
