@@ -10,7 +10,7 @@ public final class StorageSettings {
           "towline.log.wal.checkpoint.bytes",
           128 << 20,
           4096,
-          "The size of the write-ahead log at which all segments are synced and it starts over. A restart replays about this much.");
+          "The size of the write-ahead log at which all segments are synced and it starts over. A restart replays about this much. Unless this is set, it is at most an eighth of the heap.");
 
   /**
    * 0 selects direct segment writes for every append, which writes each byte once instead of twice.
@@ -34,15 +34,15 @@ public final class StorageSettings {
   public static final Setting<Integer> CACHE_BYTES =
       Setting.defineInt(
           "towline.log.cache.bytes",
-          64 << 20,
+          96 << 20,
           4096,
-          "The heap for recent batches, per data directory. Appends are delayed while more than this awaits the disk.");
+          "The heap for recent batches, per data directory. Appends are delayed while it is full. Unless this is set, all directories together take at most an eighth of the heap.");
   public static final Setting<Integer> MAX_OPEN_FILES =
       Setting.defineInt(
           "towline.log.max.open.files",
           4096,
           1,
-          "The number of segment files kept open, per data directory.");
+          "The number of segment files kept open, per data directory. All directories together take less than a quarter of the file descriptor limit.");
   public static final Setting<Integer> SYNC_THREADS =
       Setting.defineInt(
           "towline.log.sync.threads",

@@ -8,7 +8,9 @@ import io.towline.broker.partition.ReplicaLog;
 import io.towline.metadata.DirectoryIds;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Partition;
+import io.towline.metadata.Topic;
 import io.towline.protocol.Uuid;
+import io.towline.storage.log.LogOrigin;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.segment.CorruptLogException;
 import io.towline.storage.store.LogStore;
@@ -32,9 +34,12 @@ import org.slf4j.LoggerFactory;
 public final class LogDirectories {
   private static final Logger LOG = LoggerFactory.getLogger(LogDirectories.class);
 
+  /** A copy of a directory under another topic name has the same {@code id}. */
+  private record LogName(PartitionId id, String topic) {}
+
   private final List<DataDirectory> directories;
   private final Set<Uuid> offlineIds = ConcurrentHashMap.newKeySet();
-  private final Map<PartitionId, ReplicaLog> unclaimedLogs = new LinkedHashMap<>();
+  private final Map<LogName, ReplicaLog> unclaimedLogs = new LinkedHashMap<>();
   private final Map<Uuid, Integer> logCounts = new HashMap<>();
 
   /** Reads the producer state of the logs that {@code directories} have recovered. */
@@ -97,7 +102,11 @@ public final class LogDirectories {
    */
   public synchronized @Nullable ReplicaLog openLog(
       PartitionId id, String topic, Uuid assignedId, List<Uuid> cordonedIds) {
-    ReplicaLog log = unclaimedLogs.remove(id);
+    if (offlineIds.contains(assignedId)) {
+      // A copy in another directory may be incomplete or outdated.
+      return null;
+    }
+    ReplicaLog log = unclaimedLogs.remove(new LogName(id, topic));
     if (log == null) {
       List<DataDirectory> online = getOnline();
       Optional<DataDirectory> assigned =
@@ -117,6 +126,7 @@ public final class LogDirectories {
               id,
               topic);
     }
+    log.get().setOrigin(LogOrigin.OWN);
     logCounts.merge(getDirectory(log.getStore()).id(), 1, Integer::sum);
     return log;
   }
@@ -132,30 +142,50 @@ public final class LogDirectories {
     replica.getStore().delete(replica.getLog());
   }
 
-  /** Removes the recovered logs that {@code image} no longer assigns to broker {@code brokerId}. */
+  /** Removes the recovered logs that {@code image} does not let broker {@code brokerId} serve. */
   public synchronized void removeStrayLogs(MetadataImage image, int brokerId) {
-    for (PartitionId id : List.copyOf(unclaimedLogs.keySet())) {
-      Partition partition = image.getPartition(id.topicId(), id.index());
-      if (partition == null || !partition.hasReplica(brokerId)) {
-        removeStrayLog(requireNonNull(unclaimedLogs.remove(id)), partition != null);
-      }
-    }
+    unclaimedLogs.values().removeIf(log -> removeIfStray(log, image, brokerId));
   }
 
-  private static void removeStrayLog(ReplicaLog log, boolean isReassigned) {
-    if (isReassigned || log.get().getSizeBytes() == 0) {
-      LOG.info("Deleting {}: this broker no longer has a replica of it", log);
+  private static boolean removeIfStray(ReplicaLog replicaLog, MetadataImage image, int brokerId) {
+    PartitionLog log = replicaLog.get();
+    Topic topic = image.getTopic(log.getTopic());
+    Partition partition = image.getPartition(log.getTopicId(), log.getPartition());
+    if (partition == null || topic == null || !topic.id().equals(log.getTopicId())) {
+      // A deleted topic looks the same as one that the controllers have lost with their disks.
+      removeLog(
+          replicaLog,
+          false,
+          "the metadata has no such partition; remove it if its topic was deleted");
+    } else if (!partition.hasReplica(brokerId)) {
+      // Metadata that was restored from a backup may name replicas that no longer have the records.
+      boolean isRedundant =
+          log.getOrigin() == LogOrigin.OWN
+              && partition.hasLeader()
+              && partition.leaderEpoch() >= log.getEpochs().getLastEpoch();
+      removeLog(replicaLog, isRedundant, "the partition is assigned to other brokers");
+    } else if (log.getOrigin() == LogOrigin.MISSING_START && partition.replicas().length > 1) {
+      // A replica fetches only at its end, and as a leader it would raise the others' start
+      // offsets.
+      removeLog(
+          replicaLog, false, "its first segments are missing, so the partition is fetched again");
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  /** Deletes {@code log} if it is empty or {@code isRedundant}, and otherwise keeps its files. */
+  private static void removeLog(ReplicaLog log, boolean isRedundant, String reason) {
+    if (isRedundant || log.get().getSizeBytes() == 0) {
+      LOG.info("Deleting {}: {}", log.get().getDirectory(), reason);
       log.getStore().delete(log.get());
       return;
     }
     try {
-      // A deleted topic looks the same as one that the controllers have lost with their disks.
-      LOG.warn(
-          "The metadata does not know the topic of {}. Its files are now in {}; remove them if the topic was deleted",
-          log,
-          log.getStore().renameToStray(log.get()));
+      log.getStore().renameToStray(log.get(), reason);
     } catch (IOException e) {
-      throw new UncheckedIOException("Cannot rename the directory of " + log, e);
+      throw new UncheckedIOException("Cannot rename " + log.get().getDirectory(), e);
     }
   }
 
@@ -174,20 +204,35 @@ public final class LogDirectories {
     }
     for (ReplicaLog log : logs) {
       unclaimedLogs.merge(
-          new PartitionId(log.get().getTopicId(), log.get().getPartition()),
+          new LogName(
+              new PartitionId(log.get().getTopicId(), log.get().getPartition()),
+              log.get().getTopic()),
           log,
-          LogDirectories::keepLongerCopy);
+          LogDirectories::keepLatestCopy);
     }
     return true;
   }
 
-  /**
-   * Resolves an interrupted move between directories, in which one copy is a prefix of the other.
-   */
-  private static ReplicaLog keepLongerCopy(ReplicaLog first, ReplicaLog second) {
-    boolean isFirstLonger = first.get().getEndOffset() >= second.get().getEndOffset();
-    ReplicaLog shorter = isFirstLonger ? second : first;
-    shorter.getStore().delete(shorter.get());
-    return isFirstLonger ? first : second;
+  /** Resolves two logs of one partition. Only an interrupted move leaves one that is redundant. */
+  private static ReplicaLog keepLatestCopy(ReplicaLog first, ReplicaLog second) {
+    // An empty log has no epoch.
+    boolean comparesEpochs = first.get().getSizeBytes() > 0 && second.get().getSizeBytes() > 0;
+    Comparator<PartitionLog> order =
+        Comparator.comparingInt(
+                (PartitionLog log) -> comparesEpochs ? log.getEpochs().getLastEpoch() : 0)
+            .thenComparingLong(PartitionLog::getEndOffset)
+            .thenComparing(log -> log.getOrigin() != LogOrigin.MISSING_START)
+            .thenComparing(log -> log.getOrigin() == LogOrigin.OWN);
+    boolean isFirstLatest = order.compare(first.get(), second.get()) >= 0;
+    ReplicaLog latest = isFirstLatest ? first : second;
+    ReplicaLog other = isFirstLatest ? second : first;
+    boolean isRedundant =
+        latest.get().getOrigin() == LogOrigin.OWN
+            && other.get().getOrigin() == LogOrigin.OWN
+            && other.get().getEndOffset() > latest.get().getStartOffset()
+            && latest.hasPrefix(other);
+    removeLog(
+        other, isRedundant, "%s holds the same partition".formatted(latest.get().getDirectory()));
+    return latest;
   }
 }

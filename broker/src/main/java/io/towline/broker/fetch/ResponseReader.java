@@ -14,6 +14,7 @@ import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.record.Compression;
 import io.towline.protocol.record.RecordBatch;
+import io.towline.storage.batch.EmptyBatches;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.segment.CorruptLogException;
 import java.io.IOException;
@@ -75,6 +76,7 @@ public final class ResponseReader {
     private final int sessionId;
     private final List<ReadPlan> plans;
     private final boolean readsCommitted;
+    private final boolean isConsumer;
     private final Fetcher fetcher;
     private final Map<SessionEntry.Key, FetchResponse.Topic> topics = new LinkedHashMap<>();
     private List<FetchResponse.NodeEndpoint> endpoints = List.of();
@@ -87,6 +89,7 @@ public final class ResponseReader {
       this.plans = plans;
       this.fetcher = fetcher;
       readsCommitted = request.isolationLevel() != 0;
+      isConsumer = request.getSenderId() == -1;
       remainingBytes = Math.min(request.maxBytes(), maxResponseBytes);
     }
 
@@ -165,7 +168,8 @@ public final class ResponseReader {
       if (plan.throttle() != null) {
         plan.throttle().recordBytes(records.sizeBytes());
       }
-      return records;
+      boolean mayBeCompacted = mayBlock || log.getPolicy().compacts();
+      return isConsumer && mayBeCompacted ? EmptyBatches.omitAllButLast(records) : records;
     }
 
     private Records readFromDisk(PartitionLog log, long offset, long maxOffset, int maxBytes)

@@ -10,6 +10,7 @@ import io.towline.broker.fetch.OffsetLookups;
 import io.towline.broker.produce.ProducerIdAllocator;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
+import io.towline.config.resource.ResourceBudget;
 import io.towline.metadata.MetadataImage;
 import io.towline.network.ApiRegistry;
 import io.towline.network.Exchange;
@@ -29,12 +30,15 @@ import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.storage.MetaProperties;
 import io.towline.storage.disk.LocalDisk;
 import io.towline.storage.store.LogStore;
+import io.towline.storage.store.LogStores;
 import io.towline.storage.store.StoreConfig;
 import io.towline.storage.witness.WitnessLocation;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
@@ -92,10 +96,7 @@ public final class ReplicaManager implements Closeable {
       throws IOException {
     var directories =
         new LogDirectories(
-            identities.entrySet().stream()
-                .map(entry -> openDirectory(config, entry.getKey(), entry.getValue().directoryId()))
-                .toList(),
-            System.currentTimeMillis());
+            openDirectories(config, identities, network.resources()), System.currentTimeMillis());
     if (directories.getOnline().isEmpty()) {
       throw new IOException(
           "None of the log directories %s can be opened".formatted(identities.keySet()));
@@ -238,26 +239,23 @@ public final class ReplicaManager implements Closeable {
     }
   }
 
-  private static DataDirectory openDirectory(Config config, Path path, Uuid id) {
-    try {
-
-      LogStore store =
-          LogStore.open(
-              LocalDisk.INSTANCE,
-              WitnessLocation.choose(config, path),
-              id,
-              StoreConfig.from(config));
-      store
-          .getDamage()
-          .forEach(damage ->
-              LOG.warn(
-                  "{} may have lost records, which its replicas will fetch again: {}",
-                  path,
-                  damage));
-      return new DataDirectory(id, path, store);
-    } catch (IOException e) {
-      LOG.error("Log directory {} is offline: {}", path, e.toString());
-      return new DataDirectory(id, path, null);
+  private static List<DataDirectory> openDirectories(
+      Config config, Map<Path, MetaProperties> identities, ResourceBudget budget)
+      throws IOException {
+    var locations = new LinkedHashMap<Uuid, WitnessLocation>();
+    for (var entry : identities.entrySet()) {
+      locations.put(entry.getValue().directoryId(), WitnessLocation.choose(config, entry.getKey()));
     }
+    Map<Uuid, LogStore> stores =
+        LogStores.openAll(
+            LocalDisk.INSTANCE,
+            locations,
+            StoreConfig.from(config, budget, locations.size()),
+            (path, error) -> LOG.error("Log directory {} is offline: {}", path, error.toString()));
+    var directories = new ArrayList<DataDirectory>();
+    identities.forEach((path, identity) ->
+        directories.add(
+            new DataDirectory(identity.directoryId(), path, stores.get(identity.directoryId()))));
+    return directories;
   }
 }

@@ -15,7 +15,6 @@ import io.towline.storage.log.FollowerOffsets;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.segment.CorruptLogException;
 import io.towline.storage.store.LogStore;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -401,8 +400,9 @@ public final class Replica {
    * @return false if the answer made no progress possible, so that the follower should back off
    */
   public synchronized boolean applyFetch(
-      FetchRequest.Partition position, FetchResponse.Partition response, List<RecordBatch> batches)
-      throws IOException {
+      FetchRequest.Partition position,
+      FetchResponse.Partition response,
+      List<RecordBatch> batches) {
     return isFollowing(position.currentLeaderEpoch())
         && position.fetchOffset() == getLog().getEndOffset()
         && log.applyFetch(response, batches, leaderEpoch, broker.getScheduler().getWallClockMs());

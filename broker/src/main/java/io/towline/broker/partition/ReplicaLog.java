@@ -230,8 +230,7 @@ public final class ReplicaLog {
       FetchResponse.Partition response,
       List<RecordBatch> batches,
       int leaderEpoch,
-      long wallClockMs)
-      throws IOException {
+      long wallClockMs) {
     if (response.errorCode() == ErrorCode.OFFSET_OUT_OF_RANGE.code()) {
       long leaderStartOffset = response.logStartOffset();
       boolean isEmpty = log.getStartOffset() == log.getEndOffset();
@@ -247,8 +246,7 @@ public final class ReplicaLog {
     }
     if (response.divergingEpoch().endOffset() >= 0) {
       // The response's high watermark describes the leader's records, not the diverged ones here.
-      truncate(response.divergingEpoch());
-      return true;
+      return truncate(response.divergingEpoch());
     }
     if (log.getStartOffset() == log.getEndOffset()) {
       copyEpoch = leaderEpoch;
@@ -299,7 +297,8 @@ public final class ReplicaLog {
     return copyEpoch != leaderEpoch && batch.endOffset() - log.getEndOffset() > batch.recordCount();
   }
 
-  private void truncate(FetchResponse.DivergingEpoch leaderEnd) throws IOException {
+  /** Returns false if the store must first read the segment, so that the fetch is repeated. */
+  private boolean truncate(FetchResponse.DivergingEpoch leaderEnd) {
     long previousEndOffset = log.getEndOffset();
     long offset =
         log.getEpochs()
@@ -309,6 +308,10 @@ public final class ReplicaLog {
                     ? Math.min(end.endOffset(), leaderEnd.endOffset())
                     : end.endOffset())
             .orElse(leaderEnd.endOffset());
+    boolean keepsRecords = offset > log.getStartOffset();
+    if (keepsRecords && !log.tryTruncate(offset)) {
+      return false;
+    }
     if (offset < log.getHighWatermark()) {
       LOG.warn(
           "{} loses committed records {} to {}, which its leader lacks after an unclean election",
@@ -316,11 +319,11 @@ public final class ReplicaLog {
           offset,
           log.getHighWatermark() - 1);
     }
-    if (offset <= log.getStartOffset()) {
+    if (!keepsRecords) {
       restartAt(offset);
-      return;
+      return true;
     }
-    long endOffset = log.truncate(offset);
+    long endOffset = log.getEndOffset();
     log.setHighWatermark(Math.min(log.getHighWatermark(), endOffset));
     producers.truncate(endOffset);
     LOG.info(
@@ -330,6 +333,7 @@ public final class ReplicaLog {
         endOffset,
         leaderEnd.epoch(),
         leaderEnd.endOffset());
+    return true;
   }
 
   private void restartAt(long offset) {

@@ -17,7 +17,7 @@ import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.log.PartitionLog;
-import java.io.IOException;
+import io.towline.storage.store.LogStore;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -42,6 +42,7 @@ import org.slf4j.LoggerFactory;
 final class LeaderFetcher {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderFetcher.class);
   private static final long MAX_THROTTLE_STEP_MS = 1_000;
+  private static final long OVERLOAD_BACKOFF_MS = 2;
   private static final int TIMEOUT_MS = 30_000;
 
   /** Earlier versions lack topic ids. */
@@ -87,6 +88,10 @@ final class LeaderFetcher {
   private int sessionEpoch;
   private boolean isInFlight;
   private int unsyncedCount;
+
+  /** A store that was overloaded after an append from the last response. */
+  private @Nullable LogStore overloadedStore;
+
   private final Backoff reconnectBackoff = new Backoff();
   private long reconnectMs = Long.MIN_VALUE;
 
@@ -144,6 +149,11 @@ final class LeaderFetcher {
     }
     removeOutdatedEntries();
     long nowMs = scheduler.getNowMs();
+    if (overloadedStore != null && overloadedStore.isOverloaded() && !overloadedStore.hasFailed()) {
+      timer.arm(scheduler, nowMs + OVERLOAD_BACKOFF_MS);
+      return;
+    }
+    overloadedStore = null;
     while (!delays.isEmpty() && canResume(delays.element(), nowMs)) {
       Entry entry = delays.remove().entry;
       if (entry.equals(entries.get(entry.replica.getId())) && !delayIfThrottled(entry)) {
@@ -322,7 +332,7 @@ final class LeaderFetcher {
                 + ErrorCode.forCode(response.errorCode())
                 + " does not fit the log";
       }
-    } catch (MalformedInputException | IOException e) {
+    } catch (MalformedInputException e) {
       problem = e.toString();
     }
     // Most errors mean that one of the two brokers is a few milliseconds behind in metadata.
@@ -338,6 +348,9 @@ final class LeaderFetcher {
 
   private void recordProgress(Entry entry, FetchRequest.Partition position, int byteCount) {
     entry.backoff.reset();
+    if (byteCount > 0 && entry.replica.getStore().isOverloaded()) {
+      overloadedStore = entry.replica.getStore();
+    }
     PartitionLog log = entry.replica.getLog();
     if (byteCount > 0 && isThrottled(entry)) {
       broker.getFollowerThrottle().recordBytes(byteCount);

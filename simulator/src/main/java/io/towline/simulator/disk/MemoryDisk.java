@@ -49,6 +49,12 @@ public final class MemoryDisk implements Disk {
   private int openFileCount;
   private long syncCount;
   private long writtenBytes;
+  private Runnable accessListener = () -> {};
+
+  /** Sets what runs on the caller's thread at each use of a path or an open file. */
+  public synchronized void setAccessListener(Runnable listener) {
+    accessListener = listener;
+  }
 
   /** Kills the process: files are closed and locks released, but the page cache survives. */
   public synchronized void killProcess() {
@@ -153,6 +159,15 @@ public final class MemoryDisk implements Disk {
   public synchronized boolean isDirectory(Path path) {
     return find(path) instanceof MemoryDirectory;
   }
+
+  /** This disk has no clock, so its files never age. */
+  @Override
+  public long getModifiedTimeMs(Path path) {
+    return Long.MAX_VALUE;
+  }
+
+  @Override
+  public void setModifiedTimeMs(Path path, long timeMs) {}
 
   @Override
   public synchronized List<Path> list(Path directory) throws IOException {
@@ -266,6 +281,7 @@ public final class MemoryDisk implements Disk {
   }
 
   private @Nullable MemoryNode find(Path path) {
+    accessListener.run();
     MemoryNode node = root;
     for (Path name : path.toAbsolutePath()) {
       node = node instanceof MemoryDirectory directory ? directory.find(name.toString()) : null;
@@ -372,6 +388,7 @@ public final class MemoryDisk implements Disk {
     }
 
     private void ensureOpen() throws ClosedChannelException {
+      accessListener.run();
       if (isClosed || owner != incarnation) {
         throw new ClosedChannelException();
       }

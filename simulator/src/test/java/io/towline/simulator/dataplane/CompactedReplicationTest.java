@@ -7,6 +7,9 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.data.ProduceResponse;
+import io.towline.protocol.message.fetch.FetchRequest;
+import io.towline.protocol.message.fetch.FetchRequestBuilder;
+import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordCursor;
 import java.io.IOException;
@@ -19,6 +22,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -63,6 +67,29 @@ class CompactedReplicationTest {
       assertRetriesAreRecognized();
       assertThat(readLatestValues(cluster.getBroker(id))).isEqualTo(expectedValues);
     }
+  }
+
+  @Test
+  void sendsAConsumerNoEmptyBatchExceptAtTheEndOfAResponse() throws IOException {
+    for (int sequence = 0; sequence < 10; sequence++) {
+      cluster.writeAndCommit(Batches.createKeyedBatch("key", sequence, "v".repeat(1000)));
+    }
+    compactLog(cluster.getBroker(1));
+    assertThat(fetchBatches(1 << 20)).map(RecordBatch::recordCount).containsExactly(1);
+    // The consumer needs one header to advance past a range that has no records.
+    assertThat(fetchBatches(500)).map(RecordBatch::endOffset).containsExactly(9L);
+  }
+
+  private List<RecordBatch> fetchBatches(int maxBytes) {
+    FetchRequest request =
+        Batches.buildFetch(
+                cluster.getTopicId(),
+                new FetchRequestBuilder.Partition().setPartitionMaxBytes(maxBytes).build())
+            .build();
+    FetchResponse response =
+        cluster.awaitResponse(cluster.getBroker(1).fetch(request, ScriptedBroker.CALLER));
+    return RecordBatch.split(
+        response.responses().getFirst().partitions().getFirst().records().toBuffer());
   }
 
   private void writeBatches(Random random) {

@@ -175,6 +175,22 @@ class ReplicationTest {
   }
 
   @Test
+  void truncatesEvictedRecordsWithoutReadingThemUnderTheReplicaLock() throws IOException {
+    cluster.writeAndCommit("a");
+    ScriptedBroker former = cluster.getBroker(1);
+    former.isIsolated = true;
+    cluster.awaitResponse(former.produce(1, Batches.createBatch("uncommitted")));
+    // The second checkpoint evicts the idle log.
+    former.getReplica(0).getStore().checkpoint();
+    former.getReplica(0).getStore().checkpoint();
+    cluster.electLeader(2, 2, 3);
+    cluster.writeAndCommit("b");
+    former.isIsolated = false;
+    cluster.runFor(ScriptedCluster.MAX_LAG_MS);
+    assertThat(former.readLog()).containsExactly("a", "b");
+  }
+
+  @Test
   void truncatesThroughEpochsThatTheLeaderNeverHad() throws IOException {
     cluster.setTopicConfig("min.insync.replicas", "1");
     third.isIsolated = true;

@@ -34,6 +34,7 @@ import io.towline.protocol.message.fetch.FetchResponseCodec;
 import io.towline.simulator.disk.MemoryDisk;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.store.LogStore;
+import io.towline.storage.store.LogStores;
 import io.towline.storage.store.StoreConfig;
 import io.towline.storage.witness.WitnessLocation;
 import java.io.IOException;
@@ -41,6 +42,7 @@ import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -68,6 +70,10 @@ final class ScriptedBroker {
 
   private final ScriptedCluster cluster;
   private final Config config;
+
+  /** Thrown at the next tick, since a future on the call path would swallow it. */
+  private @Nullable AssertionError lockViolation;
+
   private @Nullable DataPlane plane;
   private @Nullable LogDirectories directories;
   private ManualScheduler scheduler = new ManualScheduler();
@@ -75,6 +81,7 @@ final class ScriptedBroker {
   ScriptedBroker(ScriptedCluster cluster, int id, int directoryCount) {
     this.cluster = cluster;
     this.id = id;
+    disk.setAccessListener(this::checkReplicaLocks);
     paths =
         IntStream.range(0, directoryCount).mapToObj(index -> Path.of("/data-" + index)).toList();
     config =
@@ -114,17 +121,23 @@ final class ScriptedBroker {
   }
 
   void start(long brokerEpoch) throws IOException {
-    var opened = new ArrayList<DataDirectory>();
+    var locations = new LinkedHashMap<Uuid, WitnessLocation>();
     for (Path path : paths) {
       disk.createDirectories(path);
-      var witness = new WitnessLocation.OtherDevice(path, Path.of("/witness"));
-      opened.add(
-          new DataDirectory(
-              getDirectoryId(opened.size()),
-              path,
-              LogStore.open(
-                  disk, witness, getDirectoryId(opened.size()), StoreConfig.from(config))));
+      locations.put(
+          getDirectoryId(locations.size()),
+          new WitnessLocation.OtherDevice(path, Path.of("/witness")));
     }
+    var failures = new ArrayList<IOException>();
+    Map<Uuid, LogStore> stores =
+        LogStores.openAll(
+            disk, locations, StoreConfig.from(config), (_, error) -> failures.add(error));
+    if (!failures.isEmpty()) {
+      throw failures.getFirst();
+    }
+    var opened = new ArrayList<DataDirectory>();
+    stores.forEach((directoryId, store) ->
+        opened.add(new DataDirectory(directoryId, store.getDirectory(), store)));
     scheduler = new ManualScheduler();
     directories = new LogDirectories(opened, scheduler.getWallClockMs());
     plane =
@@ -148,6 +161,9 @@ final class ScriptedBroker {
 
   void tick() throws IOException {
     scheduler.tick();
+    if (lockViolation != null) {
+      throw lockViolation;
+    }
     if (!isDiskStalled) {
       for (DataDirectory directory : getDirectories().getOnline()) {
         requireNonNull(directory.store()).commit();
@@ -206,6 +222,13 @@ final class ScriptedBroker {
     PartitionLog log = getReplica(0).getLog();
     log.forEachBatch(log.getStartOffset(), batch -> values.addAll(Batches.readValues(batch)));
     return values;
+  }
+
+  private void checkReplicaLocks() {
+    if (plane != null && plane.getReplicas().getAll().stream().anyMatch(Thread::holdsLock)) {
+      lockViolation =
+          new AssertionError("Broker %d used its disk under a replica's lock".formatted(id));
+    }
   }
 
   /** Delivers fetches to the other brokers' handlers, and loses those of an isolated broker. */

@@ -3,6 +3,7 @@ package io.towline.simulator.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.towline.config.resource.MemoryPool;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordBatchBuilder;
@@ -262,7 +263,17 @@ class LogStoreCrashTest {
         location,
         Uuid.ZERO,
         new StoreConfig(
-            1 << 20, bypassBytes, 8192, MAX_OPEN_FILE_COUNT, 1, 1, true, 1, 1 << 20, 0));
+            1 << 20,
+            bypassBytes,
+            8192,
+            MAX_OPEN_FILE_COUNT,
+            1,
+            1,
+            true,
+            1,
+            1 << 20,
+            0,
+            new MemoryPool(8192)));
   }
 
   /** Random changes to three partitions, with crashes at random operations, also in recovery. */
@@ -354,6 +365,7 @@ class LogStoreCrashTest {
             assertThat(live.getDurableEndOffset()).isEqualTo(live.getEndOffset());
           }
         }
+        case 15 -> store.removeDeletedFiles();
         default -> model.applyRandomChange(log);
       }
     }

@@ -1,8 +1,11 @@
 package io.towline.storage.batch;
 
+import io.towline.protocol.Records;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordBatchBuilder;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Batch headers without records, which keep a range of offsets or sequences in the log.
@@ -17,6 +20,33 @@ public final class EmptyBatches {
   /** Returns how many sequences directly before {@code batch} it declares as written, or 0. */
   public static long getPrecedingSequenceCount(RecordBatch batch) {
     return batch.recordCount() == 0 ? Math.max(0, -1 - batch.baseTimestamp()) : 0;
+  }
+
+  /**
+   * Returns {@code records} without their empty batches, for a consumer: kafka-go panics on two in
+   * a row. The last batch stays in any case, so that the consumer's position advances.
+   */
+  public static Records omitAllButLast(Records records) {
+    List<ByteBuffer> buffers =
+        records instanceof Records.Composite composite
+            ? composite.buffers()
+            : List.of(records.toBuffer());
+    var kept = new ArrayList<ByteBuffer>(buffers.size());
+    int remainingBytes = records.sizeBytes();
+    for (ByteBuffer bytes : buffers) {
+      int start = bytes.position();
+      for (int index = start; index < bytes.limit(); ) {
+        int size = Batches.getSize(bytes, index);
+        remainingBytes -= size;
+        if (remainingBytes > 0 && bytes.getInt(index + RecordBatch.RECORD_COUNT_INDEX) == 0) {
+          addSlice(kept, bytes, start, index);
+          start = index + size;
+        }
+        index += size;
+      }
+      addSlice(kept, bytes, start, bytes.limit());
+    }
+    return Records.concatenate(kept);
   }
 
   /** Returns the header of {@code batch} without its records. */
@@ -43,5 +73,11 @@ public final class EmptyBatches {
             .append(Batches.NO_TIMESTAMP, null, null)
             .build(offset, leaderEpoch);
     return removeRecords(RecordBatch.wrap(batch), 0);
+  }
+
+  private static void addSlice(List<ByteBuffer> slices, ByteBuffer bytes, int start, int end) {
+    if (start < end) {
+      slices.add(bytes.slice(start, end - start));
+    }
   }
 }

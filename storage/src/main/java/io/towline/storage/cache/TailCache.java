@@ -5,6 +5,7 @@ import io.towline.storage.batch.Batches;
 import io.towline.storage.batch.Boundary;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -15,14 +16,24 @@ public final class TailCache {
   /** Small appends are copied into blocks of up to this size; larger ones become a block. */
   private static final int MAX_BLOCK_BYTES = 16 << 10;
 
+  /** The heap that a block takes beyond the bytes of its array. */
+  private static final int BLOCK_OVERHEAD_BYTES = 128;
+
+  /**
+   * An array is taken over without a copy if its other bytes are at most this part of the batches.
+   */
+  private static final int MAX_SLACK_DIVISOR = 8;
+
   /** Whole batches from index 0 to the limit of {@code bytes}. */
   private static final class Block {
     final Boundary start;
+    final int heapBytes;
     ByteBuffer bytes;
 
     Block(Boundary start, ByteBuffer bytes) {
       this.start = start;
       this.bytes = bytes;
+      heapBytes = bytes.array().length + BLOCK_OVERHEAD_BYTES;
     }
 
     int getEndPosition() {
@@ -31,15 +42,15 @@ public final class TailCache {
   }
 
   private final ArrayList<Block> blocks = new ArrayList<>();
-  private long capacityBytes;
+  private long heapBytes;
 
   /** Where the latest append began: most reads start there. */
   private long lastAppendOffset = Long.MAX_VALUE;
 
   private int lastAppendIndex;
 
-  public long getCapacityBytes() {
-    return capacityBytes;
+  public long getHeapBytes() {
+    return heapBytes;
   }
 
   public boolean contains(long offset) {
@@ -53,7 +64,7 @@ public final class TailCache {
     ByteBuffer last = blocks.isEmpty() ? Batches.NONE : blocks.getLast().bytes;
     if (last.capacity() - last.limit() < size) {
       if (size >= MAX_BLOCK_BYTES / 2) {
-        addBlock(new Boundary(offset, position), batches.slice());
+        addBlock(new Boundary(offset, position), takeOwnership(batches));
         lastAppendIndex = 0;
         return;
       }
@@ -119,14 +130,12 @@ public final class TailCache {
   public void truncate(int position) {
     lastAppendOffset = Long.MAX_VALUE;
     while (!blocks.isEmpty() && blocks.getLast().start.position() >= position) {
-      capacityBytes -= blocks.removeLast().bytes.capacity();
+      heapBytes -= blocks.removeLast().heapBytes;
     }
     if (!blocks.isEmpty()) {
       // Readers may hold slices of the removed bytes, so the block gives up its spare capacity.
       Block block = blocks.getLast();
-      capacityBytes -= block.bytes.capacity();
       block.bytes = block.bytes.slice(0, position - block.start.position());
-      capacityBytes += block.bytes.capacity();
     }
   }
 
@@ -134,16 +143,29 @@ public final class TailCache {
   public void evict(int writtenBytes, long retainedBytes) {
     int count = 0;
     while (count < blocks.size()
-        && capacityBytes > retainedBytes
+        && heapBytes > retainedBytes
         && blocks.get(count).getEndPosition() <= writtenBytes) {
-      capacityBytes -= blocks.get(count++).bytes.capacity();
+      heapBytes -= blocks.get(count++).heapBytes;
     }
     blocks.subList(0, count).clear();
   }
 
+  /** A slice would keep the whole request in memory, with the batches of other partitions. */
+  private static ByteBuffer takeOwnership(ByteBuffer batches) {
+    int size = batches.remaining();
+    if (!batches.hasArray()) {
+      return ByteBuffer.allocate(size).put(0, batches, batches.position(), size);
+    }
+    int start = batches.arrayOffset() + batches.position();
+    // copyOfRange skips the zeroing of the new array.
+    return batches.array().length - size <= size / MAX_SLACK_DIVISOR
+        ? batches.slice()
+        : ByteBuffer.wrap(Arrays.copyOfRange(batches.array(), start, start + size));
+  }
+
   private void addBlock(Boundary start, ByteBuffer bytes) {
     blocks.add(new Block(start, bytes));
-    capacityBytes += bytes.capacity();
+    heapBytes += blocks.getLast().heapBytes;
   }
 
   /** Returns the index of the last block that starts at or before {@code offset}. */

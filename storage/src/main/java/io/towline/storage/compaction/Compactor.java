@@ -169,7 +169,8 @@ public final class Compactor {
     long firstTimestamp = run.getFirst().getFirstTimestamp();
     return policy.deletes()
         && policy.retentionMs() >= 0
-        && next.getMaxTimestamp() - firstTimestamp > policy.segmentMs();
+        && (next.getMaxTimestamp() < 0
+            || next.getMaxTimestamp() - firstTimestamp > policy.segmentMs());
   }
 
   private boolean rewriteRun(List<Segment> run, RecordFilter filter) throws IOException {

@@ -3,6 +3,10 @@ package io.towline.storage.compaction;
 import io.towline.storage.log.LogPolicy;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.segment.Segment;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -10,14 +14,18 @@ import org.slf4j.LoggerFactory;
 public final class Retention {
   private static final Logger LOG = LoggerFactory.getLogger(Retention.class);
 
+  /** The time since a segment was last written, when it ended at {@code endOffset}. */
+  private record FileAge(long endOffset, long ageMs) {}
+
   private Retention() {}
 
   /** Raises the start offset, and returns whether any segment's file can now be deleted. */
-  public static boolean apply(PartitionLog log, long nowMs) {
+  public static boolean apply(PartitionLog log, long nowMs) throws IOException {
     LogPolicy policy = log.getPolicy();
     if (!policy.deletes()) {
       return false;
     }
+    Map<Segment, FileAge> fileAges = policy.retentionMs() < 0 ? Map.of() : readFileAges(log, nowMs);
     synchronized (log) {
       long startOffset = log.getStartOffset();
       long remainingBytes = log.getSizeBytes();
@@ -26,16 +34,12 @@ public final class Retention {
           break;
         }
         remainingBytes -= segment.getSizeBytes();
-        // A segment without timestamps has no age: it expires with the next one that has.
-        boolean hasAge = segment.getMaxTimestamp() >= 0;
-        if ((policy.retentionBytes() >= 0 && remainingBytes >= policy.retentionBytes())
-            || (hasAge
-                && policy.retentionMs() >= 0
-                && nowMs - segment.getMaxTimestamp() > policy.retentionMs())) {
-          startOffset = segment.getEndOffset();
-        } else if (hasAge) {
+        if ((policy.retentionBytes() < 0 || remainingBytes < policy.retentionBytes())
+            && (policy.retentionMs() < 0
+                || getAgeMs(segment, fileAges, nowMs) <= policy.retentionMs())) {
           break;
         }
+        startOffset = segment.getEndOffset();
       }
       if (startOffset <= log.getStartOffset()) {
         return false;
@@ -48,5 +52,42 @@ public final class Retention {
       log.deletePrefix(startOffset);
       return true;
     }
+  }
+
+  private static long getAgeMs(Segment segment, Map<Segment, FileAge> fileAges, long nowMs) {
+    if (segment.getMaxTimestamp() >= 0) {
+      return nowMs - segment.getMaxTimestamp();
+    }
+    FileAge age = fileAges.get(segment);
+    return age != null && age.endOffset == segment.getEndOffset() ? age.ageMs : 0;
+  }
+
+  /**
+   * Returns the ages of the segments without timestamps, and applies {@code segment.ms} to the
+   * last.
+   */
+  private static Map<Segment, FileAge> readFileAges(PartitionLog log, long nowMs)
+      throws IOException {
+    var endOffsets = new LinkedHashMap<Segment, Long>();
+    synchronized (log) {
+      Segment last = log.getSegments().getLast();
+      if (last.getSizeBytes() > 0
+          && last.getFirstTimestamp() < 0
+          && nowMs - last.recordRetentionCheck(nowMs) > log.getPolicy().segmentMs()) {
+        log.roll();
+      }
+      for (Segment segment : log.getSegments().copySegments()) {
+        if (segment.getSizeBytes() > 0 && segment.getMaxTimestamp() < 0) {
+          endOffsets.put(segment, segment.getEndOffset());
+        }
+      }
+    }
+    var ages = new HashMap<Segment, FileAge>();
+    for (var entry : endOffsets.entrySet()) {
+      log.readModifiedTimeMs(entry.getKey())
+          .ifPresent(
+              timeMs -> ages.put(entry.getKey(), new FileAge(entry.getValue(), nowMs - timeMs)));
+    }
+    return ages;
   }
 }

@@ -24,6 +24,10 @@ public interface Disk {
 
   boolean isDirectory(Path path);
 
+  long getModifiedTimeMs(Path path) throws IOException;
+
+  void setModifiedTimeMs(Path path, long timeMs) throws IOException;
+
   /** Returns the entries of {@code directory}, sorted by name. */
   List<Path> list(Path directory) throws IOException;
 

@@ -13,6 +13,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -52,6 +53,16 @@ public final class LocalDisk implements Disk {
   @Override
   public boolean isDirectory(Path path) {
     return Files.isDirectory(path);
+  }
+
+  @Override
+  public long getModifiedTimeMs(Path path) throws IOException {
+    return Files.getLastModifiedTime(path).toMillis();
+  }
+
+  @Override
+  public void setModifiedTimeMs(Path path, long timeMs) throws IOException {
+    Files.setLastModifiedTime(path, FileTime.fromMillis(timeMs));
   }
 
   @Override

@@ -30,8 +30,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Every change takes effect in memory at once and reaches the disk, in order, at the next {@link
  * #flush}, which may run concurrently with changes and reads.
  *
- * <p>Lock order: {@code writeLock}, {@code fileLock}, the monitor. Only {@link #truncate} performs
- * I/O inside the monitor.
+ * <p>Lock order: {@code writeLock}, {@code fileLock}, the monitor. No I/O happens inside the
+ * monitor.
  */
 public sealed class Log implements Closeable permits PartitionLog {
   /** The directory of the metadata log, under {@code metadata.log.dir}. */
@@ -69,12 +69,7 @@ public sealed class Log implements Closeable permits PartitionLog {
     segments = new SegmentList(directory, loaded.getSegments(), loaded.getEpochs());
     writer =
         new SegmentWriter(
-            files,
-            directory,
-            topicId,
-            config.preallocateBytes(),
-            fileLock.writeLock(),
-            loaded.getObsoleteFiles());
+            files, directory, topicId, config.preallocateBytes(), fileLock.writeLock(), loaded);
   }
 
   public final Path getDirectory() {
@@ -98,7 +93,7 @@ public sealed class Log implements Closeable permits PartitionLog {
       throws IOException {
     var loader = new LogLoader(disk, directory, false, durableOffset);
     if (disk.exists(directory)) {
-      loader.load();
+      loader.load(0);
     }
     var log = new Log(new FileCache(disk, MAX_OPEN_FILE_COUNT), directory, topicId, config, loader);
     log.segments.getLast().setNeedsSync(true);
@@ -156,28 +151,40 @@ public sealed class Log implements Closeable permits PartitionLog {
    * offset. Reads the disk if that batch is no longer cached.
    */
   public final long truncate(long offset) throws IOException {
+    while (!truncateIfLocated(offset)) {
+      prepareTruncation(offset);
+    }
+    return getEndOffset();
+  }
+
+  /** Reads where the batch that holds {@code offset} starts, for a truncation without I/O. */
+  public final void prepareTruncation(long offset) throws IOException {
     fileLock.readLock().lock();
     try {
-      synchronized (this) {
-        if (offset >= segments.getEndOffset()) {
-          return segments.getEndOffset();
-        }
-        Segment segment = segments.find(offset);
-        Boundary end =
-            offset < segments.getStartOffset()
-                ? null
-                : SegmentReads.findBoundary(this, segment, offset);
-        if (end == null || end.offset() < segments.getStartOffset()) {
-          restartAt(end == null ? offset : end.offset());
-        } else {
-          segments.truncate(segment, end);
-          recordRemoval(false);
-        }
-        return segments.getEndOffset();
-      }
+      SegmentReads.locateBatch(this, offset);
     } finally {
       fileLock.readLock().unlock();
     }
+  }
+
+  /** Truncates and returns true, unless only the disk has the position of {@code offset}. */
+  final synchronized boolean truncateIfLocated(long offset) {
+    if (offset < segments.getStartOffset()) {
+      restartAt(offset);
+    } else if (offset < segments.getEndOffset()) {
+      Segment segment = segments.find(offset);
+      Boundary end = segment.findBatchStart(offset);
+      if (end == null) {
+        return false;
+      }
+      if (end.offset() < segments.getStartOffset()) {
+        restartAt(end.offset());
+      } else {
+        segments.truncate(segment, end);
+        recordRemoval(false);
+      }
+    }
+    return true;
   }
 
   /** Discards all records and continues as an empty log at {@code offset}. */
@@ -291,6 +298,13 @@ public sealed class Log implements Closeable permits PartitionLog {
 
   /** Called before files change; {@code removes} tells whether they will lose bytes. */
   void beforeWrite(boolean removes) throws IOException {}
+
+  /** Removes the renamed file of a segment below the start offset. */
+  void removeExpiredFile(Path path) throws IOException {
+    // A standalone log stores no start offset, so only deletions in order leave no gap.
+    files.getDisk().delete(path);
+    writer.syncRenames();
+  }
 
   /** Called inside the monitor once the files durably hold {@code revision}. */
   void onFlush(Revision revision) {

@@ -4,6 +4,7 @@ import io.towline.storage.segment.Segment;
 import io.towline.storage.segment.SegmentWriter;
 import io.towline.storage.wal.Revision;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +12,11 @@ import org.jspecify.annotations.Nullable;
 /** Applies the changes that a log has made in memory to its files, in order. */
 final class LogFlusher {
   /** The changes that one call of {@link #write} applies to the files. */
-  record Changes(Revision revision, List<Segment> deletions, List<SegmentWriter.Write> writes) {}
+  record Changes(
+      Revision revision,
+      List<Segment> expired,
+      List<Segment> deletions,
+      List<SegmentWriter.Write> writes) {}
 
   private final Log log;
 
@@ -78,18 +83,26 @@ final class LogFlusher {
         segment.setNeedsSync(!syncs);
       }
       log.flushingEndOffset = log.segments.getEndOffset();
-      return new Changes(log.getRevision(), log.segments.takeDeletions(), writes);
+      return new Changes(
+          log.getRevision(), log.segments.takeExpired(), log.segments.takeDeletions(), writes);
     }
   }
 
   private void applyChanges(Changes changes, boolean syncs) throws IOException {
-    boolean removes = !changes.deletions.isEmpty();
+    boolean removes = !changes.expired.isEmpty() || !changes.deletions.isEmpty();
     for (SegmentWriter.Write write : changes.writes) {
       removes |= write.truncation() < write.segment().getFileBytes();
     }
     log.beforeWrite(removes);
     log.writer.deleteObsoleteFiles();
+    for (Segment segment : changes.expired) {
+      Path deleted = log.writer.renameToDeleted(segment);
+      if (deleted != null) {
+        log.removeExpiredFile(deleted);
+      }
+    }
     for (Segment segment : changes.deletions) {
+      log.writer.syncRenames();
       log.writer.delete(segment);
     }
     for (SegmentWriter.Write write : changes.writes) {

@@ -3,6 +3,7 @@ package io.towline.storage.log;
 import io.towline.protocol.Uuid;
 import io.towline.storage.batch.SequenceRun;
 import io.towline.storage.cache.FileCache;
+import io.towline.storage.disk.Disk;
 import io.towline.storage.segment.IndexFile;
 import io.towline.storage.segment.LogLoader;
 import io.towline.storage.segment.Segment;
@@ -14,9 +15,11 @@ import io.towline.storage.wal.WriteAheadLog;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
@@ -37,6 +40,9 @@ public final class PartitionLog extends Log {
   final RecoveryFiles recoveryFiles = new RecoveryFiles(this);
   private volatile LogPolicy policy = LogPolicy.RETAIN_ALL;
   private volatile long highWatermark;
+  private volatile LogOrigin origin = LogOrigin.OWN;
+  private volatile boolean isCreationDurable;
+  private volatile boolean isDeleted;
   private volatile Runnable durabilityListener = () -> {};
   private volatile Supplier<Map<Long, SequenceRun>> sequenceRunSupplier = Map::of;
   private volatile Supplier<FollowerOffsets> followerOffsetsSupplier = () -> FollowerOffsets.NONE;
@@ -61,9 +67,11 @@ public final class PartitionLog extends Log {
   long lastRemovalVersion;
   long appendedBytes;
   private long durableBytes;
+  private long reportedCachedBytes;
 
   // Guarded by writeLock.
-  boolean isPurged;
+  private boolean isDirectoryReleased;
+  private @Nullable Path deletedDirectory;
 
   /** A deleted log whose directory this one reuses. */
   private @Nullable PartitionLog predecessor;
@@ -97,6 +105,20 @@ public final class PartitionLog extends Log {
 
   public int getPartition() {
     return identity.partition();
+  }
+
+  public LogOrigin getOrigin() {
+    return origin;
+  }
+
+  public void setOrigin(LogOrigin newOrigin) {
+    LogOwner owner = store;
+    if (newOrigin != origin) {
+      origin = newOrigin;
+      if (owner != null) {
+        owner.markCheckpointStale();
+      }
+    }
   }
 
   public LogPolicy getPolicy() {
@@ -174,6 +196,7 @@ public final class PartitionLog extends Log {
   /** Restores what the checkpoint holds about the replayed log, whose segments are now durable. */
   public void finishRecovery(long savedHighWatermark, CompactionProgress savedCompaction)
       throws IOException {
+    isCreationDurable = true;
     recoveryFiles.loadState();
     highWatermark = Math.clamp(savedHighWatermark, getStartOffset(), getEndOffset());
     synchronized (this) {
@@ -189,41 +212,94 @@ public final class PartitionLog extends Log {
     store = owner;
   }
 
-  /** Empties the log and stops recording changes. The files stay until {@link #purge}. */
+  /** Records that the write-ahead log durably holds this log's Create entry. */
+  public void markCreationDurable() {
+    isCreationDurable = true;
+  }
+
+  /** Empties the log and stops all writes. The files stay until {@link #releaseDirectory}. */
   public synchronized void detach() {
+    isDeleted = true;
+    reportCachedBytes(0);
     store = null;
     restartAt(getEndOffset());
   }
 
   boolean isDetached() {
-    return store == null;
+    return isDeleted;
   }
 
-  /** Removes the directory of a detached log. Its deletion must be durable already. */
-  public void purge() throws IOException {
+  /**
+   * Frees the directory name of a detached log, whose deletion must be durable already.
+   *
+   * @return the directory's new path, which is not synced yet, or null if the log had no files
+   */
+  public @Nullable Path releaseDirectory() throws IOException {
     rewriteLock.lock();
     writeLock.lock();
     try {
-      if (!isPurged) {
-        purgePredecessor();
-        List<Segment> deletions;
+      if (!isDirectoryReleased) {
+        releasePredecessor();
+        var removed = new ArrayList<Segment>();
         synchronized (this) {
-          deletions = segments.takeDeletions();
+          removed.addAll(segments.takeExpired());
+          removed.addAll(segments.takeDeletions());
         }
-        for (Segment segment : deletions) {
-          writer.delete(segment);
+        for (Segment segment : removed) {
+          writer.closeFile(segment);
         }
-        files.getDisk().deleteDirectory(directory);
-        isPurged = true;
+        deletedDirectory = writer.renameDirectoryToDeleted();
+        isDirectoryReleased = true;
       }
+      return deletedDirectory;
     } finally {
       writeLock.unlock();
       rewriteLock.unlock();
     }
   }
 
+  /** Gives up the files of an idle log, which keep all of its records. Delete the log next. */
+  public void renameToStray(String reason) throws IOException {
+    writeLock.lock();
+    try {
+      flushSegments();
+      writer.renameDirectoryToStray(reason);
+    } finally {
+      writeLock.unlock();
+    }
+  }
+
   public synchronized LogCheckpoint getCheckpointEntry() {
-    return new LogCheckpoint(identity, flushed, highWatermark, compaction);
+    return new LogCheckpoint(identity, flushed, highWatermark, compaction, origin);
+  }
+
+  /**
+   * Truncates as {@link #truncate} does, but without I/O. If that is impossible it returns false,
+   * and the store reads what a later call needs.
+   */
+  public synchronized boolean tryTruncate(long offset) {
+    boolean isTruncated = truncateIfLocated(offset);
+    LogOwner owner = store;
+    if (!isTruncated && owner != null) {
+      owner.scheduleTruncationRead(this, offset);
+    }
+    return isTruncated;
+  }
+
+  /** Returns when the file of {@code segment} was last written, or nothing if it left the log. */
+  public OptionalLong readModifiedTimeMs(Segment segment) throws IOException {
+    writeLock.lock();
+    try {
+      writeUnlessDeleted(false);
+      synchronized (this) {
+        if (segments.find(segment.getBaseOffset()) != segment || segment.getFileBytes() < 0) {
+          return OptionalLong.empty();
+        }
+      }
+      return OptionalLong.of(files.getDisk().getModifiedTimeMs(segment.getPath()));
+    } finally {
+      writeLock.unlock();
+    }
   }
 
   /** Syncs the segments. */
@@ -233,7 +309,7 @@ public final class PartitionLog extends Log {
       synchronized (this) {
         isFlushScheduled = false;
       }
-      writeUnlessPurged(true);
+      writeUnlessDeleted(true);
     } finally {
       writeLock.unlock();
     }
@@ -245,7 +321,7 @@ public final class PartitionLog extends Log {
   public boolean shrinkCache(long retainedBytes) throws IOException {
     boolean needsWrite = evict(retainedBytes) > retainedBytes;
     if (needsWrite) {
-      writeUnlessPurged(false);
+      writeUnlessDeleted(false);
       evict(retainedBytes);
     }
     return needsWrite;
@@ -253,7 +329,9 @@ public final class PartitionLog extends Log {
 
   /** Drops written batches down to {@code retainedBytes} and returns the bytes still cached. */
   public synchronized long evict(long retainedBytes) {
-    return segments.evict(retainedBytes);
+    long cachedBytes = segments.evict(retainedBytes);
+    reportCachedBytes(cachedBytes);
+    return cachedBytes;
   }
 
   /** Makes the log durable up to one of its states. */
@@ -305,13 +383,14 @@ public final class PartitionLog extends Log {
             .getWriteAheadLog()
             .add(new WalEntry.Append(identity.logId(), version, batches), createCompletion());
       }
-      owner.countAppendedBytes(batches.remaining());
+      reportCachedBytes(segments.getCachedBytes());
     }
   }
 
   @Override
   void onRemoval(boolean isRestart) {
     lastRemovalVersion = version;
+    reportCachedBytes(segments.getCachedBytes());
     compaction = isRestart ? CompactionProgress.NONE : compaction.truncate(getEndOffset());
     LogOwner owner = store;
     if (owner != null) {
@@ -321,7 +400,8 @@ public final class PartitionLog extends Log {
           .add(
               new WalEntry.Remove(identity.logId(), getRevision(), isRestart),
               isBypassing ? null : createCompletion());
-      if (isBypassing) {
+      // A restart deletes every segment, which would otherwise be the work of the next checkpoint.
+      if (isBypassing || (isRestart && flushed.endOffset() > flushed.startOffset())) {
         scheduleFlush(owner);
       }
     }
@@ -348,10 +428,21 @@ public final class PartitionLog extends Log {
   @Override
   void beforeWrite(boolean removes) throws IOException {
     WriteAheadLog log = wal;
-    if (log != null && (removes || predecessor != null)) {
+    // Recovery takes a directory without a durable Create entry for an operator's copy.
+    if (log != null && (removes || !isCreationDurable)) {
       log.commit();
     }
-    purgePredecessor();
+    releasePredecessor();
+  }
+
+  @Override
+  void removeExpiredFile(Path path) throws IOException {
+    LogOwner owner = store;
+    if (owner == null) {
+      files.getDisk().delete(path);
+    } else {
+      owner.scheduleRemoval(path);
+    }
   }
 
   @Override
@@ -393,6 +484,14 @@ public final class PartitionLog extends Log {
     return new Completion(version, getEndOffset(), appendedBytes);
   }
 
+  private void reportCachedBytes(long cachedBytes) {
+    LogOwner owner = store;
+    if (owner != null && cachedBytes != reportedCachedBytes) {
+      owner.countCachedBytes(cachedBytes - reportedCachedBytes);
+      reportedCachedBytes = cachedBytes;
+    }
+  }
+
   private void scheduleFlush(LogOwner owner) {
     if (!isFlushScheduled) {
       isFlushScheduled = true;
@@ -400,10 +499,10 @@ public final class PartitionLog extends Log {
     }
   }
 
-  private void writeUnlessPurged(boolean syncs) throws IOException {
+  private void writeUnlessDeleted(boolean syncs) throws IOException {
     writeLock.lock();
     try {
-      if (!isPurged) {
+      if (!isDeleted) {
         flusher.write(syncs);
       }
     } finally {
@@ -411,9 +510,11 @@ public final class PartitionLog extends Log {
     }
   }
 
-  private void purgePredecessor() throws IOException {
+  private void releasePredecessor() throws IOException {
     if (predecessor != null) {
-      predecessor.purge();
+      if (predecessor.releaseDirectory() != null) {
+        files.getDisk().syncDirectory(Disk.getParent(directory));
+      }
       predecessor = null;
     }
   }

@@ -94,7 +94,7 @@ public final class RecoveryFiles {
     try {
       isCheckpointing = true;
       return new PendingCheckpoint(
-          log, log.isPurged ? null : log.flusher.write(false), state, removalVersion);
+          log, log.isDetached() ? null : log.flusher.write(false), state, removalVersion);
     } finally {
       isCheckpointing = false;
       log.writeLock.unlock();
@@ -108,7 +108,7 @@ public final class RecoveryFiles {
     LogFlusher.Changes changes = checkpoint.changes;
     log.writeLock.lock();
     try {
-      if (changes == null || log.isPurged) {
+      if (changes == null || log.isDetached()) {
         return;
       }
       for (SegmentWriter.Write write : log.markSynced(changes)) {

@@ -9,66 +9,88 @@ import io.towline.storage.segment.SegmentScanner;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 
-/** Reads what a log no longer caches from its files. Callers hold the log's {@code fileLock}. */
+/**
+ * Reads what a log no longer caches from its files, without holding its monitor during I/O. Callers
+ * hold the log's {@code fileLock}.
+ */
 final class SegmentReads {
   private static final int SEEK_WINDOW_BYTES = 16 << 10;
 
-  private SegmentReads() {}
-
-  /** Returns the start of the batch that holds {@code offset}. Requires the log's monitor. */
-  static Boundary findBoundary(Log log, Segment segment, long offset) throws IOException {
-    if (segment.getCache().contains(offset)) {
-      return segment.getCache().findBoundary(offset);
+  /** What a read of {@code offset} needs from inside the log's monitor. */
+  private record Plan(
+      Segment segment,
+      Boundary floor,
+      int limit,
+      long segmentEndOffset,
+      EpochCache epochs,
+      long truncationCount) {
+    static Plan create(Log log, long offset) {
+      Segment segment = log.segments.find(offset);
+      return new Plan(
+          segment,
+          segment.findFloor(offset),
+          segment.getWrittenBytes(),
+          segment.getEndOffset(),
+          log.getEpochs(),
+          log.segments.getTruncationCount());
     }
-    Boundary floor = segment.findFloor(offset);
-    try (FileCache.Lease lease = log.files.openForRead(segment.getPath())) {
-      var scanner =
-          new SegmentScanner(
-              lease.getFile(),
-              segment.getPath(),
-              floor,
-              segment.getWrittenBytes(),
-              SEEK_WINDOW_BYTES);
-      scanner.seek(offset);
-      return scanner.getBoundary();
+
+    SegmentScanner openScanner(FileCache.Lease lease) {
+      return new SegmentScanner(
+          lease.getFile(), segment.getPath(), floor, limit, SEEK_WINDOW_BYTES);
     }
   }
 
-  /** Implements {@link Log#read}, without holding the log's monitor during I/O. */
+  private SegmentReads() {}
+
+  /** Implements {@link Log#prepareTruncation}. */
+  static void locateBatch(Log log, long offset) throws IOException {
+    Plan plan;
+    synchronized (log) {
+      if (log.readCached(offset, Long.MAX_VALUE, 0, false) != null) {
+        return;
+      }
+      plan = Plan.create(log, offset);
+    }
+    try (FileCache.Lease lease = log.files.openForRead(plan.segment.getPath())) {
+      SegmentScanner scanner = plan.openScanner(lease);
+      scanner.seek(offset);
+      synchronized (log) {
+        if (plan.truncationCount == log.segments.getTruncationCount()) {
+          plan.segment.saveBatchStart(offset, scanner.getBoundary());
+        }
+      }
+    } catch (IOException e) {
+      log.onReadFailure(plan.segment, offset, e);
+      throw e;
+    }
+  }
+
+  /** Implements {@link Log#read}. */
   static ByteBuffer readBatches(
       Log log, long offset, long maxOffset, int maxBytes, boolean minOneBatch) throws IOException {
-    Segment segment;
-    Boundary floor;
-    int limit;
-    long truncationCount;
-    long segmentEndOffset;
-    EpochCache expectedEpochs;
+    Plan plan;
     synchronized (log) {
       Records cached = log.readCached(offset, maxOffset, maxBytes, minOneBatch);
       if (cached != null) {
         return cached.toBuffer();
       }
-      segment = log.segments.find(offset);
-      floor = segment.findFloor(offset);
-      limit = segment.getWrittenBytes();
-      truncationCount = log.segments.getTruncationCount();
-      segmentEndOffset = segment.getEndOffset();
-      expectedEpochs = log.getEpochs();
+      plan = Plan.create(log, offset);
     }
-    try (FileCache.Lease lease = log.files.openForRead(segment.getPath())) {
-      var scanner =
-          new SegmentScanner(lease.getFile(), segment.getPath(), floor, limit, SEEK_WINDOW_BYTES);
+    try (FileCache.Lease lease = log.files.openForRead(plan.segment.getPath())) {
+      SegmentScanner scanner = plan.openScanner(lease);
       ByteBuffer batches;
       try {
         scanner.seek(offset);
-        batches = scanner.read(maxOffset, maxBytes, minOneBatch, expectedEpochs, segmentEndOffset);
+        batches =
+            scanner.read(maxOffset, maxBytes, minOneBatch, plan.epochs, plan.segmentEndOffset);
       } catch (IOException e) {
-        log.onReadFailure(segment, offset, e);
+        log.onReadFailure(plan.segment, offset, e);
         throw e;
       }
       synchronized (log) {
-        if (truncationCount == log.segments.getTruncationCount()) {
-          segment.addReadHint(scanner.getBoundary());
+        if (plan.truncationCount == log.segments.getTruncationCount()) {
+          plan.segment.addReadHint(scanner.getBoundary());
         }
       }
       return batches;

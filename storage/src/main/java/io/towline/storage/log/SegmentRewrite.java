@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +32,7 @@ public record SegmentRewrite(PartitionLog log, List<Segment> run, long truncatio
     Disk disk = log.files.getDisk();
     var output = new Segment(log.directory, run.getFirst().getBaseOffset());
     Path outputPath = output.getSibling(OUTPUT_SUFFIX);
-    // Holding this lock keeps the directory from being purged or reused.
+    // Holding this lock keeps the directory from being renamed or reused.
     log.rewriteLock.lock();
     try {
       if (log.isDetached()) {
@@ -42,6 +43,13 @@ public record SegmentRewrite(PartitionLog log, List<Segment> run, long truncatio
           writeBatches(content, output, file);
           file.truncate(output.getSizeBytes());
           file.sync();
+        }
+        if (output.getMaxTimestamp() < 0) {
+          // Retention takes the age of such a segment from its file.
+          OptionalLong timeMs = log.readModifiedTimeMs(run.getLast());
+          if (timeMs.isPresent()) {
+            disk.setModifiedTimeMs(outputPath, timeMs.getAsLong());
+          }
         }
         return output.getEndOffset() == run.getLast().getEndOffset()
             && swapSegments(output, outputPath);

@@ -6,6 +6,7 @@ import io.towline.storage.disk.ChecksummedFile;
 import io.towline.storage.disk.Disk;
 import io.towline.storage.log.CompactionProgress;
 import io.towline.storage.log.LogCheckpoint;
+import io.towline.storage.log.LogOrigin;
 import io.towline.storage.wal.LogIdentity;
 import io.towline.storage.wal.Revision;
 import io.towline.storage.wal.WalPosition;
@@ -20,11 +21,20 @@ import java.util.Optional;
  *
  * @param brokerEpoch the epoch under which nothing durable was lost, or {@link #NO_BROKER_EPOCH}
  * @param isClosed whether the store was shut down cleanly
+ * @param deletedLogs deleted logs whose directories may still have their original names
  */
 public record Checkpoint(
-    long brokerEpoch, boolean isClosed, WalPosition walStart, List<LogCheckpoint> entries) {
+    long brokerEpoch,
+    boolean isClosed,
+    WalPosition walStart,
+    List<LogCheckpoint> entries,
+    List<LogIdentity> deletedLogs) {
   static final String FILE_NAME = "towline-checkpoint";
   public static final long NO_BROKER_EPOCH = -1;
+
+  /** By their codes in the file. */
+  private static final List<LogOrigin> ORIGINS =
+      List.of(LogOrigin.OWN, LogOrigin.ADOPTED, LogOrigin.MISSING_START);
 
   public void write(Disk disk, Path directory) throws IOException {
     disk.replace(directory.resolve(FILE_NAME), ChecksummedFile.encode(this::writeBody));
@@ -53,6 +63,9 @@ public record Checkpoint(
       writer.writeLong(entry.compaction().tombstoneOffset());
       writer.writeLong(entry.compaction().tombstoneTimeMs());
     }
+    entries.forEach(entry -> writer.writeByte(ORIGINS.indexOf(entry.origin())));
+    writer.writeInt(deletedLogs.size());
+    deletedLogs.forEach(identity -> identity.write(writer));
   }
 
   private static Checkpoint readBody(WireReader reader) {
@@ -66,8 +79,23 @@ public record Checkpoint(
               LogIdentity.read(reader),
               Revision.read(reader),
               reader.readLong(),
-              new CompactionProgress(reader.readLong(), reader.readLong(), reader.readLong())));
+              new CompactionProgress(reader.readLong(), reader.readLong(), reader.readLong()),
+              LogOrigin.OWN));
     }
-    return new Checkpoint(brokerEpoch, isClosed, walStart, entries);
+    var deletedLogs = new ArrayList<LogIdentity>();
+    // Release 0.1.0 ends the file here, and ignores what follows.
+    if (reader.remaining() > 0) {
+      entries.replaceAll(entry ->
+          new LogCheckpoint(
+              entry.identity(),
+              entry.flushed(),
+              entry.highWatermark(),
+              entry.compaction(),
+              ORIGINS.get(reader.readByte())));
+      for (int count = reader.readInt(); count > 0; count--) {
+        deletedLogs.add(LogIdentity.read(reader));
+      }
+    }
+    return new Checkpoint(brokerEpoch, isClosed, walStart, entries, deletedLogs);
   }
 }

@@ -4,6 +4,7 @@ import io.towline.storage.batch.Batches;
 import io.towline.storage.cache.FileCache;
 import io.towline.storage.log.CompactionProgress;
 import io.towline.storage.log.LogCheckpoint;
+import io.towline.storage.log.LogOrigin;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.RecoveryFiles;
 import io.towline.storage.segment.LogLoader;
@@ -20,8 +21,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Rebuilds one log from its checkpoint entry, its segments and its write-ahead log entries. */
 final class LogReplay {
-  final LogIdentity identity;
+  LogIdentity identity;
   private final long highWatermark;
+  private final boolean wasClosed;
+  private LogOrigin origin;
   private final List<WalEntry> changes = new ArrayList<>();
   private CompactionProgress compaction;
   private RecoveryFiles.@Nullable PendingCheckpoint checkpoint;
@@ -38,7 +41,12 @@ final class LogReplay {
   /** Why the log lacks durable records. */
   @Nullable String damage;
 
-  LogReplay(LogCheckpoint entry) {
+  /**
+   * Creates the replay of a known log; {@code wasClosed} tells whether its store shut down cleanly.
+   */
+  LogReplay(LogCheckpoint entry, boolean wasClosed) {
+    this.wasClosed = wasClosed;
+    origin = entry.origin();
     identity = entry.identity();
     flushed = entry.flushed();
     highWatermark = entry.highWatermark();
@@ -48,6 +56,8 @@ final class LogReplay {
   /** Creates the replay of a log of which only the directory is known. */
   LogReplay(LogIdentity identity) {
     this.identity = identity;
+    wasClosed = false;
+    origin = LogOrigin.ADOPTED;
     highWatermark = 0;
     compaction = CompactionProgress.NONE;
   }
@@ -67,22 +77,50 @@ final class LogReplay {
     }
   }
 
-  PartitionLog recover(FileCache files, Path storeDirectory) throws IOException {
+  /** Gives a log that has moved to another store its id there. */
+  void setLogId(long logId) {
+    identity = new LogIdentity(logId, identity.topicId(), identity.topic(), identity.partition());
+  }
+
+  /**
+   * Rewrites the log's segments without a sync.
+   *
+   * @param isHistoryComplete whether no commit is missing, so that bytes beyond the replayed end
+   *     were never acknowledged
+   */
+  PartitionLog recover(FileCache files, Path storeDirectory, boolean isHistoryComplete)
+      throws IOException {
     Path directory = storeDirectory.resolve(identity.getDirectoryName());
+    if (flushed != null) {
+      foldChanges(flushed);
+    }
     var loader = new LogLoader(files.getDisk(), directory, true, 0);
-    if (files.getDisk().exists(directory)) {
-      loader.load();
+    if (files.getDisk().isDirectory(directory)) {
+      loader.load(startOffset);
     }
     var log = new PartitionLog(files, directory, identity, loader, null);
     log.truncate(loader.getSuspectOffset());
-    if (flushed != null) {
-      boolean hasOnlyAppends = changes.stream().allMatch(WalEntry.Append.class::isInstance);
-      foldChanges(flushed);
-      applyChanges(log);
-      log.setRewriting(hasOnlyAppends && damage == null);
+    var salvage = new Salvage(files.getDisk(), directory);
+    if (flushed == null || (wasClosed && changes.isEmpty() && log.getEndOffset() > keptEndOffset)) {
+      adoptSegments(log);
+      salvage.saveRemovedBytes(log, loader.getSegmentFiles());
     } else {
-      log.markUnsynced();
+      boolean isForeign = hasForeignRecords(log);
+      truncateSegments(log);
+      if (damage != null || isForeign || !isHistoryComplete) {
+        salvage.saveRemovedBytes(log, loader.getSegmentFiles());
+      }
+      if (log.getEndOffset() == keptEndOffset) {
+        batches.forEach(log::append);
+      } else {
+        salvage.saveBatches(batches);
+      }
+      log.setRewriting(hasOnlyAppends() && damage == null && !isForeign);
     }
+    if (log.getEndOffset() < startOffset) {
+      log.restartAt(startOffset);
+    }
+    log.deletePrefix(startOffset);
     changes.clear();
     batches.clear();
     checkpoint = log.getRecoveryFiles().beginCheckpoint();
@@ -94,6 +132,7 @@ final class LogReplay {
   void finishReplay() throws IOException {
     PartitionLog log = Objects.requireNonNull(checkpoint).log();
     log.getRecoveryFiles().completeCheckpoint(checkpoint);
+    log.setOrigin(origin);
     log.finishRecovery(highWatermark, compaction);
   }
 
@@ -137,7 +176,33 @@ final class LogReplay {
     }
   }
 
-  private void applyChanges(PartitionLog log) throws IOException {
+  private boolean hasOnlyAppends() {
+    return changes.stream().allMatch(WalEntry.Append.class::isInstance);
+  }
+
+  private void adoptSegments(PartitionLog log) {
+    damage =
+        "%s has records that no checkpoint describes, and is taken as it is"
+            .formatted(log.getDirectory());
+    origin = LogOrigin.ADOPTED;
+    compaction = CompactionProgress.NONE;
+    log.markUnsynced();
+  }
+
+  /**
+   * Returns whether a log that was empty at its recovery point has segments that {@code changes} do
+   * not explain.
+   */
+  private boolean hasForeignRecords(PartitionLog log) {
+    return keptEndOffset <= startOffset
+        && log.getEndOffset() > keptEndOffset
+        && hasOnlyAppends()
+        && (batches.isEmpty()
+            || Batches.getEpoch(batches.getFirst(), 0)
+                != log.getEpochs().getEpochAt(Batches.getBaseOffset(batches.getFirst(), 0)));
+  }
+
+  private void truncateSegments(PartitionLog log) throws IOException {
     if (keptEndOffset == startOffset && log.getStartOffset() == startOffset) {
       // Emptying the first segment takes no sync, unlike replacing it.
       log.truncate(keptEndOffset);
@@ -147,18 +212,13 @@ final class LogReplay {
       log.truncate(keptEndOffset);
       verifySegments(log);
     }
-    batches.forEach(log::append);
-    if (log.getEndOffset() < startOffset) {
-      log.restartAt(startOffset);
-    }
-    log.deletePrefix(startOffset);
   }
 
   /** Compares the segments with the recovery point, and discards what a mismatch puts in doubt. */
   private void verifySegments(PartitionLog log) throws IOException {
-    if (log.getStartOffset() <= startOffset
-        && log.getEndOffset() == keptEndOffset
-        && log.getEpochs().getLastEpoch() == keptEpoch) {
+    boolean hasExpectedEnd =
+        log.getEndOffset() == keptEndOffset && log.getEpochs().getLastEpoch() == keptEpoch;
+    if (log.getStartOffset() <= startOffset && hasExpectedEnd) {
       return;
     }
     damage =
@@ -171,11 +231,10 @@ final class LogReplay {
                 startOffset,
                 keptEndOffset,
                 keptEpoch);
-    batches.clear();
     if (log.getStartOffset() > startOffset) {
-      // A replica only fetches at its end, so it must start over to get the missing beginning.
-      log.restartAt(startOffset);
-    } else if (log.getEndOffset() > log.getStartOffset()) {
+      origin = LogOrigin.MISSING_START;
+    }
+    if (!hasExpectedEnd && log.getEndOffset() > log.getStartOffset()) {
       // Neither a checksum nor a later batch confirms the last batch's offset and epoch.
       log.truncate(log.getEndOffset() - 1);
     }

@@ -4,43 +4,41 @@ import io.towline.protocol.Uuid;
 import io.towline.storage.cache.FileCache;
 import io.towline.storage.disk.Disk;
 import io.towline.storage.disk.Volume;
-import io.towline.storage.log.CompactionProgress;
 import io.towline.storage.log.Log;
-import io.towline.storage.log.LogCheckpoint;
 import io.towline.storage.log.PartitionLog;
+import io.towline.storage.segment.DirectoryNames;
 import io.towline.storage.segment.PartitionMetadataFile;
 import io.towline.storage.wal.CommitWitness;
 import io.towline.storage.wal.LogIdentity;
-import io.towline.storage.wal.Revision;
-import io.towline.storage.wal.WalEntry;
-import io.towline.storage.wal.WalReader;
+import io.towline.storage.wal.WalPosition;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Recovers a data directory. The checkpoint and the write-ahead log decide which logs exist and
- * where each ends; segment bytes beyond that were never acknowledged and are dropped.
+ * where each ends; segment bytes beyond that were never acknowledged and are dropped. Whatever they
+ * do not explain is adopted as a log or kept in a stray directory.
  */
 public final class StoreRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(StoreRecovery.class);
-  private static final Pattern LOG_DIRECTORY_NAME = Pattern.compile("(.+)-(\\d{1,9})");
-  private static final Pattern LOG_FILE_NAME =
-      Pattern.compile(
-          "\\d{20}\\.(log(\\.cleaned)?|towline-index)|towline-state|partition\\.metadata(\\.tmp)?");
-  private static final String STRAY_SUFFIX = "-stray";
+  private static final Pattern LOG_DIRECTORY_NAME = Pattern.compile(".+-(0|[1-9]\\d{0,8})");
+  private static final Pattern STOCK_FILE_NAME =
+      Pattern.compile("leader-epoch-checkpoint|\\d{20}\\.(index|timeindex|txnindex|snapshot)");
 
   /** The recovered logs by id. All their records are durable. */
   final Map<Long, PartitionLog> logs = new ConcurrentSkipListMap<>();
@@ -54,7 +52,7 @@ public final class StoreRecovery {
   private final FileCache files;
   private final Disk disk;
   private final Path directory;
-  private final Map<Long, LogReplay> replays = new TreeMap<>();
+  private final NavigableMap<Long, LogReplay> replays = new TreeMap<>();
 
   public StoreRecovery(FileCache files, Path directory) {
     this.files = files;
@@ -78,19 +76,18 @@ public final class StoreRecovery {
     return nextSequence;
   }
 
-  /** Returns an unused path in {@code directory} that no recovery takes for a log. */
-  public static Path createStrayPath(Path directory) {
-    return directory.resolve(Uuid.generate(new SecureRandom()) + STRAY_SUFFIX);
-  }
-
-  public void recover(Volume volume, CommitWitness witness, int threadCount) throws IOException {
-    // After a kill, the checkpoint's rename and new log directories may be visible but not durable.
+  public void recover(Volume volume, CommitWitness witness, int threadCount, List<MovedLog> moves)
+      throws IOException {
+    // After a kill, new log directories may be visible but not durable.
     volume.sync();
-    Checkpoint checkpoint = Checkpoint.read(disk, directory).orElse(null);
-    if (checkpoint == null) {
-      adoptDirectories();
-    } else {
-      readWriteAheadLog(checkpoint);
+    StoreHistory history = StoreHistory.read(disk, directory, _ -> true);
+    replays.putAll(history.replays);
+    nextSequence = history.nextSequence;
+    Checkpoint checkpoint = history.checkpoint;
+    if (checkpoint == null || history.isWalDamaged) {
+      reportUnreadableHistory(history);
+    }
+    if (checkpoint != null) {
       // A closed checkpoint ends its broker epoch, so the controller detects an old copy of it by
       // that epoch. An open one may be a volume snapshot from the middle of the epoch.
       if (checkpoint.isClosed() || witness.isTrusted()) {
@@ -103,11 +100,16 @@ public final class StoreRecovery {
               .formatted(directory, nextSequence, witness.getInitialCount()));
       nextSequence = witness.getInitialCount();
     }
-    removeUnknownDirectories(checkpoint != null);
+    boolean isHistoryComplete = damage.isEmpty();
+    Set<LogReplay> moved = applyMoves(moves);
+    classifyDirectories(history.deletedLogs);
     Parallel.forEach(
         List.copyOf(replays.values()),
         threadCount,
-        replay -> logs.put(replay.identity.logId(), replay.recover(files, directory)));
+        replay ->
+            logs.put(
+                replay.identity.logId(),
+                replay.recover(files, directory, isHistoryComplete && !moved.contains(replay))));
     volume.sync();
     Parallel.forEach(List.copyOf(replays.values()), threadCount, LogReplay::finishReplay);
     replays.values().stream()
@@ -120,87 +122,92 @@ public final class StoreRecovery {
     }
   }
 
-  private void readWriteAheadLog(Checkpoint checkpoint) throws IOException {
-    for (LogCheckpoint entry : checkpoint.entries()) {
-      replays.put(entry.identity().logId(), new LogReplay(entry));
-    }
-    WalReader reader = WalReader.read(disk, directory, checkpoint.walStart(), this::replayEntry);
-    nextSequence = reader.getNextSequence();
-    if (reader.isDamaged()) {
+  /** Also saves the write-ahead log, which the store is about to overwrite. */
+  private void reportUnreadableHistory(StoreHistory history) throws IOException {
+    if (history.isWalDamaged) {
       damage.add(
           "The write-ahead log in %s is invalid at sequence=%d".formatted(directory, nextSequence));
-    }
-  }
-
-  private void replayEntry(WalEntry entry) {
-    switch (entry) {
-      case WalEntry.Create(LogIdentity identity) ->
-          replays.putIfAbsent(
-              identity.logId(),
-              new LogReplay(
-                  new LogCheckpoint(identity, Revision.INITIAL, 0, CompactionProgress.NONE)));
-      case WalEntry.Delete(long logId) -> replays.remove(logId);
-      case WalEntry.Append append ->
-          findReplay(append.logId()).ifPresent(replay -> replay.addAppend(append));
-      case WalEntry.Remove removal ->
-          findReplay(removal.logId()).ifPresent(replay -> replay.addRemoval(removal));
-      case WalEntry.Flush(long logId, Revision revision) ->
-          findReplay(logId).ifPresent(replay -> replay.addFlush(revision));
-    }
-  }
-
-  /** Finds nothing for a log that the checkpoint omits because a later entry deletes it. */
-  private Optional<LogReplay> findReplay(long logId) {
-    return Optional.ofNullable(replays.get(logId));
-  }
-
-  /** Takes every log directory as it is, since there is no checkpoint. */
-  private void adoptDirectories() throws IOException {
-    for (Path path : listLogDirectories()) {
-      Matcher name = LOG_DIRECTORY_NAME.matcher(path.getFileName().toString());
-      Optional<Uuid> topicId = PartitionMetadataFile.read(disk, path);
-      if (name.matches() && topicId.isPresent()) {
-        var identity =
-            new LogIdentity(
-                replays.size(), topicId.get(), name.group(1), Integer.parseInt(name.group(2)));
-        replays.put(identity.logId(), new LogReplay(identity));
-      }
-    }
-    if (!replays.isEmpty() || disk.exists(directory.resolve(Checkpoint.FILE_NAME))) {
+    } else if (disk.exists(directory.resolve(Checkpoint.FILE_NAME))
+        || !listLogDirectories().isEmpty()) {
       damage.add("%s has no valid %s".formatted(directory, Checkpoint.FILE_NAME));
     }
+    var salvage = new Salvage(disk, directory.resolve("towline-wal"));
+    for (int index = 0; index < WalPosition.FILE_COUNT; index++) {
+      Path path = WalPosition.getPath(directory, index);
+      if (disk.exists(path)) {
+        salvage.copyFile(path, 0, path.getFileName().toString());
+      }
+    }
   }
 
-  /**
-   * Removes what remains of deleted logs. A directory that may be anything else is renamed: after
-   * damage, before the first checkpoint, or if it has a file that no log writes.
-   */
-  private void removeUnknownDirectories(boolean hasCheckpoint) throws IOException {
+  /** Drops the replays of the logs that were moved away, and adds and returns those moved here. */
+  private Set<LogReplay> applyMoves(List<MovedLog> moves) throws IOException {
+    moves.stream()
+        .filter(move -> move.source().equals(directory))
+        .forEach(move -> replays.remove(move.logId()));
+    var logIdsBySource = new TreeMap<Path, Set<Long>>();
+    moves.stream()
+        .filter(move -> move.target().equals(directory))
+        .forEach(move ->
+            logIdsBySource.computeIfAbsent(move.source(), _ -> new TreeSet<>()).add(move.logId()));
+    var moved = new HashSet<LogReplay>();
+    for (var entry : logIdsBySource.entrySet()) {
+      StoreHistory source = StoreHistory.read(disk, entry.getKey(), entry.getValue()::contains);
+      for (long logId : entry.getValue()) {
+        LogReplay replay = Objects.requireNonNull(source.replays.get(logId));
+        replay.setLogId(getUnusedLogId());
+        replays.put(replay.identity.logId(), replay);
+        moved.add(replay);
+      }
+    }
+    return moved;
+  }
+
+  /** Adopts or renames each directory that belongs to no known log. It deletes none. */
+  private void classifyDirectories(List<LogIdentity> deletedLogs) throws IOException {
     var topicIds = new HashMap<String, Uuid>();
     replays
         .values()
         .forEach(
             replay -> topicIds.put(replay.identity.getDirectoryName(), replay.identity.topicId()));
+    Set<String> deletedNames =
+        deletedLogs.stream().map(LogIdentity::getDirectoryName).collect(Collectors.toSet());
     for (Path path : listLogDirectories()) {
-      Uuid topicId = topicIds.get(path.getFileName().toString());
-      if (topicId != null
-          && PartitionMetadataFile.read(disk, path).orElse(topicId).equals(topicId)) {
-        continue;
-      }
-      if (hasCheckpoint && damage.isEmpty() && hasOnlyLogFiles(path)) {
-        disk.deleteDirectory(path);
-      } else {
-        Path stray = createStrayPath(directory);
-        LOG.warn("Renaming {} to {}: no record of this log was recovered", path, stray);
-        disk.rename(path, stray);
-        disk.syncDirectory(directory);
+      String name = path.getFileName().toString();
+      Uuid expectedId = topicIds.get(name);
+      Uuid topicId = PartitionMetadataFile.read(disk, path).orElse(expectedId);
+      if (topicId == null) {
+        DirectoryNames.renameToStray(disk, path, "it has no valid partition.metadata");
+      } else if (hasStockFiles(path)) {
+        DirectoryNames.renameToStray(
+            disk, path, "a stock broker wrote it, so it may hold transactions");
+      } else if (expectedId == null && deletedNames.contains(name)) {
+        // An operator may have replaced the directory since the crash.
+        DirectoryNames.renameToStray(
+            disk, path, "a log of this name was deleted shortly before a crash");
+      } else if (expectedId == null) {
+        int separatorIndex = name.lastIndexOf('-');
+        var identity =
+            new LogIdentity(
+                getUnusedLogId(),
+                topicId,
+                name.substring(0, separatorIndex),
+                Integer.parseInt(name.substring(separatorIndex + 1)));
+        replays.put(identity.logId(), new LogReplay(identity));
+      } else if (!topicId.equals(expectedId)) {
+        DirectoryNames.renameToStray(
+            disk, path, "it has topic_id=%s, expected %s".formatted(topicId, expectedId));
       }
     }
   }
 
-  private boolean hasOnlyLogFiles(Path path) throws IOException {
+  private long getUnusedLogId() {
+    return replays.isEmpty() ? 0 : replays.lastKey() + 1;
+  }
+
+  private boolean hasStockFiles(Path path) throws IOException {
     return disk.list(path).stream()
-        .allMatch(file -> LOG_FILE_NAME.matcher(file.getFileName().toString()).matches());
+        .anyMatch(file -> STOCK_FILE_NAME.matcher(file.getFileName().toString()).matches());
   }
 
   /** Returns the directories that are named like a log's, except that of the metadata log. */

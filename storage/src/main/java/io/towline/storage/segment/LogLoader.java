@@ -46,6 +46,8 @@ public final class LogLoader {
   /** The offset from which the loaded batches cannot be trusted. */
   long suspectOffset = Long.MAX_VALUE;
 
+  private final List<Path> segmentFiles = new ArrayList<>();
+  private boolean hasLoaded;
   private final TreeSet<Long> baseOffsets = new TreeSet<>();
   private final Disk disk;
   private final Path directory;
@@ -73,10 +75,6 @@ public final class LogLoader {
     return epochs;
   }
 
-  public List<Path> getObsoleteFiles() {
-    return obsoleteFiles;
-  }
-
   public List<Segment> getSegments() {
     return segments;
   }
@@ -85,7 +83,19 @@ public final class LogLoader {
     return suspectOffset;
   }
 
-  public void load() throws IOException {
+  /** Returns every segment file from the start offset on, valid or not, in offset order. */
+  public List<Path> getSegmentFiles() {
+    return segmentFiles;
+  }
+
+  /** Returns whether a directory at this path belongs to the log. A new partition's does not. */
+  public boolean ownsDirectory() {
+    return hasLoaded || !isPartitionLog;
+  }
+
+  /** Loads the segments, except those below {@code startOffset}, which are deleted in any order. */
+  public void load(long startOffset) throws IOException {
+    hasLoaded = true;
     List<Path> paths = disk.list(directory);
     Set<Path> indexFiles = new HashSet<>();
     var candidates = new ArrayList<Segment>();
@@ -100,6 +110,12 @@ public final class LogLoader {
         obsoleteFiles.add(path);
       }
     }
+    while (candidates.size() > 1
+        && candidates.get(1).baseOffset <= startOffset
+        && candidates.get(1).baseOffset > 0) {
+      obsoleteFiles.add(candidates.removeFirst().path);
+    }
+    candidates.forEach(segment -> segmentFiles.add(segment.path));
     candidates.forEach(segment -> baseOffsets.add(segment.baseOffset));
     var rejected = new ArrayList<Path>();
     for (Segment segment : candidates) {

@@ -53,6 +53,14 @@ public final class Segment {
 
   private int nextHintIndex;
 
+  /** The start of the batch that holds {@code locatedOffset}, as last read from the file. */
+  private @Nullable Boundary locatedStart;
+
+  private long locatedOffset;
+
+  /** When retention first saw this segment with records. It replaces a missing first timestamp. */
+  private long firstCheckTimeMs = Batches.NO_TIMESTAMP;
+
   public Segment(Path directory, long baseOffset) {
     this.baseOffset = baseOffset;
     endOffset = baseOffset;
@@ -133,6 +141,7 @@ public final class Segment {
     index.truncate(endOffset);
     cache.truncate(sizeBytes);
     Arrays.fill(readHints, null);
+    locatedStart = null;
   }
 
   /** Returns the last known boundary at or before {@code offset}. */
@@ -144,6 +153,27 @@ public final class Segment {
       }
     }
     return floor;
+  }
+
+  /** Returns the start of the batch that holds {@code offset}, or null if only the file has it. */
+  public @Nullable Boundary findBatchStart(long offset) {
+    if (cache.contains(offset)) {
+      return cache.findBoundary(offset);
+    }
+    return offset == locatedOffset ? locatedStart : null;
+  }
+
+  public void saveBatchStart(long offset, Boundary start) {
+    locatedOffset = offset;
+    locatedStart = start;
+  }
+
+  /** Returns the {@code nowMs} of the first call. */
+  public long recordRetentionCheck(long nowMs) {
+    if (firstCheckTimeMs == Batches.NO_TIMESTAMP) {
+      firstCheckTimeMs = nowMs;
+    }
+    return firstCheckTimeMs;
   }
 
   public void addReadHint(Boundary boundary) {

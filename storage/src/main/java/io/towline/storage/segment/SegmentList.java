@@ -19,11 +19,15 @@ public final class SegmentList {
   volatile EpochCache epochs;
   long truncationCount;
 
+  private long cachedBytes;
   private final Path directory;
   private final List<Segment> segments;
 
   /** Removed segments whose files remain, in the order in which to delete them. */
   private List<Segment> deletions = new ArrayList<>();
+
+  /** Segments below the start offset whose files remain. */
+  private final List<Segment> expired = new ArrayList<>();
 
   public SegmentList(Path directory, List<Segment> loaded, EpochCache epochs) {
     this.directory = directory;
@@ -83,7 +87,9 @@ public final class SegmentList {
       roll();
       last = getLast();
     }
+    cachedBytes -= last.cache.getHeapBytes();
     last.cache.append(batches, last.endOffset, last.sizeBytes);
+    cachedBytes += last.cache.getHeapBytes();
     for (int index = batches.position();
         index < batches.limit();
         index += Batches.getSize(batches, index)) {
@@ -104,16 +110,18 @@ public final class SegmentList {
   /** Makes {@code end} in {@code segment} the end of the log. */
   public void truncate(Segment segment, Boundary end) {
     while (getLast() != segment) {
-      deletions.add(segments.removeLast());
+      deletions.add(releaseCache(segments.removeLast()));
     }
+    cachedBytes -= segment.cache.getHeapBytes();
     segment.truncate(end);
+    cachedBytes += segment.cache.getHeapBytes();
     truncationCount++;
     endOffset = end.offset();
     epochs = epochs.truncateFromEnd(endOffset);
   }
 
   public void restartAt(long offset) {
-    deletions.addAll(segments.reversed());
+    segments.reversed().forEach(segment -> deletions.add(releaseCache(segment)));
     segments.clear();
     truncationCount++;
     addSegment(offset);
@@ -127,7 +135,7 @@ public final class SegmentList {
       roll();
     }
     while (segments.size() > 1 && segments.getFirst().endOffset <= offset) {
-      deletions.add(segments.removeFirst());
+      expired.add(releaseCache(segments.removeFirst()));
     }
     startOffset = offset;
     epochs = epochs.truncateFromStart(offset);
@@ -146,6 +154,13 @@ public final class SegmentList {
     int index = segments.indexOf(run.getFirst());
     segments.subList(index + 1, index + run.size()).clear();
     segments.set(index, replacement);
+    run.forEach(this::releaseCache);
+  }
+
+  public List<Segment> takeExpired() {
+    List<Segment> taken = List.copyOf(expired);
+    expired.clear();
+    return taken;
   }
 
   public List<Segment> takeDeletions() {
@@ -182,13 +197,25 @@ public final class SegmentList {
 
   /** Drops written batches from memory down to {@code retainedBytes}; returns the bytes left. */
   public long evict(long retainedBytes) {
-    long cachedBytes = 0;
+    cachedBytes = 0;
     for (int index = segments.size() - 1; index >= 0; index--) {
       Segment segment = segments.get(index);
       segment.cache.evict(segment.writtenBytes, Math.max(0, retainedBytes - cachedBytes));
-      cachedBytes += segment.cache.getCapacityBytes();
+      cachedBytes += segment.cache.getHeapBytes();
     }
     return cachedBytes;
+  }
+
+  /** Returns the heap that the cached batches take. */
+  public long getCachedBytes() {
+    return cachedBytes;
+  }
+
+  /** Empties the cache of {@code removed}, and returns that segment. */
+  private Segment releaseCache(Segment removed) {
+    cachedBytes -= removed.cache.getHeapBytes();
+    removed.cache.truncate(0);
+    return removed;
   }
 
   private void addSegment(long baseOffset) {

@@ -25,6 +25,7 @@ public final class SegmentWriter {
    */
   static final byte FILL = 0x7f;
 
+  private static final String DELETED_SUFFIX = ".log.deleted";
   private static final int COPY_BYTES = 1 << 20;
 
   /** A write of this share of the preallocation step or more gains less than the fill costs. */
@@ -52,8 +53,10 @@ public final class SegmentWriter {
   private final int preallocateBytes;
   private final Lock readerExclusion;
   private final List<Path> obsoleteFiles;
+  private boolean ownsDirectory;
   private boolean isDirectoryPrepared;
   private boolean hasWritten;
+  private boolean hasUnsyncedRenames;
   private boolean needsDirectorySync;
 
   /** Whether the directory's entry and its {@code partition.metadata} may not be durable yet. */
@@ -65,7 +68,7 @@ public final class SegmentWriter {
    * Creates a writer that has not touched the directory yet.
    *
    * @param readerExclusion held while bytes that a reader may have located are removed
-   * @param obsoleteFiles deleted in order before the first change
+   * @param loaded names the obsolete files, which are deleted in order before the first change
    */
   public SegmentWriter(
       FileCache files,
@@ -73,14 +76,15 @@ public final class SegmentWriter {
       Uuid topicId,
       int preallocateBytes,
       Lock readerExclusion,
-      List<Path> obsoleteFiles) {
+      LogLoader loaded) {
     this.files = files;
     this.disk = files.getDisk();
     this.directory = directory;
     this.topicId = topicId;
     this.preallocateBytes = preallocateBytes;
     this.readerExclusion = readerExclusion;
-    this.obsoleteFiles = new ArrayList<>(obsoleteFiles);
+    obsoleteFiles = new ArrayList<>(loaded.obsoleteFiles);
+    ownsDirectory = loaded.ownsDirectory();
   }
 
   /**
@@ -106,14 +110,58 @@ public final class SegmentWriter {
     if (segment.fileBytes >= 0) {
       prepareDirectory(true);
       IndexFile.delete(disk, segment);
-      readerExclusion.lock();
-      try {
-        files.evict(segment.path);
-      } finally {
-        readerExclusion.unlock();
-      }
+      closeFile(segment);
       disk.delete(segment.path);
       disk.syncDirectory(directory);
+    }
+  }
+
+  /**
+   * Renames the file of a segment below the durable start offset, and returns its new path if it
+   * has one. This takes no sync, because recovery ignores such a file.
+   */
+  public @Nullable Path renameToDeleted(Segment segment) throws IOException {
+    closeFile(segment);
+    if (segment.fileBytes < 0 || !disk.exists(segment.path)) {
+      return null;
+    }
+    disk.delete(segment.getSibling(IndexFile.SUFFIX));
+    Path deleted = segment.getSibling(DELETED_SUFFIX);
+    disk.rename(segment.path, deleted);
+    hasUnsyncedRenames = true;
+    return deleted;
+  }
+
+  /**
+   * Makes {@link #renameToDeleted} durable, as must happen before the start offset can decrease.
+   */
+  public void syncRenames() throws IOException {
+    if (hasUnsyncedRenames) {
+      disk.syncDirectory(directory);
+      hasUnsyncedRenames = false;
+    }
+  }
+
+  /** Renames the log's directory for removal, without a sync. Returns null if the log has none. */
+  public @Nullable Path renameDirectoryToDeleted() throws IOException {
+    return ownsDirectory && disk.exists(directory)
+        ? DirectoryNames.renameToDeleted(disk, directory)
+        : null;
+  }
+
+  public void renameDirectoryToStray(String reason) throws IOException {
+    if (ownsDirectory) {
+      DirectoryNames.renameToStray(disk, directory, reason);
+      ownsDirectory = false;
+    }
+  }
+
+  public void closeFile(Segment segment) throws IOException {
+    readerExclusion.lock();
+    try {
+      files.evict(segment.path);
+    } finally {
+      readerExclusion.unlock();
     }
   }
 
@@ -169,6 +217,10 @@ public final class SegmentWriter {
   }
 
   private void prepareDirectory(boolean syncs) throws IOException {
+    if (!ownsDirectory && disk.exists(directory)) {
+      DirectoryNames.renameToStray(disk, directory, "a new log needs its name");
+    }
+    ownsDirectory = true;
     if (!isDirectoryPrepared
         && !PartitionMetadataFile.read(disk, directory).equals(Optional.of(topicId))) {
       needsIdentitySync = true;

@@ -5,6 +5,7 @@ import io.towline.storage.disk.Volume;
 import io.towline.storage.log.LogCheckpoint;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.recovery.Checkpoint;
+import io.towline.storage.wal.LogIdentity;
 import io.towline.storage.wal.WalPosition;
 import io.towline.storage.wal.WriteAheadLog;
 import java.io.IOException;
@@ -47,10 +48,9 @@ final class Checkpointer {
     }
   }
 
-  /** Removes deleted logs, then syncs the segments or only saves the file, if either is due. */
+  /** Syncs the segments or only saves the file, if either is due. */
   synchronized void runMaintenance() throws IOException {
     long nowNanos = System.nanoTime();
-    registry.purgeDeletedLogs();
     if (wal.getSizeBytes() >= store.config.checkpointBytes()
         || (wal.getSizeBytes() > 0 && nowNanos - checkpointNanos >= CHECKPOINT_INTERVAL_NANOS)) {
       checkpoint();
@@ -63,10 +63,10 @@ final class Checkpointer {
     store.ensureHealthy();
     try {
       WalPosition nextStart = wal.rotate();
-      registry.purgeDeletedLogs();
       BatchedWrites.checkpoint(store.getLogs(), volume);
       walStart = nextStart;
       saveFile(false);
+      wal.releasePreviousFile();
       checkpointNanos = saveNanos;
     } catch (IOException e) {
       // Another rotation would overwrite the file that the last checkpoint still needs.
@@ -90,11 +90,15 @@ final class Checkpointer {
 
   private void saveFile(boolean isClosed) throws IOException {
     isStale = false;
+    LogRegistry.Snapshot snapshot = registry.createSnapshot();
+    List<LogIdentity> deletedLogs =
+        snapshot.deletedLogs().stream().map(PartitionLog::getIdentity).toList();
     List<LogCheckpoint> entries =
-        registry.copyLogs().stream().map(PartitionLog::getCheckpointEntry).toList();
+        snapshot.logs().stream().map(PartitionLog::getCheckpointEntry).toList();
     // A log that the checkpoint omits must not come back through an earlier Create entry.
     wal.commit();
-    new Checkpoint(brokerEpoch, isClosed, walStart, entries).write(disk, store.getDirectory());
+    new Checkpoint(brokerEpoch, isClosed, walStart, entries, deletedLogs)
+        .write(disk, store.getDirectory());
     saveNanos = System.nanoTime();
   }
 }

@@ -11,9 +11,13 @@ import io.towline.storage.wal.WalEntry;
 import io.towline.storage.wal.WriteAheadLog;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 
 /** Which logs a store has, and which deleted ones still have files. Thread-safe. */
@@ -24,7 +28,8 @@ final class LogRegistry {
 
   // Changed inside the monitor, together with the entry in the write-ahead log.
   private final Map<Path, PartitionLog> logs = new ConcurrentSkipListMap<>();
-  private final Map<Path, PartitionLog> deletedLogs = new ConcurrentSkipListMap<>();
+  private final Map<Path, PartitionLog> latestDeletedLogs = new HashMap<>();
+  private final Set<PartitionLog> deletedLogs = new LinkedHashSet<>();
   private long nextLogId;
 
   LogRegistry(
@@ -43,9 +48,12 @@ final class LogRegistry {
     return logs.values();
   }
 
-  /** Returns the logs, once every change that the result reflects is in the write-ahead log. */
-  synchronized List<PartitionLog> copyLogs() {
-    return List.copyOf(logs.values());
+  /** The live logs, and the deleted ones whose directories may not be renamed yet. */
+  record Snapshot(List<PartitionLog> logs, List<PartitionLog> deletedLogs) {}
+
+  /** Every change that the result reflects has been added to the write-ahead log. */
+  synchronized Snapshot createSnapshot() {
+    return new Snapshot(List.copyOf(logs.values()), List.copyOf(deletedLogs));
   }
 
   synchronized PartitionLog create(LogOwner owner, Uuid topicId, String topic, int partition) {
@@ -64,10 +72,10 @@ final class LogRegistry {
             path,
             identity,
             new LogLoader(files.getDisk(), path, true, 0),
-            deletedLogs.get(path));
+            latestDeletedLogs.get(path));
     log.attach(owner);
     logs.put(path, log);
-    wal.add(new WalEntry.Create(identity), null);
+    wal.add(new WalEntry.Create(identity), log::markCreationDurable);
     return log;
   }
 
@@ -76,15 +84,37 @@ final class LogRegistry {
       // The entry comes first, because a running flush may remove files once the log is detached.
       wal.add(new WalEntry.Delete(log.getIdentity().logId()), null);
       log.detach();
-      deletedLogs.put(log.getDirectory(), log);
+      latestDeletedLogs.put(log.getDirectory(), log);
+      deletedLogs.add(log);
     }
   }
 
-  void purgeDeletedLogs() throws IOException {
-    for (PartitionLog log : List.copyOf(deletedLogs.values())) {
-      wal.commit();
-      log.purge();
-      deletedLogs.remove(log.getDirectory(), log);
+  /** Durably renames the directories of the deleted logs, and passes them to {@code remover}. */
+  void releaseDeletedLogs(FileRemover remover) throws IOException {
+    List<PartitionLog> released;
+    synchronized (this) {
+      released = List.copyOf(deletedLogs);
+    }
+    if (released.isEmpty()) {
+      return;
+    }
+    wal.commit();
+    var renamed = new ArrayList<Path>();
+    for (PartitionLog log : released) {
+      Path path = log.releaseDirectory();
+      if (path != null) {
+        renamed.add(path);
+      }
+    }
+    if (!renamed.isEmpty()) {
+      files.getDisk().syncDirectory(directory);
+    }
+    renamed.forEach(remover::addPath);
+    synchronized (this) {
+      for (PartitionLog log : released) {
+        deletedLogs.remove(log);
+        latestDeletedLogs.remove(log.getDirectory(), log);
+      }
     }
   }
 }

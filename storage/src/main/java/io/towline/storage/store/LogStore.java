@@ -12,6 +12,7 @@ import io.towline.storage.recovery.RemoteCopy;
 import io.towline.storage.recovery.RepairQueue;
 import io.towline.storage.recovery.StoreRecovery;
 import io.towline.storage.segment.CorruptLogException;
+import io.towline.storage.segment.DirectoryNames;
 import io.towline.storage.segment.Segment;
 import io.towline.storage.wal.CommitWitness;
 import io.towline.storage.wal.WalPosition;
@@ -21,9 +22,12 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Queue;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
@@ -37,8 +41,8 @@ import org.slf4j.LoggerFactory;
  * Thread-safe. The caller holds the directory's lock.
  *
  * <p>After {@link #start}, threads do the background work. A simulation instead calls {@link
- * #commit}, {@link #writeBehind}, {@link #checkpoint}, {@link #applyRetention}, {@link #compact}
- * and {@link #repairSegments}.
+ * #commit}, {@link #writeBehind}, {@link #checkpoint}, {@link #removeDeletedFiles}, {@link
+ * #applyRetention}, {@link #compact} and {@link #repairSegments}.
  */
 public final class LogStore implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(LogStore.class);
@@ -59,25 +63,35 @@ public final class LogStore implements Closeable {
   private final List<String> damage;
   private final long recoveredBrokerEpoch;
   private final LogRegistry registry;
+  private final FileRemover remover;
   private final StoreWorkers workers;
   private final LogOwner owner = new Owner();
   private final Queue<PartitionLog> bypassingLogs = new ConcurrentLinkedQueue<>();
 
-  /** The bytes appended since the last completed write-behind pass began. */
-  private final AtomicLong unwrittenBytes = new AtomicLong();
+  private final SequencedMap<PartitionLog, Long> truncationReads = new LinkedHashMap<>();
+
+  /** The heap that the logs' cached batches take. */
+  private final AtomicLong cachedBytes = new AtomicLong();
 
   private final CompletableFuture<IOException> failure = new CompletableFuture<>();
 
-  private LogStore(
-      FileCache files, Volume volume, Path directory, CommitWitness witness, StoreConfig config)
-      throws IOException {
-    this.files = files;
-    this.volume = volume;
-    this.directory = directory;
-    this.witness = witness;
+  private LogStore(RecoveredStore recovered, StoreConfig config) throws IOException {
     this.config = config;
-    var recovery = new StoreRecovery(files, directory);
-    recovery.recover(volume, witness, config.threadCount());
+    files = recovered.files();
+    volume = recovered.volume();
+    directory = recovered.directory();
+    witness = recovered.witness();
+    remover = new FileRemover(files.getDisk());
+    List<Path> paths = files.getDisk().list(directory);
+    paths.stream().filter(DirectoryNames::isDeleted).forEach(remover::addPath);
+    long strayCount = paths.stream().filter(DirectoryNames::isStray).count();
+    if (strayCount > 0) {
+      LOG.warn(
+          "{} has {} directories named *-stray, whose data is not served. Restore or remove them; see docs/storage.md",
+          directory,
+          strayCount);
+    }
+    StoreRecovery recovery = recovered.recovery();
     damage = List.copyOf(recovery.getDamage());
     recoveredBrokerEpoch = recovery.getBrokerEpoch();
     workers = new StoreWorkers(this, config);
@@ -104,18 +118,16 @@ public final class LogStore implements Closeable {
   public static LogStore open(
       Disk disk, WitnessLocation location, Uuid directoryId, StoreConfig config)
       throws IOException {
-    Path directory = location.dataDirectory();
-    var files = new FileCache(disk, config.maxOpenFileCount());
-    var witness = new CommitWitness(disk, location, directoryId);
-    Volume volume = disk.openVolume(directory);
+    return open(RecoveredStore.recover(disk, location, directoryId, config, List.of()), config);
+  }
+
+  static LogStore open(RecoveredStore recovered, StoreConfig config) throws IOException {
     try {
-      var store = new LogStore(files, volume, directory, witness, config);
+      var store = new LogStore(recovered, config);
       store.getLogs().forEach(log -> log.attach(store.owner));
       return store;
     } catch (IOException e) {
-      files.close();
-      witness.close();
-      volume.close();
+      recovered.close();
       throw e;
     }
   }
@@ -171,21 +183,13 @@ public final class LogStore implements Closeable {
   /** Deletes a log without I/O. Its name may be used again at once. */
   public void delete(PartitionLog log) {
     registry.delete(log);
-    workers.signalCheckpointer();
+    workers.signalRemover();
   }
 
   /** Removes a recovered log from the store, but keeps its files under a name ending in -stray. */
-  public Path renameToStray(PartitionLog log) throws IOException {
-    Path stray = StoreRecovery.createStrayPath(directory);
-    log.flushSegments();
-    if (files.getDisk().exists(log.getDirectory())) {
-      files.getDisk().rename(log.getDirectory(), stray);
-      // The deletion below expects a directory to remove.
-      files.getDisk().createDirectory(log.getDirectory());
-      files.getDisk().syncDirectory(directory);
-    }
+  public void renameToStray(PartitionLog log, String reason) throws IOException {
+    log.renameToStray(reason);
     delete(log);
-    return stray;
   }
 
   /**
@@ -207,21 +211,28 @@ public final class LogStore implements Closeable {
 
   /** Returns whether the disk is so far behind that callers must delay further appends. */
   public boolean isOverloaded() {
-    return unwrittenBytes.get() > config.cacheBytes()
+    return cachedBytes.get() > config.cacheBytes()
         || wal.getPendingBytes() > config.cacheBytes() / MAX_WAL_GROWTH
-        || wal.getSizeBytes() > (long) config.checkpointBytes() * MAX_WAL_GROWTH;
+        || wal.getReplayBytes() > (long) config.checkpointBytes() * MAX_WAL_GROWTH;
+  }
+
+  public boolean hasFailed() {
+    return failure.isDone();
   }
 
   /** Makes all earlier changes of all logs durable. */
   public void commit() throws IOException {
+    prepareTruncations();
     flushBypassingLogs();
     wal.commit();
   }
 
-  /** Writes cached batches to their segments, without a sync, until half of the cache is free. */
+  /**
+   * Writes cached batches to their segments, without a sync, until two thirds of the cache are
+   * free.
+   */
   public void writeBehind() throws IOException {
-    long passBytes = unwrittenBytes.get();
-    long budgetBytes = config.cacheBytes() / 2;
+    long budgetBytes = config.cacheBytes() / 3;
     List<PartitionLog> cachedLogs =
         registry.getLogs().stream().filter(log -> log.evict(budgetBytes) > 0).toList();
     var writes = new BatchedWrites(volume);
@@ -230,14 +241,19 @@ public final class LogStore implements Closeable {
         writes.countWrite();
       }
     }
-    if (unwrittenBytes.addAndGet(-passBytes) > budgetBytes) {
-      workers.signalCacheWriter();
-    }
   }
 
-  /** Syncs all segments, so that the write-ahead log can start over, and removes deleted logs. */
+  /** Syncs all segments, so that the write-ahead log can start over. */
   public void checkpoint() throws IOException {
     checkpointer.checkpoint();
+  }
+
+  /** Removes the files of deleted logs and segments. */
+  public void removeDeletedFiles() throws IOException {
+    // Renames come first: a crash turns the directories that still await theirs into strays.
+    do {
+      registry.releaseDeletedLogs(remover);
+    } while (!workers.isStopping() && remover.removeNext());
   }
 
   /** Deletes the segments that each log's time and size limits no longer cover. */
@@ -277,6 +293,7 @@ public final class LogStore implements Closeable {
   public void close(long lastBrokerEpoch) throws IOException {
     workers.stop();
     try {
+      registry.releaseDeletedLogs(remover);
       checkpointer.saveShutdown(lastBrokerEpoch);
 
     } finally {
@@ -301,6 +318,24 @@ public final class LogStore implements Closeable {
     }
   }
 
+  void prepareTruncations() {
+    while (true) {
+      Map.Entry<PartitionLog, Long> read;
+      synchronized (truncationReads) {
+        read = truncationReads.pollFirstEntry();
+      }
+      if (read == null) {
+        return;
+      }
+      try {
+        read.getKey().prepareTruncation(read.getValue());
+      } catch (IOException e) {
+        // The failed read has queued a repair, and the follower keeps retrying.
+        LOG.warn("Cannot truncate {}: {}", read.getKey().getDirectory(), e.getMessage());
+      }
+    }
+  }
+
   void fail(IOException error) {
     if (!failure.isDone()) {
       LOG.error("Data directory {} failed", directory, error);
@@ -312,6 +347,10 @@ public final class LogStore implements Closeable {
     if (failure.isDone()) {
       throw new IOException("%s has failed".formatted(directory), failure.join());
     }
+  }
+
+  boolean isWriteBehindDue() {
+    return cachedBytes.get() > config.cacheBytes() * 2L / 3;
   }
 
   private final class Owner implements LogOwner {
@@ -331,16 +370,36 @@ public final class LogStore implements Closeable {
     }
 
     @Override
-    public void countAppendedBytes(int sizeBytes) {
-      if (unwrittenBytes.addAndGet(sizeBytes) > config.cacheBytes() / 2) {
-        workers.signalCacheWriter();
+    public void countCachedBytes(long deltaBytes) {
+      cachedBytes.addAndGet(deltaBytes);
+      if (deltaBytes > 0) {
+        config.cachePool().forceReserve(deltaBytes);
+        if (isWriteBehindDue()) {
+          workers.signalCacheWriter();
+        }
+      } else {
+        config.cachePool().release(-deltaBytes);
       }
+    }
+
+    @Override
+    public void scheduleTruncationRead(PartitionLog log, long offset) {
+      synchronized (truncationReads) {
+        truncationReads.put(log, offset);
+      }
+      workers.signalTruncationReader();
     }
 
     @Override
     public void scheduleFlush(PartitionLog log) {
       bypassingLogs.add(log);
       workers.signalFlusher();
+    }
+
+    @Override
+    public void scheduleRemoval(Path path) {
+      remover.addPath(path);
+      workers.signalRemover();
     }
 
     @Override

@@ -16,6 +16,8 @@ final class StoreWorkers {
   private final Worker cacheWriter;
   private final Worker checkpointer;
   private final Worker repairer;
+  private final Worker remover;
+  private final Worker truncationReader;
   private volatile boolean isStopping;
 
   /** When the committer began its last commit. */
@@ -25,9 +27,11 @@ final class StoreWorkers {
   StoreWorkers(LogStore store, StoreConfig config) {
     this.store = store;
     committer = addWorker("commit", Worker.NO_INTERVAL, this::commitWriteAheadLog);
-    cacheWriter = addWorker("write", Worker.NO_INTERVAL, store::writeBehind);
+    cacheWriter = addWorker("write", Worker.NO_INTERVAL, this::writeBehindIfDue);
     checkpointer =
         addWorker("checkpoint", MAINTENANCE_INTERVAL_MS, () -> store.checkpointer.runMaintenance());
+    remover = addWorker("remove", MAINTENANCE_INTERVAL_MS, store::removeDeletedFiles);
+    truncationReader = addWorker("truncate", Worker.NO_INTERVAL, store::prepareTruncations);
     repairer = addWorker("repair", MAINTENANCE_INTERVAL_MS, store::repairSegments);
     for (int index = 0; index < config.threadCount(); index++) {
       flushers.add(addWorker("flush-" + index, Worker.NO_INTERVAL, store::flushBypassingLogs));
@@ -65,8 +69,12 @@ final class StoreWorkers {
     cacheWriter.signal();
   }
 
-  void signalCheckpointer() {
-    checkpointer.signal();
+  void signalRemover() {
+    remover.signal();
+  }
+
+  void signalTruncationReader() {
+    truncationReader.signal();
   }
 
   void signalRepairer() {
@@ -82,6 +90,13 @@ final class StoreWorkers {
       }
     }
     flushers.getFirst().signal();
+  }
+
+  private void writeBehindIfDue() throws IOException {
+    // Appends keep signaling during a pass, until it has freed enough.
+    while (store.isWriteBehindDue() && !isStopping) {
+      store.writeBehind();
+    }
   }
 
   private void commitWriteAheadLog() throws IOException {

@@ -10,9 +10,9 @@ import java.nio.file.Path;
  * @param sequence the frame's number, which increases over the life of the directory
  */
 public record WalPosition(long salt, long sequence, int fileIndex) {
-  static final int FILE_COUNT = 2;
+  public static final int FILE_COUNT = 2;
 
-  static Path getPath(Path directory, int fileIndex) {
+  public static Path getPath(Path directory, int fileIndex) {
     return directory.resolve("towline-" + fileIndex + ".wal");
   }
 }

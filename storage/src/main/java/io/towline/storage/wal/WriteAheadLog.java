@@ -39,6 +39,7 @@ public final class WriteAheadLog implements Closeable {
   private int fileIndex;
   private final long[] fileBytes = new long[WalPosition.FILE_COUNT];
   private volatile long position;
+  private volatile long previousFileBytes;
   private @Nullable IOException failure;
 
   /**
@@ -77,6 +78,16 @@ public final class WriteAheadLog implements Closeable {
   /** Returns the bytes committed since the last {@link #rotate}. */
   public long getSizeBytes() {
     return position;
+  }
+
+  /** Returns the bytes that a recovery would hold in memory. */
+  public long getReplayBytes() {
+    return previousFileBytes + position;
+  }
+
+  /** Records that a durable checkpoint names the result of the last {@link #rotate}. */
+  public void releasePreviousFile() {
+    previousFileBytes = 0;
   }
 
   /** Adds {@code entry} to the next commit, after which {@code completion} runs. */
@@ -124,6 +135,7 @@ public final class WriteAheadLog implements Closeable {
     commitLock.lock();
     try {
       fileIndex = (fileIndex + 1) % WalPosition.FILE_COUNT;
+      previousFileBytes = position;
       position = 0;
       return new WalPosition(salt, sequence, fileIndex);
     } finally {

@@ -8,6 +8,7 @@ import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordBatchBuilder;
 import io.towline.storage.batch.EmptyBatches;
 import io.towline.storage.batch.SequenceRun;
+import io.towline.storage.disk.LocalDisk;
 import io.towline.storage.log.LogPolicy;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.TestLogs;
@@ -60,7 +61,7 @@ class CompactorTest {
     TestLogs.append(log, 0, "a=1", "a=2");
     LogPolicy policy = log.getPolicy();
     store.close(1);
-    store = TestLogs.openStore(root, 1 << 20, /* isCompactionEnabled= */ false);
+    store = TestLogs.openStore(LocalDisk.INSTANCE, root, 1 << 20, /* isCompactionEnabled= */ false);
     log = store.getLogs().getFirst();
     log.setPolicy(policy);
     sealSegments();

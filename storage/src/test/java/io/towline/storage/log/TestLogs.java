@@ -2,10 +2,12 @@ package io.towline.storage.log;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.towline.config.resource.MemoryPool;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordBatchBuilder;
 import io.towline.protocol.record.RecordCursor;
+import io.towline.storage.disk.Disk;
 import io.towline.storage.disk.LocalDisk;
 import io.towline.storage.store.LogStore;
 import io.towline.storage.store.StoreConfig;
@@ -34,13 +36,15 @@ public final class TestLogs {
 
   /** Opens the store in {@code root/data}, with limits that small tests reach. */
   public static LogStore openStore(Path root, long compactionBufferBytes) throws IOException {
-    return openStore(root, compactionBufferBytes, /* isCompactionEnabled= */ true);
+    return openStore(
+        LocalDisk.INSTANCE, root, compactionBufferBytes, /* isCompactionEnabled= */ true);
   }
 
   public static LogStore openStore(
-      Path root, long compactionBufferBytes, boolean isCompactionEnabled) throws IOException {
+      Disk disk, Path root, long compactionBufferBytes, boolean isCompactionEnabled)
+      throws IOException {
     return LogStore.open(
-        LocalDisk.INSTANCE,
+        disk,
         new WitnessLocation.Memory(
             Files.createDirectories(root.resolve("data")), root.resolve("witness"), root),
         Uuid.ZERO,
@@ -54,7 +58,8 @@ public final class TestLogs {
             isCompactionEnabled,
             20,
             compactionBufferBytes,
-            0));
+            0,
+            new MemoryPool(128 << 10)));
   }
 
   /** Appends one batch. A record without {@code =} is a tombstone. */

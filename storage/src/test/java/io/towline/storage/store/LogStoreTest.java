@@ -3,7 +3,13 @@ package io.towline.storage.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.towline.config.Config;
+import io.towline.config.resource.MemoryOwner;
+import io.towline.config.resource.MemoryPool;
+import io.towline.config.resource.ResourceBudget;
+import io.towline.protocol.Uuid;
 import io.towline.protocol.record.RecordBatchBuilder;
+import io.towline.storage.disk.Disk;
 import io.towline.storage.disk.DiskFile;
 import io.towline.storage.disk.LocalDisk;
 import io.towline.storage.log.Log;
@@ -13,22 +19,31 @@ import io.towline.storage.log.StateSnapshot;
 import io.towline.storage.log.TestLogs;
 import io.towline.storage.log.TimestampedOffset;
 import io.towline.storage.recovery.Parallel;
+import io.towline.storage.segment.Segment;
 import io.towline.storage.wal.Revision;
+import io.towline.storage.witness.WitnessLocation;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LogStoreTest {
   @TempDir Path root;
@@ -141,6 +156,7 @@ class LogStoreTest {
       assertThat(TestLogs.readRecords(log)).containsExactly("4:a=1", "5:a=1");
       log.setPolicy(createRetention(1000, -1));
       store.applyRetention(2000);
+      store.removeDeletedFiles();
       assertThat(TestLogs.listNames(log.getDirectory())).containsExactly("partition.metadata");
     }
     try (LogStore store = TestLogs.openStore(root, 1)) {
@@ -167,6 +183,135 @@ class LogStoreTest {
     try (LogStore store = TestLogs.openStore(root, 1)) {
       assertThatThrownBy(() -> store.create(TestLogs.TOPIC_ID, "../events", 0))
           .isInstanceOf(IllegalArgumentException.class);
+    }
+  }
+
+  @Test
+  void cachesNoMoreOfARequestThanItsOwnBatch() throws IOException {
+    try (LogStore store = TestLogs.openStore(root, 1)) {
+      PartitionLog log = store.create(TestLogs.TOPIC_ID, "events", 0);
+      ByteBuffer batch =
+          new RecordBatchBuilder().append(0, null, ByteBuffer.allocate(9_000)).build(0, 0);
+      log.append(ByteBuffer.allocate(909_000).put(batch.slice()).flip().slice());
+      ByteBuffer cached = log.readCached(0, 1, 0, true).toBuffer();
+      assertThat(cached).isEqualTo(batch);
+      assertThat(cached.array().length).isEqualTo(batch.remaining());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  @Timeout(60)
+  void completesACheckpointWhileTheDeletionOfAFileIsBlocked(boolean deletesLog) throws Exception {
+    var blocked = new CountDownLatch(1);
+    var released = new CountDownLatch(1);
+    var disk =
+        (Disk)
+            Proxy.newProxyInstance(
+                Disk.class.getClassLoader(),
+                new Class<?>[] {Disk.class},
+                (_, method, arguments) -> {
+                  if (method.getName().equals("delete")
+                      && arguments[0].toString().contains("0.log")) {
+                    blocked.countDown();
+                    released.await();
+                  }
+                  return method.invoke(LocalDisk.INSTANCE, arguments);
+                });
+    try (LogStore store = TestLogs.openStore(disk, root, 1, /* isCompactionEnabled= */ true)) {
+      PartitionLog log = store.create(TestLogs.TOPIC_ID, "events", 0);
+      TestLogs.append(log, 0, "a=1");
+      store.checkpoint();
+      store.start();
+      try {
+        if (deletesLog) {
+          store.delete(log);
+        } else {
+          log.setHighWatermark(1);
+          log.setPolicy(createRetention(1, -1));
+        }
+        blocked.await();
+        PartitionLog current = deletesLog ? store.create(TestLogs.TOPIC_ID, "events", 0) : log;
+        TestLogs.append(current, 0, "a=2");
+        var checkpoint =
+            new FutureTask<>(() -> {
+              store.checkpoint();
+              return current.getDurableEndOffset();
+            });
+        Thread.ofPlatform().start(checkpoint);
+        assertThat(checkpoint).succeedsWithin(Duration.ofSeconds(20));
+      } finally {
+        released.countDown();
+      }
+    }
+  }
+
+  @Test
+  void expiresRecordsWithoutTimestampsByTheTimeOfTheirFile() throws IOException {
+    long writeTimeMs = 1_700_000_000_000L;
+    LogStore first = TestLogs.openStore(root, 1 << 20);
+    TestLogs.append(first.create(TestLogs.TOPIC_ID, "events", 0), -1, "a=1", "a=2");
+    first.close(1);
+    Files.setLastModifiedTime(
+        root.resolve("data/events-0/00000000000000000000.log"), FileTime.fromMillis(writeTimeMs));
+    try (LogStore store = TestLogs.openStore(root, 1 << 20)) {
+      PartitionLog log = store.getLogs().getFirst();
+      log.setPolicy(
+          new LogPolicy(1 << 20, Long.MAX_VALUE, true, 2000, -1, true, 0, 0, Long.MAX_VALUE, 0));
+      log.setHighWatermark(2);
+      log.roll();
+      store.compact(writeTimeMs);
+      store.applyRetention(writeTimeMs + 2000);
+      assertThat(TestLogs.readRecords(log)).containsExactly("1:a=2");
+      store.applyRetention(writeTimeMs + 2001);
+      assertThat(TestLogs.readRecords(log)).isEmpty();
+    }
+  }
+
+  @Test
+  void rollsAndExpiresACachedSegmentWithoutTimestamps() throws IOException {
+    try (LogStore store = TestLogs.openStore(root, 1)) {
+      PartitionLog log = store.create(TestLogs.TOPIC_ID, "events", 0);
+      log.setPolicy(new LogPolicy(1 << 20, 1000, true, 2000, -1, false, 0, 0, Long.MAX_VALUE, 0));
+      for (long nowMs : new long[] {0, 1001, 1002}) {
+        TestLogs.append(log, -1, "a=1");
+        log.setHighWatermark(log.getEndOffset());
+        store.applyRetention(nowMs);
+      }
+      assertThat(log.getSegments().copySegments())
+          .map(Segment::getBaseOffset)
+          .containsExactly(0L, 2L);
+      store.applyRetention(System.currentTimeMillis() + 60_000);
+      assertThat(log.getStartOffset()).isEqualTo(3);
+    }
+  }
+
+  @Test
+  void countsEveryCachedByteInTheBudgetOfItsNode() throws IOException {
+    var budget = new ResourceBudget(8 << 20, 8 << 20, 1024);
+    StoreConfig config = StoreConfig.from(new Config("test", Map.of()), budget, 2);
+    MemoryPool pool = budget.getPool(MemoryOwner.BATCH_CACHE);
+    assertThat(config.cacheBytes()).isEqualTo(512 << 10);
+    assertThat(config.maxOpenFileCount()).isEqualTo(64);
+    var location =
+        new WitnessLocation.OtherDevice(
+            Files.createDirectory(root.resolve("data")), root.resolve("witness"));
+    try (LogStore store = LogStore.open(LocalDisk.INSTANCE, location, Uuid.ZERO, config)) {
+      PartitionLog log = store.create(TestLogs.TOPIC_ID, "events", 0);
+      ByteBuffer small = new RecordBatchBuilder().append(0, null, null).build(0, 0);
+      ByteBuffer large =
+          new RecordBatchBuilder().append(0, null, ByteBuffer.allocate(600_000)).build(1, 0);
+      log.append(
+          ByteBuffer.allocate(small.remaining() + large.remaining()).put(small).put(large).flip());
+      log.truncate(1);
+      assertThat(pool.getUsedBytes()).isBetween(600_000L, 601_000L);
+      assertThat(store.isOverloaded()).isTrue();
+      store.writeBehind();
+      assertThat(pool.getUsedBytes()).isZero();
+      TestLogs.append(log, 0, "a=1");
+      assertThat(pool.getUsedBytes()).isPositive();
+      store.delete(log);
+      assertThat(pool.getUsedBytes()).isZero();
     }
   }
 

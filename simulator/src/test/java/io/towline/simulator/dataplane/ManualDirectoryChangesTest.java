@@ -1,0 +1,337 @@
+package io.towline.simulator.dataplane;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.broker.directory.DataDirectory;
+import io.towline.metadata.DirectoryIds;
+import io.towline.protocol.metadata.RemoveTopicRecord;
+import io.towline.simulator.disk.MemoryDisk;
+import io.towline.storage.store.LogStore;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What an operator does to the two log directories of a broker that has the only replica. */
+class ManualDirectoryChangesTest {
+  private static final Path FIRST = Path.of("/data-0/shipments-0");
+  private static final Path SECOND = Path.of("/data-1/shipments-0");
+  private static final Path OUTSIDE = Path.of("/outside");
+  private static final String FIRST_SEGMENT = "00000000000000000000.log";
+
+  private final ScriptedCluster cluster = new ScriptedCluster(2);
+  private final ScriptedBroker broker = cluster.getBroker(1);
+  private final MemoryDisk disk = broker.disk;
+
+  ManualDirectoryChangesTest() throws IOException {
+    cluster.createTopic(1, 1);
+    for (String value : List.of("a", "b", "c")) {
+      broker.getReplica(0).getLog().roll();
+      cluster.writeAndCommit(value);
+    }
+    broker.getReplica(0).getStore().checkpoint();
+    // After a crash, only the write-ahead log has this record.
+    cluster.writeAndCommit("d");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void servesAPartitionThatWasMovedToAnotherLogDirectory(boolean isClean) throws IOException {
+    broker.getReplica(0).getLog().deletePrefix(3);
+    cluster.writeAndCommit("e");
+    stopBroker(isClean);
+    disk.rename(FIRST, SECOND);
+    for (int startCount = 0; startCount < 2; startCount++) {
+      startBroker();
+      assertThat(broker.readLog()).containsExactly("d", "e");
+      assertThat(listStores()).allMatch(store -> store.getDamage().isEmpty());
+      assertThat(cluster.getPartition().getDirectory(1)).isEqualTo(broker.getDirectoryId(1));
+      broker.losePower();
+    }
+  }
+
+  @Test
+  void keepsAMovedPartitionIfPowerFailsDuringTheNextStart() throws IOException {
+    stopBroker(false);
+    disk.rename(FIRST, SECOND);
+    List<MemoryDisk.Backup> backups =
+        List.of(disk.createBackup(FIRST.getParent()), disk.createBackup(SECOND.getParent()));
+    for (int operationCount = 0; operationCount < 80; operationCount++) {
+      for (MemoryDisk.Backup backup : backups) {
+        disk.restore(backup);
+      }
+      disk.failAfterOperations(operationCount);
+      try {
+        broker.start(1);
+      } catch (IOException e) {
+        assertThat(e).hasMessageContaining("Injected failure");
+      }
+      broker.losePower();
+      startBroker();
+      assertThat(broker.readLog())
+          .as("operationCount=%d", operationCount)
+          .containsExactly("a", "b", "c", "d");
+      broker.losePower();
+    }
+  }
+
+  @Test
+  void servesAMovedPartitionWhoseLogDirectoryIsGone() throws IOException {
+    stopBroker(true);
+    disk.rename(FIRST, SECOND);
+    disk.erase(FIRST.getParent());
+    startBroker();
+    assertThat(broker.readLog()).containsExactly("a", "b", "c", "d");
+    assertThat(listStores().getLast().getCleanShutdownEpoch()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/data-1/shipments-0", "/data-0/backup-0", "/data-0/shipments-0-2027"})
+  void keepsADuplicateWithoutServingIt(String path) throws IOException {
+    stopBroker(false);
+    copyDirectory(FIRST, Path.of(path));
+    startBroker();
+    assertThat(broker.readLog()).containsExactly("a", "b", "c", "d");
+    assertThat(readStrayValues()).containsExactly("a", "b", "c");
+  }
+
+  @Test
+  void servesADirectoryThatReturnsAfterAStartWithoutIt() throws IOException {
+    restartWithoutDirectory();
+    stopBroker(true);
+    disk.rename(OUTSIDE, FIRST);
+    startBroker();
+    assertThat(broker.readLog()).containsExactly("a", "b", "c", "d");
+  }
+
+  @Test
+  void keepsAReturningDirectoryThatConflictsWithLaterRecords() throws IOException {
+    restartWithoutDirectory();
+    cluster.writeAndCommit("later");
+    stopBroker(false);
+    disk.rename(OUTSIDE, FIRST);
+    startBroker();
+    assertThat(broker.readLog()).containsExactly("later");
+    assertThat(readStrayValues()).containsExactly("a", "b", "c", "d");
+  }
+
+  @Test
+  void keepsBothLogsIfALogDirectoryReturnsAfterItsPartitionWasRecreated() throws IOException {
+    stopBroker(true);
+    disk.rename(FIRST.getParent(), OUTSIDE);
+    startBroker();
+    cluster.writeAndCommit("later");
+    stopBroker(true);
+    disk.rename(OUTSIDE, SECOND.getParent());
+    startBroker();
+    assertThat(broker.readLog()).containsExactly("later");
+    assertThat(readStrayValues()).containsExactly("a", "b", "c", "d");
+  }
+
+  @Test
+  void keepsTheWriteAheadLogRecordsOfAMissingDirectory() throws IOException {
+    stopBroker(false);
+    disk.rename(FIRST, OUTSIDE);
+    startBroker();
+    assertThat(readStrayValues()).containsExactly("d");
+  }
+
+  @Test
+  void keepsTheWriteAheadLogIfTheCheckpointIsMissing() throws IOException {
+    stopBroker(false);
+    byte[] content = disk.readAll(FIRST.resolveSibling("towline-1.wal"));
+    disk.delete(FIRST.resolveSibling("towline-checkpoint"));
+    startBroker();
+    assertThat(broker.readLog()).containsExactly("a", "b", "c");
+    assertThat(listStrayFiles())
+        .anySatisfy(path -> assertThat(disk.readAll(path)).isEqualTo(content));
+  }
+
+  @Test
+  void servesTheRestOfItsOnlyReplicaIfTheFirstSegmentIsMissing() throws IOException {
+    stopBroker(false);
+    disk.delete(FIRST.resolve(FIRST_SEGMENT));
+    startBroker();
+    assertThat(broker.readLog()).containsExactly("b", "c", "d");
+  }
+
+  @Test
+  void fetchesAMissingFirstSegmentFromAnotherReplica() throws IOException {
+    reassignPartition(1, 2);
+    cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
+    stopBroker(true);
+    cluster.electLeader(2, 2);
+    disk.delete(FIRST.resolve(FIRST_SEGMENT));
+    // This run ends before it has read any metadata.
+    broker.start(1);
+    broker.losePower();
+    cluster.start(1);
+    cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
+    assertThat(broker.readLog()).containsExactly("a", "b", "c", "d");
+    assertThat(readStrayValues()).containsExactly("b", "c", "d");
+  }
+
+  @Test
+  void keepsTheSegmentsAfterAMissingOne() throws IOException {
+    stopBroker(true);
+    disk.delete(FIRST.resolve("00000000000000000001.log"));
+    startBroker();
+    assertThat(Stream.concat(broker.readLog().stream(), readStrayValues().stream()))
+        .containsExactly("a", "c", "d");
+  }
+
+  @Test
+  void keepsADirectoryOfAnotherTopicIdWithoutServingIt() throws IOException {
+    copyDirectory(FIRST, OUTSIDE);
+    deleteTopic();
+    cluster.createTopic(1, 1);
+    stopBroker(true);
+    copyDirectory(OUTSIDE, FIRST);
+    copyDirectory(OUTSIDE, SECOND);
+    startBroker();
+    assertThat(broker.readLog()).isEmpty();
+    assertThat(readStrayValues()).containsExactly("a", "b", "c", "a", "b", "c");
+  }
+
+  @Test
+  void keepsADirectoryThatAppearsWhileItRuns() throws IOException {
+    copyDirectory(FIRST, OUTSIDE);
+    deleteTopic();
+    disk.rename(OUTSIDE, FIRST);
+    cluster.createTopic(1, 1);
+    cluster.writeAndCommit("later");
+    stopBroker(true);
+    assertThat(readStrayValues()).containsExactly("a", "b", "c");
+  }
+
+  @Test
+  void keepsACopyOfAPartitionThatIsAssignedElsewhere() throws IOException {
+    copyDirectory(FIRST, OUTSIDE);
+    reassignPartition(2);
+    stopBroker(true);
+    disk.rename(OUTSIDE, FIRST);
+    cluster.start(1);
+    assertThat(readStrayValues()).containsExactly("a", "b", "c");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void deletesAReassignedReplicaOnlyIfThePartitionHasALeader(boolean hasLeader) throws IOException {
+    stopBroker(true);
+    reassignPartition(2);
+    cluster.electLeader(hasLeader ? 2 : -1, 2);
+    cluster.start(1);
+    stopBroker(true);
+    assertThat(disk.exists(FIRST)).isFalse();
+    assertThat(readStrayValues()).hasSize(hasLeader ? 0 : 4);
+  }
+
+  @Test
+  void leavesForeignFilesAndAStockPartitionUnchanged() throws IOException {
+    stopBroker(true);
+    copyDirectory(FIRST, SECOND);
+    disk.replace(SECOND.resolve("leader-epoch-checkpoint"), new byte[1]);
+    int fileCount = disk.list(SECOND).size();
+    List<Path> paths =
+        Stream.of("lost+found/1", "notes-1", "old-0.1f-delete/1")
+            .map(FIRST::resolveSibling)
+            .toList();
+    for (Path path : paths) {
+      disk.createDirectories(path.getParent());
+      disk.replace(path, new byte[1]);
+    }
+    startBroker();
+    stopBroker(true);
+    assertThat(paths).allMatch(disk::exists);
+    assertThat(listStrayFiles()).hasSize(fileCount);
+  }
+
+  @Test
+  void keepsForeignFilesInTheDirectoryOfADeletedTopic() throws IOException {
+    copyDirectory(FIRST, FIRST.resolve("backup"));
+    disk.replace(FIRST.resolve("notes.txt"), new byte[1]);
+    deleteTopic();
+    assertThat(listStrayFiles())
+        .map(path -> path.getFileName().toString())
+        .containsExactly("backup", "notes.txt");
+  }
+
+  private List<LogStore> listStores() {
+    return broker.getDirectories().getAll().stream().map(DataDirectory::store).toList();
+  }
+
+  private void stopBroker(boolean isClean) throws IOException {
+    if (isClean) {
+      for (LogStore store : listStores()) {
+        store.removeDeletedFiles();
+        store.close(1);
+      }
+    }
+    broker.losePower();
+  }
+
+  private void startBroker() throws IOException {
+    cluster.start(1);
+    cluster.electLeader(1, 1);
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+  }
+
+  private void restartWithoutDirectory() throws IOException {
+    stopBroker(true);
+    disk.rename(FIRST, OUTSIDE);
+    startBroker();
+  }
+
+  private void deleteTopic() throws IOException {
+    cluster.applyRecord(new RemoveTopicRecord(cluster.getTopicId()));
+    stopBroker(true);
+    cluster.start(1);
+  }
+
+  private void reassignPartition(int... replicas) {
+    cluster.applyRecord(
+        cluster
+            .buildChange()
+            .setReplicas(replicas)
+            .setIsr(new int[] {replicas[0]})
+            .setLeader(replicas[0])
+            .setDirectories(Collections.nCopies(replicas.length, DirectoryIds.UNASSIGNED))
+            .build());
+  }
+
+  private void copyDirectory(Path source, Path target) throws IOException {
+    List<Path> files = disk.list(source);
+    disk.createDirectories(target);
+    for (Path file : files) {
+      disk.replace(target.resolve(file.getFileName()), disk.readAll(file));
+    }
+  }
+
+  private List<Path> listStrayFiles() throws IOException {
+    var files = new ArrayList<Path>();
+    for (Path directory : broker.paths) {
+      for (Path path : disk.list(directory)) {
+        if (path.toString().endsWith("-stray")) {
+          files.addAll(disk.list(path));
+        }
+      }
+    }
+    return files;
+  }
+
+  private List<String> readStrayValues() throws IOException {
+    var values = new ArrayList<String>();
+    for (Path file : listStrayFiles()) {
+      if (file.toString().endsWith(".log")) {
+        values.addAll(Batches.readValues(ByteBuffer.wrap(disk.readAll(file))));
+      }
+    }
+    return values;
+  }
+}

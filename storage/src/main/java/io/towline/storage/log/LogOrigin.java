@@ -1,0 +1,11 @@
+package io.towline.storage.log;
+
+/** What recovery found out about a log's directory. */
+public enum LogOrigin {
+  /** This broker wrote the log, or has since accepted it as its replica. */
+  OWN,
+  /** No checkpoint described the directory, so it may be an operator's copy. */
+  ADOPTED,
+  /** The first segments were missing, so other replicas may have earlier records. */
+  MISSING_START
+}

@@ -1,0 +1,90 @@
+package io.towline.storage.segment;
+
+import io.towline.storage.disk.Disk;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Classifies the entries of a data directory by name, and takes directories out of service. */
+public final class DirectoryNames {
+  private static final Logger LOG = LoggerFactory.getLogger(DirectoryNames.class);
+  private static final String STRAY_SUFFIX = "-stray";
+  private static final String DELETED_SUFFIX = "-towline-deleted";
+
+  /** Leaves room for a number and a suffix in a file name of 255 bytes. */
+  private static final int MAX_PREFIX_LENGTH = 200;
+
+  private static final Pattern LOG_FILE_NAME =
+      Pattern.compile(
+          "\\d{20}\\.(log(\\.cleaned|\\.deleted)?|towline-index)|towline-state|partition\\.metadata(\\.tmp)?");
+
+  private DirectoryNames() {}
+
+  /** Returns whether {@code path} holds data that only an operator may remove. */
+  public static boolean isStray(Path path) {
+    return path.toString().endsWith(STRAY_SUFFIX);
+  }
+
+  /** Returns whether {@code path} is the result of {@link #renameToDeleted}. */
+  public static boolean isDeleted(Path path) {
+    return path.toString().endsWith(DELETED_SUFFIX);
+  }
+
+  /**
+   * Durably renames {@code path} so that no recovery takes it for a log, and logs {@code reason}.
+   */
+  public static void renameToStray(Disk disk, Path path, String reason) throws IOException {
+    Path stray = findUnusedSibling(disk, path, STRAY_SUFFIX);
+    LOG.warn("Renaming {} to {}: {}", path, stray, reason);
+    disk.rename(path, stray);
+    disk.syncDirectory(Disk.getParent(path));
+  }
+
+  /** Durably creates an empty stray directory that is named after {@code path}. */
+  public static Path createStray(Disk disk, Path path) throws IOException {
+    Path stray = findUnusedSibling(disk, path, STRAY_SUFFIX);
+    disk.createDirectories(stray);
+    return stray;
+  }
+
+  /**
+   * Renames the directory of a deleted log, without a sync. Only the new name permits its removal.
+   */
+  static Path renameToDeleted(Disk disk, Path directory) throws IOException {
+    Path deleted = findUnusedSibling(disk, directory, DELETED_SUFFIX);
+    disk.rename(directory, deleted);
+    return deleted;
+  }
+
+  /** Removes a deleted log's files, and keeps the directory as a stray if it has any others. */
+  public static void removeDeleted(Disk disk, Path directory) throws IOException {
+    boolean hasOtherFiles = false;
+    for (Path path : disk.list(directory)) {
+      if (LOG_FILE_NAME.matcher(path.getFileName().toString()).matches()) {
+        disk.delete(path);
+      } else {
+        hasOtherFiles = true;
+      }
+    }
+    if (hasOtherFiles) {
+      disk.syncDirectory(directory);
+      renameToStray(
+          disk, directory, "its log is deleted, but it has files that Towline did not write");
+    } else {
+      disk.delete(directory);
+    }
+  }
+
+  private static Path findUnusedSibling(Disk disk, Path path, String suffix) {
+    String name = path.getFileName().toString();
+    String prefix = name.substring(Math.max(0, name.length() - MAX_PREFIX_LENGTH));
+    for (int number = 1; ; number++) {
+      Path sibling = path.resolveSibling(prefix + "." + number + suffix);
+      if (!disk.exists(sibling)) {
+        return sibling;
+      }
+    }
+  }
+}

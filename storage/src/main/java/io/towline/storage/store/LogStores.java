@@ -1,0 +1,60 @@
+package io.towline.storage.store;
+
+import io.towline.protocol.Uuid;
+import io.towline.storage.disk.Disk;
+import io.towline.storage.recovery.MovedLog;
+import io.towline.storage.witness.WitnessLocation;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+
+/** Opens the data directories of a broker together, since logs may have moved between them. */
+public final class LogStores {
+  private LogStores() {}
+
+  /**
+   * Returns the stores that could be opened, by directory id.
+   *
+   * @param failureHandler receives the path and the error of each other directory
+   */
+  public static Map<Uuid, LogStore> openAll(
+      Disk disk,
+      Map<Uuid, WitnessLocation> locations,
+      StoreConfig config,
+      BiConsumer<Path, IOException> failureHandler) {
+    List<MovedLog> moves =
+        MovedLog.findAll(
+            disk, locations.values().stream().map(WitnessLocation::dataDirectory).toList());
+    var recoveredStores = new LinkedHashMap<Uuid, RecoveredStore>();
+    var failedPaths = new HashSet<Path>();
+    locations.forEach((id, location) -> {
+      try {
+        recoveredStores.put(id, RecoveredStore.recover(disk, location, id, config, moves));
+      } catch (IOException e) {
+        failedPaths.add(location.dataDirectory());
+        failureHandler.accept(location.dataDirectory(), e);
+      }
+    });
+    // Opening a store discards its write-ahead log, so each move's target must have replayed it.
+    var stores = new LinkedHashMap<Uuid, LogStore>();
+    recoveredStores.forEach((id, recovered) -> {
+      try {
+        for (MovedLog move : moves) {
+          if (move.source().equals(recovered.directory()) && failedPaths.contains(move.target())) {
+            recovered.close();
+            throw new IOException(
+                "One of its partitions was moved to %s, which is offline".formatted(move.target()));
+          }
+        }
+        stores.put(id, LogStore.open(recovered, config));
+      } catch (IOException e) {
+        failureHandler.accept(recovered.directory(), e);
+      }
+    });
+    return stores;
+  }
+}
