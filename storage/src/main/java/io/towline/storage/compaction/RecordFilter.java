@@ -17,7 +17,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Learns the latest offset of each key, then decides which records a compaction pass keeps. */
-final class RecordFilter {
+public final class RecordFilter {
   /** The heap that a key takes beyond its bytes. */
   private static final int KEY_OVERHEAD_BYTES = 96;
 
@@ -32,7 +32,7 @@ final class RecordFilter {
   private boolean hasKeptTombstone;
 
   /** Creates a filter that also removes the tombstones below {@code expiredTombstoneOffset}. */
-  RecordFilter(long expiredTombstoneOffset, Map<Long, SequenceRun> sequenceRuns) {
+  public RecordFilter(long expiredTombstoneOffset, Map<Long, SequenceRun> sequenceRuns) {
     this.expiredTombstoneOffset = expiredTombstoneOffset;
     this.sequenceRuns = sequenceRuns;
   }
@@ -46,14 +46,23 @@ final class RecordFilter {
   }
 
   /** Learns the keys of a batch. Batches must be added in offset order. */
-  void addBatch(RecordBatch batch) {
+  public void addBatch(RecordBatch batch) {
+    readKeys(batch, /* addsKeys= */ true);
+  }
+
+  /** Does as {@link #addBatch}, but only for the keys that are known already. */
+  public void updateKnownKeys(RecordBatch batch) {
+    readKeys(batch, /* addsKeys= */ false);
+  }
+
+  private void readKeys(RecordBatch batch, boolean addsKeys) {
     // An earlier release may have copied a transaction from a stock broker, and it may be aborted.
     if (batch.isControl() || batch.isTransactional()) {
       return;
     }
     for (RecordCursor record = batch.openCursor(); record.next(); ) {
       ByteBuffer key = record.key();
-      if (key == null) {
+      if (key == null || !(addsKeys || latestOffsets.containsKey(key))) {
         continue;
       }
       if (!latestOffsets.containsKey(key)) {
@@ -87,7 +96,7 @@ final class RecordFilter {
    *
    * @param keepsHeader whether the header must stay even without records
    */
-  @Nullable ByteBuffer filterBatch(RecordBatch batch, boolean keepsHeader) {
+  public @Nullable ByteBuffer filterBatch(RecordBatch batch, boolean keepsHeader) {
     if (batch.isControl()) {
       return batch.toBuffer();
     }

@@ -17,9 +17,11 @@ public final class RepairQueue {
 
   private final Map<Segment, SegmentRepair> repairs = new ConcurrentHashMap<>();
   private final Runnable additionListener;
+  private final BooleanSupplier isCanceled;
   private volatile Function<PartitionLog, List<RemoteCopy>> copyFinder = _ -> List.of();
 
-  public RepairQueue(Runnable additionListener) {
+  public RepairQueue(Runnable additionListener, BooleanSupplier isCanceled) {
+    this.isCanceled = isCanceled;
     this.additionListener = additionListener;
   }
 
@@ -28,7 +30,7 @@ public final class RepairQueue {
   }
 
   public void addSegment(PartitionLog log, Segment segment, long offset, IOException failure) {
-    if (repairs.putIfAbsent(segment, new SegmentRepair(log, segment, offset)) == null) {
+    if (repairs.putIfAbsent(segment, new SegmentRepair(log, segment, offset, isCanceled)) == null) {
       LOG.warn(
           "Repairing {}: the read at offset={} failed: {}",
           segment.getPath(),
@@ -39,9 +41,9 @@ public final class RepairQueue {
   }
 
   /** Makes one attempt on each segment. One thread calls it at a time. */
-  public void attemptRepairs(BooleanSupplier isCanceled) throws IOException {
+  public void attemptRepairs() throws IOException {
     for (var entry : Map.copyOf(repairs).entrySet()) {
-      if (!isCanceled.getAsBoolean() && entry.getValue().attemptRepair(copyFinder, isCanceled)) {
+      if (!isCanceled.getAsBoolean() && entry.getValue().attemptRepair(copyFinder)) {
         repairs.remove(entry.getKey());
       }
     }

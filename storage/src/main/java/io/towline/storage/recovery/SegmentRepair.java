@@ -1,8 +1,12 @@
 package io.towline.storage.recovery;
 
+import static java.util.Objects.requireNonNull;
+
 import io.towline.protocol.MalformedInputException;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.batch.EmptyBatches;
+import io.towline.storage.compaction.RecordFilter;
+import io.towline.storage.log.CompactionProgress;
 import io.towline.storage.log.Log;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.SegmentRewrite;
@@ -21,12 +25,16 @@ import org.slf4j.LoggerFactory;
 /**
  * Rewrites a segment in which a read has failed, from its own valid batches and other replicas'
  * copies of the rest. The log keeps its end and its role, so it serves all other offsets meanwhile.
+ *
+ * <p>Replicas compact independently, so a mix of two logs could hold a deleted value from one and
+ * lack its tombstone because of the other. {@link #readDamagedRange} prevents that.
  */
 final class SegmentRepair {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentRepair.class);
 
   private final PartitionLog log;
   private final Segment segment;
+  private final BooleanSupplier isCanceled;
   private final ArrayDeque<RecordBatch> batches = new ArrayDeque<>();
 
   /** The offset of the latest failed read. An attempt starts only if a copy of it is available. */
@@ -35,33 +43,64 @@ final class SegmentRepair {
   /** Where the batches that the running attempt has read end. */
   private long readOffset;
 
+  /** A replica that has compacted the damaged range. It must supply all earlier batches too. */
+  private @Nullable RemoteCopy compactedCopy;
+
   private boolean hasLoggedFailure;
 
-  SegmentRepair(PartitionLog log, Segment segment, long damagedOffset) {
+  /** Consecutive batches that {@code source} has supplied. */
+  private record CopiedRange(RemoteCopy source, List<RecordBatch> batches) {}
+
+  SegmentRepair(PartitionLog log, Segment segment, long damagedOffset, BooleanSupplier isCanceled) {
+    this.isCanceled = isCanceled;
     this.log = log;
     this.segment = segment;
     this.damagedOffset = damagedOffset;
   }
 
   /** Makes one attempt, and returns whether the segment is now valid or no longer in the log. */
-  boolean attemptRepair(
-      Function<PartitionLog, List<RemoteCopy>> copyFinder, BooleanSupplier isCanceled)
-      throws IOException {
+  boolean attemptRepair(Function<PartitionLog, List<RemoteCopy>> copyFinder) throws IOException {
     if (!isStillDamaged()) {
       return true;
     }
     List<RemoteCopy> copies = copyFinder.apply(log);
-    if (readCopy(copies, damagedOffset).isEmpty()) {
+    if (readCopy(copies, damagedOffset) == null) {
       return false;
     }
+    compactedCopy = null;
+    return rewriteSegment(copies) || rewritePrefix();
+  }
+
+  /**
+   * Takes all segments up to the damaged one from {@code compactedCopy}, values before tombstones.
+   */
+  private boolean rewritePrefix() throws IOException {
+    RemoteCopy source = compactedCopy;
+    if (source == null) {
+      return false;
+    }
+    List<Segment> segments;
+    synchronized (log) {
+      segments = log.getSegments().copySegments();
+      log.setCompaction(CompactionProgress.NONE);
+    }
+    for (Segment earlier : segments.subList(0, segments.indexOf(segment) + 1)) {
+      var repair = new SegmentRepair(log, earlier, earlier.getBaseOffset(), isCanceled);
+      repair.compactedCopy = source;
+      if (!repair.rewriteSegment(List.of(source))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean rewriteSegment(List<RemoteCopy> copies) throws IOException {
     SegmentRewrite rewrite;
     synchronized (log) {
       if (segment == log.getSegments().getLast()) {
         log.roll();
       }
       rewrite = new SegmentRewrite(log, List.of(segment), log.getSegments().getTruncationCount());
-      // Another replica may have compacted less.
-      log.setCompaction(log.getCompaction().truncate(segment.getBaseOffset()));
     }
     // This moves the recovery point past the segment, so no replay starts inside it.
     log.flushSegments();
@@ -91,11 +130,12 @@ final class SegmentRepair {
     }
     if (batches.isEmpty()) {
       long offset = Math.max(readOffset, log.getStartOffset());
-      List<RecordBatch> local = readLocal(offset);
-      if (local == null) {
-        damagedOffset = offset;
+      if (compactedCopy != null) {
+        batches.addAll(readBatches(compactedCopy, offset));
+      } else {
+        List<RecordBatch> local = readLocal(offset);
+        batches.addAll(local == null ? readDamagedRange(copies, offset) : local);
       }
-      batches.addAll(local == null ? readCopy(copies, offset) : local);
     }
     RecordBatch batch = batches.poll();
     if (batch == null || batch.baseOffset() < readOffset) {
@@ -110,6 +150,52 @@ final class SegmentRepair {
     return batch.toBuffer();
   }
 
+  /** Returns no batches if no copy has them, or if it has set {@code compactedCopy}. */
+  private List<RecordBatch> readDamagedRange(List<RemoteCopy> copies, long offset) {
+    damagedOffset = offset;
+    CopiedRange range = readCopy(copies, offset);
+    if (range == null) {
+      return List.of();
+    }
+    long cleanOffset = log.getCompaction().cleanOffset();
+    if (range.batches.getFirst().baseOffset() < cleanOffset) {
+      return removeSupersededRecords(range, cleanOffset);
+    }
+    long recordCount = range.batches.stream().mapToLong(RecordBatch::recordCount).sum();
+    if (recordCount < range.batches.getLast().endOffset() - Math.max(offset, cleanOffset)) {
+      compactedCopy = range.source;
+      return List.of();
+    }
+    return range.batches;
+  }
+
+  /** Compacts the part of {@code range} below {@code cleanOffset}, as the local log had. */
+  private List<RecordBatch> removeSupersededRecords(CopiedRange range, long cleanOffset) {
+    List<RecordBatch> clean =
+        range.batches.stream().filter(batch -> batch.baseOffset() < cleanOffset).toList();
+    var filter = new RecordFilter(0, log.getSequenceRuns());
+    clean.forEach(filter::addBatch);
+    for (long offset = clean.getLast().endOffset(); offset < cleanOffset; ) {
+      List<RecordBatch> later = readBatches(range.source, offset);
+      if (later.isEmpty() || isCanceled.getAsBoolean()) {
+        return List.of();
+      }
+      later.stream()
+          .filter(batch -> batch.baseOffset() < cleanOffset)
+          .forEach(filter::updateKnownKeys);
+      offset = later.getLast().endOffset();
+    }
+    return clean.stream()
+        .map(batch ->
+            RecordBatch.wrap(requireNonNull(filter.filterBatch(batch, /* keepsHeader= */ true))))
+        .toList();
+  }
+
+  private List<RecordBatch> readBatches(RemoteCopy source, long offset) {
+    CopiedRange range = readCopy(List.of(source), offset);
+    return range == null ? List.of() : range.batches;
+  }
+
   /** Returns null if the read fails. */
   private @Nullable List<RecordBatch> readLocal(long offset) {
     try {
@@ -119,8 +205,8 @@ final class SegmentRepair {
     }
   }
 
-  /** Returns the batches from {@code offset} of the first copy that has them, or none. */
-  private List<RecordBatch> readCopy(List<RemoteCopy> copies, long offset) {
+  /** Returns the batches from {@code offset} of the first copy that has them, or null. */
+  private @Nullable CopiedRange readCopy(List<RemoteCopy> copies, long offset) {
     var problems = new ArrayList<String>();
     for (RemoteCopy copy : copies) {
       try {
@@ -129,7 +215,7 @@ final class SegmentRepair {
                 .takeWhile(batch -> batch.endOffset() > offset && isInLog(batch))
                 .toList();
         if (!matching.isEmpty()) {
-          return matching;
+          return new CopiedRange(copy, matching);
         }
         problems.add(copy + " has no matching batch");
       } catch (IOException | MalformedInputException e) {
@@ -144,7 +230,7 @@ final class SegmentRepair {
           problems);
       hasLoggedFailure = true;
     }
-    return List.of();
+    return null;
   }
 
   /** Two logs with one epoch at one offset are equal up to there. */

@@ -95,7 +95,7 @@ public final class LogStore implements Closeable {
     damage = List.copyOf(recovery.getDamage());
     recoveredBrokerEpoch = recovery.getBrokerEpoch();
     workers = new StoreWorkers(this, config);
-    repairs = new RepairQueue(workers::signalRepairer);
+    repairs = new RepairQueue(workers::signalRepairer, workers::isStopping);
     var walStart = new WalPosition(new SecureRandom().nextLong(), recovery.getNextSequence(), 0);
     wal =
         new WriteAheadLog(
@@ -286,7 +286,7 @@ public final class LogStore implements Closeable {
 
   /** Tries once to repair each segment in which a read has failed. */
   public void repairSegments() throws IOException {
-    repairs.attemptRepairs(workers::isStopping);
+    repairs.attemptRepairs();
   }
 
   /** Shuts down cleanly: syncs everything and records {@code lastBrokerEpoch}. */

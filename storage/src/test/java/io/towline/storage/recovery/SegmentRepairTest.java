@@ -13,13 +13,13 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SegmentRepairTest {
   private static final int BATCH_COUNT = 300;
@@ -122,9 +122,41 @@ class SegmentRepairTest {
     store = TestLogs.openStore(root, 1 << 20);
     assertThat(store.getDamage()).isEmpty();
     assertThat(TestLogs.readRecords(store.getLogs().getFirst()))
-        .isEqualTo(
-            Stream.concat(written.stream().limit(200), Stream.of("600:a=new", "601:b=new"))
-                .toList());
+        .containsExactly("600:a=new", "601:b=new");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void keepsAKeyDeletedIfOnlyOneReplicaHasRemovedItsTombstone(boolean isPeerCompacted)
+      throws IOException {
+    for (PartitionLog replica : List.of(log, peer)) {
+      replica.restartAt(0);
+      TestLogs.append(replica, 0, "deleted=1", "first=" + "v".repeat(200_000));
+      replica.roll();
+      TestLogs.append(replica, 0, "deleted", "second=" + "v".repeat(200_000));
+      replica.roll();
+      replica.setHighWatermark(4);
+      replica.setPolicy(
+          new LogPolicy(1 << 20, Long.MAX_VALUE, false, -1, -1, true, 0, 0, Long.MAX_VALUE, 0));
+    }
+    for (int pass = 0; pass < 2; pass++) {
+      (isPeerCompacted ? peerStore : store).compact(0);
+    }
+    store.close(1);
+    // The damaged batch has the tombstone if the peer lacks it, and otherwise lacks the value.
+    long offset = isPeerCompacted ? 2 : 0;
+    Path path = getSegmentPath().resolveSibling("%020d.log".formatted(offset));
+    byte[] damaged = Files.readAllBytes(path);
+    damaged[500] ^= 1;
+    Files.write(path, damaged);
+    store = TestLogs.openStore(root, 1 << 20);
+    log = store.getLogs().getFirst();
+    assertReadFails(offset);
+    store.setCopyFinder(_ -> List.of(createCopy(peer)));
+    store.repairSegments();
+    assertThat(TestLogs.readRecords(log))
+        .map(record -> record.split("=", 2)[0])
+        .containsExactly("1:first", "3:second");
   }
 
   private static PartitionLog writeLog(LogStore owner, String topic, int epoch) {
