@@ -75,6 +75,15 @@ public final class BrokerSessions {
     return getSession(broker).getHeartbeatAgeMs(nowMs) <= sessionTimeoutMs;
   }
 
+  /**
+   * Returns whether {@code brokerId} has sent this controller no heartbeat, or none for three
+   * quarters of a lease. Brokers that fail together are then about to lose their leases too.
+   */
+  boolean isSilent(int brokerId, long nowMs) {
+    BrokerSession session = sessions.get(brokerId);
+    return session == null || session.appliedOffset < 0 || session.getHeartbeatAgeMs(nowMs) > sessionTimeoutMs * 3 / 4;
+  }
+
   void extendLeases(long durationMs, long nowMs) {
     sessions.values().forEach(session -> session.extendLease(durationMs, nowMs));
   }

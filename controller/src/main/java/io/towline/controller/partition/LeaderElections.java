@@ -1,5 +1,8 @@
 package io.towline.controller.partition;
 
+import java.util.Arrays;
+import java.util.function.IntPredicate;
+import io.towline.metadata.Broker;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.controller.engine.Task;
@@ -41,6 +44,32 @@ public final class LeaderElections {
       if (entry.partition().isInIsr(brokerId)) {
         new PartitionChange(rules, changes, entry)
             .removeBroker(brokerId)
+            .setDepartingBrokers(departingIds)
+            .append(Election.CONFIGURED);
+      }
+    }
+  }
+
+  /**
+   * Takes each ISR of {@code brokerId} whose members are all silent below its minimum in one record,
+   * so that all of them stay eligible. Removing them one by one would keep only the last {@code
+   * min.insync.replicas}, and a broker that does not return is always among those.
+   */
+  public void moveSilentIsrsToElrs(ChangeSet changes, int brokerId, int[] departingIds, IntPredicate isSilent) {
+    MetadataView image = changes.getImage();
+    int[] silentIds =
+        image.getBrokers().stream().filter(broker -> !broker.isFenced()).mapToInt(Broker::id).filter(isSilent).toArray();
+    if (silentIds.length < 2 || !image.features().isElrEnabled()) {
+      return;
+    }
+    for (PartitionEntry entry : image.getPartitionsOfBroker(brokerId)) {
+      int[] isr = entry.partition().isr();
+      // With a minimum of 1, the next leader commits alone, so no other replica may stay eligible.
+      if (entry.partition().isInIsr(brokerId)
+          && ReplicaLists.filter(isr, id -> Arrays.binarySearch(silentIds, id) < 0).length == 0
+          && rules.getMinIsr(image, entry.topic()) > 1) {
+        new PartitionChange(rules, changes, entry)
+            .setIsr(BrokerIds.NONE)
             .setDepartingBrokers(departingIds)
             .append(Election.CONFIGURED);
       }

@@ -1,5 +1,8 @@
 package io.towline.controller.comparison;
 
+import io.towline.protocol.metadata.ConfigRecord;
+import io.towline.metadata.ConfigResource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.controller.ControllerFixture;
@@ -49,6 +52,38 @@ class LogComparisonTest {
     assertThat(compareLogs()).isEqualTo(-1);
     startBroker(2, 1, 7, 7, 98);
     assertThat(compareLogs()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void electsAfterAPowerLossOfEverythingWithOneBrokerAbsent(int absentId) {
+    controller.startNewEpoch();
+    int[] returningIds = IntStream.of(1, 2, 3).filter(id -> id != absentId).toArray();
+    for (int brokerId : returningIds) {
+      controller.killBrokers(brokerId);
+      startBroker(brokerId, 1, Collections.nCopies(brokerId, 7).toArray(Integer[]::new));
+    }
+    controller.runFor(10_000, returningIds);
+    assertThat(compareLogs()).isEqualTo(returningIds[1]);
+  }
+
+  @Test
+  void electsAfterEveryLeaseHasEndedWithOneBrokerAbsent() {
+    controller.runFor(900, 2, 3);
+    controller.runFor(900, 3);
+    controller.runFor(10_000);
+    startBroker(1, 1, 7);
+    startBroker(2, 1, 7, 7);
+    assertThat(compareLogs()).isEqualTo(2);
+  }
+
+  @Test
+  void keepsNoSilentReplicaEligibleBesideALeaderThatCommitsAlone() {
+    controller.commitRecords(new ConfigRecord(ConfigResource.TOPIC, "a", "min.insync.replicas", "1"));
+    controller.startNewEpoch();
+    controller.killBrokers(2);
+    assertThat(controller.getPartition("a").isr()).containsExactly(1, 3);
+    assertThat(controller.getPartition("a").elr()).isEmpty();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.towline.systemtests.replica;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.testkit.Cluster;
@@ -38,7 +39,7 @@ class LeaderlessPartitionTest {
       topic.waitForIsrSize(2);
       topic.sendRecords(1);
 
-      // After a power loss, the absent broker may have the only copy that was not rolled back.
+      // The first broker is behind, so the absent one may have the only intact copy.
       killInOrder(topic, third, second);
       for (Node broker : cluster.getBrokers()) {
         broker.deleteMemoryWitnesses();
@@ -49,6 +50,33 @@ class LeaderlessPartitionTest {
       third.start();
       topic.waitForIsrSize(3);
       topic.assertRecords();
+    }
+  }
+
+  @Test
+  void partitionReturnsAfterARestartAndAPowerLossOfEverythingWithOneBrokerAbsent() throws Exception {
+    try (Cluster cluster = describeCluster(Distribution.TOWLINE).start()) {
+      var topic = TopicFixture.create(cluster, "events");
+      for (boolean losesPower : List.of(false, true)) {
+        topic.waitForIsrSize(3);
+        topic.sendRecords(10);
+        Node absent = cluster.getNode(topic.describePartition().leader().id());
+        // The controller is first, so it fences no broker.
+        cluster.getNodes().forEach(Node::kill);
+        for (Node node : cluster.getNodes()) {
+          if (losesPower) {
+            node.deleteMemoryWitnesses();
+          }
+          if (!node.equals(absent)) {
+            node.start();
+          }
+        }
+        cluster.waitUntilServing();
+        topic.waitForIsrSize(2);
+        topic.sendRecords(10);
+        topic.assertRecords();
+        absent.start();
+      }
     }
   }
 
