@@ -1,6 +1,8 @@
 package io.towline.controller;
 
+import io.towline.config.Config;
 import io.towline.controller.operation.ChangeSet;
+import io.towline.controller.partition.TwoReplicaTopics;
 import io.towline.metadata.ConfigResource;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.MetadataImageBuilder;
@@ -23,7 +25,7 @@ final class Activation {
 
   /** Aborts an inherited transaction, and bootstraps a cluster that has no metadata version yet. */
   static void appendRecords(
-      ChangeSet changes, Supplier<ByteBuffer> bootstrapBatches, EffectiveConfigs configs) {
+      ChangeSet changes, Supplier<ByteBuffer> bootstrapBatches, Config config) {
     MetadataView image = changes.getImage();
     if (image.isInTransaction()) {
       changes.append(new AbortTransactionRecord("Controller failover"));
@@ -46,7 +48,12 @@ final class Activation {
               ConfigResource.BROKER,
               ConfigResource.CLUSTER_DEFAULT.name(),
               TopicConfigs.MIN_INSYNC_REPLICAS.name(),
-              configs.getStaticValue(TopicConfigs.MIN_INSYNC_REPLICAS).toString()));
+              new EffectiveConfigs(config)
+                  .getStaticValue(TopicConfigs.MIN_INSYNC_REPLICAS)
+                  .toString()));
+      if (!config.isSet(TopicConfigs.MIN_INSYNC_REPLICAS.setting())) {
+        TwoReplicaTopics.enableRule(changes);
+      }
     }
     if (usesTransaction) {
       changes.append(new EndTransactionRecord());

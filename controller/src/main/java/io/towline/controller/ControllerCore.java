@@ -48,7 +48,7 @@ public final class ControllerCore {
 
   private final int nodeId;
   private final QuorumAccess quorum;
-  private final EffectiveConfigs configs;
+  private final Config config;
   private final ControllerEngine engine;
   private final BrokerSessions sessions;
   private final ElectionRules electionRules;
@@ -65,7 +65,8 @@ public final class ControllerCore {
       RandomGenerator random) {
     this.quorum = quorum;
     nodeId = config.get(NodeSettings.NODE_ID);
-    configs = new EffectiveConfigs(config);
+    this.config = config;
+    var configs = new EffectiveConfigs(config);
     engine = new ControllerEngine(config, quorum.log(), quorum.pendingImages(), random);
     sessions = new BrokerSessions(config);
     electionRules = new ElectionRules(config, configs);
@@ -165,7 +166,7 @@ public final class ControllerCore {
           latestImage,
           time,
           changes -> {
-            Activation.appendRecords(changes, quorum.bootstrapBatches(), configs);
+            Activation.appendRecords(changes, quorum.bootstrapBatches(), config);
             sessions.activate(changes.getImage(), time.monotonicMs());
             fencing.activate(time.monotonicMs());
           });

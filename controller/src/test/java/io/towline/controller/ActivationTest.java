@@ -32,6 +32,8 @@ class ActivationTest {
             new FeatureLevelRecord("metadata.version", MetadataVersion.LATEST.level()))
         .endsWith(
             new ConfigRecord(ConfigResource.BROKER, "", "min.insync.replicas", "2"),
+            new ConfigRecord(
+                ConfigResource.BROKER, "", "towline.two.replica.min.isr.enable", "true"),
             new EndTransactionRecord());
     controller.startNewEpoch();
     assertThat(controller.takeRecords()).isEmpty();

@@ -8,6 +8,7 @@ import io.towline.controller.operation.ChangeSet;
 import io.towline.controller.operation.Lookups;
 import io.towline.controller.operation.RequestContext;
 import io.towline.controller.operation.RequestItems;
+import io.towline.controller.partition.TwoReplicaTopics;
 import io.towline.metadata.ConfigResource;
 import io.towline.metadata.MetadataView;
 import io.towline.metadata.config.BrokerConfigs;
@@ -83,6 +84,7 @@ final class ConfigEditor {
     }
     if (!validateOnly) {
       records.forEach(changes::append);
+      TwoReplicaTopics.handleConfigChanges(changes, records);
       // An ELR member is known to have every committed record only under the old minimum.
       for (ConfigRecord record : records) {
         if (record.name().equals(MIN_ISR) && changes.getImage().features().isElrEnabled()) {

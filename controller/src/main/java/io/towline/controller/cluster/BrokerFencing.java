@@ -136,7 +136,11 @@ public final class BrokerFencing {
     int[] departingIds = failures.keySet().stream().mapToInt(Integer::intValue).toArray();
     Map.Entry<Integer, Failure> next = failures.pollFirstEntry();
     if (next != null) {
-      elections.moveSilentIsrsToElrs(changes, next.getKey(), departingIds, brokerId -> sessions.isSilent(brokerId, changes.getMonotonicMs()));
+      elections.moveSilentIsrsToElrs(
+          changes,
+          next.getKey(),
+          departingIds,
+          brokerId -> sessions.isSilent(brokerId, changes.getMonotonicMs()));
       fenceBroker(
           changes,
           requireNonNull(image.getBroker(next.getKey())),

@@ -81,7 +81,9 @@ public final class BrokerSessions {
    */
   boolean isSilent(int brokerId, long nowMs) {
     BrokerSession session = sessions.get(brokerId);
-    return session == null || session.appliedOffset < 0 || session.getHeartbeatAgeMs(nowMs) > sessionTimeoutMs * 3 / 4;
+    return session == null
+        || session.appliedOffset < 0
+        || session.getHeartbeatAgeMs(nowMs) > sessionTimeoutMs * 3 / 4;
   }
 
   void extendLeases(long durationMs, long nowMs) {

@@ -47,6 +47,7 @@ public final class AlterReassignmentsHandler
     context.requireClusterAccess(AclOperation.ALTER);
     var topics = new ArrayList<AlterPartitionReassignmentsResponse.Topic>(request.topics().size());
     for (AlterPartitionReassignmentsRequest.Topic topic : request.topics()) {
+      boolean hadTwoReplicas = TwoReplicaTopics.hasTwoReplicas(changes.getImage(), topic.name());
       var results =
           new ArrayList<AlterPartitionReassignmentsResponse.Partition>(topic.partitions().size());
       for (AlterPartitionReassignmentsRequest.Partition partition : topic.partitions()) {
@@ -68,6 +69,7 @@ public final class AlterReassignmentsHandler
                   index, e.error().code(), e.getMessage()));
         }
       }
+      TwoReplicaTopics.updateOverride(changes, topic.name(), hadTwoReplicas);
       topics.add(new AlterPartitionReassignmentsResponse.Topic(topic.name(), results));
     }
     return new AlterPartitionReassignmentsResponse(

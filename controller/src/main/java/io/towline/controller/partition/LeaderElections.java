@@ -1,13 +1,11 @@
 package io.towline.controller.partition;
 
-import java.util.Arrays;
-import java.util.function.IntPredicate;
-import io.towline.metadata.Broker;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.controller.engine.Task;
 import io.towline.controller.operation.ChangeSet;
 import io.towline.controller.operation.Priority;
+import io.towline.metadata.Broker;
 import io.towline.metadata.BrokerIds;
 import io.towline.metadata.MetadataView;
 import io.towline.metadata.Partition;
@@ -15,8 +13,10 @@ import io.towline.metadata.PartitionCondition;
 import io.towline.metadata.PartitionEntry;
 import io.towline.metadata.Topic;
 import io.towline.protocol.Uuid;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The partition changes that follow from a change of a broker's state, and the periodic ones. */
@@ -51,14 +51,19 @@ public final class LeaderElections {
   }
 
   /**
-   * Takes each ISR of {@code brokerId} whose members are all silent below its minimum in one record,
-   * so that all of them stay eligible. Removing them one by one would keep only the last {@code
-   * min.insync.replicas}, and a broker that does not return is always among those.
+   * Takes each ISR of {@code brokerId} whose members are all silent below its minimum in one
+   * record, so that all of them stay eligible. Removing them one by one would keep only the last
+   * {@code min.insync.replicas}, and a broker that does not return is always among those.
    */
-  public void moveSilentIsrsToElrs(ChangeSet changes, int brokerId, int[] departingIds, IntPredicate isSilent) {
+  public void moveSilentIsrsToElrs(
+      ChangeSet changes, int brokerId, int[] departingIds, IntPredicate isSilent) {
     MetadataView image = changes.getImage();
     int[] silentIds =
-        image.getBrokers().stream().filter(broker -> !broker.isFenced()).mapToInt(Broker::id).filter(isSilent).toArray();
+        image.getBrokers().stream()
+            .filter(broker -> !broker.isFenced())
+            .mapToInt(Broker::id)
+            .filter(isSilent)
+            .toArray();
     if (silentIds.length < 2 || !image.features().isElrEnabled()) {
       return;
     }

@@ -1,16 +1,15 @@
 package io.towline.controller.comparison;
 
-import io.towline.protocol.metadata.ConfigRecord;
-import io.towline.metadata.ConfigResource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.controller.ControllerFixture;
+import io.towline.metadata.ConfigResource;
 import io.towline.metadata.Partition;
 import io.towline.metadata.PartitionCondition;
 import io.towline.metadata.feature.MetadataVersion;
 import io.towline.node.IncarnationIds;
 import io.towline.protocol.message.topic.ElectLeadersRequest;
+import io.towline.protocol.metadata.ConfigRecord;
 import io.towline.protocol.metadata.MetadataRecord;
 import io.towline.protocol.metadata.PartitionChangeRecordBuilder;
 import java.util.Collections;
@@ -19,6 +18,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each case runs with brokers that answer as Towline does, and as stock does. */
@@ -79,7 +79,8 @@ class LogComparisonTest {
 
   @Test
   void keepsNoSilentReplicaEligibleBesideALeaderThatCommitsAlone() {
-    controller.commitRecords(new ConfigRecord(ConfigResource.TOPIC, "a", "min.insync.replicas", "1"));
+    controller.commitRecords(
+        new ConfigRecord(ConfigResource.TOPIC, "a", "min.insync.replicas", "1"));
     controller.startNewEpoch();
     controller.killBrokers(2);
     assertThat(controller.getPartition("a").isr()).containsExactly(1, 3);

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 public final class BrokerConfigs {
   public static final String CORDONED_LOG_DIRS = "cordoned.log.dirs";
 
+  /** Whether the controller gives topics with two replicas {@code min.insync.replicas=1}. */
+  public static final String TWO_REPLICA_MIN_ISR_ENABLE = "towline.two.replica.min.isr.enable";
+
   private static final String LISTENER_PREFIX = "listener.name.";
   private static final Set<String> STATIC_SYNONYMS =
       Set.of(
@@ -127,6 +130,7 @@ public final class BrokerConfigs {
         config.providers cordoned.log.dirs listeners metric.reporters sasl.enabled.mechanisms
         sasl.kerberos.principal.to.local.rules ssl.cipher.suites ssl.enabled.protocols
         """);
+    addKeys(Setting.Type.BOOLEAN, TWO_REPLICA_MIN_ISR_ENABLE);
     addKeys(Setting.Type.CLASS, "principal.builder.class ssl.engine.factory.class");
     addKeys(
         Setting.Type.STRING,

@@ -23,7 +23,7 @@ import picocli.CommandLine.Parameters;
     name = "safe-to-stop",
     description = {
       "Checks whether the cluster stays writable without a node.",
-      "Exits with 0 if the other voters that are caught up form a majority and no partition falls below its minimum ISR. Exits with 1 otherwise, or if that cannot be determined."
+      "Exits with 0 if the other voters that are caught up form a majority and no partition falls below its minimum ISR. Exits with 4 if waiting cannot help, because a partition needs all of its replicas. Exits with 1 otherwise, or if the answer is unknown."
     },
     footer = {
       "",
@@ -33,6 +33,9 @@ import picocli.CommandLine.Parameters;
 public final class SafeToStopCommand implements Callable<Integer> {
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(3);
   private static final int MAX_LISTED_PARTITIONS = 5;
+
+  /** The JVM uses 3 when it is out of heap. */
+  private static final int EXIT_NEVER_SAFE = 4;
 
   @Mixin private QuorumOptions quorumOptions = new QuorumOptions();
 
@@ -50,15 +53,22 @@ public final class SafeToStopCommand implements Callable<Integer> {
         throw new ConfigException(
             "Node %d is neither a voter nor a registered broker.".formatted(nodeId));
       }
+      List<String> dependentPartitions;
       try {
         if (isVoter) {
           Retry.runUntilSuccess(
               FETCH_TIMEOUT, () -> requireMajority(start, quorum.describeQuorum()));
         }
-        requireRedundantReplicas(image);
+        dependentPartitions = listDependentPartitions(image);
       } catch (RequestException e) {
         System.out.printf("Not safe to stop node %d. %s%n", nodeId, e.getMessage());
         return Main.EXIT_FAILURE;
+      }
+      if (!dependentPartitions.isEmpty()) {
+        System.out.printf(
+            "Not safe to stop node %d, and waiting does not help. %s They need every replica: add one, or lower min.insync.replicas.%n",
+            nodeId, describeRefusals(dependentPartitions));
+        return EXIT_NEVER_SAFE;
       }
       System.out.printf("Safe to stop node %d.%n", nodeId);
       return 0;
@@ -91,22 +101,35 @@ public final class SafeToStopCommand implements Callable<Integer> {
     return caughtUpIds;
   }
 
-  private void requireRedundantReplicas(MetadataImage image) throws RequestException {
+  /**
+   * Returns the partitions that need this broker although all of their replicas are in sync.
+   *
+   * @throws RequestException if a partition needs it while another replica is not in sync
+   */
+  private List<String> listDependentPartitions(MetadataImage image) throws RequestException {
     var minimumIsr = new MinimumIsr(image, quorumOptions.findNodeConfig());
-    var names = new ArrayList<String>();
+    var dependentNames = new ArrayList<String>();
+    var underReplicatedNames = new ArrayList<String>();
     for (var entry : image.getPartitionsOfBroker(nodeId)) {
       if (entry.partition().isInIsr(nodeId)) {
         int[] remainingIds =
             IntStream.of(entry.partition().isr()).filter(id -> id != nodeId).toArray();
         if (!minimumIsr.isReachedBy(entry.topic().name(), remainingIds)) {
-          names.add(entry.topic().name() + "-" + entry.index());
+          boolean isFullyReplicated =
+              entry.partition().isr().length == entry.partition().replicas().length;
+          (isFullyReplicated ? dependentNames : underReplicatedNames)
+              .add(entry.topic().name() + "-" + entry.index());
         }
       }
     }
-    if (!names.isEmpty()) {
-      throw new RequestException(
-          "%,d partitions would refuse acks=all writes, such as %s."
-              .formatted(names.size(), names.stream().limit(MAX_LISTED_PARTITIONS).toList()));
+    if (!underReplicatedNames.isEmpty()) {
+      throw new RequestException(describeRefusals(underReplicatedNames));
     }
+    return dependentNames;
+  }
+
+  private static String describeRefusals(List<String> names) {
+    return "%,d partitions would refuse acks=all writes, such as %s."
+        .formatted(names.size(), names.stream().limit(MAX_LISTED_PARTITIONS).toList());
   }
 }

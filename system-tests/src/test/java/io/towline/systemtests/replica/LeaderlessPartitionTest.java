@@ -1,6 +1,5 @@
 package io.towline.systemtests.replica;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.testkit.Cluster;
@@ -11,6 +10,7 @@ import io.towline.testkit.Waits;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.junit.jupiter.api.Test;
@@ -54,7 +54,8 @@ class LeaderlessPartitionTest {
   }
 
   @Test
-  void partitionReturnsAfterARestartAndAPowerLossOfEverythingWithOneBrokerAbsent() throws Exception {
+  void partitionReturnsAfterARestartAndAPowerLossOfEverythingWithOneBrokerAbsent()
+      throws Exception {
     try (Cluster cluster = describeCluster(Distribution.TOWLINE).start()) {
       var topic = TopicFixture.create(cluster, "events");
       for (boolean losesPower : List.of(false, true)) {

@@ -1,0 +1,65 @@
+package io.towline.systemtests.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.testkit.AdminOperations;
+import io.towline.testkit.ChildProcess;
+import io.towline.testkit.Cluster;
+import io.towline.testkit.ClusterBuilder;
+import io.towline.testkit.Distribution;
+import io.towline.testkit.Node;
+import java.nio.file.Path;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.config.ConfigResource;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Topics with two replicas and no minimum ISR of their own, as MirrorMaker 2 creates them. */
+class TwoReplicaRestartTest {
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @EnumSource(names = {"TOWLINE", "STOCK_4_4"})
+  void acceptsWritesDuringARollingRestartUnlessTheOperatorChoseTheMinimum(Distribution distribution)
+      throws Exception {
+    try (Cluster cluster =
+        new ClusterBuilder(directory)
+            .addControllers(1, Distribution.TOWLINE)
+            .addBrokers(2, distribution)
+            .start()) {
+      var topic = new TopicFixture(cluster, new NewTopic("mirrored", 1, (short) 2));
+      for (Node broker : cluster.getBrokers()) {
+        cluster.waitUntil("safe-to-stop " + broker, () -> runSafeToStop(broker).exitStatus() == 0);
+        broker.terminate();
+        topic.sendRecords(5);
+        broker.start();
+        cluster.waitUntilServing();
+      }
+      topic.waitForIsrSize(2);
+      topic.assertRecords();
+
+      AdminOperations.setConfig(
+          cluster.getAdmin(),
+          new ConfigResource(ConfigResource.Type.BROKER, ""),
+          "min.insync.replicas",
+          "2");
+      TopicFixture.create(cluster, "strict").waitForIsrSize(2);
+      ChildProcess.Result refusal = runSafeToStop(cluster.getNode(101));
+      assertThat(refusal.exitStatus()).isEqualTo(4);
+      assertThat(refusal.output()).contains("waiting does not help", "[strict-0]");
+      assertThat(cluster.findStockFaults()).isEmpty();
+    }
+  }
+
+  private ChildProcess.Result runSafeToStop(Node broker) {
+    return ChildProcess.run(
+        Distribution.TOWLINE.createCommand(
+            "quorum",
+            "safe-to-stop",
+            Integer.toString(broker.getId()),
+            "--config",
+            broker.getConfigFile().toString()),
+        directory);
+  }
+}
