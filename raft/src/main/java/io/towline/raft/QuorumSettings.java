@@ -1,15 +1,11 @@
 package io.towline.raft;
 
-import io.towline.config.Config;
 import io.towline.config.Setting;
 import io.towline.network.ThreadScheduling;
-import io.towline.storage.StorageSettings;
 import java.net.InetSocketAddress;
-import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -181,29 +177,19 @@ public final class QuorumSettings {
           .map(ThreadScheduling::parse);
 
   /**
-   * Turning it off takes 0.5 ms off a commit, but lets a power loss hide lost records from the
-   * witness. See journal/witness-sync.md.
+   * Turning it off takes 0.5 ms off a commit if {@code towline.witness.dir} is on another device,
+   * but a reboot then needs a larger quorum. See journal/witness-location.md.
    */
   public static final Setting<Boolean> WITNESS_SYNC_ALWAYS =
       Setting.defineBoolean(
           "towline.quorum.witness.sync.always",
           true,
-          "Whether a voter syncs its witness before every acknowledgement. If false, it does so within 100 ms, which saves one sync in each commit; a voter that loses those records together with the power can then cause the loss of committed changes.");
+          "Whether a voter uses towline.witness.dir, and syncs its witness there before every acknowledgement. If false, it keeps the witness in memory: that saves one sync in each commit, and after a reboot it votes only once 3 of 3 or 4 of 5 voters run.");
 
   private static final Pattern ADDRESS = Pattern.compile("(?:\\w+://)?\\[?([\\w.:%-]+)]?:(\\d+)");
   private static final int MAX_PORT = 65_535;
 
   private QuorumSettings() {}
-
-  public static Path getWitnessDirectory(Config config) {
-    String stateHome = Objects.requireNonNullElse(System.getenv("XDG_STATE_HOME"), "");
-    return config
-        .find(StorageSettings.WITNESS_DIR)
-        .orElseGet(() ->
-            stateHome.isEmpty()
-                ? Path.of(System.getProperty("user.home"), ".local", "state", "towline")
-                : Path.of(stateHome, "towline"));
-  }
 
   /**
    * Parses {@code HOST:PORT} without resolving the host.

@@ -18,9 +18,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /** A node's locked directories and their identities. */
 public final class NodeDirectories implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeDirectories.class);
+
   /** Every stock broker creates this file in each data directory. Towline does not. */
   private static final String STOCK_BROKER_FILE = "cleaner-offset-checkpoint";
 
@@ -44,6 +49,9 @@ public final class NodeDirectories implements Closeable {
       locks.add(LocalDisk.INSTANCE.lockDirectory(directory));
     }
     identities = MetaProperties.load(LocalDisk.INSTANCE, directories, nodeId, new SecureRandom());
+    for (WitnessNotice notice : WitnessNotice.listAll(config)) {
+      LOG.atLevel(notice.isWarning() ? Level.WARN : Level.INFO).log("{}", notice.text());
+    }
   }
 
   /**

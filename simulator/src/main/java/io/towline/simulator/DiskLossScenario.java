@@ -22,7 +22,6 @@ public final class DiskLossScenario implements Scenario {
   public void run(Scheduler scheduler, boolean isTracing) {
     RandomGenerator random = scheduler.getRandom();
     QuorumCluster cluster = RandomQuorum.start(scheduler, VOTER_COUNTS, isTracing);
-    cluster.setWitnessAlwaysSynced(random.nextBoolean());
     Workload workload =
         Workload.start(cluster, (int) scheduler.drawLogUniform(30, 400), random.nextDouble(0.2));
     // No disk may be lost until the new voters have recovered.

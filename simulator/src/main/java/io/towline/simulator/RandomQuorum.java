@@ -1,5 +1,6 @@
 package io.towline.simulator;
 
+import io.towline.raft.core.model.RaftConfig;
 import io.towline.simulator.engine.Scheduler;
 import io.towline.simulator.engine.SimulatedNetwork;
 import io.towline.simulator.fault.FaultInjector;
@@ -27,6 +28,8 @@ final class RandomQuorum {
     ClusterSpec spec = drawSpec(scheduler, voterCounts);
     scheduler.trace(spec::toString);
     var cluster = new QuorumCluster(scheduler, spec, DigestStateMachine::new);
+    cluster.setWitnessInMemory(random.nextBoolean());
+    boolean hasUnequalTimeouts = random.nextInt(4) == 0;
     SimulatedNetwork network = cluster.getNetwork();
     if (isTracing) {
       network.addSendListener(message -> scheduler.trace(() -> MessageTrace.format(message)));
@@ -34,6 +37,9 @@ final class RandomQuorum {
     network.setLatencyUs(scheduler.drawLogUniform(100, 20_000));
     for (QuorumNode node : cluster.getNodes()) {
       node.getMachine().setDiskLatencyUs(scheduler.drawLogUniform(200, 20_000));
+      if (hasUnequalTimeouts && node.getImplementation() == Implementation.TOWLINE) {
+        node.setTimeouts(drawTimeouts(scheduler));
+      }
       scheduler.scheduleMs(random.nextInt(50), node::start);
     }
     return cluster;
@@ -60,6 +66,19 @@ final class RandomQuorum {
           "Progress: offset %d has not reached every node %d ms after the faults stopped%n%s"
               .formatted(targetOffset, PROGRESS_TIMEOUT_MS, cluster.describeNodes()));
     }
+  }
+
+  private static RaftConfig.Timeouts drawTimeouts(Scheduler scheduler) {
+    RaftConfig.Timeouts defaults = RaftConfig.Timeouts.DEFAULTS;
+    return new RaftConfig.Timeouts(
+        (int) scheduler.drawLogUniform(300, 5000),
+        defaults.fetchMs(),
+        defaults.electionBackoffMaxMs(),
+        (int) scheduler.drawLogUniform(800, 8000),
+        defaults.retryBackoffMs(),
+        defaults.idleResponseMs(),
+        defaults.suspicionMs(),
+        defaults.diskStallMs());
   }
 
   private static ClusterSpec drawSpec(Scheduler scheduler, List<Integer> voterCounts) {

@@ -18,12 +18,10 @@ public abstract class AbstractReplica implements QuorumReplica {
   protected final CommitDelivery delivery;
   protected final DiskMaintenance maintenance;
 
-  protected AbstractReplica(ReplicaContext context, RaftListener listener, boolean hasWitness) {
+  protected AbstractReplica(ReplicaContext context, RaftListener listener) {
     this.context = context;
     delivery = new CommitDelivery(context.log(), context.disk(), listener);
-    maintenance =
-        new DiskMaintenance(
-            context.log(), context.disk(), context.clock(), context.random(), hasWitness);
+    maintenance = new DiskMaintenance(context.disk(), context.clock());
   }
 
   @Override

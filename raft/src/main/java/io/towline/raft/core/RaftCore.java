@@ -78,8 +78,7 @@ public final class RaftCore extends AbstractReplica {
     super(
         ReplicaContext.create(
             config, stored, effects, seed, new ReplicaClock(monotonicMs, wallClockMs)),
-        listener,
-        config.canVote());
+        listener);
     this.effects = effects;
     replica = new Replica(context, stored.election());
     recovery = new Recovery(context, replica, stored);

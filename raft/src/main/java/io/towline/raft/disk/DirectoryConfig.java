@@ -4,6 +4,8 @@ import io.towline.config.Config;
 import io.towline.config.NodeSettings;
 import io.towline.raft.QuorumSettings;
 import io.towline.storage.log.LogConfig;
+import io.towline.storage.witness.WitnessLocation;
+import java.io.IOException;
 import java.nio.file.Path;
 
 /**
@@ -13,19 +15,15 @@ import java.nio.file.Path;
  * @param retentionMs {@code metadata.max.retention.ms}; negative for no limit
  */
 public record DirectoryConfig(
-    Path metadataDirectory,
-    Path witnessDirectory,
-    boolean isWitnessAlwaysSynced,
-    LogConfig logConfig,
-    long retentionBytes,
-    long retentionMs) {
+    WitnessLocation witnessLocation, LogConfig logConfig, long retentionBytes, long retentionMs) {
   private static final int PREALLOCATE_BYTES = 256 << 10;
 
-  public static DirectoryConfig create(Config config) {
+  public static DirectoryConfig create(Config config) throws IOException {
+    Path directory = NodeSettings.getMetadataDirectory(config);
     return new DirectoryConfig(
-        NodeSettings.getMetadataDirectory(config),
-        QuorumSettings.getWitnessDirectory(config),
-        config.get(QuorumSettings.WITNESS_SYNC_ALWAYS),
+        config.get(QuorumSettings.WITNESS_SYNC_ALWAYS)
+            ? WitnessLocation.choose(config, directory)
+            : WitnessLocation.chooseMemory(config, directory),
         // The core keeps its own tail in memory, so the log needs no cache.
         new LogConfig(
             config.get(QuorumSettings.SEGMENT_BYTES),
@@ -36,7 +34,11 @@ public record DirectoryConfig(
         config.get(QuorumSettings.RETENTION_MS));
   }
 
+  public Path metadataDirectory() {
+    return witnessLocation.dataDirectory();
+  }
+
   public Path getPartitionDirectory() {
-    return MetadataPaths.getPartitionDirectory(metadataDirectory);
+    return MetadataPaths.getPartitionDirectory(metadataDirectory());
   }
 }

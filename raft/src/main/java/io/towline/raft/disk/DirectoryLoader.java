@@ -16,9 +16,9 @@ import io.towline.raft.core.model.SnapshotFile;
 import io.towline.raft.core.model.VoterSet;
 import io.towline.raft.core.model.Witness;
 import io.towline.storage.EpochCache;
-import io.towline.storage.MetaProperties;
 import io.towline.storage.disk.Disk;
 import io.towline.storage.log.Log;
+import io.towline.storage.witness.WitnessLocation;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -42,28 +42,27 @@ final class DirectoryLoader {
   private final DirectoryConfig config;
   private final RaftConfig raftConfig;
   private final Path partitionDirectory;
-  private final WitnessFile witnessFile;
+  private final @Nullable WitnessStore witnesses;
   private final List<String> damage = new ArrayList<>();
   private final List<LogPosition> damagedSnapshotIds = new ArrayList<>();
 
-  DirectoryLoader(Disk disk, DirectoryConfig config, RaftConfig raftConfig) {
+  DirectoryLoader(Disk disk, DirectoryConfig config, RaftConfig raftConfig) throws IOException {
     this.disk = disk;
     this.config = config;
     this.raftConfig = raftConfig;
     partitionDirectory = config.getPartitionDirectory();
-    var identity =
-        new MetaProperties(
-            raftConfig.clusterId(), raftConfig.localId(), raftConfig.localKey().directoryId());
-    witnessFile = new WitnessFile(disk, config.witnessDirectory(), identity);
+    witnesses =
+        raftConfig.canVote() ? new WitnessStore(disk, config.witnessLocation(), raftConfig) : null;
   }
 
   MetadataDirectory load() throws IOException {
     disk.createDirectories(partitionDirectory);
     // A killed process may have renamed a file without syncing the directory.
     disk.syncDirectory(partitionDirectory);
+    disk.syncDirectory(config.metadataDirectory());
     QuorumStateFile.Content quorumState = QuorumStateFile.read(disk, partitionDirectory);
-    Witness witness =
-        raftConfig.canVote() && !quorumState.isWrittenByStock() ? witnessFile.read() : null;
+    Witness storedWitness = witnesses == null ? null : witnesses.read();
+    Witness witness = quorumState.isWrittenByStock() ? null : storedWitness;
     var snapshots = openSnapshots();
     Log log =
         Log.open(
@@ -85,15 +84,11 @@ final class DirectoryLoader {
     List<ByteBuffer> logControlBatches = readControlBatches(log, snapshotId);
     if (!damage.isEmpty()) {
       reportDamage(Stream.concat(snapshotControlBatches.stream(), logControlBatches.stream()));
-      witness = null;
+      witness = witnesses == null ? null : Witness.INCOMPLETE;
     }
 
-    if (witness == null && raftConfig.canVote()) {
-      witnessFile.delete();
-    }
-    if (!damage.isEmpty() && raftConfig.canVote()) {
-      witness = new Witness(0, -1, LogPosition.ORIGIN, Witness.Status.DAMAGED);
-      witnessFile.write(witness, true);
+    if (witnesses != null) {
+      witnesses.beginRun(witness);
     }
     if (quorumState.isWrittenByStock()) {
       QuorumStateFile.markAsWrittenByTowline(disk, partitionDirectory);
@@ -108,9 +103,10 @@ final class DirectoryLoader {
                 snapshotId),
             snapshotControlBatches,
             logControlBatches,
-            witness);
+            witness,
+            config.witnessLocation() instanceof WitnessLocation.Memory);
     advanceWitness(witness, stored.log().end());
-    return new MetadataDirectory(disk, config, log, snapshots, witnessFile, stored);
+    return new MetadataDirectory(disk, config, log, snapshots, witnesses, stored);
   }
 
   /**
@@ -118,11 +114,11 @@ final class DirectoryLoader {
    * recovering voter writes its witness before any message anyway.
    */
   private void advanceWitness(@Nullable Witness witness, LogPosition logEnd) throws IOException {
-    if (witness != null
+    if (witnesses != null
+        && witness != null
         && witness.status() == Witness.Status.CURRENT
         && witness.logEnd().compareTo(logEnd) < 0) {
-      witnessFile.write(
-          new Witness(witness.epoch(), witness.votedId(), logEnd, witness.status()), true);
+      witnesses.write(witness.withLogEnd(logEnd));
     }
   }
 

@@ -15,6 +15,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,7 +39,7 @@ public final class MetadataDirectory implements RaftStore, Closeable {
   private final DirectoryConfig config;
   private final Log log;
   private final SnapshotStore snapshots;
-  private final WitnessFile witnessFile;
+  private final @Nullable WitnessStore witnesses;
   private final StoredState storedState;
   private @Nullable PartialSnapshot download;
   private long rolledAtSnapshotOffset;
@@ -51,13 +52,13 @@ public final class MetadataDirectory implements RaftStore, Closeable {
       DirectoryConfig config,
       Log log,
       SnapshotStore snapshots,
-      WitnessFile witnessFile,
+      @Nullable WitnessStore witnesses,
       StoredState storedState) {
     this.disk = disk;
     this.config = config;
     this.log = log;
     this.snapshots = snapshots;
-    this.witnessFile = witnessFile;
+    this.witnesses = witnesses;
     this.storedState = storedState;
     SnapshotFile latest = storedState.log().findLatestSnapshot();
     rolledAtSnapshotOffset = latest == null ? 0 : latest.id().endOffset();
@@ -201,15 +202,15 @@ public final class MetadataDirectory implements RaftStore, Closeable {
   }
 
   @Override
-  public void writeWitness(Witness witness, boolean isSynced) throws IOException {
-    witnessFile.write(witness, isSynced || config.isWitnessAlwaysSynced());
+  public void writeWitness(Witness witness) throws IOException {
+    Objects.requireNonNull(witnesses, "an observer has no witness").write(witness);
   }
 
   @Override
   public void close() throws IOException {
     try (log;
         snapshots;
-        witnessFile) {
+        witnesses) {
       discardDownload();
       if (unflushedBytes > 0) {
         syncLog();

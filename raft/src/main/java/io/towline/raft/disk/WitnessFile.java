@@ -2,7 +2,6 @@ package io.towline.raft.disk;
 
 import io.towline.raft.LogPosition;
 import io.towline.raft.core.model.Witness;
-import io.towline.storage.MetaProperties;
 import io.towline.storage.disk.Disk;
 import io.towline.storage.disk.DiskFile;
 import java.io.Closeable;
@@ -17,10 +16,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Stores a voter's {@link Witness} in two checksummed slots.
  *
- * <p>Writes go to the slot that was not synced last, so a torn write leaves the other one valid. An
- * unsynced write is one copy into the page cache, which outlives the process.
+ * <p>Writes alternate between the slots, so a torn write leaves the other one valid.
  */
-public final class WitnessFile implements Closeable {
+final class WitnessFile implements Closeable {
   private static final int FORMAT_VERSION = 1;
   private static final int SLOT_SPACING_BYTES = 4096;
   private static final int CONTENT_BYTES = 36;
@@ -30,10 +28,12 @@ public final class WitnessFile implements Closeable {
   private static final List<Witness.Status> STATUS_CODES =
       List.of(
           Witness.Status.CURRENT,
-          Witness.Status.RECOVERING,
+          Witness.Status.UNVERIFIED,
           Witness.Status.WRITE_FAILED,
-          Witness.Status.DAMAGED,
-          Witness.Status.EMPTY);
+          Witness.Status.INCOMPLETE);
+
+  /** Earlier releases stored this code for a recovery that began with an empty log. */
+  private static final int LEGACY_EMPTY_CODE = 4;
 
   private final Disk disk;
   private final Path path;
@@ -45,15 +45,14 @@ public final class WitnessFile implements Closeable {
   /** The latest content, if it is known to be durable. */
   private @Nullable Witness syncedContent;
 
-  /** Names the witness of {@code identity} in {@code directory}, without touching the disk. */
-  public WitnessFile(Disk disk, Path directory, MetaProperties identity) {
+  WitnessFile(Disk disk, Path path, String clusterId) {
     this.disk = disk;
-    path = directory.resolve(identity.directoryId() + ".witness");
-    clusterId = identity.clusterId().getBytes(StandardCharsets.UTF_8);
+    this.path = path;
+    this.clusterId = clusterId.getBytes(StandardCharsets.UTF_8);
   }
 
   /** Returns the latest valid content, or null. Call it before the first {@link #write}. */
-  public @Nullable Witness read() throws IOException {
+  @Nullable Witness read() throws IOException {
     if (!disk.exists(path)) {
       return null;
     }
@@ -70,19 +69,14 @@ public final class WitnessFile implements Closeable {
       if (slotSequence > sequence) {
         sequence = slotSequence;
         nextSlotIndex = 1 - index;
-        latest =
-            new Witness(
-                slot.getInt(),
-                slot.getInt(),
-                new LogPosition(slot.getLong(), slot.getInt()),
-                STATUS_CODES.get(slot.getInt()));
+        latest = decodeWitness(slot);
       }
     }
     return latest;
   }
 
-  /** Replaces the content; with {@code isSynced} the new content survives a power loss. */
-  public void write(Witness witness, boolean isSynced) throws IOException {
+  /** Replaces the content and syncs it, which costs nothing in memory. */
+  void write(Witness witness) throws IOException {
     if (witness.equals(syncedContent)) {
       return;
     }
@@ -99,15 +93,13 @@ public final class WitnessFile implements Closeable {
     slot.putInt(computeChecksum(slot)).flip();
     DiskFile opened = openFile();
     opened.write(slot, (long) nextSlotIndex * SLOT_SPACING_BYTES);
-    if (isSynced) {
-      opened.sync();
-      syncedContent = witness;
-      nextSlotIndex = 1 - nextSlotIndex;
-    }
+    opened.sync();
+    syncedContent = witness;
+    nextSlotIndex = 1 - nextSlotIndex;
   }
 
   /** Durably removes the witness, so that the voter recovers from its peers. */
-  public void delete() throws IOException {
+  void delete() throws IOException {
     syncedContent = null;
     close();
     if (disk.exists(path)) {
@@ -122,6 +114,17 @@ public final class WitnessFile implements Closeable {
       file.close();
       file = null;
     }
+  }
+
+  private static Witness decodeWitness(ByteBuffer slot) {
+    int epoch = slot.getInt();
+    int votedId = slot.getInt();
+    var logEnd = new LogPosition(slot.getLong(), slot.getInt());
+    int code = slot.getInt();
+    Witness.Status legacyStatus =
+        logEnd.endOffset() == 0 ? Witness.Status.UNVERIFIED : Witness.Status.INCOMPLETE;
+    return new Witness(
+        epoch, votedId, logEnd, code == LEGACY_EMPTY_CODE ? legacyStatus : STATUS_CODES.get(code));
   }
 
   private DiskFile openFile() throws IOException {

@@ -91,7 +91,7 @@ final class DiskThread {
     isCallerExecuting = false;
   }
 
-  /** Returns once every task and the witness are durable. The core must have stopped. */
+  /** Returns once every task is durable. The core must have stopped. */
   void stop() throws InterruptedException {
     if (thread != null) {
       submitPendingTasks();
@@ -122,9 +122,6 @@ final class DiskThread {
           resultListener.accept(executeTasks(tasks));
         }
       }
-      worker.syncWitness();
-    } catch (IOException e) {
-      throw createFailure(e);
     } catch (InterruptedException e) {
       throw new IllegalStateException("The metadata disk thread was interrupted", e);
     }

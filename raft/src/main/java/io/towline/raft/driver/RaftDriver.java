@@ -96,7 +96,8 @@ public final class RaftDriver implements RaftNode {
             VoterHistory.createStatic(raftConfig.staticVoters()),
             false,
             RecoveryPhase.VERIFYING,
-            null);
+            null,
+            false);
     ThreadScheduling scheduling =
         raftConfig.canVote()
             ? config.get(QuorumSettings.COMMIT_SCHEDULING)

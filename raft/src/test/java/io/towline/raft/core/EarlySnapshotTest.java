@@ -61,7 +61,8 @@ class EarlySnapshotTest {
             VoterHistory.createStatic(VOTERS),
             true,
             RecoveryPhase.CURRENT,
-            null);
+            null,
+            true);
     var call =
         new FetchCall(
             version,

@@ -23,6 +23,7 @@ import io.towline.raft.core.model.Witness;
 import io.towline.storage.disk.Disk;
 import io.towline.storage.disk.LocalDisk;
 import io.towline.storage.log.LogConfig;
+import io.towline.storage.witness.WitnessLocation;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -158,7 +159,7 @@ class MetadataDirectoryTest {
     voterCount = 3;
     StoredState stored = loadState();
     assertThat(stored.log().endOffset()).isZero();
-    assertThat(stored.witness().status()).isEqualTo(Witness.Status.DAMAGED);
+    assertThat(stored.witness().status()).isEqualTo(Witness.Status.INCOMPLETE);
   }
 
   @Test // Jepsen, NATS 2.12.1
@@ -185,7 +186,7 @@ class MetadataDirectoryTest {
     Files.write(segment, bytes);
 
     assertThat(loadState().log().endOffset()).isEqualTo(25);
-    assertThat(loadState().witness().status()).isEqualTo(Witness.Status.DAMAGED);
+    assertThat(loadState().witness().status()).isEqualTo(Witness.Status.INCOMPLETE);
   }
 
   @Test // Can Applications Recover from fsync Failures? (2020)
@@ -193,7 +194,7 @@ class MetadataDirectoryTest {
     writeLogWithSnapshots();
     try (MetadataDirectory directory = openDirectory()) {
       directory.writeWitness(
-          new Witness(1, 1, new LogPosition(27, 1), Witness.Status.WRITE_FAILED), true);
+          new Witness(1, 1, new LogPosition(27, 1), Witness.Status.WRITE_FAILED));
     }
     assertThat(loadState().log().endOffset()).isEqualTo(27);
   }
@@ -264,7 +265,7 @@ class MetadataDirectoryTest {
         directory.append(buildBatch(offset, 1, Integer.toString(offset)));
       }
       directory.syncLog();
-      directory.writeWitness(WITNESS, true);
+      directory.writeWitness(WITNESS);
     }
   }
 
@@ -282,9 +283,7 @@ class MetadataDirectoryTest {
     return MetadataDirectory.open(
         DISK,
         new DirectoryConfig(
-            root.resolve("data"),
-            root.resolve("witness"),
-            false,
+            new WitnessLocation.OtherDevice(root.resolve("data"), root.resolve("witness")),
             new LogConfig(1 << 20, Long.MAX_VALUE, 0, 0),
             retentionBytes,
             -1),

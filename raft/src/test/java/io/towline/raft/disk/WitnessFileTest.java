@@ -19,13 +19,12 @@ class WitnessFileTest {
   @TempDir Path directory;
 
   @Test
-  void keepsLastSyncedContentWhenLaterWritesAreTorn() throws IOException {
+  void keepsPreviousContentWhenWriteIsTorn() throws IOException {
     try (WitnessFile file = openFile(IDENTITY)) {
-      file.write(createWitness(1), true);
-      file.write(createWitness(2), false);
-      file.write(createWitness(3), false);
+      file.write(createWitness(1));
+      file.write(createWitness(2));
     }
-    assertThat(openFile(IDENTITY).read()).isEqualTo(createWitness(3));
+    assertThat(openFile(IDENTITY).read()).isEqualTo(createWitness(2));
 
     Path path = directory.resolve(IDENTITY.directoryId() + ".witness");
     byte[] bytes = Files.readAllBytes(path);
@@ -37,13 +36,16 @@ class WitnessFileTest {
   @Test
   void ignoresWitnessOfAnotherCluster() throws IOException {
     try (WitnessFile file = openFile(IDENTITY)) {
-      file.write(createWitness(1), true);
+      file.write(createWitness(1));
     }
     assertThat(openFile(new MetaProperties("other", 1, IDENTITY.directoryId())).read()).isNull();
   }
 
   private WitnessFile openFile(MetaProperties identity) {
-    return new WitnessFile(LocalDisk.INSTANCE, directory, identity);
+    return new WitnessFile(
+        LocalDisk.INSTANCE,
+        directory.resolve(identity.directoryId() + ".witness"),
+        identity.clusterId());
   }
 
   private static Witness createWitness(long endOffset) {

@@ -112,6 +112,7 @@ class SmallReplyCacheTest {
         VoterHistory.createStatic(VoterSet.EMPTY),
         true,
         RecoveryPhase.CURRENT,
-        null);
+        null,
+        true);
   }
 }

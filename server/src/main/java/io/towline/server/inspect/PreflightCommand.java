@@ -16,6 +16,7 @@ import io.towline.protocol.message.common.ApiVersionsRequestBuilder;
 import io.towline.protocol.message.common.ApiVersionsResponse;
 import io.towline.server.NodeDirectories;
 import io.towline.server.SettingCatalog;
+import io.towline.server.WitnessNotice;
 import io.towline.server.client.QuorumClient;
 import io.towline.server.client.RequestException;
 import io.towline.server.client.ToolClient;
@@ -101,8 +102,14 @@ public final class PreflightCommand implements Callable<Integer> {
   }
 
   private void checkWitness(Config config) throws IOException {
-    NodeDirectories.requireWritableWitnessLocations(config)
-        .forEach(location -> findings.reportSuccess(location.directory() + " is writable"));
+    NodeDirectories.requireWritableWitnessLocations(config);
+    for (WitnessNotice notice : WitnessNotice.listAll(config)) {
+      if (notice.isWarning()) {
+        findings.reportWarning(notice.text());
+      } else {
+        findings.reportSuccess(notice.text());
+      }
+    }
   }
 
   private void checkReplay(Config config) throws IOException {

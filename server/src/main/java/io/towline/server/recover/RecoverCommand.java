@@ -5,9 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.towline.config.Config;
 import io.towline.config.ConfigException;
 import io.towline.config.ConfigFile;
-import io.towline.config.NodeSettings;
 import io.towline.metadata.config.EffectiveConfigs;
-import io.towline.network.Listeners;
 import io.towline.raft.QuorumSettings;
 import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.RaftConfig;
@@ -18,7 +16,6 @@ import io.towline.raft.core.model.VoterSet;
 import io.towline.raft.disk.DirectoryConfig;
 import io.towline.raft.disk.DirectorySummary;
 import io.towline.raft.disk.ForcedRecovery;
-import io.towline.raft.driver.RaftConfigs;
 import io.towline.server.inspect.StoredMetadata;
 import io.towline.storage.MetaProperties;
 import io.towline.storage.disk.LocalDisk;
@@ -89,21 +86,9 @@ public final class RecoverCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Config config = ConfigFile.load(configFile);
-    if (!config.get(NodeSettings.PROCESS_ROLES).contains(NodeSettings.Role.CONTROLLER)) {
-      throw config.createError(NodeSettings.PROCESS_ROLES, "only a controller can be recovered");
-    }
-    Path directory = NodeSettings.getMetadataDirectory(config);
-    MetaProperties identity =
-        requireNonNull(
-            MetaProperties.readAll(
-                    LocalDisk.INSTANCE, List.of(directory), config.get(NodeSettings.NODE_ID))
-                .get(directory));
-    // The lock fails while the node runs, and keeps it from starting meanwhile.
-    try (Closeable _ = LocalDisk.INSTANCE.lockDirectory(directory)) {
+    try (var controller = StoppedController.open(config)) {
       recoverDirectory(
-          new EffectiveConfigs(config),
-          DirectoryConfig.create(config),
-          RaftConfigs.create(config, identity, new Listeners(config)));
+          new EffectiveConfigs(config), controller.directoryConfig(), controller.raftConfig());
     }
     return 0;
   }

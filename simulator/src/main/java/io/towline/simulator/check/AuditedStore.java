@@ -91,7 +91,7 @@ public final class AuditedStore implements RaftStore {
   }
 
   @Override
-  public void writeWitness(Witness witness, boolean isSynced) throws IOException {
-    store.writeWitness(witness, isSynced);
+  public void writeWitness(Witness witness) throws IOException {
+    store.writeWitness(witness);
   }
 }

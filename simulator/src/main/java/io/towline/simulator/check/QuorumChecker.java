@@ -6,6 +6,7 @@ import io.towline.raft.core.io.StoredState;
 import io.towline.raft.core.io.WitnessCheck;
 import io.towline.raft.core.model.LogView;
 import io.towline.raft.core.model.QuorumView;
+import io.towline.raft.core.model.RecoveryPhase;
 import io.towline.raft.core.model.RoleName;
 import io.towline.raft.core.model.Witness;
 import io.towline.simulator.engine.Scheduler;
@@ -30,6 +31,9 @@ public final class QuorumChecker {
   private final Map<NodeEpoch, Long> syncedOffsets = new HashMap<>();
 
   private final Set<Integer> faultedDiskIds = new HashSet<>();
+
+  /** The nodes that have recovered since they last started without a log and a witness. */
+  private final Set<Integer> recoveredIds = new HashSet<>();
 
   private LogPosition commitPoint = LogPosition.ORIGIN;
   private int latestLeaderEpoch;
@@ -79,8 +83,12 @@ public final class QuorumChecker {
 
   /** Checks that crashes alone never look like damage, which can make a quorum need an operator. */
   public void checkStoredState(int nodeId, StoredState stored) {
+    if (stored.witness() == null && stored.log().endOffset() == 0) {
+      recoveredIds.remove(nodeId);
+    }
     if (!hasHadDiskFault(nodeId)
-        && WitnessCheck.getRecoveryStatus(stored) == Witness.Status.DAMAGED) {
+        && WitnessCheck.getRecoveryStatus(stored) == Witness.Status.INCOMPLETE
+        && recoveredIds.contains(nodeId)) {
       throw new IllegalStateException(
           "Recovery: node %d has had no disk fault, but %s"
               .formatted(nodeId, WitnessCheck.findRecoveryReason(stored)));
@@ -110,6 +118,9 @@ public final class QuorumChecker {
       throw new SafetyViolation(
           "One leader: node %d went from epoch %d to %d"
               .formatted(nodeId, previous.epoch(), view.epoch()));
+    }
+    if (view.recoveryPhase() == RecoveryPhase.CURRENT && view.recoveryStatus() == null) {
+      recoveredIds.add(nodeId);
     }
     // A leader that commits its own removal or handover resigns in the same step.
     boolean wasLeader =

@@ -34,7 +34,8 @@ import java.util.random.RandomGenerator;
 /**
  * The faults that make a node lose data or doubt its disk. Apart from {@link
  * FaultKind#MAJORITY_WIPED}, they stay within what the quorum promises to survive: a minority of
- * voters at a time, none of them stock, and no rollback that a power loss hides from the witness.
+ * voters at a time, none of them stock, and with witnesses in memory only one loss that a reboot
+ * can hide.
  */
 final class DiskFaults {
   private static final int LOST_WRITE_WINDOW_MS = 300;
@@ -53,6 +54,9 @@ final class DiskFaults {
 
   /** Controllers that have not recovered from their last fault. */
   private final Set<QuorumNode> damaged = new LinkedHashSet<>();
+
+  /** The damaged controller, if any, whose loss a reboot may have hidden. */
+  private final Set<QuorumNode> undetected = new LinkedHashSet<>();
 
   private boolean hasWipedMajority;
 
@@ -107,9 +111,7 @@ final class DiskFaults {
 
   void losePower(QuorumNode node) {
     ReplicaHost host = node.findHost();
-    if (reserved.contains(node)) {
-      node.excludeOutdatedWitness();
-    }
+
     if (host != null || !reserved.contains(node)) {
       node.losePower();
     }
@@ -124,7 +126,8 @@ final class DiskFaults {
       return wipeMajority();
     }
     SavedDirectory saved = backups.get(node.getId());
-    if (kind == FaultKind.RESTORED_DISK && (saved == null || !saved.key.equals(node.getKey()))) {
+    boolean isRestore = kind == FaultKind.RESTORED_DISK || kind == FaultKind.RESTORED_VOLUME;
+    if (isRestore && (saved == null || !saved.key.equals(node.getKey()))) {
       MemoryDisk.Backup backup = node.createBackup(QuorumNode.METADATA_DIRECTORY);
       backups.put(node.getId(), new SavedDirectory(node.getKey(), backup));
       return false;
@@ -133,6 +136,9 @@ final class DiskFaults {
       return false;
     }
     if (node.isController()) {
+      if (!tryReserveUndetectedLoss(kind, node)) {
+        return false;
+      }
       damaged.add(node);
     }
     MemoryDisk disk = node.getMachine().getDisk();
@@ -145,11 +151,15 @@ final class DiskFaults {
       case TRUNCATED_FILE -> node.changeDisk("truncate a file", _ -> damageFile(disk, false));
       case WIPED_DISK -> wipeDisk(node);
       case RESTORED_DISK -> node.restore(requireNonNull(saved).backup);
+      case RESTORED_VOLUME -> {
+        node.restore(requireNonNull(saved).backup);
+        node.deleteWitness();
+      }
       case LOST_WITNESS -> node.deleteWitness();
       default -> throw new IllegalArgumentException("kind=" + kind + " is not a disk fault");
     }
     if (node.findHost() == null) {
-      if (cluster.isWitnessAlwaysSynced() && random.nextBoolean()) {
+      if (random.nextBoolean()) {
         scheduler.countEvent("disk lost together with the power");
         node.losePower();
       }
@@ -180,6 +190,17 @@ final class DiskFaults {
     int limit = (getMinVoterCount() - 1) / 2;
     return node.getImplementation() == Implementation.TOWLINE
         && (damaged.contains(node) ? damaged.size() <= limit : damaged.size() < limit);
+  }
+
+  /** Returns false if a reboot could hide both {@code kind} and another voter's loss. */
+  private boolean tryReserveUndetectedLoss(FaultKind kind, QuorumNode node) {
+    if (!cluster.isWitnessInMemory()
+        || kind == FaultKind.WIPED_DISK
+        || kind == FaultKind.LOST_WITNESS) {
+      return true;
+    }
+    undetected.retainAll(damaged);
+    return undetected.contains(node) || (undetected.isEmpty() && undetected.add(node));
   }
 
   private boolean deleteAllWitnesses() {
@@ -228,7 +249,7 @@ final class DiskFaults {
       if (isWorstCase) {
         node.deleteWitness();
         wipeDisk(node);
-      } else if (random.nextInt(4) == 0 && !mayHaveOutdatedWitness(node)) {
+      } else if (random.nextInt(4) == 0 && !cluster.isWitnessInMemory()) {
         node.changeDisk("damage a file", disk -> damageFile(disk, random.nextBoolean()));
       } else {
         wipeDisk(node);
@@ -237,11 +258,6 @@ final class DiskFaults {
     }
     hasWipedMajority = true;
     return true;
-  }
-
-  /** A node that is down may have lost power, and with it the unsynced update of its witness. */
-  private boolean mayHaveOutdatedWitness(QuorumNode node) {
-    return node.findHost() == null && !cluster.isWitnessAlwaysSynced();
   }
 
   private void injectWhileRunning(QuorumNode node, Runnable fault, int windowMs) {

@@ -16,6 +16,7 @@ public final class DiskLosses {
           FaultKind.WIPED_DISK,
           FaultKind.WIPED_DISK,
           FaultKind.RESTORED_DISK,
+          FaultKind.RESTORED_VOLUME,
           FaultKind.TRUNCATED_FILE,
           FaultKind.BIT_FLIP,
           FaultKind.LOST_WITNESS);

@@ -140,6 +140,10 @@ public final class FaultInjector {
       case KILL -> crash(node, QuorumNode::kill);
       case POWER_LOSS -> crash(node, diskFaults::losePower);
       case POWER_LOSS_ON_ALL -> cluster.getNodes().forEach(n -> crash(n, diskFaults::losePower));
+      case REBOOT_OF_SEVERAL ->
+          cluster.getNodes().stream()
+              .filter(_ -> random.nextBoolean())
+              .forEach(rebooted -> crash(rebooted, diskFaults::losePower));
       case CLEAN_SHUTDOWN -> host.submit(QuorumReplica::beginShutdown);
       case CRASH_DURING_WRITE -> machine.getDisk().failAfterOperations(random.nextInt(12));
       case PAUSE -> {

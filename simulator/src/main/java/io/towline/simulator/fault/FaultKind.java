@@ -12,6 +12,8 @@ public enum FaultKind {
   CLEAN_SHUTDOWN,
   POWER_LOSS,
   POWER_LOSS_ON_ALL,
+  /** Each host reboots with a probability of one half, which erases a witness in memory. */
+  REBOOT_OF_SEVERAL,
   /** A kill or power loss between two file operations. */
   CRASH_DURING_WRITE,
   PAUSE,
@@ -34,6 +36,8 @@ public enum FaultKind {
   TRUNCATED_FILE,
   WIPED_DISK,
   RESTORED_DISK,
+  /** A restored directory on a rebooted host, with no witness that shows the rollback. */
+  RESTORED_VOLUME,
   LOST_WITNESS,
   ALL_WITNESSES_LOST,
   /** More than the quorum promises to survive: it may wait for an operator, but loses nothing. */

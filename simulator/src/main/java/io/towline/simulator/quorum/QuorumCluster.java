@@ -1,9 +1,7 @@
 package io.towline.simulator.quorum;
 
-import io.towline.config.Config;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
-import io.towline.raft.QuorumSettings;
 import io.towline.raft.RaftListener;
 import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.QuorumView;
@@ -18,9 +16,9 @@ import io.towline.simulator.engine.Scheduler;
 import io.towline.simulator.engine.SimulatedNetwork;
 import io.towline.simulator.engine.SimulatedProcess;
 import io.towline.storage.log.LogConfig;
+import io.towline.storage.witness.WitnessLocation;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -48,8 +46,7 @@ public final class QuorumCluster {
   private final SimulatedProcess client;
   private Consumer<QuorumNode> exitListener = _ -> {};
   private Consumer<QuorumNode> electionListener = _ -> {};
-  private boolean isWitnessAlwaysSynced =
-      new Config("defaults", Map.of()).get(QuorumSettings.WITNESS_SYNC_ALWAYS);
+  private boolean isWitnessInMemory;
 
   /** Creates the nodes. {@code applicationFactory} builds the state machine of each process. */
   public QuorumCluster(
@@ -94,13 +91,13 @@ public final class QuorumCluster {
     return nodes.get(nodeId - 1);
   }
 
-  /** Sets {@code towline.quorum.witness.sync.always} for the processes that start from now on. */
-  public void setWitnessAlwaysSynced(boolean isWitnessAlwaysSynced) {
-    this.isWitnessAlwaysSynced = isWitnessAlwaysSynced;
+  /** Sets whether a power loss erases the voters' witnesses. Otherwise they are on a device. */
+  public void setWitnessInMemory(boolean isWitnessInMemory) {
+    this.isWitnessInMemory = isWitnessInMemory;
   }
 
-  public boolean isWitnessAlwaysSynced() {
-    return isWitnessAlwaysSynced;
+  public boolean isWitnessInMemory() {
+    return isWitnessInMemory;
   }
 
   public void startAll() {
@@ -186,14 +183,18 @@ public final class QuorumCluster {
         spec.fetchMaxBytes(),
         spec.fetchMaxBytes(),
         spec.tailMaxBytes(),
-        RaftConfig.Timeouts.DEFAULTS);
+        node.getTimeouts());
   }
 
   DirectoryConfig createDirectoryConfig() {
     return new DirectoryConfig(
-        QuorumNode.METADATA_DIRECTORY,
-        QuorumNode.WITNESS_DIRECTORY,
-        isWitnessAlwaysSynced,
+        isWitnessInMemory
+            ? new WitnessLocation.Memory(
+                QuorumNode.METADATA_DIRECTORY,
+                QuorumNode.MEMORY_WITNESS_DIRECTORY,
+                QuorumNode.WITNESS_DIRECTORY)
+            : new WitnessLocation.OtherDevice(
+                QuorumNode.METADATA_DIRECTORY, QuorumNode.WITNESS_DIRECTORY),
         new LogConfig(SEGMENT_BYTES, Long.MAX_VALUE, 1024, 0),
         spec.retentionBytes(),
         -1);

@@ -9,11 +9,13 @@ import io.towline.raft.LogPosition;
 import io.towline.raft.core.log.VoterRecords;
 import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.QuorumView;
+import io.towline.raft.core.model.RaftConfig;
 import io.towline.raft.core.model.ReplicaKey;
 import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.model.VoterSet;
 import io.towline.raft.disk.BootstrapSnapshot;
 import io.towline.raft.disk.ForcedRecovery;
+import io.towline.raft.disk.TrustedDirectory;
 import io.towline.simulator.disk.MemoryDisk;
 import io.towline.simulator.engine.Machine;
 import java.io.IOException;
@@ -29,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 public final class QuorumNode {
   public static final Path METADATA_DIRECTORY = Path.of("/metadata");
   public static final Path WITNESS_DIRECTORY = Path.of("/witness");
+  static final Path MEMORY_WITNESS_DIRECTORY = Machine.MEMORY_DIRECTORY.resolve("metadata");
 
   /** A node that is down counts as having an empty log. */
   public static final Comparator<QuorumNode> LOG_END_ORDER =
@@ -39,6 +42,7 @@ public final class QuorumNode {
   private final Machine machine;
   private Implementation implementation;
   private Uuid directoryId;
+  private RaftConfig.Timeouts timeouts = RaftConfig.Timeouts.DEFAULTS;
   private @Nullable ReplicaHost host;
 
   QuorumNode(QuorumCluster cluster, Machine machine, Implementation implementation) {
@@ -66,6 +70,15 @@ public final class QuorumNode {
 
   public Implementation getImplementation() {
     return implementation;
+  }
+
+  public RaftConfig.Timeouts getTimeouts() {
+    return timeouts;
+  }
+
+  /** Sets the timeouts of the processes that start from now on. */
+  public void setTimeouts(RaftConfig.Timeouts timeouts) {
+    this.timeouts = timeouts;
   }
 
   public boolean isController() {
@@ -125,7 +138,9 @@ public final class QuorumNode {
   }
 
   public void deleteWitness() {
-    changeDisk("delete witness", disk -> disk.erase(WITNESS_DIRECTORY));
+    changeDisk(
+        "delete witness",
+        disk -> disk.erase(cluster.createDirectoryConfig().witnessLocation().directory()));
   }
 
   public MemoryDisk.Backup createBackup(Path directory) {
@@ -162,6 +177,17 @@ public final class QuorumNode {
     }
   }
 
+  /** Runs {@code towline quorum trust} on this stopped node. */
+  public void trustDirectory() {
+    trace("trust");
+    try {
+      TrustedDirectory.markAsCurrent(
+          machine.getDisk(), cluster.createDirectoryConfig(), cluster.createRaftConfig(this));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   /** A change to the files of a stopped node. */
   public interface DiskChange {
     void apply(MemoryDisk disk) throws IOException;
@@ -169,7 +195,6 @@ public final class QuorumNode {
 
   /** Kills the process, and applies a change that may make it forget its promises. */
   public void changeDisk(String description, DiskChange change) {
-    excludeOutdatedWitness();
     kill();
     trace(description);
     cluster.getChecker().recordDiskLoss(getId());
@@ -177,16 +202,6 @@ public final class QuorumNode {
       change.apply(machine.getDisk());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
-    }
-  }
-
-  /**
-   * Keeps a power loss from hiding a disk fault from the witness, which is a documented limit
-   * unless the witness is always synced.
-   */
-  public void excludeOutdatedWitness() {
-    if (!cluster.isWitnessAlwaysSynced()) {
-      machine.getDisk().writeBack(WITNESS_DIRECTORY);
     }
   }
 
@@ -202,6 +217,7 @@ public final class QuorumNode {
     try {
       machine.getDisk().createDirectories(METADATA_DIRECTORY);
       machine.getDisk().createDirectories(WITNESS_DIRECTORY);
+      machine.getDisk().createDirectories(Machine.MEMORY_DIRECTORY);
       if (cluster.getSpec().isDynamic() && isController()) {
         boolean isListed = hasInitialVoters && cluster.getInitialVoters().contains(getKey());
         VoterSet voters = isListed ? cluster.getInitialVoters() : VoterSet.EMPTY;

@@ -44,8 +44,7 @@ public final class StockReplica extends AbstractReplica {
       long monotonicMs) {
     super(
         ReplicaContext.create(config, stored, effects, seed, new ReplicaClock(monotonicMs, 0)),
-        listener,
-        /* hasWitness= */ false);
+        listener);
     this.effects = effects;
     state = new StockState(context, stored.election(), isRelease4);
     leader = new StockLeader(state);

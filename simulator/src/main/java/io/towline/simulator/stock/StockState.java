@@ -179,6 +179,7 @@ final class StockState {
         log.getVoterHistory(),
         hasFetched || leaderHighWatermark >= 0,
         RecoveryPhase.CURRENT,
-        null);
+        null,
+        true);
   }
 }

@@ -5,10 +5,9 @@ import io.towline.raft.core.election.Leadership;
 import io.towline.raft.core.election.VoteHandler;
 import io.towline.raft.core.fetch.FetchPolicy;
 import io.towline.raft.core.fetch.Fetcher;
-import io.towline.raft.core.model.Witness;
+import io.towline.raft.core.io.WitnessCheck;
 import io.towline.raft.core.recovery.Recovery;
 import io.towline.raft.core.state.Leader;
-import io.towline.raft.disk.MetadataDirectory;
 import io.towline.simulator.DiskLossScenario;
 import io.towline.simulator.QuorumScenario;
 import io.towline.simulator.Scenario;
@@ -117,18 +116,24 @@ class PlantedBugTest {
           new PlantedBug(
               "elect with a reformatted majority",
               "Durable: .* lacks the committed",
-              new Mutation(Witness.class, "this == DAMAGED || this == EMPTY", "this == DAMAGED")),
+              new Mutation(
+                  "io.towline.raft.core.recovery.Coverage",
+                  "return hasIntactVoterInEveryMajority(answers);",
+                  "return true;")),
           new PlantedBug(
               "trust a log end from the epoch floor",
               "Durable: .* lacks the committed",
               new Mutation(
-                  "io.towline.raft.core.recovery.Survey",
-                  "if (!isAboveEpochFloor(epoch))",
-                  "if (false)")),
+                  "io.towline.raft.core.recovery.LogSurvey",
+                  "if (epoch > epochFloor)",
+                  "if (true)")),
           new PlantedBug(
-              "acknowledge before the witness is synced",
+              "trust a restored volume",
               "Durable: .* lacks the committed",
-              new Mutation(MetadataDirectory.class, "|| config.isWitnessAlwaysSynced()", "")));
+              new Mutation(
+                  WitnessCheck.class,
+                  "return \"the directory has no valid witness\";",
+                  "return stored.log().endOffset() == 0 ? \"empty\" : null;")));
 
   public static final class SeedSearch implements Supplier<String> {
     @Override

@@ -102,12 +102,10 @@ class DamagedDiskTest {
     quorum.waitForConvergence();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void powerLossAfterSnapshotReplacedLongerLogIsNotDamage(boolean isWitnessAlwaysSynced) {
+  @Test
+  void powerLossAfterSnapshotReplacedLongerLogIsNotDamage() {
     for (int seed = 0; seed < 10; seed++) {
       var quorum = new ScriptedQuorum(ClusterSpec.create(3), seed);
-      quorum.cluster.setWitnessAlwaysSynced(isWitnessAlwaysSynced);
       quorum.cluster.getNodes().forEach(QuorumNode::kill);
       quorum.cluster.startAll();
       QuorumNode deposed = quorum.getLeader();

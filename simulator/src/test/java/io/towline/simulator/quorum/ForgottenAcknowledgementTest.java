@@ -59,6 +59,11 @@ class ForgottenAcknowledgementTest {
     QuorumNode wiped = quorum.getFollowers().getFirst();
     int epoch = quorum.getEpoch();
 
+    // An anonymous Fetch during the survey could otherwise copy the whole log.
+    quorum.network.block(message ->
+        message.sourceId() == wiped.getId()
+            && message.body() instanceof FetchRequest fetch
+            && fetch.maxWaitMs() > 0);
     wipeAndBlockAcknowledgements(quorum, wiped);
     quorum.runFor(20_000);
 

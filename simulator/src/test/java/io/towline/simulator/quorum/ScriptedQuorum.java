@@ -28,9 +28,14 @@ public final class ScriptedQuorum {
   }
 
   public ScriptedQuorum(ClusterSpec spec, long seed) {
+    this(spec, seed, false);
+  }
+
+  public ScriptedQuorum(ClusterSpec spec, long seed, boolean isWitnessInMemory) {
     scheduler = new Scheduler(seed);
     cluster = new QuorumCluster(scheduler, spec, DigestStateMachine::new);
     network = cluster.getNetwork();
+    cluster.setWitnessInMemory(isWitnessInMemory);
     cluster.startAll();
     waitUntil(() -> cluster.hasConverged(1));
   }

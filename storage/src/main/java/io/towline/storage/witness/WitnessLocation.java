@@ -33,10 +33,17 @@ public sealed interface WitnessLocation {
     if (configured.isPresent() && !Devices.LOCAL.isShared(configured.get(), dataDirectory)) {
       return new OtherDevice(dataDirectory, configured.get());
     }
+    return chooseMemory(config, dataDirectory);
+  }
+
+  /** Returns the location in memory, even if another device is configured. */
+  static WitnessLocation chooseMemory(Config config, Path dataDirectory) {
     return new Memory(
         dataDirectory,
         MemoryWitnesses.getDirectory(dataDirectory),
-        configured.orElseGet(WitnessLocation::getLegacyDefaultDirectory));
+        config
+            .find(StorageSettings.WITNESS_DIR)
+            .orElseGet(WitnessLocation::getLegacyDefaultDirectory));
   }
 
   private static Path getLegacyDefaultDirectory() {

@@ -45,7 +45,7 @@ class ReleasedDataTest {
       for (int startCount = 0; startCount < 2; startCount++) {
         cluster.getNodes().forEach(Node::start);
         cluster.waitUntilServing();
-        assertNoLossReported(cluster);
+        assertNoLossReported(cluster, startCount == 0);
         assertMetadata(cluster.getAdmin());
         assertRecords(cluster);
         assertProducerState(cluster);
@@ -90,10 +90,14 @@ class ReleasedDataTest {
   }
 
   /** A node that cannot read its witness or checkpoint still serves, so only its log shows it. */
-  private static void assertNoLossReported(Cluster cluster) {
+  private static void assertNoLossReported(Cluster cluster, boolean isFirstStart) {
     assertThat(cluster.getBrokers().getFirst().readLog()).containsPattern("previous epoch \\d+");
-    assertThat(cluster.getControllers().getFirst().readLog())
-        .doesNotContain("Recovering before voting");
+    // The archived witness shares the data's device, so the first start reads but does not trust
+    // it.
+    assertThat(cluster.getControllers().getFirst().readLog().lines())
+        .filteredOn(line -> line.contains("Recovering before voting"))
+        .hasSize(isFirstStart ? 1 : 0)
+        .allMatch(line -> line.endsWith("the witness has status UNVERIFIED"));
   }
 
   private static void assertMetadata(Admin admin) throws Exception {

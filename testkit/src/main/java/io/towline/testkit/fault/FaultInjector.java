@@ -139,7 +139,10 @@ final class FaultInjector {
 
   private void wipeDisk(Node node, List<Node> killedNodes) throws IOException {
     stopNodes(killedNodes, Node::kill);
-    runShell(node, random.nextBoolean() ? "rm -r data" : "rm -rf data witness");
+    runShell(node, "rm -r data");
+    if (!random.nextBoolean()) {
+      node.deleteMemoryWitnesses();
+    }
     node.formatStorage();
     startNodes(killedNodes);
     waitForRecovery(node);
@@ -147,20 +150,26 @@ final class FaultInjector {
 
   private void deleteWitnesses() throws IOException {
     stopNodes(nodes, Node::kill);
-    nodes.forEach(node -> runShell(node, "rm -rf witness"));
+    for (Node node : nodes) {
+      node.deleteMemoryWitnesses();
+    }
     startNodes(nodes);
     nodes.stream().filter(node -> !node.getDistribution().isStock()).forEach(this::waitForRecovery);
   }
 
   private void restoreDisk(Node node, Duration age) throws IOException {
-    String directories = isControllerRole && random.nextBoolean() ? "data witness" : "data";
+    // After a reboot, nothing on the host shows that its whole volume was rolled back.
+    boolean isRebooted = random.nextBoolean();
     stopNodes(List.of(node), random.nextBoolean() ? Node::kill : Node::terminate);
-    runShell(node, "mkdir backup && cp -a " + directories + " backup");
+    runShell(node, "mkdir backup && cp -a data backup");
     startNodes(List.of(node));
     waitForRecovery(node);
     Waits.sleep(age.dividedBy(2));
     stopNodes(List.of(node), Node::kill);
-    runShell(node, "rm -r " + directories + " && mv backup/* . && rmdir backup");
+    runShell(node, "rm -r data && mv backup/* . && rmdir backup");
+    if (isRebooted) {
+      node.deleteMemoryWitnesses();
+    }
     startNodes(List.of(node));
     waitForRecovery(node);
   }

@@ -185,10 +185,7 @@ public final class Campaign {
   }
 
   private void recordAnswer(VoteTally tally, int voterId, boolean isGranted) {
-    boolean isLate =
-        replica.getRole() instanceof Role.Candidate candidate
-            && context.clock().getMonotonicMs() > candidate.expiryMonotonicMs();
-    tally.recordAnswer(voterId, isGranted && !isLate);
+    tally.recordAnswer(voterId, isGranted);
     if (!isGranted) {
       replica.getTimer().shortenRound();
     }

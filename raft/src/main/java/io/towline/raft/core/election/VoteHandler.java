@@ -113,8 +113,7 @@ public final class VoteHandler {
         || (!vote.preVote() && vote.lastOffsetEpoch() == vote.replicaEpoch())) {
       return false;
     }
-    recovery.observeVoteRequest(vote);
-    if (!recovery.canSupport(vote)) {
+    if (!recovery.evaluateVoteRequest(vote)) {
       return false;
     }
     var candidateEnd = new LogPosition(vote.lastOffset(), vote.lastOffsetEpoch());

@@ -14,6 +14,7 @@ import io.towline.raft.core.model.RecoveryPhase;
 import io.towline.raft.core.model.ReplicaKey;
 import io.towline.raft.core.model.SnapshotFile;
 import io.towline.raft.core.wire.MetadataPartition;
+import io.towline.raft.core.wire.ProbeAnswer;
 import io.towline.raft.core.wire.RequestChecks;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -131,17 +132,27 @@ public final class FetchPolicy {
 
   private FetchDecision decideOnNonLeader(
       QuorumView view, FetchCall call, ErrorCode error, boolean isWaiting) {
-    // A surveying peer must not take this node's epoch for one that covers all of its promises.
-    if (call.isProbe() && view.recoveryPhase() != RecoveryPhase.CURRENT) {
-      return view.recoveryPhase().isRecovering()
-          ? rejectPartition(view, call, ErrorCode.BROKER_NOT_AVAILABLE)
-          : rejectRequest(ErrorCode.BROKER_NOT_AVAILABLE);
+    if (call.isProbe()) {
+      return answerProbe(view, call, error);
     }
     // An observer that is told no leader asks again at once, so it waits for the election here.
     if (isWaiting && !view.isLeaderAvailable() && !isVoter(view, call.replicaKey())) {
       return new FetchDecision.Park(false);
     }
     return rejectPartition(view, call, error);
+  }
+
+  private FetchDecision answerProbe(QuorumView view, FetchCall call, ErrorCode error) {
+    if (view.recoveryPhase() == RecoveryPhase.VERIFYING) {
+      return rejectRequest(ErrorCode.BROKER_NOT_AVAILABLE);
+    }
+    // A surveying peer must not take this node's epoch for one that covers all of its promises.
+    boolean isRecovering = view.recoveryPhase().isRecovering();
+    ErrorCode reported = isRecovering ? ErrorCode.BROKER_NOT_AVAILABLE : error;
+    FetchResponse response = assembleResponse(view, call, reported, Records.EMPTY, null, null);
+    boolean isDescribed = view.canReportLog() && (isRecovering || !config.isStrict());
+    return new FetchDecision.Reply(
+        isDescribed ? ProbeAnswer.describeLog(response, view) : response, false);
   }
 
   /** Returns the snapshot id or divergence that the sender needs, or null if it needs records. */

@@ -22,8 +22,6 @@ public sealed interface DiskTask {
 
   record SetWitnessStatus(Witness.Status status) implements DiskTask {}
 
-  record SyncWitness() implements DiskTask {}
-
   record ReadLog(long fromOffset, long toOffset, int maxBytes) implements DiskTask {}
 
   record ReadSnapshot(LogPosition id, long position, int maxBytes) implements DiskTask {}

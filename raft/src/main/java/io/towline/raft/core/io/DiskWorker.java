@@ -43,17 +43,14 @@ public final class DiskWorker {
       try {
         // An incomplete log must stay marked. Its next start rewrites the bytes after logEnd.
         setStatus(
-            witness.status().isLogIncomplete() ? witness.status() : Witness.Status.WRITE_FAILED);
+            witness.status() == Witness.Status.INCOMPLETE
+                ? witness.status()
+                : Witness.Status.WRITE_FAILED);
       } catch (IOException witnessFailure) {
         e.addSuppressed(witnessFailure);
       }
       throw e;
     }
-  }
-
-  /** Syncs the witness. The host calls it after the last {@link #execute}. */
-  public void syncWitness() throws IOException {
-    updateWitness(witness, true);
   }
 
   private DiskResult executeGroup(List<DiskTask> tasks) throws IOException {
@@ -62,6 +59,7 @@ public final class DiskWorker {
     for (DiskTask task : tasks) {
       switch (task) {
         case DiskTask.Append(ByteBuffer batches, LogPosition logEnd) -> {
+          markPartialCopy();
           store.append(batches);
           writtenEnd = logEnd;
           isLogDirty = true;
@@ -71,17 +69,17 @@ public final class DiskWorker {
         case DiskTask.WriteSnapshotChunk(LogPosition id, long position, ByteBuffer bytes) ->
             store.writeSnapshotChunk(id, position, bytes);
         case DiskTask.InstallSnapshot(LogPosition id) -> {
+          markPartialCopy();
           store.installSnapshot(id);
           writtenEnd = id;
           // The snapshot can end below the old log. An old witness would then contradict the
           // epoch of the next append.
-          setLogEnd(id, true);
+          updateWitness(witness.withLogEnd(id));
         }
         case DiskTask.SetWitnessStatus(Witness.Status status) -> {
           syncLog();
           setStatus(status);
         }
-        case DiskTask.SyncWitness() -> syncWitness();
         case DiskTask.ReadLog(long fromOffset, long toOffset, int maxBytes) ->
             reads.add(store.readLog(fromOffset, toOffset, maxBytes));
         case DiskTask.ReadSnapshot(LogPosition id, long position, int maxBytes) ->
@@ -101,15 +99,14 @@ public final class DiskWorker {
     boolean isVote = election.votedKey() != null && election.getVotedId() != witness.votedId();
     if (isVote || election.epoch() != witness.epoch()) {
       updateWitness(
-          new Witness(election.epoch(), election.getVotedId(), witness.logEnd(), witness.status()),
-          election.votedKey() != null);
+          new Witness(election.epoch(), election.getVotedId(), witness.logEnd(), witness.status()));
     }
   }
 
   private void truncate(LogPosition logEnd) throws IOException {
     // The witness goes first: a crash in between must not make the disk look rolled back.
     if (logEnd.endOffset() < witness.logEnd().endOffset()) {
-      setLogEnd(logEnd, true);
+      updateWitness(witness.withLogEnd(logEnd));
     }
     store.truncate(logEnd.endOffset());
     writtenEnd = logEnd;
@@ -118,24 +115,26 @@ public final class DiskWorker {
   private void syncLog() throws IOException {
     if (isLogDirty && canVote) {
       store.syncLog();
-      setLogEnd(writtenEnd, false);
+      updateWitness(witness.withLogEnd(writtenEnd));
     }
     isLogDirty = false;
   }
 
-  private void setLogEnd(LogPosition logEnd, boolean isSynced) throws IOException {
-    updateWitness(
-        new Witness(witness.epoch(), witness.votedId(), logEnd, witness.status()), isSynced);
+  /** The first records of a recovery that began with an empty log do not make that log intact. */
+  private void markPartialCopy() throws IOException {
+    if (witness.status() == Witness.Status.UNVERIFIED && writtenEnd.endOffset() == 0) {
+      setStatus(Witness.Status.INCOMPLETE);
+    }
   }
 
   private void setStatus(Witness.Status status) throws IOException {
-    updateWitness(new Witness(witness.epoch(), witness.votedId(), witness.logEnd(), status), true);
+    updateWitness(witness.withStatus(status));
   }
 
-  private void updateWitness(Witness updated, boolean isSynced) throws IOException {
+  private void updateWitness(Witness updated) throws IOException {
     witness = updated;
     if (canVote) {
-      store.writeWitness(updated, isSynced);
+      store.writeWitness(updated);
     }
   }
 }

@@ -47,9 +47,6 @@ public interface RaftStore {
    */
   long applyRetention(long wallClockMs) throws IOException;
 
-  /**
-   * Replaces the witness so that it survives a crash of the process and, if {@code isSynced}, of
-   * the machine.
-   */
-  void writeWitness(Witness witness, boolean isSynced) throws IOException;
+  /** Replaces the witness, as durably as its location allows. */
+  void writeWitness(Witness witness) throws IOException;
 }

@@ -16,10 +16,12 @@ import org.jspecify.annotations.Nullable;
  * @param logControlBatches the control batches after that snapshot, in order
  * @param witness null if it is missing or invalid, or if stock has run on the directory since it
  *     was written
+ * @param isWitnessInMemory whether a reboot erases the witness
  */
 public record StoredState(
     ElectionState election,
     LogView log,
     List<ByteBuffer> snapshotControlBatches,
     List<ByteBuffer> logControlBatches,
-    @Nullable Witness witness) {}
+    @Nullable Witness witness,
+    boolean isWitnessInMemory) {}

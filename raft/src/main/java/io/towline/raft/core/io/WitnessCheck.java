@@ -21,15 +21,7 @@ public final class WitnessCheck {
 
   /** Returns the status in which a recovery of the directory begins. */
   public static Witness.Status getRecoveryStatus(StoredState stored) {
-    if (findLoss(stored) != null) {
-      return Witness.Status.DAMAGED;
-    }
-    // Records that an unfinished recovery has fetched do not make the log complete.
-    Witness witness = stored.witness();
-    return stored.log().endOffset() == 0
-            || (witness != null && witness.status() == Witness.Status.EMPTY)
-        ? Witness.Status.EMPTY
-        : Witness.Status.RECOVERING;
+    return findLoss(stored) == null ? Witness.Status.UNVERIFIED : Witness.Status.INCOMPLETE;
   }
 
   /** Returns the proof that the directory has lost a promise, or null if there is none. */
@@ -38,8 +30,8 @@ public final class WitnessCheck {
     if (witness == null) {
       return null;
     }
-    if (witness.status() == Witness.Status.DAMAGED) {
-      return "the directory was damaged";
+    if (witness.status() == Witness.Status.INCOMPLETE) {
+      return "the log is incomplete";
     }
     ElectionState election = stored.election();
     // A known leader rules out a second vote as well as the stored vote would.

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param isCaughtUp whether the node leads and has committed, or is in contact with the leader and
  *     holds everything that the leader last reported as committed
  * @param recoveryStatus what a recovering voter is waiting for; null if it is not recovering
+ * @param canReportLog whether the log is intact and, unless the node is recovering, the epoch is
+ *     durable
  */
 public record QuorumView(
     RoleName role,
@@ -26,7 +28,8 @@ public record QuorumView(
     VoterHistory voterHistory,
     boolean isCaughtUp,
     RecoveryPhase recoveryPhase,
-    @Nullable String recoveryStatus) {
+    @Nullable String recoveryStatus,
+    boolean canReportLog) {
 
   public int epoch() {
     return election.epoch();

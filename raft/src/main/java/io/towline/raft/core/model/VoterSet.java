@@ -17,6 +17,10 @@ public record VoterSet(List<Voter> voters) {
     return voters.size();
   }
 
+  public List<Integer> listIds() {
+    return voters.stream().map(Voter::nodeId).toList();
+  }
+
   public int getMajoritySize() {
     return voters.size() / 2 + 1;
   }

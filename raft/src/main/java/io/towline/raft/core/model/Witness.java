@@ -3,8 +3,8 @@ package io.towline.raft.core.model;
 import io.towline.raft.LogPosition;
 
 /**
- * What a voter has promised, kept outside its metadata directory so that a rollback of the
- * directory is detected.
+ * What a voter has promised, kept outside the volume of its metadata directory so that a rollback
+ * of the directory is detected.
  *
  * @param votedId the node that received the vote in {@code epoch}, or -1
  * @param logEnd the end of the durable log
@@ -14,18 +14,23 @@ public record Witness(int epoch, int votedId, LogPosition logEnd, Status status)
   public enum Status {
     /** The directory holds every promise unless it is behind this witness. */
     CURRENT,
-    /** The node may have forgotten a vote or an acknowledgement. */
-    RECOVERING,
-    /** A write failed: bytes after {@code logEnd} may be readable but not durable. */
-    WRITE_FAILED,
-    /** The node is recovering, and is known to have lost something that was durable. */
-    DAMAGED,
-    /** The node is recovering from an empty log: it is new, or it has lost everything. */
-    EMPTY;
+    /** Nothing shows a loss, but the directory may be an old copy or, if empty, a replacement. */
+    UNVERIFIED,
+    /** The directory has lost data, or holds only what it has fetched since it was empty. */
+    INCOMPLETE,
+    /** Bytes after {@code logEnd} may not be durable. Without them, the status is UNVERIFIED. */
+    WRITE_FAILED
+  }
 
-    /** Returns whether the log is no evidence of what the node has acknowledged. */
-    public boolean isLogIncomplete() {
-      return this == DAMAGED || this == EMPTY;
-    }
+  /** The witness of a directory that has lost an unknown amount of data. */
+  public static final Witness INCOMPLETE =
+      new Witness(0, -1, LogPosition.ORIGIN, Status.INCOMPLETE);
+
+  public Witness withStatus(Status updated) {
+    return new Witness(epoch, votedId, logEnd, updated);
+  }
+
+  public Witness withLogEnd(LogPosition updated) {
+    return new Witness(epoch, votedId, updated, status);
   }
 }

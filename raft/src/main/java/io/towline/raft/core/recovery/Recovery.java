@@ -6,6 +6,12 @@ import io.towline.raft.core.io.StoredState;
 import io.towline.raft.core.io.WitnessCheck;
 import io.towline.raft.core.model.RecoveryPhase;
 import io.towline.raft.core.model.Witness;
+import io.towline.raft.core.recovery.RecoveryState.CatchingUp;
+import io.towline.raft.core.recovery.RecoveryState.Current;
+import io.towline.raft.core.recovery.RecoveryState.Surveying;
+import io.towline.raft.core.recovery.RecoveryState.Unconfirmed;
+import io.towline.raft.core.recovery.RecoveryState.Verifying;
+import io.towline.raft.core.state.Follower;
 import io.towline.raft.core.state.Replica;
 import io.towline.raft.core.state.ReplicaContext;
 import io.towline.raft.core.wire.LeaderHint;
@@ -13,23 +19,21 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Keeps a voter that may have forgotten a promise from making another. A Fetch is an
- * acknowledgement and a vote is a promise, so such a voter does neither until it has caught up.
- */
+/** Moves a voter through the {@link RecoveryState}s. */
 public final class Recovery {
   private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
   private static final int LOG_INTERVAL_MS = 5000;
 
   private final ReplicaContext context;
   private final Replica replica;
-  private @Nullable StartupCheck startupCheck;
-  private @Nullable RecoveryAttempt attempt;
+  private final boolean isWitnessInMemory;
+  private RecoveryState state = new Current();
   private long nextLogMs = LOG_INTERVAL_MS;
 
   public Recovery(ReplicaContext context, Replica replica, StoredState stored) {
     this.context = context;
     this.replica = replica;
+    isWitnessInMemory = stored.isWitnessInMemory();
     if (!context.config().canVote()) {
       return;
     }
@@ -44,59 +48,115 @@ public final class Recovery {
     } else {
       context.disk().submit(new DiskTask.SetWitnessStatus(Witness.Status.CURRENT));
       replica.setRecoveryPhase(RecoveryPhase.VERIFYING, null);
+      state = new Verifying(new StartupCheck(context, replica));
     }
   }
 
-  public void observeVoteRequest(VoteRequest.Partition vote) {
-    if (attempt != null) {
-      attempt.observeVoteRequest(vote);
-    }
-  }
-
-  /** Returns whether the state of the disk lets this node grant {@code vote}. */
-  public boolean canSupport(VoteRequest.Partition vote) {
-    return replica.getRecoveryPhase() == RecoveryPhase.CURRENT
-        || (attempt != null && attempt.canSupport(vote));
+  /** Records the evidence in {@code vote}, and returns whether the disk lets this node grant it. */
+  public boolean evaluateVoteRequest(VoteRequest.Partition vote) {
+    return switch (state) {
+      case Verifying _, Surveying _ -> false;
+      case Unconfirmed(EpochSurvey _, LogSurvey logs) -> {
+        logs.recordVoteRequest(vote);
+        yield false;
+      }
+      case CatchingUp(EpochSurvey _, LogSurvey logs, LeaderCatchUp _) -> {
+        logs.recordVoteRequest(vote);
+        yield logs.canSupport(vote);
+      }
+      // Another input since the last poll may have shown a loss.
+      case Current _ -> replica.getRecoveryPhase() == RecoveryPhase.CURRENT;
+    };
   }
 
   public void poll() {
-    switch (replica.getRecoveryPhase()) {
-      case VERIFYING -> pollStartupCheck();
-      case SURVEYING, CATCHING_UP -> pollAttempt();
-      case CURRENT -> {}
+    for (RecoveryState next = findNextState(); next != null; next = findNextState()) {
+      state = next;
     }
   }
 
-  private void pollStartupCheck() {
-    if (startupCheck == null) {
-      startupCheck = new StartupCheck(context, replica);
-    }
-    if (startupCheck.isComplete()) {
-      replica.setRecoveryPhase(RecoveryPhase.CURRENT, null);
-      replica.getTimer().startRanked(replica.getRank());
-    }
+  /** Does the work of the state, and returns its successor, or null while it waits. */
+  private @Nullable RecoveryState findNextState() {
+    boolean isRecovering = replica.getRecoveryPhase().isRecovering();
+    return switch (state) {
+      case Verifying _, Current _ when isRecovering ->
+          new Surveying(new EpochSurvey(context, replica, isWitnessInMemory));
+      case Verifying(StartupCheck check) -> check.poll() ? becomeCurrent(null) : null;
+      case Surveying(EpochSurvey epochs) -> pollSurveying(epochs);
+      case Unconfirmed(EpochSurvey epochs, LogSurvey logs) -> pollUnconfirmed(epochs, logs);
+      case CatchingUp catchingUp -> pollCatchingUp(catchingUp);
+      case Current _ -> null;
+    };
   }
 
-  private void pollAttempt() {
-    if (attempt == null) {
-      attempt = new RecoveryAttempt(context, replica);
+  private @Nullable RecoveryState pollSurveying(EpochSurvey epochs) {
+    epochs.observeHighWatermark();
+    epochs.poll();
+    String blockingReason = epochs.findBlockingReason();
+    if (blockingReason != null) {
+      return reportWait(RecoveryPhase.SURVEYING, blockingReason);
     }
-    String status = attempt.poll();
-    if (status == null) {
-      attempt = null;
-      context
-          .disk()
-          .write(new DiskTask.SetWitnessStatus(Witness.Status.CURRENT), this::reportRecovery);
-      replica.setRecoveryPhase(RecoveryPhase.CURRENT, "syncing the witness");
-      replica.getTimer().startRanked(replica.getRank());
-      return;
+    int epochFloor = epochs.getEpochFloor();
+    replica.observeLeader(LeaderHint.createLeaderless(epochFloor));
+    replica.closeEpoch();
+    return new Unconfirmed(epochs, new LogSurvey(context, replica, epochs, epochFloor));
+  }
+
+  private @Nullable RecoveryState pollUnconfirmed(EpochSurvey epochs, LogSurvey logs) {
+    epochs.observeHighWatermark();
+    // A voter that has recovered meanwhile may report a later epoch.
+    if (logs.hasOtherVoters() || epochs.getEpochFloor() > logs.getEpochFloor()) {
+      logs.cancel();
+      return new Surveying(epochs);
     }
-    replica.setRecoveryPhase(
-        attempt.canAcknowledge() ? RecoveryPhase.CATCHING_UP : RecoveryPhase.SURVEYING, status);
+    if (logs.isVoterSetUsable() && (epochs.isSufficient() || logs.isConclusive())) {
+      return new CatchingUp(epochs, logs, new LeaderCatchUp(context, replica));
+    }
+    epochs.poll();
+    Follower follower = replica.findAvailableLeader();
+    return reportWait(
+        RecoveryPhase.SURVEYING,
+        follower == null || !logs.isVoterSetUsable()
+            ? logs.pollVoters()
+            : "waiting for voters %s to recover, because too few intact voters confirm leader %d"
+                .formatted(epochs.listUnrecoveredIds(), follower.getLeaderId()));
+  }
+
+  private @Nullable RecoveryState pollCatchingUp(CatchingUp current) {
+    current.epochs().observeHighWatermark();
+    LogSurvey logs = current.logs();
+    if (logs.hasOtherVoters()) {
+      logs.cancel();
+      return new Surveying(current.epochs());
+    }
+    Follower follower = replica.findAvailableLeader();
+    if (follower == null ? !logs.isFloorReached() : !current.catchUp().isComplete()) {
+      return reportWait(
+          RecoveryPhase.CATCHING_UP,
+          follower == null ? logs.pollVoters() : current.catchUp().pollLeader(follower));
+    }
+    current.epochs().cancel();
+    logs.cancel();
+    context
+        .disk()
+        .write(new DiskTask.SetWitnessStatus(Witness.Status.CURRENT), this::reportRecovery);
+    return becomeCurrent("syncing the witness");
+  }
+
+  private RecoveryState becomeCurrent(@Nullable String status) {
+    replica.setRecoveryPhase(RecoveryPhase.CURRENT, status);
+    replica.getTimer().startRanked(replica.getRank());
+    return new Current();
+  }
+
+  /** Publishes and periodically logs {@code blockingReason}. Returns null. */
+  private @Nullable RecoveryState reportWait(RecoveryPhase phase, String blockingReason) {
+    replica.setRecoveryPhase(phase, blockingReason);
     if (context.clock().getNowMs() >= nextLogMs) {
       nextLogMs = context.clock().getNowMs() + LOG_INTERVAL_MS;
-      LOG.warn("Still recovering, and not voting: {}", status);
+      LOG.warn("Still recovering, and not voting: {}", blockingReason);
     }
+    return null;
   }
 
   /**

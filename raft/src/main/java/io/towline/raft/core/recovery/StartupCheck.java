@@ -22,6 +22,7 @@ final class StartupCheck {
   private final Replica replica;
   private final RequestTracker requests;
   private final long deadlineMs;
+  private boolean isStarted;
   private int pendingCount;
 
   StartupCheck(ReplicaContext context, Replica replica) {
@@ -29,6 +30,10 @@ final class StartupCheck {
     this.replica = replica;
     requests = context.createTracker(OutboundRequest.Lane.FETCH);
     deadlineMs = context.clock().getNowMs() + context.config().timeouts().electionMs();
+  }
+
+  private void sendRequests() {
+    isStarted = true;
     for (Voter voter : context.getVoterSet().voters()) {
       Endpoint endpoint = context.findPeerEndpoint(voter);
       if (endpoint != null) {
@@ -45,7 +50,10 @@ final class StartupCheck {
   }
 
   /** Returns whether the leader or every voter has answered, or the check has timed out. */
-  boolean isComplete() {
+  boolean poll() {
+    if (!isStarted) {
+      sendRequests();
+    }
     if (pendingCount > 0 && !context.clock().hasExpired(deadlineMs)) {
       return false;
     }
@@ -69,7 +77,7 @@ final class StartupCheck {
       replica.beginRecovery(
           "the log ends at offset %d, but leader %d has an acknowledgement of offset %d"
               .formatted(endOffset, description.leaderId(), acknowledgedOffset),
-          Witness.Status.DAMAGED);
+          Witness.Status.INCOMPLETE);
     }
     replica.observeLeader(new LeaderHint(description.epoch(), description.leaderId(), List.of()));
   }

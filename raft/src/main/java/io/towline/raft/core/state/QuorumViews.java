@@ -43,7 +43,9 @@ final class QuorumViews {
         log.getVoterHistory(),
         isCaughtUp,
         replica.getRecoveryPhase(),
-        recoveryStatus);
+        recoveryStatus,
+        replica.isLogIntact()
+            && (replica.getRecoveryPhase().isRecovering() || !context.outbox().isWithholding()));
   }
 
   private static RoleName getRoleName(Role role) {

@@ -43,6 +43,7 @@ public final class Replica {
   private @Nullable QuorumView view;
   private boolean isShuttingDown;
   private Witness.Status recoveryCause = Witness.Status.CURRENT;
+  private boolean hasRecoveryBegunEmpty;
 
   /** Resumes from {@code stored}. A candidacy or leadership is never resumed. */
   public Replica(ReplicaContext context, ElectionState stored) {
@@ -91,9 +92,13 @@ public final class Replica {
     return role instanceof Follower follower ? follower : null;
   }
 
+  /** Returns the link to a leader that is not suspected, or null. */
+  public @Nullable Follower findAvailableLeader() {
+    return role instanceof Follower follower && !follower.isLeaderSuspected() ? follower : null;
+  }
+
   public boolean isLeaderAvailable() {
-    return role instanceof Leader
-        || (role instanceof Follower follower && !follower.isLeaderSuspected());
+    return role instanceof Leader || findAvailableLeader() != null;
   }
 
   public boolean isShuttingDown() {
@@ -108,9 +113,17 @@ public final class Replica {
     return recoveryPhase;
   }
 
-  /** Returns the status of the witness during the last recovery. */
-  public Witness.Status getRecoveryCause() {
-    return recoveryCause;
+  /**
+   * Returns whether the log holds all that this node has acknowledged, unless it is an old copy.
+   */
+  public boolean isLogIntact() {
+    return !recoveryPhase.isRecovering()
+        || (recoveryCause == Witness.Status.UNVERIFIED && !hasRecoveryBegunEmpty);
+  }
+
+  /** Returns whether nothing shows that this recovering node has ever had a record. */
+  public boolean mayBeNew() {
+    return recoveryCause == Witness.Status.UNVERIFIED && log.getEnd().endOffset() == 0;
   }
 
   public void setRecoveryPhase(RecoveryPhase phase, @Nullable String status) {
@@ -151,13 +164,14 @@ public final class Replica {
   public void beginRecovery(String reason, Witness.Status cause) {
     // A recovery in progress is affected only by the first proof of a loss.
     if (!config.canVote()
-        || (recoveryPhase.isRecovering() && recoveryCause == Witness.Status.DAMAGED)) {
+        || (recoveryPhase.isRecovering() && recoveryCause == Witness.Status.INCOMPLETE)) {
       return;
     }
     LOG.info("Recovering before voting or acknowledging records: {}", reason);
     recoveryCause = cause;
     context.outbox().persist(new DiskTask.SetWitnessStatus(cause));
     if (!recoveryPhase.isRecovering()) {
+      hasRecoveryBegunEmpty = log.getEnd().endOffset() == 0;
       setRecoveryPhase(RecoveryPhase.SURVEYING, "waiting for the epochs of the other voters");
     }
     if (role instanceof Leader leader) {
@@ -192,7 +206,8 @@ public final class Replica {
     }
     if (leaderId == config.localId() && (isNewEpoch || getElection().leaderId() != leaderId)) {
       beginRecovery(
-          "a peer knows this node as the leader of epoch " + hint.epoch(), Witness.Status.DAMAGED);
+          "a peer knows this node as the leader of epoch " + hint.epoch(),
+          Witness.Status.INCOMPLETE);
     }
     Follower follower = isNewEpoch ? null : findFollower();
     List<Endpoint> endpoints = leaderId == config.localId() ? List.of() : resolveEndpoints(hint);
@@ -242,8 +257,8 @@ public final class Replica {
     int epoch = Math.addExact(getEpoch(), 1);
     LOG.info("Starting the election of epoch {} at {}: {}", epoch, log.getEnd(), reason);
     electionWriter.persist(new ElectionState(epoch, ElectionState.NO_LEADER, config.localKey()));
-    long expiryMs = context.clock().getMonotonicMs() + timer.startElectionTimeout();
-    setRole(new Role.Candidate(createTally(), expiryMs));
+    timer.startElectionTimeout();
+    setRole(new Role.Candidate(createTally()));
   }
 
   /** Ends a round of votes or pre-votes. The caller restarts the timer. */

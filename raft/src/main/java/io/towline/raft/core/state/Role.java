@@ -32,13 +32,8 @@ public sealed interface Role
    */
   record Prospective(VoteTally tally, @Nullable Follower follower) implements Role {}
 
-  /**
-   * Asks for binding votes.
-   *
-   * @param expiryMonotonicMs when votes stop counting, even across a pause; recovering voters rely
-   *     on this bound
-   */
-  record Candidate(VoteTally tally, long expiryMonotonicMs) implements Role {}
+  /** Asks for binding votes. */
+  record Candidate(VoteTally tally) implements Role {}
 
   /**
    * Has led this epoch and never will again.

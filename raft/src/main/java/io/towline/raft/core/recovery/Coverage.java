@@ -1,0 +1,80 @@
+package io.towline.raft.core.recovery;
+
+import io.towline.raft.core.model.RaftConfig;
+import io.towline.raft.core.model.VoterSet;
+import io.towline.raft.core.state.Replica;
+import io.towline.raft.core.state.ReplicaContext;
+import java.util.List;
+import java.util.function.IntFunction;
+
+/**
+ * Decides whether every majority includes a voter that has answered a survey and has forgotten
+ * nothing. Every election and every commit is then known to one of them.
+ */
+final class Coverage {
+  /** What an answer shows about its sender's disk, in ascending order. */
+  enum Evidence {
+    NO_ANSWER,
+    /** The log is empty or incomplete. */
+    NO_HISTORY,
+    /** The log has records and no sign of a loss, but may be an old copy. */
+    INTACT,
+    CURRENT
+  }
+
+  private final ReplicaContext context;
+  private final Replica replica;
+  private final boolean isWitnessInMemory;
+
+  /** Until then a survey waits for every voter, which assumes less and costs no election. */
+  private final long absenceDeadlineMs;
+
+  Coverage(ReplicaContext context, Replica replica, boolean isWitnessInMemory) {
+    this.context = context;
+    this.replica = replica;
+    this.isWitnessInMemory = isWitnessInMemory;
+    RaftConfig.Timeouts timeouts = context.config().timeouts();
+    absenceDeadlineMs =
+        context.clock().getNowMs() + 2L * timeouts.electionMs() + timeouts.requestMs();
+  }
+
+  /** Returns whether {@code answers}, by voter id, cover every majority. */
+  boolean isSufficient(IntFunction<Evidence> answers) {
+    if (isComplete(answers)) {
+      // Only a minority loses data at a time, unless the answers themselves show otherwise.
+      return hasIntactVoterInEveryMajority(answers);
+    }
+    VoterSet voterSet = context.getVoterSet();
+    // The next voter set of a dynamic quorum can commit with only half of this one.
+    int quorumSize =
+        context.log().getVoterHistory().kraftVersion() > 0
+            ? Math.ceilDiv(voterSet.size(), 2)
+            : voterSet.getMajoritySize();
+    int outsideCount = voterSet.size() - quorumSize;
+    // A reboot erases a witness in memory, so of two intact logs one is taken to be no old copy.
+    return context.clock().hasExpired(absenceDeadlineMs)
+        && (countVoters(answers, Evidence.CURRENT) > outsideCount
+            || (isWitnessInMemory && countVoters(answers, Evidence.INTACT) > outsideCount + 1));
+  }
+
+  boolean isComplete(IntFunction<Evidence> answers) {
+    return context.getVoterSet().size() > 0 && listIdsBelow(answers, Evidence.NO_HISTORY).isEmpty();
+  }
+
+  boolean hasIntactVoterInEveryMajority(IntFunction<Evidence> answers) {
+    return listIdsBelow(answers, Evidence.INTACT).size() < context.getVoterSet().getMajoritySize();
+  }
+
+  /** Returns the voters, this node included, whose evidence is below {@code minimum}. */
+  List<Integer> listIdsBelow(IntFunction<Evidence> answers, Evidence minimum) {
+    Evidence local = replica.isLogIntact() ? Evidence.INTACT : Evidence.NO_HISTORY;
+    return context.getVoterSet().listIds().stream()
+        .filter(id ->
+            (id == context.config().localId() ? local : answers.apply(id)).compareTo(minimum) < 0)
+        .toList();
+  }
+
+  private int countVoters(IntFunction<Evidence> answers, Evidence minimum) {
+    return context.getVoterSet().size() - listIdsBelow(answers, minimum).size();
+  }
+}

@@ -1,0 +1,123 @@
+package io.towline.raft.core.recovery;
+
+import io.towline.raft.core.recovery.Coverage.Evidence;
+import io.towline.raft.core.state.Follower;
+import io.towline.raft.core.state.Replica;
+import io.towline.raft.core.state.ReplicaContext;
+import io.towline.raft.core.wire.ProbeAnswer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the epoch floor from the epochs that the voters report after the recovery has begun. */
+final class EpochSurvey {
+  private record Answer(Evidence evidence, int epoch) {
+    static final Answer NONE = new Answer(Evidence.NO_ANSWER, 0);
+  }
+
+  private final ReplicaContext context;
+  private final Replica replica;
+  private final Coverage coverage;
+  private final Prober prober;
+  private final int initialEpoch;
+
+  /** By voter id, the first answer with the best evidence. */
+  private final Map<Integer, Answer> answers = new HashMap<>();
+
+  /** Later commits do not raise it, so that constant load cannot postpone the recovery. */
+  private long firstLeaderHighWatermark = Long.MAX_VALUE;
+
+  EpochSurvey(ReplicaContext context, Replica replica, boolean isWitnessInMemory) {
+    this.context = context;
+    this.replica = replica;
+    coverage = new Coverage(context, replica, isWitnessInMemory);
+    prober = new Prober(context, replica, this::recordAnswer);
+    initialEpoch = replica.getEpoch();
+  }
+
+  Coverage getCoverage() {
+    return coverage;
+  }
+
+  void poll() {
+    prober.probeVoters(id -> getEvidence(id) != Evidence.CURRENT);
+  }
+
+  void cancel() {
+    prober.cancel();
+  }
+
+  /** Returns what {@link #getEpochFloor} still needs, or null. */
+  @Nullable String findBlockingReason() {
+    if (context.getVoterSet().size() == 0) {
+      return "waiting for the voter set from a leader";
+    }
+    if (!coverage.isComplete(this::getEvidence) && !isSufficient()) {
+      return "waiting for the epochs of voters %s; if they cannot start, %s"
+          .formatted(
+              coverage.listIdsBelow(this::getEvidence, Evidence.NO_HISTORY),
+              OperatorAdvice.getNextStep(replica));
+    }
+    // The voter set of an old dynamic log is old too, so the leader's committed log comes first. A
+    // leader that has committed nothing may need this node to do so.
+    Follower follower = replica.findAvailableLeader();
+    if (context.log().getVoterHistory().kraftVersion() > 0
+        && follower != null
+        && !isVoterSetConfirmed()
+        && (!follower.hasLeaderContact() || follower.getLeaderHighWatermark() >= 0)) {
+      return "waiting for the voter set of leader " + follower.getLeaderId();
+    }
+    return null;
+  }
+
+  /**
+   * Returns the highest epoch in which this node may have voted. A candidate persists its epoch
+   * before it asks for votes, so the answers of all voters bound it. An absent voter can be a
+   * candidate one epoch above a sufficient survey, because a majority granted its pre-vote, or
+   * elected the leader that named it, in the epoch before.
+   */
+  int getEpochFloor() {
+    int highestEpoch =
+        answers.values().stream().mapToInt(Answer::epoch).reduce(initialEpoch, Math::max);
+    return context.isVoter() && !coverage.isComplete(this::getEvidence)
+        ? highestEpoch + 1
+        : highestEpoch;
+  }
+
+  boolean isSufficient() {
+    return coverage.isSufficient(this::getEvidence);
+  }
+
+  List<Integer> listUnrecoveredIds() {
+    return coverage.listIdsBelow(this::getEvidence, Evidence.CURRENT);
+  }
+
+  /** Returns whether the log holds every voter set that had committed when the recovery began. */
+  boolean isVoterSetConfirmed() {
+    return context.log().getHighWatermark() >= firstLeaderHighWatermark;
+  }
+
+  /** Notes the high watermark of the leader, if there is one. Every poll of a state calls it. */
+  void observeHighWatermark() {
+    Follower follower = replica.findFollower();
+    if (follower != null && follower.getLeaderHighWatermark() >= 0) {
+      firstLeaderHighWatermark =
+          Math.min(firstLeaderHighWatermark, follower.getLeaderHighWatermark());
+    }
+  }
+
+  private void recordAnswer(int voterId, ProbeAnswer answer) {
+    Evidence evidence = Evidence.CURRENT;
+    if (answer.isRecovering()) {
+      evidence = answer.logEnd() == null ? Evidence.NO_HISTORY : Evidence.INTACT;
+    }
+    if (evidence.compareTo(getEvidence(voterId)) > 0) {
+      answers.put(voterId, new Answer(evidence, answer.hint().epoch()));
+    }
+  }
+
+  private Evidence getEvidence(int voterId) {
+    return answers.getOrDefault(voterId, Answer.NONE).evidence();
+  }
+}

@@ -1,0 +1,76 @@
+package io.towline.raft.core.recovery;
+
+import io.towline.raft.LogPosition;
+import io.towline.raft.core.model.Endpoint;
+import io.towline.raft.core.state.Replica;
+import io.towline.raft.core.state.ReplicaContext;
+import io.towline.raft.core.wire.ProbeAnswer;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Rules out that a dynamic quorum of one or two has grown. This node can have added a voter and
+ * committed with it, unknown to the other member, so no survey of the voters shows that.
+ */
+final class SmallQuorumCheck {
+  private static final int FIRST_BOOTSTRAP_ID = -2;
+
+  private final ReplicaContext context;
+  private final Replica replica;
+  private final Prober prober;
+  private final boolean isSmall;
+
+  /** By request id, the bootstrap servers that have not confirmed the voter set. */
+  private final Map<Integer, Endpoint> unconfirmedServers = new TreeMap<>();
+
+  SmallQuorumCheck(ReplicaContext context, Replica replica) {
+    this.context = context;
+    this.replica = replica;
+    prober = new Prober(context, replica, this::recordAnswer);
+    int voterCount = context.getVoterSet().size();
+    isSmall =
+        context.log().getVoterHistory().kraftVersion() > 0
+            && voterCount <= 2
+            && context.isVoter()
+            && !replica.mayBeNew();
+    // Without proof of a loss, growth is suspected only if more controllers are configured.
+    List<Endpoint> servers = context.config().bootstrapServers();
+    if (isSmall && servers.size() > voterCount) {
+      servers.forEach(
+          server -> unconfirmedServers.put(FIRST_BOOTSTRAP_ID - unconfirmedServers.size(), server));
+    }
+  }
+
+  boolean hasPassed() {
+    return !isSmall || (replica.isLogIntact() && unconfirmedServers.isEmpty());
+  }
+
+  /** Asks the bootstrap servers for their voter sets, and returns what the node waits for. */
+  String pollServers() {
+    if (!replica.isLogIntact()) {
+      return "waiting for a leader, because this node has lost data that may have added a voter; if no other controller can lead, run towline quorum recover";
+    }
+    unconfirmedServers.forEach(prober::probeNode);
+    return "waiting for bootstrap servers %s to confirm the voters %s; if they cannot, %s"
+        .formatted(
+            unconfirmedServers.values().stream()
+                .map(server -> server.host() + ":" + server.port())
+                .toList(),
+            context.getVoterSet().listIds(),
+            OperatorAdvice.getNextStep(replica));
+  }
+
+  void cancel() {
+    prober.cancel();
+  }
+
+  private void recordAnswer(int requestId, ProbeAnswer answer) {
+    LogPosition logEnd = answer.logEnd();
+    boolean hasNoLaterRecord =
+        logEnd == null ? answer.isRecovering() : logEnd.compareTo(context.log().getEnd()) <= 0;
+    if (hasNoLaterRecord || answer.hasVoterIds(context.getVoterSet())) {
+      unconfirmedServers.remove(requestId);
+    }
+  }
+}

@@ -1,0 +1,38 @@
+package io.towline.raft.disk;
+
+import io.towline.config.ConfigException;
+import io.towline.raft.core.io.DiskTask;
+import io.towline.raft.core.io.DiskWorker;
+import io.towline.raft.core.io.StoredState;
+import io.towline.raft.core.io.WitnessCheck;
+import io.towline.raft.core.model.RaftConfig;
+import io.towline.raft.core.model.Witness;
+import io.towline.storage.disk.Disk;
+import java.io.IOException;
+import java.util.List;
+
+/** Records an operator's statement that a stopped voter's directory is no old copy. */
+public final class TrustedDirectory {
+  private TrustedDirectory() {}
+
+  /**
+   * Writes a current witness for the directory, and returns the directory's state.
+   *
+   * @throws ConfigException if the log is empty or known to be incomplete
+   */
+  public static StoredState markAsCurrent(
+      Disk disk, DirectoryConfig directoryConfig, RaftConfig config) throws IOException {
+    try (var directory = MetadataDirectory.open(disk, directoryConfig, config)) {
+      StoredState stored = directory.storedState();
+      if (stored.log().endOffset() == 0
+          || WitnessCheck.getRecoveryStatus(stored) == Witness.Status.INCOMPLETE) {
+        throw new ConfigException(
+            "%s cannot be trusted: its log is empty or has lost records. Start the other voters, or see towline quorum recover."
+                .formatted(directoryConfig.metadataDirectory()));
+      }
+      new DiskWorker(directory, stored, true)
+          .execute(List.of(new DiskTask.SetWitnessStatus(Witness.Status.CURRENT)));
+      return stored;
+    }
+  }
+}

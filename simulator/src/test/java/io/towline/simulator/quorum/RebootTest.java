@@ -1,0 +1,193 @@
+package io.towline.simulator.quorum;
+
+import static io.towline.simulator.quorum.Implementation.TOWLINE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.protocol.message.quorum.AddRaftVoterResponse;
+import io.towline.raft.core.model.RecoveryPhase;
+import io.towline.simulator.disk.MemoryDisk;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Voters with the default witness, which is in memory. */
+class RebootTest {
+  private static final int ABSTENTION_MS = 20_000;
+
+  @ParameterizedTest
+  @CsvSource({
+    "3, 2, false, false",
+    "5, 4, false, false",
+    "5, 3, false, true",
+    "1, 1, true, false",
+    "1, 1, true, true",
+    "2, 2, true, true",
+    "3, 3, true, false",
+    "3, 3, true, true",
+    "5, 5, true, false",
+    "5, 4, true, false",
+    "5, 4, true, true"
+  })
+  void resumesAfterEveryVoterStopped(
+      int voterCount, int startedCount, boolean isPowerLoss, boolean isDynamic) {
+    ScriptedQuorum quorum = startQuorum(voterCount, isDynamic);
+    long commitOffset = quorum.commitRecord();
+    quorum.cluster.getNodes().forEach(isPowerLoss ? QuorumNode::losePower : QuorumNode::kill);
+
+    // The first voter, which led, is the first to be absent.
+    List<QuorumNode> started = quorum.cluster.getNodes().reversed().subList(0, startedCount);
+    long startMs = quorum.getNowMs();
+    started.forEach(QuorumNode::start);
+
+    assertThat(quorum.commitRecord()).isGreaterThan(commitOffset);
+    System.out.printf(
+        "%d of %d voters, isPowerLoss=%s, isDynamic=%s: first commit after %d ms%n",
+        startedCount, voterCount, isPowerLoss, isDynamic, quorum.getNowMs() - startMs);
+    quorum.waitUntil(() -> started.stream().allMatch(node -> node.getView().isCaughtUp()));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, false", "3, true", "5, false"})
+  void bareMajorityWaitsAfterPowerLossUntilItIsTrusted(int voterCount, boolean isDynamic) {
+    ScriptedQuorum quorum = startQuorum(voterCount, isDynamic);
+    quorum.cluster.getNodes().forEach(QuorumNode::losePower);
+    List<QuorumNode> started = quorum.cluster.getNodes().subList(0, voterCount / 2 + 1);
+    started.forEach(QuorumNode::start);
+    quorum.runFor(ABSTENTION_MS);
+    assertThat(quorum.cluster.findLeader()).isNull();
+
+    for (QuorumNode node : started) {
+      assertThat(node.getView().recoveryStatus()).contains("towline quorum trust");
+      node.kill();
+      node.trustDirectory();
+      node.start();
+    }
+    quorum.commitRecord();
+  }
+
+  @Test
+  void emptyReplacementOfAbsentStaticVoterEndsTheWait() {
+    ScriptedQuorum quorum = startQuorum(3, false);
+    quorum.cluster.getNodes().forEach(QuorumNode::losePower);
+    quorum.cluster.getNode(1).reformat(true);
+    quorum.cluster.startAll();
+    quorum.waitForConvergence();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, false", "3, true", "5, false"})
+  void restoredVolumeLosesNoCommit(int voterCount, boolean isDynamic) {
+    ScriptedQuorum quorum = startQuorum(voterCount, isDynamic);
+    QuorumNode leader = quorum.getLeader();
+    List<QuorumNode> followers = quorum.getFollowers();
+    QuorumNode restored = followers.getLast();
+    MemoryDisk.Backup backup = restored.createBackup(QuorumNode.METADATA_DIRECTORY);
+    followers.subList(0, voterCount / 2).forEach(QuorumNode::kill);
+    quorum.commitRecord();
+
+    quorum.cluster.getNodes().forEach(QuorumNode::losePower);
+    restored.restore(backup);
+    followers.forEach(QuorumNode::start);
+    quorum.runFor(ABSTENTION_MS);
+
+    // Among five, a second holder of the record runs.
+    assertThat(quorum.cluster.findLeader() != null).isEqualTo(voterCount == 5);
+    leader.start();
+    quorum.waitForConvergence();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rebootedMajorityElectsSurvivorWithLongerLog(boolean isDynamic) {
+    ScriptedQuorum quorum = startQuorum(3, isDynamic);
+    QuorumNode survivor = quorum.getLeader();
+    quorum.getFollowers().forEach(QuorumNode::losePower);
+    quorum.appendRecord(survivor);
+    quorum.runFor(5000);
+    quorum.cluster.startAll();
+    quorum.waitForConvergence();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "TOWLINE, STOCK_4_4",
+    "TOWLINE, STOCK_3_9",
+    "STOCK_4_4, STOCK_4_4",
+    "STOCK_3_9, STOCK_3_9"
+  })
+  void mixedQuorumResumesAfterPowerLoss(Implementation second, Implementation third) {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(List.of(TOWLINE, second, third)), 0, true);
+    quorum.waitForConvergence();
+    quorum.cluster.getNodes().forEach(QuorumNode::losePower);
+    quorum.cluster.startAll();
+    quorum.waitForConvergence();
+  }
+
+  @Test
+  void partialCopyIsNoEvidenceAfterReboot() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(3).withFetchMaxBytes(1), 0, true);
+    QuorumNode leader = quorum.getLeader();
+    QuorumNode partial = quorum.getFollowers().getFirst();
+    quorum.getFollowers().getLast().kill();
+    IntStream.range(0, 10).forEach(_ -> quorum.commitRecord());
+    partial.reformat(true);
+    partial.start();
+    quorum.waitUntil(() -> partial.getView().log().endOffset() > 2);
+
+    quorum.cluster.getNodes().forEach(QuorumNode::losePower);
+    leader.reformat(true);
+    quorum.cluster.startAll();
+    quorum.runFor(ABSTENTION_MS);
+
+    assertThat(quorum.cluster.findLeader()).isNull();
+    assertThat(partial.getView().recoveryStatus()).contains("towline quorum recover");
+  }
+
+  @Test
+  void voterOfTwoWithoutWitnessWaitsForThirdControllerAndReportsNoLoss() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(2).withDynamicVoters(1, false), 0, true);
+    quorum.waitForConvergence();
+    quorum.cluster.getNodes().forEach(QuorumNode::losePower);
+    quorum.cluster.getNodes().subList(0, 2).forEach(QuorumNode::start);
+    quorum.runFor(ABSTENTION_MS);
+
+    assertThat(quorum.cluster.getNode(1).getView().recoveryStatus())
+        .contains(quorum.cluster.getNode(3).getEndpoint().host(), "towline quorum trust")
+        .doesNotContain("lost");
+    quorum.cluster.startAll();
+    quorum.waitForConvergence();
+  }
+
+  @Test
+  void volumeRestoredToSoleVoterDoesNotLeadAlone() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(1).withDynamicVoters(2, false), 0, true);
+    QuorumNode first = quorum.getLeader();
+    quorum.waitForConvergence();
+    MemoryDisk.Backup backup = first.createBackup(QuorumNode.METADATA_DIRECTORY);
+    for (QuorumNode added : quorum.cluster.getNodes().subList(1, 3)) {
+      quorum.runFor(100);
+      quorum.call(first, AdminRequests.buildAddition(added), AddRaftVoterResponse.class);
+      quorum.waitForConvergence();
+    }
+
+    first.losePower();
+    first.restore(backup);
+    quorum.isolate(first);
+    first.start();
+    quorum.runFor(ABSTENTION_MS);
+
+    assertThat(first.getView().recoveryPhase()).isEqualTo(RecoveryPhase.SURVEYING);
+    quorum.network.heal();
+    quorum.waitForConvergence();
+  }
+
+  private static ScriptedQuorum startQuorum(int voterCount, boolean isDynamic) {
+    ClusterSpec spec = ClusterSpec.create(voterCount);
+    var quorum = new ScriptedQuorum(isDynamic ? spec.withDynamicVoters(0, false) : spec, 0, true);
+    quorum.waitForConvergence();
+    return quorum;
+  }
+}
