@@ -9,8 +9,11 @@ brokers and the log together, in windows of a few milliseconds that tests on rea
 
 `scripts/simulate --scenario cluster` runs the production consensus core, log follower, controller core, data plane and
 log store on the simulated clock, network and disk. Each production thread is a queue of its own that sometimes wakes
-late. Two things are models: a broker's registration and heartbeat loop, whose production code blocks real threads, and
-the probe of a dead broker's listener, which the scenario replaces by reports that are sometimes false.
+late. The probe of a dead broker's listener is a model: the scenario replaces it by reports that are sometimes false.
+
+Registration, heartbeats and the channel to the controller were models at first, because their production code blocked real
+threads, and forwarding was absent. That hid a forwarded change that ran twice. They now take their thread, clock and connections
+from a `QuorumLink`, and the simulator runs them unchanged.
 
 | Check | When |
 |---|---|

@@ -4,6 +4,7 @@ import io.towline.broker.admin.AdminApis;
 import io.towline.broker.forward.Forwarder;
 import io.towline.broker.group.GroupApis;
 import io.towline.broker.lifecycle.BrokerLifecycle;
+import io.towline.broker.lifecycle.LifecycleEnvironment;
 import io.towline.broker.lifecycle.MetadataApplier;
 import io.towline.broker.manager.ReplicaManager;
 import io.towline.broker.quota.ClientQuotas;
@@ -22,11 +23,15 @@ import io.towline.node.follower.MetadataPublisher;
 import io.towline.protocol.Uuid;
 import io.towline.raft.RaftNode;
 import io.towline.storage.MetaProperties;
+import io.towline.storage.disk.LocalDisk;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
 
 /** The broker role of a process: its partitions, its listeners and its cluster membership. */
@@ -58,9 +63,15 @@ public final class BrokerServer implements Closeable {
       throws IOException {
     this.identities = identities;
     MetaProperties identity = identities.values().iterator().next();
-    var applier = new MetadataApplier();
+    // The worker ends with the process, because the publisher outlives this server.
+    var applier =
+        new MetadataApplier(
+            Executors.newSingleThreadExecutor(
+                Thread.ofPlatform().name("broker-metadata").daemon().factory()));
     dataPlaneChannel =
-        new ActiveControllerChannel(network, raft, Integer.toString(identity.nodeId()));
+        new ActiveControllerChannel(
+            new NetworkQuorumLink(network, raft, network.clusterEventLoops().next()),
+            Integer.toString(identity.nodeId()));
     replicas = ReplicaManager.open(config, identities, network, dataPlaneChannel);
     server = network.createServer(Role.BROKER, authorizer);
     // On a thread of its own, so that no controller's response waits behind produce traffic.
@@ -79,8 +90,15 @@ public final class BrokerServer implements Closeable {
             publisher::getImage,
             forwarder,
             localAdmin);
+    var environment =
+        new LifecycleEnvironment(
+            new NetworkQuorumLink(
+                network, raft, network.createEventLoops("broker-heartbeat", 1).next()),
+            LocalDisk.INSTANCE,
+            new SecureRandom(),
+            network.listeners().getAdvertised(Role.BROKER));
     lifecycle =
-        new BrokerLifecycle(config, identity.clusterId(), network, raft, applier, new Member());
+        new BrokerLifecycle(config, identity.clusterId(), environment, applier, new Member());
     replicas.getDataPlane().setDirectoryFailureListener(lifecycle::triggerHeartbeat);
 
     ApiRegistry registry = new ClientQuotas(config, server, publisher::getImage);
@@ -99,7 +117,14 @@ public final class BrokerServer implements Closeable {
 
   /** Registers, catches up and blocks until the broker is unfenced. {@link #close} aborts it. */
   public void start() throws IOException, InterruptedException {
-    lifecycle.start();
+    try {
+      lifecycle.start().get();
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof IOException cause) {
+        throw cause;
+      }
+      throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
+    }
   }
 
   public BrokerLifecycle.State getState() {
@@ -114,7 +139,7 @@ public final class BrokerServer implements Closeable {
   @Override
   public void close() throws IOException {
     boolean wasServing = lifecycle.getState() == BrokerLifecycle.State.RUNNING;
-    lifecycle.close();
+    lifecycle.stop().join();
     try {
       Thread.sleep(wasServing ? REDIRECTION_PERIOD_MS : 0);
     } catch (InterruptedException _) {

@@ -25,6 +25,7 @@ import io.towline.node.ActiveControllerChannel;
 import io.towline.node.ApiVersionsHandler;
 import io.towline.node.ControllerChannel;
 import io.towline.node.IncarnationIds;
+import io.towline.node.NetworkQuorumLink;
 import io.towline.node.admin.LocalAdminApis;
 import io.towline.node.follower.MetadataListener;
 import io.towline.node.follower.MetadataPublisher;
@@ -124,8 +125,8 @@ public final class ControllerServer implements AutoCloseable {
                 describeHandler.describeCluster(exchange.request(), createContext(exchange))));
     new ApiVersionsHandler(publisher::getImage, raft).register(server);
 
-    registrationChannel =
-        new ActiveControllerChannel(network, raft, Integer.toString(identity.nodeId()));
+    var link = new NetworkQuorumLink(network, raft, network.clusterEventLoops().next());
+    registrationChannel = new ActiveControllerChannel(link, Integer.toString(identity.nodeId()));
     publisher.addListener(new LogListener());
     if (exitDetector != null) {
       publisher.addListener(exitDetector);
@@ -135,6 +136,7 @@ public final class ControllerServer implements AutoCloseable {
             identity.nodeId(),
             IncarnationIds.generate(random),
             network.listeners().getAdvertised(NodeSettings.Role.CONTROLLER),
+            link,
             registrationChannel));
   }
 

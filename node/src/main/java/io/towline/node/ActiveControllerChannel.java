@@ -2,12 +2,10 @@ package io.towline.node;
 
 import io.towline.network.ConnectionException;
 import io.towline.network.ConnectionException.Reason;
-import io.towline.network.Network;
 import io.towline.network.RequestSender;
 import io.towline.protocol.Api;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
-import io.towline.raft.RaftNode;
 import java.net.InetSocketAddress;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -36,19 +34,11 @@ public final class ActiveControllerChannel implements ControllerChannel {
   private int backoffMs = MIN_BACKOFF_MS;
   private boolean isClosed;
 
-  public ActiveControllerChannel(Network network, RaftNode raft, String clientId) {
-    this(network, raft, clientId, DEFAULT_ATTEMPT_TIMEOUT_MS);
+  public ActiveControllerChannel(QuorumLink link, String clientId) {
+    this(link, clientId, DEFAULT_ATTEMPT_TIMEOUT_MS);
   }
 
   /** Creates a channel that reconnects when a controller is silent for {@code attemptTimeoutMs}. */
-  public ActiveControllerChannel(
-      Network network, RaftNode raft, String clientId, int attemptTimeoutMs) {
-    this(
-        new NetworkQuorumLink(network, raft, network.clusterEventLoops().next()),
-        clientId,
-        attemptTimeoutMs);
-  }
-
   public ActiveControllerChannel(QuorumLink link, String clientId, int attemptTimeoutMs) {
     this.link = link;
     this.clientId = clientId;

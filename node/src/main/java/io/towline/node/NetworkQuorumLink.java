@@ -13,6 +13,7 @@ import io.towline.raft.core.state.Leader;
 import java.net.InetSocketAddress;
 import java.util.Optional;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 
 /** The {@link QuorumLink} of a server process, on {@code eventLoop}. */
 public record NetworkQuorumLink(Network network, RaftNode raft, EventLoop eventLoop)
@@ -31,6 +32,11 @@ public record NetworkQuorumLink(Network network, RaftNode raft, EventLoop eventL
   }
 
   @Override
+  public long getNowMs() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+  }
+
+  @Override
   public void addLeaderListener(Runnable listener) {
     raft.addLeaderListener(() -> tryExecute(listener));
   }
@@ -44,12 +50,15 @@ public record NetworkQuorumLink(Network network, RaftNode raft, EventLoop eventL
 
   @Override
   public boolean tryExecute(Runnable task) {
-    return Futures.tryExecute(eventLoop, task);
+    return Futures.tryExecute(eventLoop, () -> Futures.runOrHalt(task));
   }
 
   @Override
   public Runnable schedule(Runnable task, long delayMs) {
-    Future<?> timer = eventLoop.schedule(task, delayMs, MILLISECONDS);
+    if (eventLoop.isShuttingDown()) {
+      return () -> {};
+    }
+    Future<?> timer = eventLoop.schedule(() -> Futures.runOrHalt(task), delayMs, MILLISECONDS);
     return () -> timer.cancel(false);
   }
 }

@@ -14,6 +14,9 @@ public interface QuorumLink {
 
   Optional<Leader> findLeader();
 
+  /** Returns monotonic time. */
+  long getNowMs();
+
   /** Runs {@code listener} on the link's thread whenever the leader or its address changes. */
   void addLeaderListener(Runnable listener);
 

@@ -69,7 +69,10 @@ final class ActiveControllerChannelTest {
   private final MockController first = new MockController();
   private final MockController second = new MockController();
   private final ControllerChannel channel =
-      new ActiveControllerChannel(first.network, raft, "test", TIMEOUT_MS);
+      new ActiveControllerChannel(
+          new NetworkQuorumLink(first.network, raft, first.network.eventLoops().next()),
+          "test",
+          TIMEOUT_MS);
 
   @AfterEach
   void stopControllers() {

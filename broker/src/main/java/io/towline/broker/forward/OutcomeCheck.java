@@ -129,10 +129,7 @@ final class OutcomeCheck {
   private CompletableFuture<?> queryBarrier() {
     return QuorumPosition.queryLeader(queries, QUERY_TIMEOUT_MS)
         .thenAccept(position ->
-            barrier =
-                position
-                    .filter(known -> known.epoch() >= target.epoch() && known.highWatermark() >= 0)
-                    .orElse(null));
+            barrier = position.filter(known -> known.epoch() >= target.epoch()).orElse(null));
   }
 
   /**

@@ -17,10 +17,7 @@ record QuorumPosition(int epoch, long highWatermark, long endOffset) {
   static CompletableFuture<Optional<QuorumPosition>> queryLeader(
       ControllerChannel channel, int timeoutMs) {
     return channel
-        .send(
-            QuorumRequests.DESCRIBE_QUORUM,
-            response -> findPartition(response, ErrorCode.NOT_LEADER_OR_FOLLOWER).isPresent(),
-            timeoutMs)
+        .send(QuorumRequests.DESCRIBE_QUORUM, QuorumPosition::needsRetry, timeoutMs)
         .thenApply(QuorumPosition::readResponse)
         .exceptionally(_ -> Optional.empty());
   }
@@ -34,6 +31,12 @@ record QuorumPosition(int epoch, long highWatermark, long endOffset) {
                 partition.currentVoters().stream()
                     .mapToLong(DescribeQuorumResponse.ReplicaState::logEndOffset)
                     .reduce(partition.highWatermark(), Math::max)));
+  }
+
+  /** A new leader has no high watermark until the first record of its epoch commits. */
+  private static boolean needsRetry(DescribeQuorumResponse response) {
+    return findPartition(response, ErrorCode.NOT_LEADER_OR_FOLLOWER).isPresent()
+        || readResponse(response).filter(position -> position.highWatermark() < 0).isPresent();
   }
 
   private static Optional<DescribeQuorumResponse.Partition> findPartition(

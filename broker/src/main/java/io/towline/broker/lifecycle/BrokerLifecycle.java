@@ -1,20 +1,16 @@
 package io.towline.broker.lifecycle;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
-import io.towline.config.NodeSettings.Role;
 import io.towline.metadata.Broker;
 import io.towline.metadata.ConfigResource;
 import io.towline.metadata.MetadataChanges;
 import io.towline.metadata.MetadataImage;
-import io.towline.network.Network;
+import io.towline.network.Futures;
 import io.towline.node.ActiveControllerChannel;
 import io.towline.node.ControllerChannel;
+import io.towline.node.QuorumLink;
 import io.towline.protocol.Uuid;
-import io.towline.raft.RaftNode;
-import io.towline.storage.disk.LocalDisk;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -25,13 +21,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Takes a broker from registration to unfenced, and later through controlled shutdown. */
-public final class BrokerLifecycle implements AutoCloseable {
+/**
+ * Takes a broker from registration to unfenced, and later through controlled shutdown. Thread-safe.
+ */
+public final class BrokerLifecycle {
   private static final Logger LOG = LoggerFactory.getLogger(BrokerLifecycle.class);
   private static final int FINAL_METADATA_TIMEOUT_MS = 500;
 
@@ -77,148 +74,189 @@ public final class BrokerLifecycle implements AutoCloseable {
   private final Config config;
   private final int brokerId;
   private final ControllerChannel channel;
-  private final RaftNode raft;
+  private final LifecycleEnvironment environment;
+  private final QuorumLink link;
   private final Registrar registrar;
   private final MetadataApplier applier;
   private final Member member;
-  private final CompletableFuture<Void> closing = new CompletableFuture<>();
+  private final CompletableFuture<Void> startup = new CompletableFuture<>();
 
   /** The other brokers in controlled shutdown. It belongs to the applier's thread. */
   private final Set<Integer> stoppingBrokerIds = new HashSet<>();
 
   private volatile @Nullable Heartbeats heartbeats;
+  private boolean isStopping;
   private volatile State state = State.STARTING;
 
   public BrokerLifecycle(
       Config config,
       String clusterId,
-      Network network,
-      RaftNode raft,
+      LifecycleEnvironment environment,
       MetadataApplier applier,
       Member member) {
     this.config = config;
-    this.raft = raft;
+    this.environment = environment;
+    link = environment.link();
     this.applier = applier;
     this.member = member;
     brokerId = config.get(NodeSettings.NODE_ID);
     channel =
         new ActiveControllerChannel(
-            network,
-            raft,
-            Integer.toString(brokerId),
-            config.get(LifecycleSettings.HEARTBEAT_INTERVAL_MS));
-    registrar =
-        new Registrar(config, clusterId, network.listeners().getAdvertised(Role.BROKER), channel);
+            link, Integer.toString(brokerId), config.get(LifecycleSettings.HEARTBEAT_INTERVAL_MS));
+    registrar = new Registrar(config, clusterId, environment.endpoints(), link, channel);
     // A new leader knows neither the broker's offset nor its connection.
-    raft.addLeaderListener(this::triggerHeartbeat);
+    link.addLeaderListener(this::triggerHeartbeat);
   }
 
   public State getState() {
     return state;
   }
 
-  /** Blocks until the broker is unfenced and serving. {@link #close} makes it throw. */
-  public void start() throws IOException, InterruptedException {
-    Map<Path, Uuid> directoryIds = member.getDirectoryIds();
+  /**
+   * Returns a future that completes once the broker is unfenced and serving. It fails with the
+   * exception of a start-up step, or with a {@link BrokerStartException} after {@link #stop}.
+   */
+  public CompletableFuture<Void> start() {
     long previousEpoch = member.getPreviousEpoch();
-    if (previousEpoch < 0) {
-      waitUntilCaughtUp();
-      StockBrokerCheck.requireAdmission(applier.getReceivedImage().getImage(), brokerId);
-    }
-    var pending =
-        new PendingRegistration(LocalDisk.INSTANCE, Collections.min(directoryIds.keySet()));
-    long epoch =
-        registrar.register(
-            pending.reserveIncarnationId(previousEpoch, new SecureRandom()),
-            List.copyOf(directoryIds.values()),
-            previousEpoch);
-    var started = new Heartbeats(config, epoch, channel, new Report());
-    synchronized (this) {
-      checkOpen();
-      heartbeats = started;
-      started.start();
-      state = State.RECOVERY;
-      member.start(epoch);
-      pending.delete();
-      applier.start(image -> hasEpoch(image, epoch), member::applyMetadata, this::handleApplied);
-    }
-    waitUntil(image -> hasEpoch(image, epoch));
-    synchronized (this) {
-      checkOpen();
-      // Listeners open first, so that no partition gets a leader that refuses connections.
-      member.startServing();
-      started.setGoal(Heartbeats.Goal.UNFENCED);
-      state = State.RUNNING;
-    }
-    waitUntil(image -> !isFenced(image));
-    LOG.info("Broker {} is serving with epoch {}", brokerId, epoch);
+    continueStartup(
+        previousEpoch < 0 ? waitUntilCaughtUp() : CompletableFuture.completedFuture(null),
+        () -> register(previousEpoch));
+    return startup;
   }
 
   /** Has the controller move this broker's leaderships, then stops heartbeats and metadata. */
-  @Override
-  public synchronized void close() {
-    closing.complete(null);
+  public synchronized CompletableFuture<Void> stop() {
+    boolean isControlled = !isStopping && config.get(LifecycleSettings.CONTROLLED_SHUTDOWN_ENABLE);
+    isStopping = true;
+    startup.completeExceptionally(
+        new BrokerStartException("Broker %d was stopped during start-up".formatted(brokerId)));
     Heartbeats started = heartbeats;
-    if (started != null) {
-      if (state != State.SHUTTING_DOWN
-          && config.get(LifecycleSettings.CONTROLLED_SHUTDOWN_ENABLE)) {
-        requestShutdown(started);
+    CompletableFuture<Void> handover =
+        started != null && isControlled
+            ? requestShutdown(started)
+            : CompletableFuture.completedFuture(null);
+    return handover.thenCompose(_ -> {
+      if (started != null) {
+        started.close();
       }
-      started.close();
-    }
-    state = State.SHUTTING_DOWN;
-    channel.close();
-    applier.close();
+      state = State.SHUTTING_DOWN;
+      channel.close();
+      return applier.stop();
+    });
   }
 
-  private void requestShutdown(Heartbeats started) {
-    state = State.PENDING_CONTROLLED_SHUTDOWN;
-    started.setGoal(Heartbeats.Goal.SHUT_DOWN);
-    try {
-      if (!started.waitForRelease(config.get(LifecycleSettings.CONTROLLED_SHUTDOWN_TIMEOUT_MS))) {
-        LOG.warn(
-            "Stopping broker {} without the controller's confirmation; its partitions fail over when it is fenced",
-            brokerId);
-        return;
-      }
-      // With the last changes applied, waiting requests are answered with their new leaders.
-      applier
-          .getAppliedImage()
-          .waitUntil(this::isFenced)
-          .completeOnTimeout(null, FINAL_METADATA_TIMEOUT_MS, MILLISECONDS)
-          .join();
-      LOG.info("Completed the controlled shutdown of broker {}", brokerId);
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
+  private void register(long previousEpoch) throws IOException {
+    if (previousEpoch < 0) {
+      StockBrokerCheck.requireAdmission(applier.getReceivedImage().getImage(), brokerId);
     }
+    Map<Path, Uuid> directoryIds = member.getDirectoryIds();
+    var pending =
+        new PendingRegistration(environment.disk(), Collections.min(directoryIds.keySet()));
+    CompletableFuture<Long> epoch =
+        registrar.register(
+            pending.reserveIncarnationId(previousEpoch, environment.random()),
+            List.copyOf(directoryIds.values()),
+            previousEpoch);
+    continueStartup(epoch, () -> startRecovery(epoch.resultNow(), pending));
+  }
+
+  private void startRecovery(long epoch, PendingRegistration pending) throws IOException {
+    var started = new Heartbeats(config, epoch, link, channel, new Report());
+    heartbeats = started;
+    started.triggerHeartbeat();
+    state = State.RECOVERY;
+    member.start(epoch);
+    pending.delete();
+    applier.start(image -> hasEpoch(image, epoch), member::applyMetadata, this::handleApplied);
+    continueStartup(
+        applier.getAppliedImage().waitUntil(image -> hasEpoch(image, epoch)),
+        () -> startServing(started, epoch));
+  }
+
+  private void startServing(Heartbeats started, long epoch) {
+    // Listeners open first, so that no partition gets a leader that refuses connections.
+    member.startServing();
+    started.setGoal(Heartbeats.Goal.UNFENCED);
+    state = State.RUNNING;
+    continueStartup(
+        applier.getAppliedImage().waitUntil(image -> !isFenced(image)),
+        () -> {
+          LOG.info("Broker {} is serving with epoch {}", brokerId, epoch);
+          startup.complete(null);
+        });
+  }
+
+  /** A part of the start-up, which may block on the disk. */
+  private interface StartupStep {
+    void run() throws IOException;
+  }
+
+  /** Runs {@code step} on the applier's worker after {@code prerequisite}. */
+  private void continueStartup(CompletableFuture<?> prerequisite, StartupStep step) {
+    Futures.handleResult(
+        prerequisite,
+        (_, failure) -> {
+          if (failure == null) {
+            applier.getWorker().execute(() -> runStep(step));
+          } else {
+            startup.completeExceptionally(failure);
+          }
+        });
+  }
+
+  private synchronized void runStep(StartupStep step) {
+    try {
+      if (!startup.isDone()) {
+        step.run();
+      }
+    } catch (IOException | RuntimeException e) {
+      startup.completeExceptionally(e);
+    }
+  }
+
+  private CompletableFuture<Void> requestShutdown(Heartbeats started) {
+    state = State.PENDING_CONTROLLED_SHUTDOWN;
+    return started
+        .requestRelease(config.get(LifecycleSettings.CONTROLLED_SHUTDOWN_TIMEOUT_MS))
+        .thenCompose(isReleased -> {
+          if (!isReleased) {
+            LOG.warn(
+                "Stopping broker {} without the controller's confirmation; its partitions fail over when it is fenced",
+                brokerId);
+            return CompletableFuture.completedFuture(null);
+          }
+          // With the last changes applied, waiting requests are answered with their new leaders.
+          CompletableFuture<Void> fencing = applier.getAppliedImage().waitUntil(this::isFenced);
+          link.schedule(() -> fencing.complete(null), FINAL_METADATA_TIMEOUT_MS);
+          return fencing.thenRun(
+              () -> LOG.info("Completed the controlled shutdown of broker {}", brokerId));
+        });
+  }
+
+  private CompletableFuture<Void> waitUntilCaughtUp() {
+    CompletableFuture<Void> catchUp = applier.waitUntilCaughtUp();
+    scheduleCatchUpTimeout(catchUp);
+    return catchUp;
   }
 
   /** The timeout applies only without a leader, because a snapshot's download can take longer. */
-  private void waitUntilCaughtUp() throws BrokerStartException {
+  private void scheduleCatchUpTimeout(CompletableFuture<Void> catchUp) {
     int timeoutMs = config.get(LifecycleSettings.REGISTRATION_TIMEOUT_MS);
-    CompletableFuture<Void> catchUp = applier.waitUntilCaughtUp();
-    while (!catchUp.isDone()) {
-      CompletableFuture.anyOf(catchUp, closing)
-          .completeOnTimeout(false, timeoutMs, MILLISECONDS)
-          .join();
-      checkOpen();
-      if (!catchUp.isDone() && raft.getStatus().leaderId() < 0) {
-        throw new BrokerStartException(
-            "Cannot register broker %d: no active controller answered within %s=%d. Check the controllers' addresses, the cluster id and the credentials."
-                .formatted(brokerId, LifecycleSettings.REGISTRATION_TIMEOUT_MS.name(), timeoutMs));
-      }
-    }
-  }
-
-  private void waitUntil(Predicate<MetadataImage> condition) throws BrokerStartException {
-    CompletableFuture.anyOf(applier.getAppliedImage().waitUntil(condition), closing).join();
-    checkOpen();
-  }
-
-  private void checkOpen() throws BrokerStartException {
-    if (closing.isDone()) {
-      throw new BrokerStartException("Broker %d was stopped during start-up".formatted(brokerId));
-    }
+    link.schedule(
+        () -> {
+          if (link.findLeader().isEmpty()) {
+            catchUp.completeExceptionally(
+                new BrokerStartException(
+                    "Cannot register broker %d: no active controller answered within %s=%d. Check the controllers' addresses, the cluster id and the credentials."
+                        .formatted(
+                            brokerId,
+                            LifecycleSettings.REGISTRATION_TIMEOUT_MS.name(),
+                            timeoutMs)));
+          } else if (!catchUp.isDone()) {
+            scheduleCatchUpTimeout(catchUp);
+          }
+        },
+        timeoutMs);
   }
 
   private boolean hasEpoch(MetadataImage image, long epoch) {

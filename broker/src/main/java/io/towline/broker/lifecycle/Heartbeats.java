@@ -1,26 +1,23 @@
 package io.towline.broker.lifecycle;
 
-import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
+import io.towline.network.Futures;
 import io.towline.node.ControllerChannel;
+import io.towline.node.QuorumLink;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.cluster.BrokerHeartbeatRequest;
 import io.towline.protocol.message.cluster.BrokerHeartbeatResponse;
 import java.util.List;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a registered broker's lease, on a thread that waits for nothing but the controller. A
- * heartbeat goes out each interval, and at once when something that it reports has changed.
+ * Keeps a registered broker's lease, from the thread of its {@link QuorumLink}. A heartbeat goes
+ * out each interval, and at once when something that it reports has changed.
  */
 public final class Heartbeats implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Heartbeats.class);
@@ -57,27 +54,30 @@ public final class Heartbeats implements AutoCloseable {
   private final int intervalMs;
   private final ControllerChannel channel;
   private final Report report;
-  private final Thread thread =
-      Thread.ofPlatform().name("broker-heartbeat").daemon().unstarted(this::run);
-  private final Semaphore triggers = new Semaphore(0);
-  private final CountDownLatch release = new CountDownLatch(1);
+  private final QuorumLink link;
+  private final CompletableFuture<Boolean> release = new CompletableFuture<>();
   private volatile Goal goal = Goal.FENCED;
-  private volatile long lastAnswerNanos = System.nanoTime();
+  private volatile boolean isStopped;
 
-  // The fields below belong to the thread.
+  // The fields below belong to the link's thread.
+  private Runnable cancelTimer = () -> {};
+  private boolean isInFlight;
+  private boolean isTriggered;
+  private long lastResultMs;
+  private long lastAnswerMs;
   private boolean isFenced = true;
   private ErrorCode lastError = ErrorCode.NONE;
 
-  public Heartbeats(Config config, long brokerEpoch, ControllerChannel channel, Report report) {
+  public Heartbeats(
+      Config config, long brokerEpoch, QuorumLink link, ControllerChannel channel, Report report) {
+    this.link = link;
     this.brokerEpoch = brokerEpoch;
     this.channel = channel;
     this.report = report;
     brokerId = config.get(NodeSettings.NODE_ID);
     intervalMs = config.get(LifecycleSettings.HEARTBEAT_INTERVAL_MS);
-  }
-
-  public void start() {
-    thread.start();
+    lastAnswerMs = link.getNowMs();
+    lastResultMs = lastAnswerMs - MIN_INTERVAL_MS;
   }
 
   public void setGoal(Goal next) {
@@ -87,47 +87,53 @@ public final class Heartbeats implements AutoCloseable {
 
   /** Sends the next heartbeat without waiting for the interval. */
   public void triggerHeartbeat() {
-    triggers.release();
+    link.tryExecute(() -> {
+      isTriggered = true;
+      if (!isInFlight) {
+        scheduleHeartbeat(0);
+      }
+    });
   }
 
   /**
-   * Returns whether the controller released the broker before it stopped responding or {@code
-   * timeoutMs} elapsed.
+   * Asks for a controlled shutdown. The result is whether the controller released the broker before
+   * it stopped responding or {@code timeoutMs} elapsed.
    */
-  public boolean waitForRelease(int timeoutMs) throws InterruptedException {
-    long startNanos = System.nanoTime();
-    while (!release.await(TRANSITION_INTERVAL_MS, MILLISECONDS)) {
-      long nowNanos = System.nanoTime();
-      if (nowNanos - startNanos > MILLISECONDS.toNanos(timeoutMs)
-          || Math.min(nowNanos - startNanos, nowNanos - lastAnswerNanos)
-              > MAX_UNANSWERED_INTERVALS * MILLISECONDS.toNanos(intervalMs)) {
-        return false;
-      }
-    }
-    return true;
+  public CompletableFuture<Boolean> requestRelease(int timeoutMs) {
+    setGoal(Goal.SHUT_DOWN);
+    long startMs = link.getNowMs();
+    link.tryExecute(() -> checkReleaseTimeout(startMs, timeoutMs));
+    return release;
   }
 
   @Override
   public void close() {
-    thread.interrupt();
+    isStopped = true;
   }
 
-  private void run() {
-    try {
-      // A heartbeat after the release would start a new lease, and delay the next registration.
-      while (release.getCount() > 0) {
-        triggers.drainPermits();
-        int delayMs = sendHeartbeat();
-        Thread.sleep(MIN_INTERVAL_MS);
-        boolean _ = triggers.tryAcquire(delayMs, MILLISECONDS);
-      }
-    } catch (InterruptedException _) {
-      LOG.debug("Heartbeats have stopped");
+  private void checkReleaseTimeout(long startMs, int timeoutMs) {
+    long nowMs = link.getNowMs();
+    if (nowMs - startMs > timeoutMs
+        || nowMs - Math.max(startMs, lastAnswerMs) > (long) MAX_UNANSWERED_INTERVALS * intervalMs) {
+      release.complete(false);
+    } else if (!release.isDone()) {
+      link.schedule(() -> checkReleaseTimeout(startMs, timeoutMs), TRANSITION_INTERVAL_MS);
     }
   }
 
-  /** Returns the delay until the next heartbeat. */
-  private int sendHeartbeat() throws InterruptedException {
+  /** Sends the next heartbeat {@code delayMs} after the last one's result. */
+  private void scheduleHeartbeat(int delayMs) {
+    cancelTimer.run();
+    long dueMs = lastResultMs + Math.max(MIN_INTERVAL_MS, delayMs);
+    cancelTimer = link.schedule(this::sendHeartbeat, Math.max(0, dueMs - link.getNowMs()));
+  }
+
+  private void sendHeartbeat() {
+    if (isStopped) {
+      return;
+    }
+    isInFlight = true;
+    isTriggered = false;
     Goal requested = goal;
     var request =
         new BrokerHeartbeatRequest(
@@ -138,19 +144,23 @@ public final class Heartbeats implements AutoCloseable {
             requested == Goal.SHUT_DOWN,
             report.getOfflineDirectoryIds(),
             report.findCordonedDirectoryIds());
-    BrokerHeartbeatResponse response;
-    try {
-      response =
-          channel
-              .send(
-                  request,
-                  answer -> answer.errorCode() == ErrorCode.NOT_CONTROLLER.code(),
-                  intervalMs)
-              .get();
-    } catch (ExecutionException e) {
-      LOG.warn("{}", requireNonNull(e.getCause()).getMessage());
-      return TRANSITION_INTERVAL_MS;
-    }
+    Futures.handleResult(
+        channel.send(
+            request, answer -> answer.errorCode() == ErrorCode.NOT_CONTROLLER.code(), intervalMs),
+        (response, failure) -> {
+          isInFlight = false;
+          lastResultMs = link.getNowMs();
+          if (failure != null && !isStopped) {
+            LOG.warn("{}", failure.getMessage());
+          }
+          int delayMs =
+              response == null ? TRANSITION_INTERVAL_MS : handleResponse(response, requested);
+          scheduleHeartbeat(isTriggered ? 0 : delayMs);
+        });
+  }
+
+  /** Returns the delay until the next heartbeat. */
+  private int handleResponse(BrokerHeartbeatResponse response, Goal requested) {
     ErrorCode error = ErrorCode.forCode(response.errorCode());
     if (error != ErrorCode.NONE && error != lastError) {
       LOG.warn(
@@ -165,7 +175,7 @@ public final class Heartbeats implements AutoCloseable {
     if (error != ErrorCode.NONE) {
       return intervalMs / 2;
     }
-    lastAnswerNanos = System.nanoTime();
+    lastAnswerMs = lastResultMs;
     if (response.isFenced() != isFenced) {
       isFenced = response.isFenced();
       LOG.info(
@@ -175,7 +185,9 @@ public final class Heartbeats implements AutoCloseable {
           requested);
     }
     if (response.shouldShutDown() && requested == Goal.SHUT_DOWN) {
-      release.countDown();
+      // A heartbeat after the release would start a new lease, and delay the next registration.
+      isStopped = true;
+      release.complete(true);
     }
     boolean isInTransition =
         requested == Goal.SHUT_DOWN || (requested == Goal.UNFENCED && isFenced);

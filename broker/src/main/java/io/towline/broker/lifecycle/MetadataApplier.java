@@ -5,29 +5,37 @@ import io.towline.metadata.MetadataImage;
 import io.towline.node.follower.MetadataListener;
 import io.towline.node.follower.MetadataUpdate;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Applies images to a broker on a thread of its own, so that slow disk work delays neither replay
  * nor a controller in the same process. Images that arrive meanwhile are merged into one step.
  */
-public final class MetadataApplier implements MetadataListener, AutoCloseable {
-  private final Semaphore updates = new Semaphore(0);
+public final class MetadataApplier implements MetadataListener {
+  private final Executor worker;
+  private final AtomicBoolean isStepQueued = new AtomicBoolean();
   private final WatchedImage received = new WatchedImage();
   private final WatchedImage applied = new WatchedImage();
   private final CompletableFuture<Void> catchUp = new CompletableFuture<>();
   private volatile MetadataUpdate latest = MetadataUpdate.NONE;
 
-  private volatile boolean isClosed;
-  private volatile @Nullable Thread thread;
+  private volatile Runnable step = () -> {};
+
+  /** Belongs to the worker. */
+  private boolean hasStarted;
+
+  /** Creates an applier whose {@code worker} runs one task at a time, in order. */
+  public MetadataApplier(Executor worker) {
+    this.worker = worker;
+  }
 
   @Override
   public void handleUpdate(MetadataUpdate update) {
     latest = update;
-    updates.release();
+    queueStep();
     received.setImage(update.image());
     if (update.isCaughtUp()) {
       catchUp.complete(null);
@@ -44,11 +52,18 @@ public final class MetadataApplier implements MetadataListener, AutoCloseable {
       Predicate<MetadataImage> isStartImage,
       Consumer<MetadataImage> apply,
       Consumer<MetadataChanges> afterApply) {
-    thread =
-        Thread.ofPlatform()
-            .name("broker-metadata")
-            .daemon()
-            .start(() -> run(isStartImage, apply, afterApply));
+    step =
+        () -> {
+          MetadataUpdate update = latest;
+          hasStarted = hasStarted || (update.isCaughtUp() && isStartImage.test(update.image()));
+          if (hasStarted) {
+            var changes = new MetadataChanges(applied.getImage(), update.image());
+            apply.accept(update.image());
+            applied.setImage(update.image());
+            afterApply.accept(changes);
+          }
+        };
+    queueStep();
   }
 
   /** Completes once the received image has reached the quorum's high watermark. */
@@ -66,39 +81,23 @@ public final class MetadataApplier implements MetadataListener, AutoCloseable {
     return applied;
   }
 
-  /** Waits for the change in progress. An interrupt would close the files that it is using. */
-  @Override
-  public void close() {
-    isClosed = true;
-    updates.release();
-    Thread started = thread;
-    try {
-      if (started != null) {
-        started.join();
-      }
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-    }
+  /** Returns the thread for disk work that must not overlap the application of an image. */
+  Executor getWorker() {
+    return worker;
   }
 
-  private void run(
-      Predicate<MetadataImage> isStartImage,
-      Consumer<MetadataImage> apply,
-      Consumer<MetadataChanges> afterApply) {
-    boolean hasStarted = false;
-    for (updates.acquireUninterruptibly(); !isClosed; updates.acquireUninterruptibly()) {
-      updates.drainPermits();
-      MetadataUpdate update = latest;
-      hasStarted = hasStarted || (update.isCaughtUp() && isStartImage.test(update.image()));
-      if (hasStarted) {
-        var changes = new MetadataChanges(applied.getImage(), update.image());
-        apply.accept(update.image());
-        applied.setImage(update.image());
-        afterApply.accept(changes);
-      }
-      if (isClosed) {
-        return; // The permit from close() may have been drained.
-      }
+  /** Applies no further image. The future completes after the one in progress. */
+  CompletableFuture<Void> stop() {
+    step = () -> {};
+    return CompletableFuture.runAsync(() -> {}, worker);
+  }
+
+  private void queueStep() {
+    if (isStepQueued.compareAndSet(false, true)) {
+      worker.execute(() -> {
+        isStepQueued.set(false);
+        step.run();
+      });
     }
   }
 }

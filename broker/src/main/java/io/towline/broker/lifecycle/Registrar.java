@@ -1,20 +1,20 @@
 package io.towline.broker.lifecycle;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
 import io.towline.metadata.feature.Feature;
 import io.towline.network.Endpoint;
+import io.towline.network.Futures;
 import io.towline.node.ControllerChannel;
+import io.towline.node.QuorumLink;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.cluster.BrokerRegistrationRequest;
 import io.towline.protocol.message.cluster.BrokerRegistrationResponse;
 import java.util.List;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,10 +26,16 @@ public final class Registrar {
   private final Config config;
   private final String clusterId;
   private final List<Endpoint> endpoints;
+  private final QuorumLink link;
   private final ControllerChannel channel;
 
   public Registrar(
-      Config config, String clusterId, List<Endpoint> endpoints, ControllerChannel channel) {
+      Config config,
+      String clusterId,
+      List<Endpoint> endpoints,
+      QuorumLink link,
+      ControllerChannel channel) {
+    this.link = link;
     this.config = config;
     this.clusterId = clusterId;
     this.endpoints = endpoints;
@@ -37,59 +43,76 @@ public final class Registrar {
   }
 
   /**
-   * Registers, retrying until the registration timeout, and returns the broker epoch.
+   * Registers, retrying until the registration timeout, and returns the broker epoch. The future
+   * fails with a {@link BrokerStartException}.
    *
    * @param previousEpoch the epoch up to which the directories hold every acknowledged record, or
    *     -1
    */
-  public long register(Uuid incarnationId, List<Uuid> directoryIds, long previousEpoch)
-      throws BrokerStartException, InterruptedException {
-    BrokerRegistrationRequest request = createRequest(incarnationId, directoryIds, previousEpoch);
-    long deadlineNanos =
-        System.nanoTime()
-            + MILLISECONDS.toNanos(config.get(LifecycleSettings.REGISTRATION_TIMEOUT_MS));
-    ErrorCode previousError = ErrorCode.NONE;
-    while (true) {
-      int remainingMs = (int) TimeUnit.NANOSECONDS.toMillis(deadlineNanos - System.nanoTime());
-      BrokerRegistrationResponse response =
-          sendRegistration(request, Math.max(remainingMs, RETRY_BACKOFF_MS));
+  public CompletableFuture<Long> register(
+      Uuid incarnationId, List<Uuid> directoryIds, long previousEpoch) {
+    var registration = new Registration(createRequest(incarnationId, directoryIds, previousEpoch));
+    registration.sendRequest();
+    return registration.epoch;
+  }
+
+  /** The attempts of one registration, of which one is in flight at a time. */
+  private final class Registration {
+    private final BrokerRegistrationRequest request;
+    private final long deadlineMs =
+        link.getNowMs() + config.get(LifecycleSettings.REGISTRATION_TIMEOUT_MS);
+    private final CompletableFuture<Long> epoch = new CompletableFuture<>();
+    private ErrorCode previousError = ErrorCode.NONE;
+
+    Registration(BrokerRegistrationRequest request) {
+      this.request = request;
+    }
+
+    void sendRequest() {
+      Futures.handleResult(
+          channel.send(
+              request,
+              response -> response.errorCode() == ErrorCode.NOT_CONTROLLER.code(),
+              (int) Math.max(deadlineMs - link.getNowMs(), RETRY_BACKOFF_MS)),
+          (response, failure) -> {
+            if (response != null) {
+              handleResponse(response);
+            } else {
+              fail(
+                  "Cannot register broker %d. %s"
+                      .formatted(request.brokerId(), requireNonNull(failure).getMessage()));
+            }
+          });
+    }
+
+    private void handleResponse(BrokerRegistrationResponse response) {
       ErrorCode error = ErrorCode.forCode(response.errorCode());
       if (error == ErrorCode.NONE) {
         LOG.info(
             "Registered broker {} with epoch {} (previous epoch {})",
             request.brokerId(),
             response.brokerEpoch(),
-            previousEpoch);
-        return response.brokerEpoch();
-      }
-      if (error == ErrorCode.INCONSISTENT_CLUSTER_ID || remainingMs <= RETRY_BACKOFF_MS) {
-        throw new BrokerStartException(
+            request.previousBrokerEpoch());
+        epoch.complete(response.brokerEpoch());
+      } else if (error == ErrorCode.INCONSISTENT_CLUSTER_ID
+          || deadlineMs - link.getNowMs() <= RETRY_BACKOFF_MS) {
+        fail(
             "The controller refused to register broker %d: %s"
                 .formatted(request.brokerId(), describeError(error)));
+      } else {
+        if (error != previousError) {
+          LOG.info(
+              "Retrying the registration of broker {}: {}",
+              request.brokerId(),
+              describeError(error));
+          previousError = error;
+        }
+        link.schedule(this::sendRequest, RETRY_BACKOFF_MS);
       }
-      if (error != previousError) {
-        LOG.info(
-            "Retrying the registration of broker {}: {}", request.brokerId(), describeError(error));
-        previousError = error;
-      }
-      Thread.sleep(RETRY_BACKOFF_MS);
     }
-  }
 
-  private BrokerRegistrationResponse sendRegistration(
-      BrokerRegistrationRequest request, int timeoutMs)
-      throws BrokerStartException, InterruptedException {
-    try {
-      return channel
-          .send(
-              request,
-              response -> response.errorCode() == ErrorCode.NOT_CONTROLLER.code(),
-              timeoutMs)
-          .get();
-    } catch (ExecutionException e) {
-      throw new BrokerStartException(
-          "Cannot register broker %d. %s"
-              .formatted(request.brokerId(), requireNonNull(e.getCause()).getMessage()));
+    private void fail(String message) {
+      epoch.completeExceptionally(new BrokerStartException(message));
     }
   }
 

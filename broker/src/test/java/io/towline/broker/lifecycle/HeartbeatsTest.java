@@ -2,20 +2,21 @@ package io.towline.broker.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.broker.ScriptedLink;
 import io.towline.config.Config;
 import io.towline.metadata.MetadataImage;
+import io.towline.node.ActiveControllerChannel;
 import io.towline.node.follower.MetadataUpdate;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.cluster.BrokerHeartbeatRequest;
 import io.towline.protocol.message.cluster.BrokerHeartbeatResponse;
 import io.towline.protocol.message.cluster.BrokerHeartbeatResponseBuilder;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 
-@Timeout(60)
 final class HeartbeatsTest {
   private static final BrokerHeartbeatResponse FENCED =
       new BrokerHeartbeatResponseBuilder().build();
@@ -25,59 +26,52 @@ final class HeartbeatsTest {
       new BrokerHeartbeatResponseBuilder().setShouldShutDown(true).build();
   private static final int ONE_HOUR_MS = 3_600_000;
 
-  private final ScriptedChannel channel = new ScriptedChannel();
-  private final MetadataApplier applier = new MetadataApplier();
+  private final ScriptedLink link = new ScriptedLink();
+  private final List<Runnable> workerTasks = new ArrayList<>();
+  private final MetadataApplier applier = new MetadataApplier(workerTasks::add);
 
   @Test
-  void makesEveryTransitionWithoutWaitingForTheInterval() throws Exception {
-    try (Heartbeats heartbeats = startHeartbeats(ONE_HOUR_MS)) {
-      assertThat(answerHeartbeat(FENCED).wantFence()).isTrue();
-      heartbeats.setGoal(Heartbeats.Goal.UNFENCED);
-      assertThat(answerHeartbeat(FENCED).wantFence()).isFalse();
-      answerHeartbeat(UNFENCED);
-      heartbeats.setGoal(Heartbeats.Goal.SHUT_DOWN);
-      assertThat(answerHeartbeat(UNFENCED).wantShutDown()).isTrue();
-      answerHeartbeat(RELEASED);
-      assertThat(heartbeats.waitForRelease(ONE_HOUR_MS)).isTrue();
-    }
+  void makesEveryTransitionWithoutWaitingForTheInterval() {
+    Heartbeats heartbeats = startHeartbeats(ONE_HOUR_MS);
+    assertThat(answerHeartbeat(FENCED).wantFence()).isTrue();
+    heartbeats.setGoal(Heartbeats.Goal.UNFENCED);
+    assertThat(answerHeartbeat(FENCED).wantFence()).isFalse();
+    answerHeartbeat(UNFENCED);
+    CompletableFuture<Boolean> release = heartbeats.requestRelease(ONE_HOUR_MS);
+    assertThat(answerHeartbeat(UNFENCED).wantShutDown()).isTrue();
+    answerHeartbeat(RELEASED);
+    assertThat(release).isCompletedWithValue(true);
+    assertThat(link.takeRequests(ONE_HOUR_MS)).isEmpty();
   }
 
   @Test
-  void stopsWaitingForAControllerThatIsSilent() throws Exception {
-    try (Heartbeats heartbeats = startHeartbeats(10)) {
-      heartbeats.setGoal(Heartbeats.Goal.SHUT_DOWN);
-      assertThat(heartbeats.waitForRelease(ONE_HOUR_MS)).isFalse();
-    }
+  void stopsWaitingForAControllerThatIsSilent() {
+    CompletableFuture<Boolean> release = startHeartbeats(10).requestRelease(ONE_HOUR_MS);
+    link.advanceTime(100);
+    assertThat(release).isCompletedWithValue(false);
   }
 
   @Test
-  void continuesWhileAChangeIsAppliedAndReportsItOnlyAfterwards() throws Exception { // KAFKA-19586
-    var isApplying = new CompletableFuture<Void>();
-    var mayFinish = new CompletableFuture<Void>();
+  void continuesWhileAChangeIsAppliedAndReportsItOnlyAfterwards() { // KAFKA-19586
+    var _ = startHeartbeats(25);
+    var reportedOffsets = new ArrayList<Long>();
     applier.start(
         _ -> true,
         _ -> {
-          isApplying.complete(null);
-          mayFinish.join();
+          for (int count = 0; count < 5; count++) {
+            reportedOffsets.add(answerHeartbeat(FENCED).currentMetadataOffset());
+            link.advanceTime(5);
+          }
         },
         _ -> {});
     applier.handleUpdate(new MetadataUpdate(MetadataImage.EMPTY.withEndOffset(50), 0, true));
-    isApplying.join();
-    try (applier;
-        Heartbeats _ = startHeartbeats(5)) {
-      for (int count = 0; count < 5; count++) {
-        assertThat(answerHeartbeat(FENCED).currentMetadataOffset()).isEqualTo(-1);
-      }
-      mayFinish.complete(null);
-      applier.getAppliedImage().waitUntil(image -> image.endOffset() == 50).join();
-      answerHeartbeat(FENCED); // This one may have been sent before.
-      assertThat(answerHeartbeat(FENCED).currentMetadataOffset()).isEqualTo(49);
-    }
+    workerTasks.forEach(Runnable::run);
+    assertThat(reportedOffsets).hasSize(5).containsOnly(-1L);
+    assertThat(answerHeartbeat(FENCED).currentMetadataOffset()).isEqualTo(49);
   }
 
-  private BrokerHeartbeatRequest answerHeartbeat(BrokerHeartbeatResponse response)
-      throws InterruptedException {
-    return channel.answerNextRequest(BrokerHeartbeatRequest.class, response);
+  private BrokerHeartbeatRequest answerHeartbeat(BrokerHeartbeatResponse response) {
+    return link.answerRequest(20, BrokerHeartbeatRequest.class, response);
   }
 
   private Heartbeats startHeartbeats(int intervalMs) {
@@ -88,7 +82,8 @@ final class HeartbeatsTest {
                 Map.of(
                     "node.id", "1", "broker.heartbeat.interval.ms", Integer.toString(intervalMs))),
             7,
-            channel,
+            link,
+            new ActiveControllerChannel(link, "1"),
             new Heartbeats.Report() {
               @Override
               public long getMetadataOffset() {
@@ -105,7 +100,7 @@ final class HeartbeatsTest {
                 return List.of();
               }
             });
-    heartbeats.start();
+    heartbeats.triggerHeartbeat();
     return heartbeats;
   }
 }

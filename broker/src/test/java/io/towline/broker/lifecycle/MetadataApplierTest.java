@@ -6,23 +6,18 @@ import io.towline.metadata.MetadataImage;
 import io.towline.node.follower.MetadataUpdate;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 
-@Timeout(60)
 final class MetadataApplierTest {
   @Test
   void appliesNothingBeforeItIsCaughtUpAndHasItsRegistration() { // KAFKA-13959
     var appliedOffsets = new CopyOnWriteArrayList<Long>();
-    try (var applier = new MetadataApplier()) {
-      applier.start(
-          image -> image.endOffset() >= 10,
-          image -> appliedOffsets.add(image.endOffset()),
-          _ -> {});
-      applier.handleUpdate(new MetadataUpdate(MetadataImage.EMPTY.withEndOffset(5), 0, true));
-      applier.handleUpdate(new MetadataUpdate(MetadataImage.EMPTY.withEndOffset(10), 0, false));
-      applier.handleUpdate(new MetadataUpdate(MetadataImage.EMPTY.withEndOffset(20), 0, true));
-      applier.getAppliedImage().waitUntil(image -> image.endOffset() > 0).join();
-    }
+    var applier = new MetadataApplier(Runnable::run);
+    applier.start(
+        image -> image.endOffset() >= 10, image -> appliedOffsets.add(image.endOffset()), _ -> {});
+    applier.handleUpdate(new MetadataUpdate(MetadataImage.EMPTY.withEndOffset(5), 0, true));
+    applier.handleUpdate(new MetadataUpdate(MetadataImage.EMPTY.withEndOffset(10), 0, false));
+    applier.handleUpdate(new MetadataUpdate(MetadataImage.EMPTY.withEndOffset(20), 0, true));
+
     assertThat(appliedOffsets).containsOnly(20L);
   }
 }

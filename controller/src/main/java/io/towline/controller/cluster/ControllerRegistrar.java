@@ -4,6 +4,7 @@ import io.towline.metadata.MetadataImage;
 import io.towline.metadata.feature.Feature;
 import io.towline.network.Endpoint;
 import io.towline.node.ControllerChannel;
+import io.towline.node.QuorumLink;
 import io.towline.node.follower.MetadataListener;
 import io.towline.node.follower.MetadataUpdate;
 import io.towline.protocol.ErrorCode;
@@ -12,8 +13,6 @@ import io.towline.protocol.message.cluster.ControllerRegistrationRequest;
 import io.towline.protocol.message.cluster.ControllerRegistrationResponse;
 import io.towline.protocol.metadata.RegisterControllerRecord;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,11 +25,17 @@ public final class ControllerRegistrar implements MetadataListener {
   private static final long RETRY_DELAY_MS = 1_000;
 
   private final ControllerRegistrationRequest request;
+  private final QuorumLink link;
   private final ControllerChannel channel;
   private final AtomicBoolean isAttemptRunning = new AtomicBoolean();
 
   public ControllerRegistrar(
-      int nodeId, Uuid incarnationId, List<Endpoint> endpoints, ControllerChannel channel) {
+      int nodeId,
+      Uuid incarnationId,
+      List<Endpoint> endpoints,
+      QuorumLink link,
+      ControllerChannel channel) {
+    this.link = link;
     this.channel = channel;
     request =
         new ControllerRegistrationRequest(
@@ -76,7 +81,6 @@ public final class ControllerRegistrar implements MetadataListener {
           response == null ? String.valueOf(error) : ErrorCode.forCode(response.errorCode()));
     }
     // After a success the delay lets the record reach this node's own image.
-    CompletableFuture.delayedExecutor(RETRY_DELAY_MS, TimeUnit.MILLISECONDS)
-        .execute(() -> isAttemptRunning.set(false));
+    link.schedule(() -> isAttemptRunning.set(false), RETRY_DELAY_MS);
   }
 }

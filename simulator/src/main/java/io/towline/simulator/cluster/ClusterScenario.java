@@ -2,6 +2,7 @@ package io.towline.simulator.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import io.towline.broker.lifecycle.LifecycleSettings;
 import io.towline.broker.manager.ReplicaSettings;
 import io.towline.broker.partition.Replica;
 import io.towline.controller.cluster.ClusterSettings;
@@ -83,6 +84,8 @@ public final class ClusterScenario implements Scenario {
         Long.toString(scheduler.drawLogUniform(800, 3_000)),
         ReplicaSettings.REPLICA_LAG_TIME_MAX_MS.name(),
         Long.toString(scheduler.drawLogUniform(800, 3_000)),
+        LifecycleSettings.HEARTBEAT_INTERVAL_MS.name(),
+        "250",
         ReplicaSettings.REPLICA_FETCH_WAIT_MAX_MS.name(),
         "300",
         SnapshotSettings.MAX_BYTES_BETWEEN_SNAPSHOTS.name(),
@@ -125,6 +128,8 @@ public final class ClusterScenario implements Scenario {
     RandomGenerator random = scheduler.getRandom();
     var admin = new AdminClients(cluster, !losesDisks);
     admin.start((int) scheduler.drawLogUniform(50, 500));
+    var forwarding = new ForwardingClients(cluster);
+    forwarding.start((int) scheduler.drawLogUniform(50, 500));
     var brokerFaults = new BrokerFaults(cluster, losesDisks);
     brokerFaults.start((int) scheduler.drawLogUniform(400, 4_000));
     FaultInjector faults =
@@ -138,6 +143,7 @@ public final class ClusterScenario implements Scenario {
     faults.stop();
     brokerFaults.stop();
     admin.stop();
+    forwarding.stop();
     long endOffset = cluster.getHistory().getLatestImage().endOffset();
     BooleanSupplier isCommitting =
         () ->

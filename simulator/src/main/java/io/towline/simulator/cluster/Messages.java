@@ -6,7 +6,9 @@ import io.towline.protocol.Api;
 import io.towline.protocol.Principal;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
+import io.towline.protocol.WireWriter;
 import java.net.InetAddress;
+import java.nio.ByteBuffer;
 
 /** Passes messages through their codecs, so that sender and receiver share no buffer. */
 final class Messages {
@@ -26,5 +28,21 @@ final class Messages {
     Api<Request<R>, R> api = Api.forRequest(request);
     return api.responseCodec()
         .decode(api.responseCodec().encode((R) response, api.maxVersion()), api.maxVersion());
+  }
+
+  static <R extends Response> ByteBuffer encodeRequestFrame(Request<R> request) {
+    Api<Request<R>, R> api = Api.forRequest(request);
+    var writer = new WireWriter();
+    api.writeRequest(writer, api.maxVersion(), 0, "client", request);
+    return writer.toBuffer();
+  }
+
+  static <R extends Response> byte[] encodeResponseFrame(Request<R> request, R response) {
+    Api<Request<R>, R> api = Api.forRequest(request);
+    var writer = new WireWriter();
+    api.writeResponse(writer, api.maxVersion(), 0, response);
+    byte[] frame = new byte[writer.sizeBytes()];
+    writer.toBuffer().get(frame);
+    return frame;
   }
 }

@@ -22,6 +22,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Every committed state of the metadata, record by record, from a replay that no node takes part
@@ -32,9 +33,14 @@ final class MetadataHistory {
   private final List<MetadataImage> images = new ArrayList<>(List.of(MetadataImage.EMPTY));
 
   private final Scheduler scheduler;
+  private final List<Consumer<MetadataRecord>> recordListeners = new ArrayList<>();
 
   MetadataHistory(Scheduler scheduler) {
     this.scheduler = scheduler;
+  }
+
+  void addRecordListener(Consumer<MetadataRecord> listener) {
+    recordListeners.add(listener);
   }
 
   MetadataImage getLatestImage() {
@@ -87,6 +93,7 @@ final class MetadataHistory {
     builder.replay(record);
     MetadataImage image = builder.build();
     images.add(image);
+    recordListeners.forEach(listener -> listener.accept(record));
     switch (record) {
       case NoOpRecord _ -> {}
       case PartitionChangeRecord change ->

@@ -5,6 +5,11 @@ import static java.util.Objects.requireNonNull;
 import io.towline.broker.directory.DataDirectory;
 import io.towline.broker.directory.LogDirectories;
 import io.towline.broker.fetch.Fetcher;
+import io.towline.broker.forward.Forwarder;
+import io.towline.broker.lifecycle.BrokerLifecycle;
+import io.towline.broker.lifecycle.BrokerStartException;
+import io.towline.broker.lifecycle.LifecycleEnvironment;
+import io.towline.broker.lifecycle.MetadataApplier;
 import io.towline.broker.manager.DataPlane;
 import io.towline.broker.manager.Environment;
 import io.towline.broker.partition.PartitionId;
@@ -17,14 +22,27 @@ import io.towline.config.resource.ResourceBudget;
 import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataImage;
 import io.towline.network.RequestMemory;
+import io.towline.network.Endpoint;
+import io.towline.network.Futures;
 import io.towline.network.RequestSender;
+import io.towline.network.SecurityProtocol;
+import io.towline.node.ActiveControllerChannel;
 import io.towline.node.follower.MetadataListener;
 import io.towline.node.follower.MetadataUpdate;
+import io.towline.protocol.Api;
+import io.towline.protocol.Request;
+import io.towline.protocol.Response;
+import io.towline.protocol.Uuid;
 import io.towline.protocol.message.data.ProduceRequest;
 import io.towline.protocol.message.fetch.FetchRequest;
+import io.towline.protocol.message.topic.CreateTopicsRequest;
+import io.towline.protocol.message.topic.DeleteTopicsRequest;
+import io.towline.protocol.record.RecordBatch;
 import io.towline.raft.RaftListener;
 import io.towline.simulator.disk.MemoryDisk;
 import io.towline.simulator.engine.Machine;
+import io.towline.simulator.engine.Call;
+import io.towline.simulator.quorum.QuorumCluster;
 import io.towline.simulator.quorum.ReplicaHost;
 import io.towline.storage.store.LogStore;
 import io.towline.storage.store.StoreConfig;
@@ -33,14 +51,16 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The production data plane and log store in one simulated process. */
+/** The production lifecycle, forwarder, data plane and log store in one simulated process. */
 final class SimulatedBroker implements MetadataListener, Peers {
   static final Path DATA_DIRECTORY = Path.of("/data");
   static final String LISTENER_NAME = "PLAINTEXT";
 
   private static final int MAINTENANCE_INTERVAL_MS = 400;
+  private static final int RESTART_DELAY_MS = 250;
 
   /** Work on the log store. */
   private interface StoreTask {
@@ -52,11 +72,13 @@ final class SimulatedBroker implements MetadataListener, Peers {
   private final int brokerId;
   private final MetadataReplay replay;
   private final ProcessThread thread;
+  private final MetadataApplier applier;
+  private final Forwarder forwarder;
   private @Nullable LogStore store;
   private @Nullable DataPlane plane;
-  private @Nullable BrokerMembership membership;
-  private MetadataUpdate latestUpdate = MetadataUpdate.NONE;
-  private MetadataImage appliedImage = MetadataImage.EMPTY;
+  private @Nullable BrokerLifecycle lifecycle;
+  private boolean isServing;
+  private boolean isStopping;
   private long brokerEpoch = -1;
   private boolean isCommitScheduled;
 
@@ -66,6 +88,8 @@ final class SimulatedBroker implements MetadataListener, Peers {
     brokerId = host.getNode().getId();
     replay = new MetadataReplay(host, cluster, this);
     thread = new ProcessThread(host, cluster.getFailures(), this::scheduleCommit);
+    applier = new MetadataApplier(thread);
+    forwarder = new Forwarder(createLink(), brokerId, applier);
     host.getServer()
         .addHandler(
             ProduceRequest.class,
@@ -101,6 +125,10 @@ final class SimulatedBroker implements MetadataListener, Peers {
                                     call.sendResponse(
                                         Messages.copyResponse(
                                             (FetchRequest) call.getRequest(), response))))));
+    host.getServer()
+        .addHandler(CreateTopicsRequest.class, call -> forwardRequest(call.getRequest(), call));
+    host.getServer()
+        .addHandler(DeleteTopicsRequest.class, call -> forwardRequest(call.getRequest(), call));
     thread.execute(this::recoverAndRegister);
   }
 
@@ -109,7 +137,11 @@ final class SimulatedBroker implements MetadataListener, Peers {
   }
 
   MetadataImage getAppliedImage() {
-    return appliedImage;
+    return applier.getAppliedImage().getImage();
+  }
+
+  MetadataImage getReceivedImage() {
+    return applier.getReceivedImage().getImage();
   }
 
   long getBrokerEpoch() {
@@ -124,9 +156,14 @@ final class SimulatedBroker implements MetadataListener, Peers {
    * Starts a controlled shutdown, at whose end the process closes its logs and runs {@code onExit}.
    */
   void beginShutdown(Runnable onExit) {
+    if (isStopping) {
+      return;
+    }
+    isStopping = true;
     thread.execute(() ->
-        requireNonNull(membership)
-            .requestShutdown(() -> {
+        Futures.handleResult(
+            requireNonNull(lifecycle).stop(),
+            (_, _) -> {
               requireNonNull(plane).close();
               runOnStore(closing -> closing.close(brokerEpoch));
               host.getNode().kill();
@@ -138,8 +175,18 @@ final class SimulatedBroker implements MetadataListener, Peers {
   @Override
   public void handleUpdate(MetadataUpdate update) {
     cluster.getHistory().checkImage(brokerId, update.image());
-    latestUpdate = update;
-    thread.execute(this::applyMetadata);
+    applier.handleUpdate(update);
+    Broker registration = update.image().getBroker(brokerId);
+    if (brokerEpoch >= 0 && registration != null && registration.epoch() > brokerEpoch) {
+      // A delayed registration of an earlier process has replaced this one, and the log asks for a
+      // restart.
+      restartProcess("registration replaced");
+    }
+  }
+
+  @Override
+  public void handleReplay(List<RecordBatch> batches, MetadataImage latestImage) {
+    forwarder.getLogListener().handleReplay(batches, latestImage);
   }
 
   @Override
@@ -183,11 +230,26 @@ final class SimulatedBroker implements MetadataListener, Peers {
                 thread,
                 thread,
                 this,
-                new SimulatedChannel(host, thread),
-                cluster.getScheduler().getRandom(),
-                new ResourceBudget(1 << 30, 1 << 30, 65_536)));
-    membership = new BrokerMembership(host, thread, () -> appliedImage.endOffset() - 1);
-    membership.register(directory.id(), directories.getPreviousBrokerEpoch(), this::startPlane);
+                new ActiveControllerChannel(
+                    new SimulatedLink(host, thread),
+                    "data-plane",
+                    SimulatedCluster.ATTEMPT_TIMEOUT_MS),
+                cluster.getScheduler().getRandom(), new ResourceBudget(1 << 30, 1 << 30, 65_536)));
+    var endpoint =
+        new Endpoint(
+            LISTENER_NAME,
+            host.getNode().getMachine().getHostName(),
+            9092,
+            SecurityProtocol.PLAINTEXT);
+    lifecycle =
+        new BrokerLifecycle(
+            config,
+            QuorumCluster.CLUSTER_ID,
+            new LifecycleEnvironment(
+                createLink(), disk, cluster.getScheduler().getRandom(), List.of(endpoint)),
+            applier,
+            new Member(directories));
+    Futures.handleResult(lifecycle.start(), (_, failure) -> handleStartup(failure));
     thread.repeat(
         () ->
             runOnStore(
@@ -206,23 +268,77 @@ final class SimulatedBroker implements MetadataListener, Peers {
         : new WitnessLocation.Memory(DATA_DIRECTORY, Machine.MEMORY_DIRECTORY, DATA_DIRECTORY);
   }
 
-  private void startPlane(long epoch) {
-    runOnStore(_ -> requireNonNull(plane).start(epoch));
-    brokerEpoch = epoch;
-    applyMetadata();
+  private SimulatedLink createLink() {
+    return new SimulatedLink(host, new ProcessThread(host, cluster.getFailures(), () -> {}));
   }
 
-  /** Applies nothing older than this run's registration, as the broker's lifecycle does. */
-  private void applyMetadata() {
-    MetadataImage image = latestUpdate.image();
-    Broker registration = image.getBroker(brokerId);
-    boolean hasStarted = appliedImage.endOffset() > 0;
-    if (hasStarted
-        || (latestUpdate.isCaughtUp()
-            && registration != null
-            && registration.epoch() == brokerEpoch)) {
+  private void handleStartup(@Nullable Throwable failure) {
+    switch (failure) {
+      case null -> {}
+      case BrokerStartException _ when isStopping -> {}
+      case BrokerStartException _ -> restartProcess("registration timed out");
+      case IOException e -> throw new UncheckedIOException(e);
+      default -> Futures.reportUncaught(failure);
+    }
+  }
+
+  private void restartProcess(String event) {
+    cluster.getScheduler().countEvent(event);
+    host.getNode().kill();
+    cluster.getScheduler().scheduleMs(RESTART_DELAY_MS, host.getNode()::start);
+  }
+
+  private <R extends Response> void forwardRequest(Request<R> request, Call call) {
+    if (!isServing) {
+      return;
+    }
+    Futures.handleResult(
+        forwarder.relayRequest(
+            request, call.getVersion(), Messages.encodeRequestFrame(request), Messages.CALLER),
+        (body, _) -> {
+          if (body != null) {
+            call.sendResponse(
+                Api.forRequest(request).responseCodec().decode(body, call.getVersion()));
+          }
+        });
+  }
+
+  private final class Member implements BrokerLifecycle.Member {
+    private final LogDirectories directories;
+
+    Member(LogDirectories directories) {
+      this.directories = directories;
+    }
+
+    @Override
+    public Map<Path, Uuid> getDirectoryIds() {
+      return Map.of(DATA_DIRECTORY, cluster.getDirectoryId(brokerId));
+    }
+
+    @Override
+    public List<Uuid> getOfflineDirectoryIds() {
+      return List.of();
+    }
+
+    @Override
+    public long getPreviousEpoch() {
+      return directories.getPreviousBrokerEpoch();
+    }
+
+    @Override
+    public void start(long epoch) throws IOException {
+      requireNonNull(plane).start(epoch);
+      brokerEpoch = epoch;
+    }
+
+    @Override
+    public void applyMetadata(MetadataImage image) {
       requireNonNull(plane).applyMetadata(image);
-      appliedImage = image;
+    }
+
+    @Override
+    public void startServing() {
+      isServing = true;
     }
   }
 

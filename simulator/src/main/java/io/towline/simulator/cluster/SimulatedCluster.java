@@ -37,6 +37,10 @@ import org.jspecify.annotations.Nullable;
 /** Runs a controller on each voter of a simulated quorum, and a broker on each observer. */
 final class SimulatedCluster {
   static final String DATA_TOPIC_NAME = "data";
+
+  /** Short, because the simulated network loses messages that TCP would retransmit. */
+  static final int ATTEMPT_TIMEOUT_MS = 700;
+
   private static final int CLIENT_MACHINE_ID = 1_000;
   private static final int CLIENT_TIMEOUT_MS = 1_200;
 
@@ -50,6 +54,7 @@ final class SimulatedCluster {
   private final Map<Integer, SimulatedController> controllers = new TreeMap<>();
   private final Map<Integer, SimulatedBroker> brokers = new HashMap<>();
   private final Map<Integer, Uuid> directoryIds = new HashMap<>();
+  private final Map<Integer, Boolean> fenceSupport = new HashMap<>();
   private final List<QuorumNode> brokerNodes;
   private final List<RecordTracker> trackers = new ArrayList<>();
 
@@ -131,6 +136,11 @@ final class SimulatedCluster {
     directoryIds.remove(brokerId);
   }
 
+  /** Returns false for a quarter of the controllers, which brokers must treat like stock ones. */
+  boolean enforcesEpochFence(int controllerId) {
+    return fenceSupport.computeIfAbsent(controllerId, _ -> scheduler.getRandom().nextInt(4) > 0);
+  }
+
   Config createConfig(QuorumNode node) {
     return new Config("simulation", settings)
         .withOverrides(Map.of(NodeSettings.NODE_ID.name(), Integer.toString(node.getId())));
@@ -144,12 +154,16 @@ final class SimulatedCluster {
   /** Sends a request from the clients' machine. The response is null after a connection failure. */
   <R extends Response> void sendRequest(
       QuorumNode node, Request<R> request, Consumer<@Nullable R> responseListener) {
+    sendRequest(node, request, CLIENT_TIMEOUT_MS, responseListener);
+  }
+
+  <R extends Response> void sendRequest(
+      QuorumNode node, Request<R> request, int timeoutMs, Consumer<@Nullable R> responseListener) {
     var sender =
         new SimulatedSender(
             quorum.getNetwork().connect(client, node.getMachine().getHostName()), Runnable::run);
     Futures.handleResult(
-        sender.send(request, CLIENT_TIMEOUT_MS),
-        (response, _) -> responseListener.accept(response));
+        sender.send(request, timeoutMs), (response, _) -> responseListener.accept(response));
   }
 
   /** Runs until {@code condition} holds, and checks each leader's log after every step. */

@@ -1,9 +1,13 @@
 package io.towline.simulator.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import io.towline.controller.ControllerCore;
 import io.towline.controller.QuorumAccess;
 import io.towline.controller.comparison.BrokerChannel;
+import io.towline.controller.cluster.ControllerRegistrar;
 import io.towline.controller.engine.RequestOperation;
+import io.towline.controller.engine.Responder;
 import io.towline.controller.operation.Instants;
 import io.towline.controller.operation.RequestContext;
 import io.towline.controller.operation.RequestHandler;
@@ -11,15 +15,28 @@ import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataImage;
 import io.towline.network.Endpoint;
 import io.towline.network.SecurityProtocol;
+import io.towline.node.ActiveControllerChannel;
+import io.towline.node.IncarnationIds;
 import io.towline.node.follower.MetadataListener;
 import io.towline.node.follower.MetadataUpdate;
+import io.towline.protocol.Api;
+import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Request;
+import io.towline.protocol.RequestHeader;
 import io.towline.protocol.Response;
+import io.towline.protocol.Uuid;
+import io.towline.protocol.WireReader;
+import io.towline.protocol.message.common.EnvelopeRequest;
+import io.towline.protocol.message.common.EnvelopeResponse;
 import io.towline.raft.RaftListener;
 import io.towline.simulator.check.SafetyViolation;
+import io.towline.simulator.engine.Call;
 import io.towline.simulator.quorum.QuorumCluster;
 import io.towline.simulator.quorum.ReplicaHost;
 import java.util.concurrent.CompletableFuture;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.random.RandomGenerator;
 
 /** The counterpart of the controller server: the production core in one simulated process. */
 final class SimulatedController implements MetadataListener, BrokerChannel {
@@ -32,6 +49,8 @@ final class SimulatedController implements MetadataListener, BrokerChannel {
   private final MetadataReplay replay;
   private final ProcessThread thread;
   private final ControllerCore core;
+  private final ControllerRegistrar registrar;
+  private final boolean enforcesFence;
   private long timerDeadlineMs = Long.MAX_VALUE;
 
   SimulatedController(ReplicaHost host, SimulatedCluster cluster) {
@@ -53,6 +72,22 @@ final class SimulatedController implements MetadataListener, BrokerChannel {
             this,
             cluster.getScheduler().getRandom());
     core.getHandlers().forEach(this::registerHandler);
+    host.getServer().addHandler(EnvelopeRequest.class, this::handleEnvelope);
+    enforcesFence = cluster.enforcesEpochFence(host.getNode().getId());
+    RandomGenerator random = cluster.getScheduler().getRandom();
+    var link = new SimulatedLink(host, thread);
+    registrar =
+        new ControllerRegistrar(
+            host.getNode().getId(),
+            enforcesFence ? IncarnationIds.generate(random) : Uuid.generate(random),
+            List.of(
+                new Endpoint(
+                    QuorumCluster.LISTENER_NAME,
+                    host.getNode().getMachine().getHostName(),
+                    9093,
+                    SecurityProtocol.PLAINTEXT)),
+            link,
+            new ActiveControllerChannel(link, "controller", SimulatedCluster.ATTEMPT_TIMEOUT_MS));
   }
 
   RaftListener getRaftListener() {
@@ -79,6 +114,12 @@ final class SimulatedController implements MetadataListener, BrokerChannel {
   @Override
   public void handleUpdate(MetadataUpdate update) {
     cluster.getHistory().checkImage(host.getNode().getId(), update.image());
+    registrar.handleUpdate(update);
+  }
+
+  @Override
+  public void handleBatchLoss(int epoch) {
+    thread.execute(() -> core.getEngine().handleBatchLoss(epoch));
   }
 
   @Override
@@ -96,17 +137,53 @@ final class SimulatedController implements MetadataListener, BrokerChannel {
     host.getServer()
         .addHandler(
             handler.getRequestType(),
-            call -> {
-              Q request = handler.getRequestType().cast(call.getRequest());
-              var context =
-                  new RequestContext(Messages.CALLER, call.getVersion(), null, LISTENER, false);
-              long nowMs = thread.getNowMs();
-              handler.handleArrival(request, context, nowMs);
-              var operation =
-                  new RequestOperation<>(
-                      handler, request, context, (response, _) -> call.sendResponse(response));
-              thread.execute(() -> core.getEngine().submit(operation, nowMs));
-            });
+            call ->
+                submitRequest(
+                    handler,
+                    call.getRequest(),
+                    call,
+                    (response, _) -> call.sendResponse(response)));
+  }
+
+  private void handleEnvelope(Call call) {
+    var reader =
+        new WireReader(ByteBuffer.wrap(((EnvelopeRequest) call.getRequest()).requestData()));
+    RequestHeader header = RequestHeader.read(reader);
+    Request<?> request =
+        requireNonNull(Api.findById(header.apiKey()))
+            .requestCodec()
+            .read(reader, header.apiVersion());
+    submitForwarded(request, call);
+  }
+
+  private <R extends Response> void submitForwarded(Request<R> request, Call call) {
+    submitRequest(
+        core.getHandler(request),
+        request,
+        call,
+        (response, error) ->
+            call.sendResponse(
+                error == ErrorCode.NOT_CONTROLLER
+                    ? new EnvelopeResponse(null, error.code())
+                    : new EnvelopeResponse(
+                        Messages.encodeResponseFrame(request, response), ErrorCode.NONE.code())));
+  }
+
+  private <Q extends Request<R>, R extends Response> void submitRequest(
+      RequestHandler<Q, R> handler, Request<?> received, Call call, Responder<R> responder) {
+    Q request = handler.getRequestType().cast(received);
+    var context =
+        new RequestContext(
+            Messages.CALLER,
+            Api.forRequest(request).maxVersion(),
+            null,
+            LISTENER,
+            call.getRequest() instanceof EnvelopeRequest);
+    long nowMs = thread.getNowMs();
+    handler.handleArrival(request, context, nowMs);
+    var operation = new RequestOperation<>(handler, request, context, responder);
+    operation.limitEpoch(enforcesFence ? call.getClientId() : null);
+    thread.execute(() -> core.getEngine().submit(operation, nowMs));
   }
 
   private void pollEngine() {

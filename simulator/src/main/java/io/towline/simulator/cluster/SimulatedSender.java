@@ -5,6 +5,7 @@ import io.towline.network.RequestSender;
 import io.towline.network.VersionRange;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
+import io.towline.raft.core.io.OutboundRequest;
 import io.towline.simulator.engine.Connection;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,18 +34,24 @@ final class SimulatedSender implements RequestSender {
         timeoutMs,
         response ->
             executor.execute(() -> result.complete(Messages.copyResponse(request, response))),
-        failure -> fail(result, failure.name()));
+        failure -> fail(result, toException(failure)));
     return result;
   }
 
   @Override
   public void close() {
-    List.copyOf(unfinished).forEach(result -> fail(result, "closed"));
+    List.copyOf(unfinished)
+        .forEach(result ->
+            fail(result, new ConnectionException(ConnectionException.Reason.CLOSED, "closed")));
   }
 
-  private void fail(CompletableFuture<?> result, String reason) {
-    executor.execute(() ->
-        result.completeExceptionally(
-            new ConnectionException(ConnectionException.Reason.RESET, reason)));
+  private void fail(CompletableFuture<?> result, ConnectionException failure) {
+    executor.execute(() -> result.completeExceptionally(failure));
+  }
+
+  private static ConnectionException toException(OutboundRequest.Failure failure) {
+    return failure == OutboundRequest.Failure.REFUSED
+        ? new ConnectionException(ConnectionException.Reason.REFUSED, failure.name()).toUnsent()
+        : new ConnectionException(ConnectionException.Reason.RESET, failure.name());
   }
 }

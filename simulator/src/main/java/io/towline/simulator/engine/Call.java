@@ -4,6 +4,7 @@ import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.raft.core.io.OutboundRequest;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One request in transit, and the means to answer it. */
 public final class Call {
@@ -30,6 +31,10 @@ public final class Call {
 
   public Request<?> getRequest() {
     return request;
+  }
+
+  public @Nullable String getClientId() {
+    return connection.clientId;
   }
 
   public short getVersion() {

@@ -20,11 +20,16 @@ public final class Connection {
   private final Deque<Call> calls = new ArrayDeque<>();
   private @Nullable SimulatedProcess server;
   private boolean isTimerSet;
+  @Nullable String clientId;
 
   Connection(SimulatedNetwork network, SimulatedProcess client, Machine destination) {
     this.network = network;
     this.client = client;
     this.destination = destination;
+  }
+
+  public void setClientId(String clientId) {
+    this.clientId = clientId;
   }
 
   /** Sends {@code request}. Exactly one callback runs in the client, if that is still alive. */

@@ -40,6 +40,7 @@ import org.jspecify.annotations.Nullable;
 public final class ReplicaHost implements RaftEffects, ReplicatedLog {
   private record Route(int nodeId, OutboundRequest.Lane lane, String hostName) {}
 
+  private final List<Runnable> leaderListeners = new ArrayList<>();
   private final QuorumCluster cluster;
   private final QuorumNode node;
   private final SimulatedProcess process;
@@ -166,6 +167,10 @@ public final class ReplicaHost implements RaftEffects, ReplicatedLog {
     diskTasks.add(task);
   }
 
+  public void addLeaderListener(Runnable listener) {
+    leaderListeners.add(listener);
+  }
+
   @Override
   public void publishView(QuorumView published) {
     QuorumView previous = view;
@@ -180,6 +185,9 @@ public final class ReplicaHost implements RaftEffects, ReplicatedLog {
       scheduler.trace(() -> node.getId() + ": " + published.recoveryPhase());
     }
     cluster.getChecker().checkView(node.getId(), previous, published);
+    if (previous == null || previous.leaderId() != published.leaderId()) {
+      leaderListeners.forEach(Runnable::run);
+    }
     if (previous != null && !previous.election().equals(published.election())) {
       cluster.handleElectionChange(node);
     }

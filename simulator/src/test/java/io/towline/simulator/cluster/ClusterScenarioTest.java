@@ -20,6 +20,8 @@ class ClusterScenarioTest {
         .containsKeys(
             "record acknowledged",
             "admin answer checked",
+            "forwarded change confirmed",
+            "forwarded change timed out",
             "partition leader elected from the ELR",
             "reassignment ended",
             "controlled shutdown completed",

@@ -42,6 +42,27 @@ class PlantedClusterBugTest {
                     "active.addWaiter(new WritePipeline.Waiter(operation, null));",
                     "operation.complete(0);")),
             new PlantedBug(
+                "resend a change that may have been applied",
+                "At most once",
+                new Mutation(
+                    "io.towline.broker.forward.OutcomeCheck",
+                    "anyMatch(writeSet::intersects)",
+                    "anyMatch(_ -> false)")),
+            new PlantedBug(
+                "resend before a later epoch has committed",
+                "At most once",
+                new Mutation(
+                    "io.towline.broker.forward.OutcomeCheck",
+                    "return isLogComplete ?",
+                    "return true ?")),
+            new PlantedBug(
+                "answer NOT_CONTROLLER to an appended change",
+                "At most once",
+                new Mutation(
+                    "io.towline.controller.engine.DeposedWrites",
+                    "< pipeline.getAppendedBatchCount()",
+                    "< 0")),
+            new PlantedBug(
                 "trust a broker that lost its disk",
                 "Records:",
                 new Mutation(

@@ -2,7 +2,15 @@ package io.towline.systemtests.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.network.Authorizer;
+import io.towline.network.Caller;
+import io.towline.network.Envelopes;
+import io.towline.protocol.Api;
 import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Principal;
+import io.towline.protocol.WireReader;
+import io.towline.protocol.WireWriter;
+import io.towline.protocol.message.common.EnvelopeRequest;
 import io.towline.protocol.message.topic.CreateTopicsRequest;
 import io.towline.protocol.message.topic.DeleteTopicsRequest;
 import io.towline.testkit.Cluster;
@@ -15,6 +23,7 @@ import io.towline.testkit.fault.ProxyNetwork;
 import io.towline.testkit.fault.ProxyNetwork.Impairment;
 import io.towline.testkit.fault.ProxyNetwork.Link;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -48,8 +57,37 @@ class ForwardedChangeTest {
       Node broker = cluster.getBrokers().getFirst();
       assertThat(createTopic(broker)).isEqualTo(ErrorCode.NONE);
 
+      if (!controllers.isStock()) {
+        verifyDelayedCopyIsRefused(cluster);
+      }
       verifyCommittedDeletionIsNotResent(cluster, network, broker);
       verifyUndeliveredDeletionIsResent(cluster, network, broker);
+    }
+  }
+
+  /** An Envelope that was sent in one epoch reaches a controller that leads a later one. */
+  private static void verifyDelayedCopyIsRefused(Cluster cluster) throws IOException {
+    var deletion = new DeleteTopicsRequest(List.of(), List.of(TOPIC), 60_000);
+    var content = new WireWriter();
+    Api.forRequest(deletion).writeRequest(content, (short) 5, 1, "client", deletion);
+    EnvelopeRequest envelope =
+        Envelopes.wrap(
+            content.toBuffer(),
+            new Caller(Principal.ANONYMOUS, InetAddress.getLoopbackAddress(), Authorizer.DISABLED));
+    var api = Api.forRequest(envelope);
+    var frame = new WireWriter();
+    api.writeRequest(
+        frame,
+        (short) 0,
+        1,
+        "towline-broker-101-epoch-" + (cluster.describeQuorum().leaderEpoch() - 1),
+        envelope);
+    try (var connection = new WireConnection(cluster.findLeader())) {
+      connection.writeFrame(frame.toBuffer());
+      var reader = new WireReader(connection.readFrame());
+      api.readResponseHeader(reader, (short) 0);
+      assertThat(api.responseCodec().read(reader, (short) 0).errorCode())
+          .isEqualTo(ErrorCode.NOT_CONTROLLER.code());
     }
   }
 

@@ -1,0 +1,370 @@
+package io.towline.broker.forward;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.broker.ScriptedLink;
+import io.towline.broker.ScriptedLink.Sent;
+import io.towline.broker.lifecycle.MetadataApplier;
+import io.towline.metadata.ConfigResource;
+import io.towline.metadata.MetadataImage;
+import io.towline.metadata.MetadataImageBuilder;
+import io.towline.metadata.feature.MetadataVersion;
+import io.towline.metadata.log.MetadataBatchBuilder;
+import io.towline.network.Authorizer;
+import io.towline.network.Caller;
+import io.towline.network.ConnectionException;
+import io.towline.node.EpochFence;
+import io.towline.node.IncarnationIds;
+import io.towline.node.follower.MetadataUpdate;
+import io.towline.protocol.Api;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Principal;
+import io.towline.protocol.Request;
+import io.towline.protocol.Response;
+import io.towline.protocol.Uuid;
+import io.towline.protocol.message.admin.AlterClientQuotasRequest;
+import io.towline.protocol.message.admin.AlterConfigsRequest;
+import io.towline.protocol.message.admin.AlterUserScramCredentialsRequest;
+import io.towline.protocol.message.admin.CreateAclsRequest;
+import io.towline.protocol.message.admin.CreateAclsRequestBuilder;
+import io.towline.protocol.message.admin.CreateDelegationTokenRequest;
+import io.towline.protocol.message.admin.DeleteAclsRequest;
+import io.towline.protocol.message.admin.DeleteAclsRequestBuilder;
+import io.towline.protocol.message.admin.ExpireDelegationTokenRequest;
+import io.towline.protocol.message.admin.IncrementalAlterConfigsRequest;
+import io.towline.protocol.message.admin.RenewDelegationTokenRequest;
+import io.towline.protocol.message.admin.UpdateFeaturesRequest;
+import io.towline.protocol.message.cluster.UnregisterBrokerRequest;
+import io.towline.protocol.message.cluster.UnregisterControllerRequest;
+import io.towline.protocol.message.common.EnvelopeRequest;
+import io.towline.protocol.message.common.EnvelopeResponse;
+import io.towline.protocol.message.quorum.DescribeQuorumRequest;
+import io.towline.protocol.message.quorum.DescribeQuorumResponse;
+import io.towline.protocol.message.quorum.DescribeQuorumResponseBuilder;
+import io.towline.protocol.message.topic.AlterPartitionReassignmentsRequest;
+import io.towline.protocol.message.topic.CreatePartitionsRequest;
+import io.towline.protocol.message.topic.CreateTopicsRequest;
+import io.towline.protocol.message.topic.DeleteTopicsRequest;
+import io.towline.protocol.message.topic.ElectLeadersRequest;
+import io.towline.protocol.metadata.AccessControlEntryRecordBuilder;
+import io.towline.protocol.metadata.ClientQuotaRecord;
+import io.towline.protocol.metadata.ConfigRecord;
+import io.towline.protocol.metadata.DelegationTokenRecordBuilder;
+import io.towline.protocol.metadata.FeatureLevelRecord;
+import io.towline.protocol.metadata.MetadataRecord;
+import io.towline.protocol.metadata.NoOpRecord;
+import io.towline.protocol.metadata.PartitionChangeRecordBuilder;
+import io.towline.protocol.metadata.PartitionRecordBuilder;
+import io.towline.protocol.metadata.RegisterControllerRecord;
+import io.towline.protocol.metadata.RemoveAccessControlEntryRecord;
+import io.towline.protocol.metadata.RemoveDelegationTokenRecord;
+import io.towline.protocol.metadata.RemoveTopicRecord;
+import io.towline.protocol.metadata.RemoveUserScramCredentialRecord;
+import io.towline.protocol.metadata.TopicRecord;
+import io.towline.protocol.metadata.UnregisterBrokerRecord;
+import io.towline.protocol.metadata.UnregisterControllerRecord;
+import io.towline.protocol.record.RecordBatch;
+import java.net.InetAddress;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+final class ForwarderTest {
+  private static final Caller CALLER =
+      new Caller(Principal.ANONYMOUS, InetAddress.getLoopbackAddress(), Authorizer.DISABLED);
+  private static final Uuid TOPIC_ID = new Uuid(7, 7);
+  private static final DeleteTopicsRequest DELETION =
+      new DeleteTopicsRequest(List.of(new DeleteTopicsRequest.Topic("a", Uuid.ZERO)), List.of(), 0);
+  private static final EnvelopeResponse NOT_CONTROLLER =
+      new EnvelopeResponse(null, ErrorCode.NOT_CONTROLLER.code());
+  private static final ConnectionException RESET =
+      new ConnectionException(ConnectionException.Reason.RESET, "reset");
+  private static final ConnectionException REFUSED =
+      new ConnectionException(ConnectionException.Reason.REFUSED, "refused").toUnsent();
+  private static final int STOCK_ID = 3;
+
+  /** Longer than every backoff and poll interval. */
+  private static final int STEP_MS = 300;
+
+  private final ScriptedLink link = new ScriptedLink();
+  private final List<Runnable> applierTasks = new ArrayList<>();
+  private final MetadataApplier applier = new MetadataApplier(applierTasks::add);
+  private final Forwarder forwarder = new Forwarder(link, 101, applier);
+  private MetadataImage image = MetadataImage.EMPTY;
+
+  @BeforeEach
+  void createMetadata() {
+    MetadataImageBuilder builder = image.toBuilder();
+    builder.replay(new FeatureLevelRecord("metadata.version", MetadataVersion.LATEST.level()));
+    builder.replay(new TopicRecord("a", TOPIC_ID));
+    for (int nodeId = 1; nodeId < STOCK_ID; nodeId++) {
+      builder.replay(
+          new RegisterControllerRecord(
+              nodeId,
+              IncarnationIds.generate(new SplittableRandom(nodeId)),
+              false,
+              List.of(),
+              List.of()));
+    }
+    image = builder.build();
+    commitRecord(1, new NoOpRecord());
+  }
+
+  static Stream<Arguments> listChangesWithTheirRecords() {
+    var move =
+        new AlterPartitionReassignmentsRequest.Topic(
+            "a", List.of(new AlterPartitionReassignmentsRequest.Partition(0, null)));
+    var election =
+        new PartitionChangeRecordBuilder()
+            .setTopicId(TOPIC_ID)
+            .setPartitionId(0)
+            .setLeader(1)
+            .build();
+    var config = new ConfigRecord(ConfigResource.TOPIC, "a", "retention.ms", "1");
+    return Stream.of(
+        Arguments.of(DELETION, new RemoveTopicRecord(TOPIC_ID)),
+        Arguments.of(
+            new DeleteTopicsRequest(
+                List.of(new DeleteTopicsRequest.Topic(null, TOPIC_ID)), List.of(), 0),
+            new RemoveTopicRecord(TOPIC_ID)),
+        Arguments.of(buildCreation("b", 1), new TopicRecord("b", new Uuid(8, 8))),
+        Arguments.of(
+            new CreatePartitionsRequest(
+                List.of(new CreatePartitionsRequest.Topic("a", 2, null)), 0, false),
+            new PartitionRecordBuilder().setTopicId(TOPIC_ID).build()),
+        Arguments.of(
+            new AlterPartitionReassignmentsRequest(0, true, List.of(move)),
+            new PartitionChangeRecordBuilder()
+                .setTopicId(TOPIC_ID)
+                .setPartitionId(0)
+                .setReplicas(new int[] {1})
+                .build()),
+        Arguments.of(new ElectLeadersRequest((byte) 0, null, 0), election),
+        Arguments.of(
+            new ElectLeadersRequest(
+                (byte) 0, List.of(new ElectLeadersRequest.Topic("a", new int[] {0})), 0),
+            election),
+        Arguments.of(
+            new AlterConfigsRequest(
+                List.of(new AlterConfigsRequest.Resource(ConfigResource.TOPIC, "a", List.of())),
+                false),
+            config),
+        Arguments.of(
+            new IncrementalAlterConfigsRequest(
+                List.of(
+                    new IncrementalAlterConfigsRequest.Resource(
+                        ConfigResource.TOPIC, "a", List.of())),
+                false),
+            config),
+        Arguments.of(
+            new CreateAclsRequest(
+                List.of(new CreateAclsRequestBuilder.Creation().setPrincipal("User:a").build())),
+            new AccessControlEntryRecordBuilder().setPrincipal("User:a").build()),
+        Arguments.of(buildAclDeletion(1), new RemoveAccessControlEntryRecord(TOPIC_ID)),
+        Arguments.of(
+            new AlterClientQuotasRequest(
+                List.of(new AlterClientQuotasRequest.Entry(List.of(), List.of())), false),
+            new ClientQuotaRecord(List.of(), "key", 1, false)),
+        Arguments.of(
+            new AlterUserScramCredentialsRequest(
+                List.of(new AlterUserScramCredentialsRequest.Deletion("user", (byte) 1)),
+                List.of()),
+            new RemoveUserScramCredentialRecord("user", (byte) 1)),
+        Arguments.of(
+            new CreateDelegationTokenRequest(null, null, List.of(), 1),
+            new DelegationTokenRecordBuilder().build()),
+        Arguments.of(
+            new RenewDelegationTokenRequest(new byte[1], 1),
+            new DelegationTokenRecordBuilder().build()),
+        Arguments.of(
+            new ExpireDelegationTokenRequest(new byte[1], -1),
+            new RemoveDelegationTokenRecord("token")),
+        Arguments.of(
+            new UpdateFeaturesRequest(0, List.of(), false),
+            new FeatureLevelRecord("group.version", (short) 1)),
+        Arguments.of(new UnregisterBrokerRequest(5), new UnregisterBrokerRecord(5, 1)),
+        Arguments.of(new UnregisterControllerRequest(5), new UnregisterControllerRecord(5)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listChangesWithTheirRecords")
+  void resendsUntilTheLogHasARecordOfTheRequest(Request<?> request, MetadataRecord record) {
+    CompletableFuture<?> response = forwardRequest(request);
+    assertThat(EpochFence.parseEpoch(takeRequest().clientId())).isEqualTo(1);
+    link.electLeader(2, 2);
+    assertThat(link.takeRequests(STEP_MS)).isEmpty();
+    commitRecord(2, new TopicRecord("unrelated", new Uuid(9, 9)));
+    assertThat(EpochFence.parseEpoch(takeRequest().clientId())).isEqualTo(2);
+
+    commitRecord(2, record);
+    electLeader(1, 3);
+    assertThat(link.takeRequests(Attempt.VERDICT_TIMEOUT_MS)).isEmpty();
+    assertTimedOut(response);
+  }
+
+  @Test
+  void resendsAnUnsentOrRefusedRequestWithoutAnyCommit() {
+    var _ = forwardRequest(buildAclDeletion(500));
+    takeRequest().response().completeExceptionally(REFUSED);
+    takeRequest().response().complete(NOT_CONTROLLER);
+    assertThat(takeRequest().request()).isInstanceOf(EnvelopeRequest.class);
+  }
+
+  @Test
+  void doesNotResendWhileTheFirstCopyCanStillExecute() {
+    var response = forwardRequest(DELETION);
+    takeRequest().response().completeExceptionally(RESET);
+    commitRecord(1, new NoOpRecord());
+    assertThat(link.takeRequests(Attempt.VERDICT_TIMEOUT_MS)).isEmpty();
+    assertTimedOut(response);
+  }
+
+  @Test
+  void doesNotResendAfterASnapshotHasHiddenRecords() {
+    var response = forwardRequest(DELETION);
+    takeRequest().response().completeExceptionally(RESET);
+    image = image.withEndOffset(1_000);
+    forwarder.getLogListener().handleReplay(List.of(), image);
+    electLeader(2, 2);
+    assertThat(link.takeRequests(STEP_MS)).isEmpty();
+    assertTimedOut(response);
+  }
+
+  @Test
+  void doesNotResendALargeRequestOnWhichAControllerEnded() {
+    var response = forwardRequest(buildAclDeletion(500));
+    takeRequest().response().completeExceptionally(RESET);
+    electLeader(2, 2);
+    assertThat(link.takeRequests(STEP_MS)).isEmpty();
+    assertTimedOut(response);
+  }
+
+  @Test
+  void doesNotResendASmallRequestOnWhichTwoControllersEnded() {
+    var response = forwardRequest(DELETION);
+    takeRequest().response().completeExceptionally(RESET);
+    electLeader(2, 2);
+    takeRequest().response().completeExceptionally(RESET);
+    electLeader(1, 3);
+    assertThat(link.takeRequests(STEP_MS)).isEmpty();
+    assertTimedOut(response);
+  }
+
+  @Test
+  void doesNotTrustNotControllerFromAStockController() {
+    electLeader(STOCK_ID, 2);
+    var response = forwardRequest(DELETION);
+    takeRequest().response().complete(NOT_CONTROLLER);
+    link.answerRequest(
+        STEP_MS, DescribeQuorumRequest.class, describeQuorum(2, image.endOffset() + 2));
+    commitRecord(2, new NoOpRecord());
+    assertThat(link.takeRequests(STEP_MS)).isEmpty();
+    commitRecord(2, new RemoveTopicRecord(TOPIC_ID));
+    assertThat(link.takeRequests(STEP_MS)).isEmpty();
+    assertTimedOut(response);
+  }
+
+  @Test
+  void doesNotResendWhatASilentStockControllerMayStillReceive() {
+    electLeader(STOCK_ID, 2);
+    var response = forwardRequest(DELETION);
+    var _ = takeRequest();
+    electLeader(1, 3);
+    assertThat(link.takeRequests(Attempt.VERDICT_TIMEOUT_MS))
+        .noneMatch(sent -> sent.request() instanceof EnvelopeRequest);
+    assertTimedOut(response);
+  }
+
+  @Test
+  void doesNotResendForAClientThatHasLeft() {
+    var response = forwarder.relayRequest(DELETION, (short) 6, ByteBuffer.allocate(1), CALLER);
+    Sent first = takeRequest();
+    response.cancel(false);
+    first.response().complete(NOT_CONTROLLER);
+    assertThat(link.takeRequests(STEP_MS)).isEmpty();
+  }
+
+  @Test
+  void sendsASmallRequestWhileBulkOnesWaitForConnections() {
+    for (int index = 0; index < 100; index++) {
+      var _ = forwardRequest(buildCreation("bulk-" + index, 1_000));
+    }
+    assertThat(takeEnvelopes()).hasSize(ConnectionPool.MAX_CONNECTIONS_PER_CLASS);
+    var _ = forwardRequest(DELETION);
+    assertThat(takeEnvelopes()).hasSize(1);
+  }
+
+  /** The frame is opaque to the forwarder. */
+  private <R extends Response> CompletableFuture<R> forwardRequest(Request<R> request) {
+    Api<Request<R>, R> api = Api.forRequest(request);
+    return forwarder
+        .relayRequest(request, api.maxVersion(), ByteBuffer.allocate(1), CALLER)
+        .thenApply(body -> api.responseCodec().decode(body, api.maxVersion()));
+  }
+
+  private List<Sent> takeEnvelopes() {
+    return link.takeRequests(STEP_MS).stream()
+        .filter(sent -> sent.request() instanceof EnvelopeRequest)
+        .toList();
+  }
+
+  private Sent takeRequest() {
+    List<Sent> envelopes = takeEnvelopes();
+    assertThat(envelopes).hasSize(1);
+    return envelopes.getFirst();
+  }
+
+  private void electLeader(int nodeId, int epoch) {
+    link.electLeader(nodeId, epoch);
+    commitRecord(epoch, new NoOpRecord());
+  }
+
+  /** Delivers {@code record} without replaying it, so that it need not fit the image. */
+  private void commitRecord(int epoch, MetadataRecord record) {
+    RecordBatch batch =
+        RecordBatch.wrap(MetadataBatchBuilder.encode(List.of(record), MetadataVersion.LATEST, 0));
+    batch.setBaseOffset(image.endOffset());
+    batch.setLeaderEpoch(epoch);
+    image = image.withEndOffset(batch.endOffset());
+    forwarder.getLogListener().handleReplay(List.of(batch), image);
+    applier.handleUpdate(new MetadataUpdate(image, 0, true));
+  }
+
+  private static void assertTimedOut(CompletableFuture<?> response) {
+    assertThat(response.resultNow().toString())
+        .contains("errorCode=%d,".formatted(ErrorCode.REQUEST_TIMED_OUT.code()));
+  }
+
+  private static DescribeQuorumResponse describeQuorum(int epoch, long highWatermark) {
+    var partition =
+        new DescribeQuorumResponseBuilder.Partition()
+            .setLeaderEpoch(epoch)
+            .setHighWatermark(highWatermark)
+            .build();
+    return new DescribeQuorumResponseBuilder()
+        .setTopics(List.of(new DescribeQuorumResponse.Topic("", List.of(partition))))
+        .build();
+  }
+
+  private static CreateTopicsRequest buildCreation(String name, int partitionCount) {
+    return new CreateTopicsRequest(
+        List.of(
+            new CreateTopicsRequest.Topic(name, partitionCount, (short) 1, List.of(), List.of())),
+        0,
+        false);
+  }
+
+  private static DeleteAclsRequest buildAclDeletion(int filterCount) {
+    return new DeleteAclsRequest(
+        Collections.nCopies(filterCount, new DeleteAclsRequestBuilder.Filter().build()));
+  }
+}
