@@ -78,6 +78,19 @@ final class BrokerFaults {
     MemoryDisk.Backup backup = hasRecovered ? backups.remove(node.getId()) : null;
     if (hasRecovered && backup == null && scheduler.getRandom().nextBoolean()) {
       backups.put(node.getId(), node.createBackup(SimulatedBroker.DATA_DIRECTORY));
+      // Only a witness detects a rollback within one broker epoch, which rarely lasts until the
+      // next fault.
+      if (scheduler.getRandom().nextInt(4) > 0) {
+        scheduler.scheduleMs(
+            scheduler.drawLogUniform(200, 1_000),
+            () -> {
+              if (!isStopped) {
+                damageDataDirectory(
+                    node,
+                    requireNonNull(cluster.getHistory().getLatestImage().getBroker(node.getId())));
+              }
+            });
+      }
       return;
     }
     recordFault(backup == null ? "data directory wiped" : "data directory restored", node);

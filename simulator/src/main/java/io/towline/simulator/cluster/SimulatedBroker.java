@@ -21,9 +21,9 @@ import io.towline.config.Config;
 import io.towline.config.resource.ResourceBudget;
 import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataImage;
-import io.towline.network.RequestMemory;
 import io.towline.network.Endpoint;
 import io.towline.network.Futures;
+import io.towline.network.RequestMemory;
 import io.towline.network.RequestSender;
 import io.towline.network.SecurityProtocol;
 import io.towline.node.ActiveControllerChannel;
@@ -40,8 +40,8 @@ import io.towline.protocol.message.topic.DeleteTopicsRequest;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.raft.RaftListener;
 import io.towline.simulator.disk.MemoryDisk;
-import io.towline.simulator.engine.Machine;
 import io.towline.simulator.engine.Call;
+import io.towline.simulator.engine.Machine;
 import io.towline.simulator.quorum.QuorumCluster;
 import io.towline.simulator.quorum.ReplicaHost;
 import io.towline.storage.store.LogStore;
@@ -234,7 +234,8 @@ final class SimulatedBroker implements MetadataListener, Peers {
                     new SimulatedLink(host, thread),
                     "data-plane",
                     SimulatedCluster.ATTEMPT_TIMEOUT_MS),
-                cluster.getScheduler().getRandom(), new ResourceBudget(1 << 30, 1 << 30, 65_536)));
+                cluster.getScheduler().getRandom(),
+                new ResourceBudget(1 << 30, 1 << 30, 65_536)));
     var endpoint =
         new Endpoint(
             LISTENER_NAME,

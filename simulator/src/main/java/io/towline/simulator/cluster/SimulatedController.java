@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.towline.controller.ControllerCore;
 import io.towline.controller.QuorumAccess;
-import io.towline.controller.comparison.BrokerChannel;
 import io.towline.controller.cluster.ControllerRegistrar;
+import io.towline.controller.comparison.BrokerChannel;
 import io.towline.controller.engine.RequestOperation;
 import io.towline.controller.engine.Responder;
 import io.towline.controller.operation.Instants;
@@ -33,9 +33,9 @@ import io.towline.simulator.check.SafetyViolation;
 import io.towline.simulator.engine.Call;
 import io.towline.simulator.quorum.QuorumCluster;
 import io.towline.simulator.quorum.ReplicaHost;
-import java.util.concurrent.CompletableFuture;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 
 /** The counterpart of the controller server: the production core in one simulated process. */
