@@ -109,7 +109,8 @@ public final class BrokerServer implements Closeable {
             config,
             network,
             publisher::getImage,
-            replicas.getDataPlane().getReplicas().getConfirmer());
+            replicas.getDataPlane(),
+            forwarder::waitForCommitted);
     groups.registerApis(registry, admin.getTopicCreator());
     replicas.getDataPlane().addLeadershipListener(groups);
     publisher.addListener(applier);
@@ -184,6 +185,7 @@ public final class BrokerServer implements Closeable {
 
     @Override
     public void startServing() {
+      groups.recordServingStart();
       server.start();
     }
   }

@@ -1,6 +1,7 @@
 package io.towline.coordinator;
 
 import io.towline.config.Config;
+import io.towline.config.resource.MemoryPool;
 import io.towline.coordinator.shard.CoordinatorEnvironment;
 import io.towline.coordinator.shard.GroupMemory;
 import io.towline.metadata.Topic;
@@ -50,10 +51,10 @@ public final class GroupCoordinator {
   private final Map<Integer, LedPartition> partitions = new TreeMap<>();
   private final GroupMemory memory;
 
-  public GroupCoordinator(Config config, CoordinatorEnvironment environment) {
+  public GroupCoordinator(Config config, CoordinatorEnvironment environment, MemoryPool pool) {
     this.config = config;
     this.environment = environment;
-    memory = new GroupMemory(config, environment::getNowMs, this::estimateBytes);
+    memory = new GroupMemory(config, pool, environment::getNowMs, this::estimateBytes);
   }
 
   /** Returns the partition of a group, as stock brokers and clients compute it. */
@@ -93,17 +94,22 @@ public final class GroupCoordinator {
     return response;
   }
 
-  /** Lists the groups of all led partitions, and fails while any of them is loading. */
-  public CompletableFuture<List<ListGroupsResponse.Group>> listGroups() {
+  /**
+   * Lists the groups of the partitions {@code indexes}, and fails unless all are led and loaded.
+   */
+  public CompletableFuture<List<ListGroupsResponse.Group>> listGroups(List<Integer> indexes) {
     return CompletableFuture.completedFuture(partitions)
         .thenComposeAsync(
             led -> {
               CompletableFuture<List<ListGroupsResponse.Group>> all =
                   CompletableFuture.completedFuture(List.of());
-              for (LedPartition partition : led.values()) {
+              if (!led.keySet().containsAll(indexes)) {
+                throw new ApiException(ErrorCode.NOT_COORDINATOR);
+              }
+              for (int index : indexes) {
                 var groups = new CompletableFuture<List<ListGroupsResponse.Group>>();
                 runOn(
-                    partition,
+                    led.get(index),
                     Access.READ,
                     shard -> CompletableFuture.completedFuture(shard.listGroups()),
                     groups);

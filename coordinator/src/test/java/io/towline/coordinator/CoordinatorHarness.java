@@ -1,6 +1,7 @@
 package io.towline.coordinator;
 
 import io.towline.config.Config;
+import io.towline.config.resource.MemoryPool;
 import io.towline.coordinator.record.LatestRecords;
 import io.towline.coordinator.shard.Client;
 import io.towline.coordinator.shard.CoordinatorEnvironment;
@@ -57,7 +58,8 @@ final class CoordinatorHarness implements CoordinatorEnvironment, CoordinatorLog
     Arrays.stream(settings)
         .map(setting -> setting.split("=", 2))
         .forEach(pair -> values.put(pair[0], pair[1]));
-    coordinator = new GroupCoordinator(new Config("test", values), this);
+    coordinator =
+        new GroupCoordinator(new Config("test", values), this, new MemoryPool(Long.MAX_VALUE));
     createTopic(GroupCoordinator.TOPIC, new Uuid(8, 8), 1);
     createTopic(TOPIC, TOPIC_ID, PARTITION_COUNT);
     failOver();

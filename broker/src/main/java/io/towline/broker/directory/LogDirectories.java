@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.Replica;
 import io.towline.broker.partition.ReplicaLog;
+import io.towline.config.resource.MemoryPool;
 import io.towline.metadata.DirectoryIds;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Partition;
@@ -38,12 +39,15 @@ public final class LogDirectories {
   private record LogName(PartitionId id, String topic) {}
 
   private final List<DataDirectory> directories;
+  private final MemoryPool producerPool;
   private final Set<Uuid> offlineIds = ConcurrentHashMap.newKeySet();
   private final Map<LogName, ReplicaLog> unclaimedLogs = new LinkedHashMap<>();
   private final Map<Uuid, Integer> logCounts = new HashMap<>();
 
   /** Reads the producer state of the logs that {@code directories} have recovered. */
-  public LogDirectories(List<DataDirectory> directories, long wallClockMs) {
+  public LogDirectories(
+      List<DataDirectory> directories, long wallClockMs, MemoryPool producerPool) {
+    this.producerPool = producerPool;
     this.directories = directories;
     for (DataDirectory directory : directories) {
       LogStore store = directory.store();
@@ -51,6 +55,11 @@ public final class LogDirectories {
         offlineIds.add(directory.id());
       }
     }
+  }
+
+  /** Returns the pool that holds the producer state of all logs. */
+  public MemoryPool getProducerPool() {
+    return producerPool;
   }
 
   public List<DataDirectory> getAll() {
@@ -124,7 +133,8 @@ public final class LogDirectories {
           ReplicaLog.create(
               requireNonNull(assigned.orElseGet(() -> Collections.min(online, preference)).store()),
               id,
-              topic);
+              topic,
+              producerPool);
     }
     log.get().setOrigin(LogOrigin.OWN);
     logCounts.merge(getDirectory(log.getStore()).id(), 1, Integer::sum);
@@ -193,7 +203,7 @@ public final class LogDirectories {
     var logs = new ArrayList<ReplicaLog>();
     try {
       for (PartitionLog log : store.getLogs()) {
-        logs.add(ReplicaLog.recover(store, log, wallClockMs));
+        logs.add(ReplicaLog.recover(store, log, wallClockMs, producerPool));
       }
     } catch (CorruptLogException e) {
       store.failForRepair(e);

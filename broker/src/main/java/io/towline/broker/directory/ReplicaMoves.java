@@ -66,9 +66,7 @@ public final class ReplicaMoves {
     if (!replica.getStore().equals(store) && replica.equals(replicas.find(replica.getId()))) {
       var move =
           new Move(
-              replica,
-              replica.getReplicaLog(),
-              ReplicaLog.create(store, replica.getId(), replica.getTopic()));
+              replica, replica.getReplicaLog(), replica.getReplicaLog().createMoveTarget(store));
       moves.put(replica.getId(), move);
       diskExecutor.execute(() -> copyChunk(move));
     }

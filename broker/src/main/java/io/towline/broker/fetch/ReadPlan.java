@@ -3,6 +3,7 @@ package io.towline.broker.fetch;
 import io.towline.broker.partition.ReadBounds;
 import io.towline.broker.partition.Replica;
 import io.towline.broker.partition.Throttle;
+import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.fetch.FetchRequest;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,13 @@ record ReadPlan(
   static ReadPlan ofRefusal(
       SessionEntry.Key key, FetchRequest.Partition position, ReadBounds refusal) {
     return new ReadPlan(key, null, position, refusal, true, true, null);
+  }
+
+  /**
+   * Whether a follower is told to continue at the start offset. A consumer is not told that offset.
+   */
+  boolean restartsFollower() {
+    return bounds.error() == ErrorCode.OFFSET_OUT_OF_RANGE && bounds.startOffset() > 0;
   }
 
   boolean hasRecords() {

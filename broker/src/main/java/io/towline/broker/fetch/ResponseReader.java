@@ -97,6 +97,10 @@ public final class ResponseReader {
       remainingBytes = Math.clamp(remainingBytes, 0, fetcher.memory().getResponseAllowanceBytes());
       for (; nextIndex < plans.size(); nextIndex++) {
         ReadPlan plan = plans.get(nextIndex);
+        if (plan.restartsFollower()) {
+          addRestart(plan);
+          continue;
+        }
         try {
           Records records = readRecords(plan, mayBlock);
           if (records == null) {
@@ -184,6 +188,19 @@ public final class ResponseReader {
         fetcher.memory().release(-excessBytes);
       }
       return new Records.Memory(batches);
+    }
+
+    private void addRestart(ReadPlan plan) {
+      if (hasRecords && remainingBytes == 0) {
+        // Without the start offset, the follower asks again.
+        addPartition(plan, ReadBounds.ofError(ErrorCode.OFFSET_OUT_OF_RANGE), Records.EMPTY);
+        return;
+      }
+      Records state =
+          requireNonNull(plan.replica()).encodeDeletedProducers(plan.bounds().startOffset());
+      remainingBytes = Math.max(0, remainingBytes - state.sizeBytes());
+      hasRecords |= state.sizeBytes() > 0;
+      addPartition(plan, plan.bounds(), state);
     }
 
     private void addPartition(ReadPlan plan, ReadBounds bounds, Records records) {

@@ -194,6 +194,11 @@ public final class Forwarder implements AutoCloseable {
         });
   }
 
+  /** Waits until the replicas have applied all that is committed now, or until a timeout. */
+  public CompletableFuture<Void> waitForCommitted() {
+    return barrier.waitForCommitted(applier.getAppliedImage());
+  }
+
   private CompletableFuture<Void> waitUntilVisible(Request<?> request) {
     if (request instanceof DescribeQuorumRequest
         || request instanceof ListPartitionReassignmentsRequest) {

@@ -7,6 +7,7 @@ import static io.towline.protocol.acl.AclOperation.DESCRIBE;
 import io.towline.network.ApiRegistry;
 import io.towline.network.Caller;
 import io.towline.network.Exchange;
+import io.towline.node.ApiVersionsHandler;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.acl.AclOperation;
@@ -28,7 +29,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Serves the requests that list, describe and delete groups. */
-record GroupAdminHandlers(GroupRequests requests) {
+record GroupAdminHandlers(GroupRequests requests, GroupListings listings) {
   private static final int GROUP_NOT_FOUND_VERSION = 6;
 
   void registerApis(ApiRegistry registry) {
@@ -63,24 +64,48 @@ record GroupAdminHandlers(GroupRequests requests) {
   private void handleList(Exchange<ListGroupsRequest, ListGroupsResponse> exchange) {
     ListGroupsRequest request = exchange.request();
     Caller caller = exchange.caller();
+
     Predicate<String> hasState = compileFilter(request.statesFilter());
     Predicate<String> hasType = compileFilter(request.typesFilter());
+
+    List<Integer> partitionIndexes =
+        caller.isAllowedOnCluster(AclOperation.CLUSTER_ACTION)
+            ? GroupListings.parsePartitions(request)
+            : List.of();
+    if (!partitionIndexes.isEmpty()) {
+      sendListing(exchange, requests.coordinator().listGroups(partitionIndexes));
+      return;
+    }
+
     boolean seesAll = caller.isAllowedOnCluster(DESCRIBE);
-    CompletableFuture<ListGroupsResponse> response =
-        requests
-            .coordinator()
-            .listGroups()
+    boolean isJavaClient =
+        "apache-kafka-java"
+            .equals(
+                exchange
+                    .connection()
+                    .attributes()
+                    .attr(ApiVersionsHandler.CLIENT_SOFTWARE_NAME)
+                    .get());
+    sendListing(
+        exchange,
+        listings
+            .listGroups(
+                isJavaClient ? GroupListings.JAVA_CLIENT_OVERLAP_MS : GroupListings.OVERLAP_MS)
             .thenApply(groups ->
-                new ListGroupsResponse(
-                    0,
-                    ErrorCode.NONE.code(),
-                    groups.stream()
-                        .filter(group ->
-                            hasState.test(group.groupState()) && hasType.test(group.groupType()))
-                        .filter(group ->
-                            seesAll
-                                || caller.isAllowed(DESCRIBE, ResourceType.GROUP, group.groupId()))
-                        .toList()));
+                groups.stream()
+                    .filter(group ->
+                        hasState.test(group.groupState()) && hasType.test(group.groupType()))
+                    .filter(group ->
+                        seesAll || caller.isAllowed(DESCRIBE, ResourceType.GROUP, group.groupId()))
+                    .toList()));
+  }
+
+  private static void sendListing(
+      Exchange<?, ListGroupsResponse> exchange,
+      CompletableFuture<List<ListGroupsResponse.Group>> listing) {
+    CompletableFuture<ListGroupsResponse> response =
+        listing.thenApply(groups -> new ListGroupsResponse(0, ErrorCode.NONE.code(), groups));
+
     respond(
         exchange,
         // A listing has no coordinator to find again, so clients do not retry NOT_COORDINATOR.

@@ -1,12 +1,14 @@
 package io.towline.broker.group;
 
 import io.towline.broker.admin.TopicCreator;
+import io.towline.broker.manager.DataPlane;
 import io.towline.broker.manager.EventLoopScheduler;
 import io.towline.broker.partition.LeadershipConfirmer;
 import io.towline.broker.partition.LeadershipListener;
 import io.towline.broker.partition.Replica;
 import io.towline.broker.partition.Scheduler;
 import io.towline.config.Config;
+import io.towline.config.resource.MemoryOwner;
 import io.towline.coordinator.GroupCoordinator;
 import io.towline.coordinator.GroupSettings;
 import io.towline.coordinator.shard.CoordinatorEnvironment;
@@ -16,6 +18,7 @@ import io.towline.network.ApiRegistry;
 import io.towline.network.Network;
 import io.towline.protocol.message.group.FindCoordinatorRequest;
 import java.security.SecureRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
@@ -30,22 +33,34 @@ public final class GroupApis implements LeadershipListener, AutoCloseable {
   private final Scheduler scheduler;
   private final LeadershipConfirmer confirmer;
   private final GroupCoordinator coordinator;
+  private final GroupListings listings;
 
   /** Reads partitions after an election. Its queue holds about one task for each. */
   private final ExecutorService loader =
       Executors.newFixedThreadPool(
           LOADER_THREAD_COUNT, Thread.ofPlatform().name("group-loader-", 0).daemon().factory());
 
+  /** {@code metadataBarrier} waits until {@code plane} has applied all that is committed. */
   public GroupApis(
       Config config,
       Network network,
       Supplier<MetadataImage> images,
-      LeadershipConfirmer confirmer) {
-    this.confirmer = confirmer;
+      DataPlane plane,
+      Supplier<CompletableFuture<Void>> metadataBarrier) {
+    confirmer = plane.getReplicas().getConfirmer();
     this.config = config;
     this.images = images;
     scheduler = new EventLoopScheduler(network.createEventLoops("group-coordinator", 1).next());
-    coordinator = new GroupCoordinator(config, new ServerEnvironment());
+    coordinator =
+        new GroupCoordinator(
+            config, new ServerEnvironment(), network.resources().getPool(MemoryOwner.GROUP_STATE));
+    listings =
+        new GroupListings(
+            coordinator,
+            plane.getReplicas().getBroker(),
+            plane.getPeers(),
+            scheduler,
+            metadataBarrier);
   }
 
   public void registerApis(ApiRegistry registry, TopicCreator topicCreator) {
@@ -54,12 +69,18 @@ public final class GroupApis implements LeadershipListener, AutoCloseable {
     var requests = new GroupRequests(coordinator);
     new MemberHandlers(requests, images).registerApis(registry);
     new OffsetHandlers(requests, images).registerApis(registry);
-    new GroupAdminHandlers(requests).registerApis(registry);
+    new GroupAdminHandlers(requests, listings).registerApis(registry);
+  }
+
+  /** Call it when the broker starts to accept connections. */
+  public void recordServingStart() {
+    listings.recordServingStart();
   }
 
   @Override
   public void handleElection(Replica replica, int leaderEpoch) {
     if (replica.getTopic().equals(GroupCoordinator.TOPIC)) {
+      listings.recordRole(replica.getId().index(), true);
       coordinator.handleElection(
           replica.getId().index(),
           new ReplicaCoordinatorLog(
@@ -75,6 +96,7 @@ public final class GroupApis implements LeadershipListener, AutoCloseable {
   @Override
   public void handleResignation(Replica replica) {
     if (replica.getTopic().equals(GroupCoordinator.TOPIC)) {
+      listings.recordRole(replica.getId().index(), false);
       coordinator.handleResignation(replica.getId().index());
     }
   }

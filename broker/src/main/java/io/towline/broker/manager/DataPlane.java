@@ -9,6 +9,7 @@ import io.towline.broker.fetch.FetchHandler;
 import io.towline.broker.fetch.ResponseReader;
 import io.towline.broker.partition.LeadershipListener;
 import io.towline.broker.partition.LocalBroker;
+import io.towline.broker.partition.ProducerMemory;
 import io.towline.broker.partition.Replica;
 import io.towline.broker.partition.Replicas;
 import io.towline.broker.partition.Scheduler;
@@ -102,7 +103,15 @@ public final class DataPlane {
         Math.clamp(broker.getMaxLagMs() / 2, 1, MAX_REVIEW_INTERVAL_MS));
     scheduler.repeat(replicas::confirmConsumedLeaders, CONFIRMATION_INTERVAL_MS);
     scheduler.repeat(fetchHandler::removeIdleSessions, SESSION_EXPIRY_INTERVAL_MS);
-    scheduler.repeat(this::expireProducers, PRODUCER_EXPIRY_INTERVAL_MS);
+    scheduler.repeat(
+        new ProducerMemory(replicas, directories.getProducerPool())::reviewUsage,
+        MAX_REVIEW_INTERVAL_MS);
+    scheduler.repeat(
+        this::expireProducers,
+        Math.clamp(
+            (long) config.get(ReplicaSettings.PRODUCER_ID_EXPIRATION_MS),
+            MAX_REVIEW_INTERVAL_MS,
+            PRODUCER_EXPIRY_INTERVAL_MS));
   }
 
   /** Brings the replicas in line with {@code image}. Earlier images may be skipped. */
@@ -122,6 +131,10 @@ public final class DataPlane {
 
   public Replicas getReplicas() {
     return replicas;
+  }
+
+  public Peers getPeers() {
+    return peers;
   }
 
   public LogDirsHandler createLogDirsHandler() {

@@ -10,6 +10,7 @@ import io.towline.broker.fetch.OffsetLookups;
 import io.towline.broker.produce.ProducerIdAllocator;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
+import io.towline.config.resource.MemoryOwner;
 import io.towline.config.resource.ResourceBudget;
 import io.towline.metadata.MetadataImage;
 import io.towline.network.ApiRegistry;
@@ -96,7 +97,10 @@ public final class ReplicaManager implements Closeable {
       throws IOException {
     var directories =
         new LogDirectories(
-            openDirectories(config, identities, network.resources()), System.currentTimeMillis());
+            openDirectories(config, identities, network.resources()),
+            System.currentTimeMillis(),
+            network.resources().getPool(MemoryOwner.PRODUCER_STATE));
+
     if (directories.getOnline().isEmpty()) {
       throw new IOException(
           "None of the log directories %s can be opened".formatted(identities.keySet()));

@@ -77,11 +77,11 @@ final class Leadership {
   /**
    * Returns the followers that the controller can elect without a further proposal of this leader.
    */
-  List<Integer> listPossibleSuccessors(boolean allowsUncleanElection) {
+  List<Integer> listPossibleSuccessors(boolean isAnyElectable) {
     return Arrays.stream(followers)
         .map(follower -> follower.brokerId)
         .filter(id ->
-            allowsUncleanElection
+            isAnyElectable
                 || BrokerIds.contains(electable, id)
                 || (proposal != null && proposal.contains(id)))
         .toList();

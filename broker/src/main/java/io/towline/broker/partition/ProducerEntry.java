@@ -28,6 +28,9 @@ final class ProducerEntry {
   private static final int OFFSET = 1;
   private static final int TIMESTAMP = 2;
 
+  /** The object, the header of its array, and its share of a hash table that may be half empty. */
+  private static final int FIXED_BYTES = 120;
+
   private final short epoch;
   private int nextSequence;
 
@@ -35,18 +38,20 @@ final class ProducerEntry {
   private int writtenCount;
 
   private long updateTimeMs;
+  private long maxTimestamp = Long.MIN_VALUE;
   private long[] batches = EmptyArrays.LONGS;
 
   ProducerEntry(short epoch) {
     this.epoch = epoch;
   }
 
-  static ProducerEntry read(WireReader reader) {
+  static ProducerEntry read(WireReader reader, long maxTimestamp) {
     var entry = new ProducerEntry(reader.readShort());
     entry.nextSequence = reader.readInt();
     entry.writtenCount = reader.readInt();
     entry.updateTimeMs = reader.readLong();
     entry.batches = reader.readLongs(true);
+    entry.maxTimestamp = Math.max(maxTimestamp, entry.findMaxCachedTimestamp());
     return entry;
   }
 
@@ -68,6 +73,40 @@ final class ProducerEntry {
 
   long getUpdateTimeMs() {
     return updateTimeMs;
+  }
+
+  /** Returns the largest base or maximum timestamp of all batches, cached or not. */
+  long getMaxTimestamp() {
+    return maxTimestamp;
+  }
+
+  long findMaxCachedTimestamp() {
+    long timestamp = Long.MIN_VALUE;
+    for (int index = TIMESTAMP; index < batches.length; index += STRIDE) {
+      timestamp = Math.max(timestamp, batches[index]);
+    }
+    return timestamp;
+  }
+
+  int estimateBytes() {
+    return FIXED_BYTES + batches.length * Long.BYTES;
+  }
+
+  /**
+   * Returns this entry as it was at {@code endOffset}, or null if no cached batch precedes that.
+   */
+  @Nullable ProducerEntry copyBefore(long endOffset) {
+    if (batches.length == 0 || batches[OFFSET] >= endOffset) {
+      return null;
+    }
+    var copy = new ProducerEntry(epoch);
+    copy.nextSequence = nextSequence;
+    copy.writtenCount = writtenCount;
+    copy.updateTimeMs = updateTimeMs;
+    copy.maxTimestamp = maxTimestamp;
+    copy.batches = batches.clone();
+    copy.truncate(endOffset);
+    return copy;
   }
 
   long getLastTimestamp() {
@@ -124,6 +163,7 @@ final class ProducerEntry {
     writtenCount = (int) Math.min(MAX_WRITTEN_COUNT, earlierCount + batch.lastOffsetDelta() + 1);
     nextSequence = (batch.lastSequence() + 1) & Integer.MAX_VALUE;
     updateTimeMs = wallClockMs;
+    maxTimestamp = Math.max(maxTimestamp, Math.max(batch.baseTimestamp(), batch.maxTimestamp()));
   }
 
   /**

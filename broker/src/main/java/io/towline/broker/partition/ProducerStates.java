@@ -1,31 +1,45 @@
 package io.towline.broker.partition;
 
+import io.towline.config.resource.MemoryPool;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
-import io.towline.protocol.WireReader;
-import io.towline.protocol.WireWriter;
 import io.towline.protocol.message.data.DescribeProducersResponse;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.batch.SequenceRun;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.StateSnapshot;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** The idempotent producers of one partition, as its log implies them. Not thread-safe. */
+/**
+ * The idempotent producers of one partition, as its log implies them, within the limit of a pool.
+ * {@link ProducerMemory} releases the bytes of an instance that is dropped. Not thread-safe.
+ */
 final class ProducerStates {
-  private final Long2ObjectOpenHashMap<ProducerEntry> entries = new Long2ObjectOpenHashMap<>(0);
+  /** In the order of their last writes. */
+  private final Long2ObjectLinkedOpenHashMap<ProducerEntry> entries =
+      new Long2ObjectLinkedOpenHashMap<>(0);
+
+  private final MemoryPool pool;
+  private EvictedProducers evicted = EvictedProducers.NONE;
+  private long sizeBytes;
+
+  ProducerStates(MemoryPool pool) {
+    this.pool = pool;
+  }
 
   /** Rebuilds the state of {@code log} from its latest snapshot and the batches after that. */
-  static ProducerStates recover(PartitionLog log, long wallClockMs) throws IOException {
+  static ProducerStates recover(PartitionLog log, long wallClockMs, MemoryPool pool)
+      throws IOException {
     StateSnapshot snapshot = log.getRecoveredState().orElse(new StateSnapshot(0, new byte[0]));
-    ProducerStates states = decode(snapshot.bytes());
+    ProducerStates states = ProducerSnapshots.decode(ByteBuffer.wrap(snapshot.bytes()), pool);
     long replayOffset = Math.max(log.getStartOffset(), snapshot.endOffset());
     log.forEachBatch(
         replayOffset,
@@ -33,32 +47,65 @@ final class ProducerStates {
     return states;
   }
 
-  static ProducerStates decode(byte[] bytes) {
-    var states = new ProducerStates();
-    for (var reader = new WireReader(ByteBuffer.wrap(bytes)); reader.remaining() > 0; ) {
-      states.entries.put(reader.readLong(), ProducerEntry.read(reader));
-    }
-    return states;
+  /**
+   * Returns the state at {@code endOffset}, without the producers that have cached only later
+   * batches.
+   */
+  ProducerStates copyBefore(long endOffset, MemoryPool targetPool) {
+    var copy = new ProducerStates(targetPool);
+    copy.evicted = evicted;
+    forEachEntry((entry, producerId) -> {
+      ProducerEntry earlier = entry.copyBefore(endOffset);
+      if (earlier != null) {
+        copy.putEntry(producerId, earlier);
+      }
+    });
+    return copy;
   }
 
-  byte[] encode() {
-    var writer = new WireWriter();
+  long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  EvictedProducers getEvicted() {
+    return evicted;
+  }
+
+  void addEvicted(EvictedProducers added) {
+    evicted = evicted.merge(added);
+  }
+
+  void forEachEntry(ObjLongConsumer<ProducerEntry> action) {
     entries
         .long2ObjectEntrySet()
-        .fastForEach(entry -> {
-          writer.writeLong(entry.getLongKey());
-          entry.getValue().write(writer);
-        });
-    var bytes = new byte[writer.sizeBytes()];
-    writer.toBuffer().get(bytes);
-    return bytes;
+        .fastForEach(entry -> action.accept(entry.getValue(), entry.getLongKey()));
+  }
+
+  /** Adds the entry of a producer that has none. */
+  void putEntry(long producerId, ProducerEntry entry) {
+    entries.put(producerId, entry);
+    reserveBytes(entry.estimateBytes());
+  }
+
+  /** Evicts the least recent producers until the others take at most {@code maxBytes}. */
+  void evictDownTo(long maxBytes) {
+    while (sizeBytes > maxBytes && entries.size() > 1) {
+      long producerId = entries.firstLongKey();
+      ProducerEntry entry = entries.removeFirst();
+      addEvicted(
+          new EvictedProducers(
+              producerId, producerId, entry.getMaxTimestamp(), entry.getUpdateTimeMs()));
+      sizeBytes -= entry.estimateBytes();
+      pool.release(entry.estimateBytes());
+    }
   }
 
   /**
    * Checks the epoch and the sequence of a client's batch.
    *
    * @return the earlier outcome if the batch is a retry, or null if it is to be appended
-   * @throws ApiException if the batch is fenced or out of order
+   * @throws ApiException if the batch is fenced, out of order, or may be an evicted producer's
+   *     retry
    */
   @Nullable AppendResult validateBatch(RecordBatch batch) {
     if (batch.producerId() < 0) {
@@ -66,6 +113,7 @@ final class ProducerStates {
     }
     ProducerEntry entry = entries.get(batch.producerId());
     if (entry == null) {
+      evicted.requireNewBatch(batch);
       return null;
     }
     int expectedSequence;
@@ -104,22 +152,26 @@ final class ProducerStates {
     if (batch.producerId() < 0 || batch.isControl()) {
       return;
     }
-    ProducerEntry entry = entries.get(batch.producerId());
+    ProducerEntry entry = entries.getAndMoveToLast(batch.producerId());
+    int previousBytes = entry == null ? 0 : entry.estimateBytes();
     if (entry == null || entry.getEpoch() != batch.producerEpoch()) {
       entry = new ProducerEntry(batch.producerEpoch());
       entries.put(batch.producerId(), entry);
     }
     entry.add(batch, highWatermark, wallClockMs);
+    reserveBytes(entry.estimateBytes() - previousBytes);
   }
 
   void truncate(long endOffset) {
     entries.values().removeIf(entry -> !entry.truncate(endOffset));
+    recountBytes();
   }
 
   /** Forgets the producers whose last write was before {@code wallClockMs}. */
   void expireBefore(long wallClockMs) {
     if (entries.values().removeIf(entry -> entry.getUpdateTimeMs() < wallClockMs)) {
       entries.trim();
+      recountBytes();
     }
   }
 
@@ -141,5 +193,21 @@ final class ProducerStates {
                 /* coordinatorEpoch= */ -1,
                 /* currentTxnStartOffset= */ -1))
         .toList();
+  }
+
+  private void recountBytes() {
+    reserveBytes(
+        entries.values().stream().mapToLong(ProducerEntry::estimateBytes).sum() - sizeBytes);
+  }
+
+  /** A follower and a recovery cannot refuse a batch, so a full pool causes an eviction instead. */
+  private void reserveBytes(long addedBytes) {
+    if (addedBytes != 0) {
+      sizeBytes += addedBytes;
+      pool.forceReserve(addedBytes);
+      if (pool.getFreeBytes() < 0) {
+        evictDownTo(sizeBytes - addedBytes);
+      }
+    }
   }
 }

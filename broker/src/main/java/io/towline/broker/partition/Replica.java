@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.towline.metadata.Partition;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Records;
 import io.towline.protocol.message.cluster.AlterPartitionResponse;
 import io.towline.protocol.message.data.DescribeProducersResponse;
 import io.towline.protocol.message.fetch.FetchRequest;
@@ -427,6 +428,22 @@ public final class Replica {
     return log.getProducers().describe();
   }
 
+  /**
+   * Returns the records that accompany OFFSET_OUT_OF_RANGE for a follower below {@code
+   * startOffset}.
+   */
+  public synchronized Records encodeDeletedProducers(long startOffset) {
+    return log.encodeDeletedProducers(startOffset);
+  }
+
+  synchronized long getProducerBytes() {
+    return log.getProducers().getSizeBytes();
+  }
+
+  synchronized void evictProducers(long maxBytes) {
+    log.getProducers().evictDownTo(maxBytes);
+  }
+
   public synchronized void expireProducers(long beforeWallClockMs) {
     log.getProducers().expireBefore(beforeWallClockMs);
   }
@@ -444,10 +461,12 @@ public final class Replica {
    * Returns what {@link LeadershipConfirmer} has to prove, or null if this replica does not lead.
    */
   synchronized @Nullable LeadershipClaim createClaim() {
+    // Below the minimum ISR, a comparison of logs can elect a replica that is not listed as
+    // eligible.
+    boolean isAnyElectable = policy.allowsUncleanElection() || isBelowMinIsr();
     return leadership == null
         ? null
-        : new LeadershipClaim(
-            this, leaderEpoch, leadership.listPossibleSuccessors(policy.allowsUncleanElection()));
+        : new LeadershipClaim(this, leaderEpoch, leadership.listPossibleSuccessors(isAnyElectable));
   }
 
   synchronized void recordConfirmation(int epoch, boolean isConfirmed) {

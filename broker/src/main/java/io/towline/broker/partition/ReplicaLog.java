@@ -1,11 +1,14 @@
 package io.towline.broker.partition;
 
+import io.towline.config.resource.MemoryPool;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Records;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.record.RecordBatch;
+import io.towline.protocol.record.RecordBatchBuilder;
+import io.towline.protocol.record.RecordCursor;
 import io.towline.storage.EpochCache;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.StateSnapshot;
@@ -25,29 +28,50 @@ import org.slf4j.LoggerFactory;
 public final class ReplicaLog {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaLog.class);
 
+  /** Bounds the producer state that a leader sends to a follower, by its size in memory. */
+  private static final int MAX_TRANSFER_BYTES = 32 << 20;
+
   private final LogStore store;
   private final PartitionLog log;
+  private final MemoryPool producerPool;
   private ProducerStates producers;
 
   /** The leader epoch in which this log was empty, until it reaches the leader's high watermark. */
   private int copyEpoch = EpochCache.NO_EPOCH;
 
-  private ReplicaLog(LogStore store, PartitionLog log, ProducerStates producers) {
+  private ReplicaLog(
+      LogStore store, PartitionLog log, MemoryPool producerPool, ProducerStates producers) {
+    this.producerPool = producerPool;
     this.store = store;
     this.log = log;
     this.producers = producers;
   }
 
   /** Creates an empty log without touching the disk. */
-  public static ReplicaLog create(LogStore store, PartitionId id, String topic) {
+  public static ReplicaLog create(
+      LogStore store, PartitionId id, String topic, MemoryPool producerPool) {
     return new ReplicaLog(
-        store, store.create(id.topicId(), topic, id.index()), new ProducerStates());
+        store,
+        store.create(id.topicId(), topic, id.index()),
+        producerPool,
+        new ProducerStates(producerPool));
+  }
+
+  /** Creates an empty log of the same partition in {@code target}. */
+  public ReplicaLog createMoveTarget(LogStore target) {
+    return create(
+        target,
+        new PartitionId(log.getTopicId(), log.getPartition()),
+        log.getTopic(),
+        producerPool);
   }
 
   /** Reads the producer state of an existing log from disk. */
-  public static ReplicaLog recover(LogStore store, PartitionLog log, long wallClockMs)
+  public static ReplicaLog recover(
+      LogStore store, PartitionLog log, long wallClockMs, MemoryPool producerPool)
       throws IOException {
-    return new ReplicaLog(store, log, ProducerStates.recover(log, wallClockMs));
+    return new ReplicaLog(
+        store, log, producerPool, ProducerStates.recover(log, wallClockMs, producerPool));
   }
 
   public PartitionLog get() {
@@ -106,7 +130,7 @@ public final class ReplicaLog {
     // The source keeps a state that matches its own end, in case a crash leaves it as the longer
     // copy.
     producers = source.producers;
-    source.producers = ProducerStates.decode(producers.encode());
+    source.producers = producers.copyBefore(endOffset, new MemoryPool(Long.MAX_VALUE));
     return true;
   }
 
@@ -123,7 +147,7 @@ public final class ReplicaLog {
     });
     log.setStateSupplier(() -> {
       synchronized (lock) {
-        return new StateSnapshot(log.getEndOffset(), producers.encode());
+        return new StateSnapshot(log.getEndOffset(), ProducerSnapshots.encode(producers));
       }
     });
   }
@@ -131,6 +155,21 @@ public final class ReplicaLog {
   void append(RecordBatch batch, long highWatermark, long wallClockMs) {
     log.append(batch.toBuffer());
     producers.add(batch, highWatermark, wallClockMs);
+  }
+
+  /**
+   * Returns what a follower that restarts at {@code startOffset} cannot learn from the log: the
+   * producer state of the deleted records, as the value of one record. It accompanies
+   * OFFSET_OUT_OF_RANGE, with which other implementations ignore records.
+   */
+  Records encodeDeletedProducers(long startOffset) {
+    byte[] state =
+        ProducerSnapshots.encode(
+            producers.copyBefore(startOffset, new MemoryPool(MAX_TRANSFER_BYTES)));
+    return state.length == 0
+        ? Records.EMPTY
+        : new Records.Memory(
+            new RecordBatchBuilder().append(-1, null, ByteBuffer.wrap(state)).build(0, -1));
   }
 
   void advanceStartOffset(long offset) {
@@ -238,6 +277,11 @@ public final class ReplicaLog {
           leaderStartOffset > log.getEndOffset() || (isEmpty && leaderStartOffset >= 0);
       if (canRestart) {
         restartAt(leaderStartOffset);
+        for (RecordBatch batch : batches) {
+          RecordCursor cursor = batch.openCursor();
+          cursor.next();
+          producers = ProducerSnapshots.decode(cursor.requireValue(), producerPool);
+        }
       }
       return canRestart;
     }
@@ -265,14 +309,14 @@ public final class ReplicaLog {
           return false;
         }
         // The leader's log starts inside this batch.
-        restartAt(batch.baseOffset());
+        restartWithProducers(batch.baseOffset());
       }
       if (mayMissTombstone(batch, leaderEpoch)) {
         LOG.info(
             "Copying {} again: its leader has compacted records after offset {}, which may have included tombstones",
             this,
             log.getEndOffset());
-        restartAt(response.logStartOffset());
+        restartWithProducers(response.logStartOffset());
         return true;
       }
       append(batch, response.highWatermark(), wallClockMs);
@@ -336,6 +380,13 @@ public final class ReplicaLog {
     return true;
   }
 
+  /** Restarts at an {@code offset} up to which this log has matched the leader's. */
+  private void restartWithProducers(long offset) {
+    ProducerStates previous = producers;
+    restartAt(offset);
+    producers = previous.copyBefore(offset, producerPool);
+  }
+
   private void restartAt(long offset) {
     LOG.info(
         "Restarting {} at offset {} to match its leader; it held offsets {} to {}",
@@ -345,6 +396,7 @@ public final class ReplicaLog {
         log.getEndOffset());
     log.restartAt(offset);
     log.setHighWatermark(offset);
-    producers = new ProducerStates();
+    producerPool.release(producers.getSizeBytes());
+    producers = new ProducerStates(producerPool);
   }
 }

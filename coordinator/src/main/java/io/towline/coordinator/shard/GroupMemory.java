@@ -1,6 +1,7 @@
 package io.towline.coordinator.shard;
 
 import io.towline.config.Config;
+import io.towline.config.resource.MemoryPool;
 import io.towline.coordinator.GroupSettings;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
@@ -26,17 +27,18 @@ public final class GroupMemory {
   private static final int VALUE_OVERHEAD_BYTES = 48;
   private static final int MEASUREMENT_INTERVAL_MS = 1000;
 
-  private final long limitBytes;
+  private final MemoryPool pool;
   private final LongSupplier clockMs;
   private final LongSupplier stateBytes;
-  private long usedBytes;
+
   private long nextMeasurementMs = Long.MIN_VALUE;
   private boolean hasLoggedRefusal;
 
   /** {@code stateBytes} measures the state of all loaded partitions. */
-  public GroupMemory(Config config, LongSupplier clockMs, LongSupplier stateBytes) {
-    limitBytes =
-        config.find(GroupSettings.MEMORY_BYTES).orElse(Runtime.getRuntime().maxMemory() / 8);
+  public GroupMemory(
+      Config config, MemoryPool pool, LongSupplier clockMs, LongSupplier stateBytes) {
+    config.find(GroupSettings.MEMORY_BYTES).ifPresent(pool::setLimitBytes);
+    this.pool = pool;
     this.clockMs = clockMs;
     this.stateBytes = stateBytes;
   }
@@ -88,10 +90,12 @@ public final class GroupMemory {
       return;
     }
     if (clockMs.getAsLong() >= nextMeasurementMs) {
-      usedBytes = stateBytes.getAsLong();
+      pool.release(pool.getUsedBytes() - stateBytes.getAsLong());
       nextMeasurementMs = clockMs.getAsLong() + MEASUREMENT_INTERVAL_MS;
       hasLoggedRefusal = false;
     }
+    long usedBytes = pool.getUsedBytes();
+    long limitBytes = pool.getLimitBytes();
     if (usedBytes + addedBytes - (isExistingState ? limitBytes : 0) > limitBytes) {
       String message =
           "Cannot add %d bytes to %d bytes of group state: towline.group.memory.bytes=%d"
@@ -103,6 +107,6 @@ public final class GroupMemory {
       }
       throw new ApiException(ErrorCode.COORDINATOR_NOT_AVAILABLE, message);
     }
-    usedBytes += addedBytes;
+    pool.forceReserve(addedBytes);
   }
 }

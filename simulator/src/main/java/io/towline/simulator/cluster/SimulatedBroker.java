@@ -10,6 +10,7 @@ import io.towline.broker.lifecycle.BrokerLifecycle;
 import io.towline.broker.lifecycle.BrokerStartException;
 import io.towline.broker.lifecycle.LifecycleEnvironment;
 import io.towline.broker.lifecycle.MetadataApplier;
+import io.towline.broker.fetch.OffsetLookups;
 import io.towline.broker.manager.DataPlane;
 import io.towline.broker.manager.Environment;
 import io.towline.broker.partition.PartitionId;
@@ -18,6 +19,7 @@ import io.towline.broker.partition.Scheduler;
 import io.towline.broker.produce.Producer;
 import io.towline.broker.replication.Peers;
 import io.towline.config.Config;
+import io.towline.config.resource.MemoryPool;
 import io.towline.config.resource.ResourceBudget;
 import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataImage;
@@ -33,6 +35,7 @@ import io.towline.protocol.Api;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.message.data.ListOffsetsRequest;
 import io.towline.protocol.message.data.ProduceRequest;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.topic.CreateTopicsRequest;
@@ -126,9 +129,23 @@ final class SimulatedBroker implements MetadataListener, Peers {
                                         Messages.copyResponse(
                                             (FetchRequest) call.getRequest(), response))))));
     host.getServer()
+
         .addHandler(CreateTopicsRequest.class, call -> forwardRequest(call.getRequest(), call));
     host.getServer()
         .addHandler(DeleteTopicsRequest.class, call -> forwardRequest(call.getRequest(), call));
+host.getServer()
+        .addHandler(
+            ListOffsetsRequest.class,
+            call ->
+                thread.execute(() ->
+                    new OffsetLookups(requireNonNull(plane).getReplicas())
+                        .listOffsets(
+                            (ListOffsetsRequest) call.getRequest(),
+                            call.getVersion(),
+                            Messages.CALLER,
+                            thread,
+                            call::sendResponse)));
+
     thread.execute(this::recoverAndRegister);
   }
 
@@ -221,7 +238,9 @@ final class SimulatedBroker implements MetadataListener, Peers {
         .getDamage()
         .forEach(damage -> cluster.getScheduler().trace(() -> brokerId + ": " + damage));
     var directory = new DataDirectory(cluster.getDirectoryId(brokerId), DATA_DIRECTORY, store);
-    var directories = new LogDirectories(List.of(directory), thread.getWallClockMs());
+    var directories =
+        new LogDirectories(
+            List.of(directory), thread.getWallClockMs(), new MemoryPool(Long.MAX_VALUE));
     plane =
         new DataPlane(
             config,

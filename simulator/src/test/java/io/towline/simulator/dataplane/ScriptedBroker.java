@@ -12,6 +12,7 @@ import io.towline.broker.partition.Scheduler;
 import io.towline.broker.produce.Producer;
 import io.towline.broker.replication.Peers;
 import io.towline.config.Config;
+import io.towline.config.resource.MemoryPool;
 import io.towline.config.resource.ResourceBudget;
 import io.towline.metadata.Broker;
 import io.towline.network.Authorizer;
@@ -56,6 +57,7 @@ final class ScriptedBroker {
   static final Caller CALLER =
       new Caller(Principal.ANONYMOUS, InetAddress.getLoopbackAddress(), Authorizer.DISABLED);
   static final String LISTENER = "PLAINTEXT";
+  static final int PRODUCER_POOL_BYTES = 16 << 10;
 
   final int id;
   final MemoryDisk disk = new MemoryDisk();
@@ -139,7 +141,8 @@ final class ScriptedBroker {
     stores.forEach((directoryId, store) ->
         opened.add(new DataDirectory(directoryId, store.getDirectory(), store)));
     scheduler = new ManualScheduler();
-    directories = new LogDirectories(opened, scheduler.getWallClockMs());
+    directories =
+        new LogDirectories(opened, scheduler.getWallClockMs(), new MemoryPool(PRODUCER_POOL_BYTES));
     plane =
         new DataPlane(
             config,

@@ -40,6 +40,11 @@ public final class RecoveryFiles {
   private long nextStateBytes = MIN_REPLAY_BYTES;
   private long checkpointVersion;
 
+  /**
+   * The start offset when the state was saved. A replay cannot restore what precedes a later one.
+   */
+  private long savedStartOffset;
+
   // Guarded by the log's writeLock.
   private boolean isCheckpointing;
 
@@ -64,6 +69,7 @@ public final class RecoveryFiles {
     Optional<StateSnapshot> state = StateFile.load(log);
     synchronized (log) {
       recoveredState = state.orElse(null);
+      savedStartOffset = log.getStartOffset();
       // Without this, a log that is restarted often would never reach the threshold.
       nextStateBytes = Math.max(1, MIN_REPLAY_BYTES - log.getSizeBytes());
     }
@@ -83,7 +89,7 @@ public final class RecoveryFiles {
     boolean isStateDue;
     synchronized (log) {
       removalVersion = log.lastRemovalVersion;
-      isStateDue = log.appendedBytes >= nextStateBytes;
+      isStateDue = log.appendedBytes >= nextStateBytes || log.getStartOffset() != savedStartOffset;
       if (log.version == checkpointVersion) {
         log.evict(0);
       }
@@ -93,8 +99,12 @@ public final class RecoveryFiles {
     log.writeLock.lock();
     try {
       isCheckpointing = true;
-      return new PendingCheckpoint(
-          log, log.isDetached() ? null : log.flusher.write(false), state, removalVersion);
+      LogFlusher.Changes changes = log.isDetached() ? null : log.flusher.write(false);
+      if (changes != null && state != null) {
+        // A log whose records were deleted before its first write has no directory yet.
+        log.writer.prepareDirectory(false);
+      }
+      return new PendingCheckpoint(log, changes, state, removalVersion);
     } finally {
       isCheckpointing = false;
       log.writeLock.unlock();
@@ -144,10 +154,15 @@ public final class RecoveryFiles {
   private void saveState(StateSnapshot state, long removalVersion) throws IOException {
     int epoch;
     synchronized (log) {
-      epoch = log.getEpochs().getEpochAt(state.endOffset() - 1);
-      if (log.lastRemovalVersion != removalVersion || epoch == EpochCache.NO_EPOCH) {
+      epoch =
+          state.endOffset() == log.getStartOffset()
+              ? EpochCache.NO_EPOCH
+              : log.getEpochs().getEpochAt(state.endOffset() - 1);
+      if (log.lastRemovalVersion != removalVersion
+          || (epoch == EpochCache.NO_EPOCH && state.endOffset() != log.getStartOffset())) {
         return;
       }
+      savedStartOffset = log.getStartOffset();
       nextStateBytes = log.appendedBytes + Math.max(MIN_REPLAY_BYTES, state.bytes().length);
     }
     StateFile.write(log, state, epoch);

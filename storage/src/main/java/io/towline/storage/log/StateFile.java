@@ -37,10 +37,11 @@ final class StateFile {
     if (reader != null) {
       long endOffset = reader.readLong();
       int epoch = reader.readInt();
-      // Two logs with one epoch at one offset are equal up to there.
-      if (endOffset <= log.getEndOffset()
-          && epoch != EpochCache.NO_EPOCH
-          && log.getEpochs().getEpochAt(endOffset - 1) == epoch) {
+      // Two logs with one epoch at one offset are equal up to there. A snapshot without an
+      // epoch describes only deleted records, which were committed.
+      if (epoch == EpochCache.NO_EPOCH
+          ? endOffset == log.getStartOffset()
+          : endOffset <= log.getEndOffset() && log.getEpochs().getEpochAt(endOffset - 1) == epoch) {
         return Optional.of(new StateSnapshot(endOffset, reader.readBytes(false)));
       }
     }

@@ -216,7 +216,8 @@ public final class SegmentWriter {
     }
   }
 
-  private void prepareDirectory(boolean syncs) throws IOException {
+  /** Creates the directory and its identity, unless they exist. */
+  public void prepareDirectory(boolean syncs) throws IOException {
     if (!ownsDirectory && disk.exists(directory)) {
       DirectoryNames.renameToStray(disk, directory, "a new log needs its name");
     }

@@ -21,11 +21,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -99,6 +103,41 @@ class LateRetryTest {
 
       assertThat(produce(cluster.getNode(102), 1))
           .isIn(ErrorCode.NONE, ErrorCode.DUPLICATE_SEQUENCE_NUMBER);
+    }
+  }
+
+  @Test
+  void producerContinuesInOrderAfterItsStateHasExpired(@TempDir Path directory) throws Exception {
+    try (Cluster cluster =
+            new ClusterBuilder(directory)
+                .addControllers(1, Distribution.TOWLINE)
+                .addBrokers(1, Distribution.TOWLINE)
+                .setProperty("producer.id.expiration.ms", "1000")
+                .start();
+        var producer =
+            new KafkaProducer<>(
+                Map.<String, Object>of("bootstrap.servers", cluster.getBootstrapServers()),
+                new StringSerializer(),
+                new StringSerializer())) {
+      Admin admin = cluster.getAdmin();
+      admin.createTopics(List.of(new NewTopic(PARTITION.topic(), 1, (short) 1))).all().get();
+      var record = new ProducerRecord<String, String>(PARTITION.topic(), "x".repeat(20_000));
+      producer.send(record).get();
+      cluster.waitUntil(
+          "the expiry",
+          () ->
+              admin
+                  .describeProducers(List.of(PARTITION))
+                  .partitionResult(PARTITION)
+                  .get()
+                  .activeProducers()
+                  .isEmpty());
+
+      // Each record fills a batch, so several are in flight.
+      var results = IntStream.range(0, BATCH_COUNT).mapToObj(_ -> producer.send(record)).toList();
+      for (int index = 0; index < BATCH_COUNT; index++) {
+        assertThat(results.get(index).get().offset()).isEqualTo(index + 1);
+      }
     }
   }
 

@@ -34,7 +34,7 @@ class GroupReadTest {
   @TempDir Path directory;
 
   @Test
-  void listsGroupsWhileCoordinatorsMove() throws Exception {
+  void listsEveryGroupWhileCoordinatorsMove() throws Exception {
     try (Cluster cluster = describeCluster().start();
         Admin lister =
             Admin.create(
@@ -49,7 +49,7 @@ class GroupReadTest {
             return null;
           });
       do {
-        assertThat(listGroupIds(lister)).isSubsetOf(groupIds);
+        assertThat(listGroupIds(lister)).containsExactlyInAnyOrderElementsOf(groupIds);
       } while (!moves.isDone());
       moves.get();
     }

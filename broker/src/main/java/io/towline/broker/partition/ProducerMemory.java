@@ -1,0 +1,61 @@
+package io.towline.broker.partition;
+
+import io.towline.config.resource.MemoryPool;
+import java.util.Arrays;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a quarter of the producer state's memory free, at the cost of the partitions that hold the
+ * most. If the pool fills between two reviews, the partition that grows evicts its own entries.
+ */
+public final class ProducerMemory {
+  private static final Logger LOG = LoggerFactory.getLogger(ProducerMemory.class);
+  private static final long WARNING_INTERVAL_MS = 60_000;
+
+  private final Replicas replicas;
+  private final MemoryPool pool;
+  private long nextWarningMs = Long.MIN_VALUE;
+
+  public ProducerMemory(Replicas replicas, MemoryPool pool) {
+    this.replicas = replicas;
+    this.pool = pool;
+  }
+
+  /** Releases the memory of deleted logs, and evicts entries if necessary. */
+  public void reviewUsage() {
+    long countedBytes = pool.getUsedBytes();
+    long[] sizes = replicas.getAll().stream().mapToLong(Replica::getProducerBytes).toArray();
+    long usedBytes = Arrays.stream(sizes).sum();
+    pool.release(countedBytes - usedBytes);
+    long targetBytes = pool.getLimitBytes() / 4 * 3;
+    if (usedBytes <= targetBytes) {
+      return;
+    }
+    long maxBytes = computePartitionLimit(sizes, targetBytes);
+    replicas.getAll().forEach(replica -> replica.evictProducers(maxBytes));
+    long nowMs = replicas.getBroker().getScheduler().getNowMs();
+    if (nowMs >= nextWarningMs) {
+      nextWarningMs = nowMs + WARNING_INTERVAL_MS;
+      LOG.warn(
+          "Idempotent producers use {} of {} bytes, so partitions above {} bytes forget their least recent ones. Raise the heap, lower producer.id.expiration.ms or reuse producers",
+          usedBytes,
+          pool.getLimitBytes(),
+          maxBytes);
+    }
+  }
+
+  /**
+   * Returns the largest limit on each of {@code sizes} that keeps their sum within {@code
+   * totalBytes}.
+   */
+  private static long computePartitionLimit(long[] sizes, long totalBytes) {
+    Arrays.sort(sizes);
+    long remainingBytes = totalBytes;
+    int index = 0;
+    while (sizes[index] <= remainingBytes / (sizes.length - index)) {
+      remainingBytes -= sizes[index++];
+    }
+    return remainingBytes / (sizes.length - index);
+  }
+}

@@ -1,0 +1,140 @@
+package io.towline.simulator.dataplane;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.metadata.RemoveTopicRecord;
+import io.towline.protocol.record.RecordBatchBuilder;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Producer state that the memory or the log no longer holds. */
+class ProducerStateTest {
+  /** Several times what {@link ScriptedBroker#PRODUCER_POOL_BYTES} can hold. */
+  private static final int PRODUCER_COUNT = 500;
+
+  private final ScriptedCluster cluster;
+  private final ScriptedBroker first;
+
+  ProducerStateTest() throws IOException {
+    cluster = ScriptedCluster.createWithTopic(2);
+    first = cluster.getBroker(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"leader", "follower", "replay", "snapshot", "new replica"})
+  void boundsEntriesAndStoresNoRetryOfAnEvictedProducer(String stateSource) throws IOException {
+    writeWithManyProducers();
+    if (stateSource.equals("snapshot") || stateSource.equals("new replica")) {
+      deleteRecords(PRODUCER_COUNT);
+    }
+    ScriptedBroker leader = electFrom(stateSource);
+
+    assertThat(leader.getReplica(0).describeProducers()).hasSizeBetween(10, PRODUCER_COUNT / 4);
+    assertThat(leader.getDirectories().getProducerPool().getFreeBytes()).isNotNegative();
+    for (int producerId = 0; producerId < PRODUCER_COUNT; producerId++) {
+      assertThat(cluster.awaitError(leader.produce(-1, createBatch(producerId, 0, producerId))))
+          .isIn(ErrorCode.UNKNOWN_SERVER_ERROR, ErrorCode.NONE);
+    }
+    assertThat(leader.getReplica(0).getLog().getEndOffset()).isEqualTo(PRODUCER_COUNT);
+
+    assertThat(cluster.awaitError(leader.produce(-1, createBatch(0, 1, PRODUCER_COUNT))))
+        .isEqualTo(ErrorCode.NOT_ENOUGH_REPLICAS);
+    assertThat(cluster.writeAndCommit(createBatch(0, 1, PRODUCER_COUNT))).isEqualTo(PRODUCER_COUNT);
+    cluster.writeAndCommit(createBatch(PRODUCER_COUNT, 0, 0));
+  }
+
+  @Test
+  void evictionCoversATimestampThatTheSavedBatchesNoLongerShow() throws IOException {
+    int lateTimestamp = 2 * PRODUCER_COUNT;
+    for (int sequence = 0; sequence < 10; sequence++) {
+      cluster.writeAndCommit(
+          createBatch(PRODUCER_COUNT, sequence, sequence == 0 ? lateTimestamp : 0));
+    }
+    deleteRecords(10);
+    ScriptedBroker leader = electFrom("snapshot");
+    writeWithManyProducers();
+    assertThat(
+            cluster.awaitError(leader.produce(-1, createBatch(PRODUCER_COUNT, 0, lateTimestamp))))
+        .isEqualTo(ErrorCode.UNKNOWN_SERVER_ERROR);
+  }
+
+  @Test
+  void keepsTheProducersOfOtherPartitionsAndReleasesThoseOfADeletedTopic() {
+    cluster.awaitResponse(first.produce(1, -1, createBatch(0, 0, 0)));
+    writeWithManyProducers();
+    cluster.runFor(1_000);
+    for (int producerId = 1; producerId < 20; producerId++) {
+      cluster.awaitResponse(first.produce(1, -1, createBatch(producerId, 0, 0)));
+    }
+    cluster.runFor(1_000);
+    assertThat(first.getReplica(1).describeProducers()).hasSize(20);
+
+    cluster.applyRecord(new RemoveTopicRecord(cluster.getTopicId()));
+    cluster.runFor(1_000);
+    assertThat(first.getDirectories().getProducerPool().getUsedBytes()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"snapshot, 1", "snapshot, 3", "new replica, 1", "new replica, 2", "new replica, 3"})
+  void recognizesTheRetryOfADeletedBatch(String stateSource, long startOffset) throws IOException {
+    cluster.writeAndCommit(createBatch(1, 0, 0));
+    cluster.writeAndCommit(Batches.createBatch("b", "c"));
+    deleteRecords(startOffset);
+    electFrom(stateSource);
+    assertThat(cluster.writeAndCommit(createBatch(1, 0, 0))).isZero();
+    assertThat(cluster.writeAndCommit(createBatch(1, 1, 0))).isEqualTo(3);
+  }
+
+  private void writeWithManyProducers() {
+    ScriptedBroker leader = cluster.getBroker(cluster.getPartition().leader());
+    var results =
+        IntStream.range(0, PRODUCER_COUNT)
+            .mapToObj(producerId -> leader.produce(-1, createBatch(producerId, 0, producerId)))
+            .toList();
+    assertThat(cluster.awaitError(results.getLast())).isEqualTo(ErrorCode.NONE);
+  }
+
+  private void deleteRecords(long startOffset) {
+    first.getReplica(0).deleteRecords(startOffset);
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+  }
+
+  /** Returns a leader of partition 0 whose producer state comes from {@code stateSource}. */
+  private ScriptedBroker electFrom(String stateSource) throws IOException {
+    if (stateSource.equals("leader")) {
+      return first;
+    }
+    ScriptedBroker second = cluster.getBroker(2);
+    if (!stateSource.equals("follower")) {
+      if (stateSource.equals("snapshot")) {
+        second.getReplica(0).getStore().checkpoint();
+        second.disk.killProcess();
+      } else {
+        second.losePower();
+      }
+      if (stateSource.equals("new replica")) {
+        second.disk.erase(second.paths.getFirst());
+      }
+      cluster.electLeader(1, 1, 3);
+      cluster.start(2);
+      cluster.runFor(ScriptedCluster.FETCH_TIMEOUT_MS);
+    }
+    assertThat(cluster.getPartition().isr()).contains(2);
+    cluster.electLeader(2, 1, 2, 3);
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    return second;
+  }
+
+  private static ByteBuffer createBatch(long producerId, int sequence, long timestampOffsetMs) {
+    return new RecordBatchBuilder()
+        .setProducer(producerId, (short) 0, sequence)
+        .append(Batches.TIMESTAMP + timestampOffsetMs, null, ByteBuffer.allocate(1))
+        .build(0, -1);
+  }
+}
