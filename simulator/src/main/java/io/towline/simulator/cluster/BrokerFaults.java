@@ -6,9 +6,12 @@ import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataImage;
 import io.towline.simulator.disk.MemoryDisk;
 import io.towline.simulator.engine.Scheduler;
+import io.towline.simulator.engine.SimulatedNetwork;
 import io.towline.simulator.quorum.QuorumNode;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The faults that only a broker can have. Those of its machine come from the quorum's injector. */
@@ -62,10 +65,28 @@ final class BrokerFaults {
       }
       case 2 -> {
         recordFault("live broker reported dead", node);
+        if (scheduler.getRandom().nextBoolean()) {
+          isolateFromNodes(node);
+        }
         reportExit(registration);
       }
       default -> damageDataDirectory(node, registration);
     }
+  }
+
+  /** Leaves {@code node} reachable only by clients, for a random time. */
+  private void isolateFromNodes(QuorumNode node) {
+    recordFault("broker reachable only by clients", node);
+    Set<Integer> nodeIds =
+        cluster.getQuorum().getNodes().stream().map(QuorumNode::getId).collect(Collectors.toSet());
+    SimulatedNetwork network = cluster.getQuorum().getNetwork();
+    SimulatedNetwork.BlockRule rule =
+        network.block(message ->
+            (message.sourceId() == node.getId() && nodeIds.contains(message.destinationId()))
+                || (message.destinationId() == node.getId()
+                    && nodeIds.contains(message.sourceId())));
+    scheduler.scheduleMs(
+        scheduler.drawLogUniform(100, MAX_DOWNTIME_MS), () -> network.unblock(rule));
   }
 
   /** Empties the data directory or rolls it back, on one broker at a time. */
@@ -78,7 +99,7 @@ final class BrokerFaults {
     MemoryDisk.Backup backup = hasRecovered ? backups.remove(node.getId()) : null;
     if (hasRecovered && backup == null && scheduler.getRandom().nextBoolean()) {
       backups.put(node.getId(), node.createBackup(SimulatedBroker.DATA_DIRECTORY));
-      // Only a witness detects a rollback within one broker epoch, which rarely lasts until the
+// Only a witness detects a rollback within one broker epoch, which rarely lasts until the
       // next fault.
       if (scheduler.getRandom().nextInt(4) > 0) {
         scheduler.scheduleMs(
@@ -91,6 +112,7 @@ final class BrokerFaults {
               }
             });
       }
+
       return;
     }
     recordFault(backup == null ? "data directory wiped" : "data directory restored", node);

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.towline.metadata.Partition;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Records;
+import io.towline.protocol.message.data.ListOffsetsRequest;
+import io.towline.protocol.message.data.ListOffsetsResponse;
 import io.towline.protocol.message.data.ProduceRequest;
 import io.towline.protocol.message.data.ProduceResponse;
 import io.towline.protocol.message.fetch.FetchRequest;
@@ -17,7 +19,10 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 
-/** Idempotent {@code acks=all} producers and a consumer for one partition. */
+/**
+ * Idempotent {@code acks=all} producers, a consumer and a reader of the end offset for one
+ * partition.
+ */
 final class DataClients {
   private static final int PRODUCER_COUNT = 2;
   private static final int PRODUCE_TIMEOUT_MS = 800;
@@ -45,6 +50,7 @@ final class DataClients {
       produce(producerId, 0);
     }
     consume();
+    listEndOffset();
   }
 
   void stopProducing() {
@@ -89,6 +95,11 @@ final class DataClients {
   }
 
   private boolean handleProduceResult(ProduceResponse.Partition result, long value) {
+    if (result.errorCode() == ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER.code()) {
+      tracker.reportViolation(
+          "an outdated answer refused value %d, whose predecessor is acknowledged, as out of order"
+              .formatted(value));
+    }
     if (result.errorCode() != ErrorCode.NONE.code()) {
       scheduler.countEvent("produce refused: " + ErrorCode.forCode(result.errorCode()));
       return false;
@@ -120,6 +131,11 @@ final class DataClients {
         request,
         response -> {
           if (response != null && !response.responses().isEmpty()) {
+            if (response.responses().getFirst().partitions().getFirst().errorCode()
+                == ErrorCode.OFFSET_OUT_OF_RANGE.code()) {
+              tracker.reportViolation(
+                  "an outdated answer refused the consumer's offset %d".formatted(offset));
+            }
             long expectedOffset = offset;
             for (RecordBatch batch :
                 RecordBatch.split(
@@ -135,6 +151,29 @@ final class DataClients {
             }
           }
           scheduleNext(this::consume);
+        });
+  }
+
+  private void listEndOffset() {
+    long knownEndOffset = tracker.getEndOffset();
+    var lookup =
+        new ListOffsetsRequest.Partition(tracker.getId().index(), -1, ListOffsetsRequest.LATEST);
+    var topic = new ListOffsetsRequest.Topic(SimulatedCluster.DATA_TOPIC_NAME, List.of(lookup));
+    cluster.sendRequest(
+        pickBroker(),
+        new ListOffsetsRequest(-1, (byte) 0, List.of(topic), 0),
+        response -> {
+          ListOffsetsResponse.Partition result =
+              response == null ? null : response.topics().getFirst().partitions().getFirst();
+          if (result != null && result.errorCode() == ErrorCode.NONE.code()) {
+            scheduler.countEvent("end offset listed");
+            if (result.offset() < knownEndOffset) {
+              tracker.reportViolation(
+                  "an outdated answer gave end offset %d after clients knew offset %d"
+                      .formatted(result.offset(), knownEndOffset - 1));
+            }
+          }
+          scheduleNext(this::listEndOffset);
         });
   }
 

@@ -1,6 +1,8 @@
 package io.towline.simulator.mutation;
 
+import io.towline.broker.fetch.OffsetLookups;
 import io.towline.broker.partition.Replica;
+import io.towline.broker.produce.ProduceHandler;
 import io.towline.controller.cluster.BrokerRegistrationHandler;
 import io.towline.controller.engine.ControllerEngine;
 import io.towline.simulator.cluster.ClusterScenario;
@@ -97,6 +99,18 @@ class PlantedClusterBugTest {
                 new Mutation(Replica.class, "leadership.getIsrSize() >= getMinIsrSize() &&", ""),
                 new Mutation(
                     Replica.class, "request.waitsForReplicas() && isBelowMinIsr()", "false")),
+            new PlantedBug(
+                "list offsets without confirming leadership",
+                "outdated answer gave end offset",
+                new Mutation(
+                    OffsetLookups.class,
+                    "confirmed.requireLeader(replica, leader.leaderEpoch());",
+                    "")),
+            new PlantedBug(
+                "refuse a sequence without confirming leadership",
+                "outdated answer refused value",
+                new Mutation(
+                    ProduceHandler.class, "confirmed.contains(replica, leaderEpoch)", "true")),
             new PlantedBug(
                 "fetch before the follower's fsync",
                 "Records:",
