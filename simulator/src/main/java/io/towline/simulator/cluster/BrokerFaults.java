@@ -99,7 +99,7 @@ final class BrokerFaults {
     MemoryDisk.Backup backup = hasRecovered ? backups.remove(node.getId()) : null;
     if (hasRecovered && backup == null && scheduler.getRandom().nextBoolean()) {
       backups.put(node.getId(), node.createBackup(SimulatedBroker.DATA_DIRECTORY));
-// Only a witness detects a rollback within one broker epoch, which rarely lasts until the
+      // Only a witness detects a rollback within one broker epoch, which rarely lasts until the
       // next fault.
       if (scheduler.getRandom().nextInt(4) > 0) {
         scheduler.scheduleMs(

@@ -5,12 +5,12 @@ import static java.util.Objects.requireNonNull;
 import io.towline.broker.directory.DataDirectory;
 import io.towline.broker.directory.LogDirectories;
 import io.towline.broker.fetch.Fetcher;
+import io.towline.broker.fetch.OffsetLookups;
 import io.towline.broker.forward.Forwarder;
 import io.towline.broker.lifecycle.BrokerLifecycle;
 import io.towline.broker.lifecycle.BrokerStartException;
 import io.towline.broker.lifecycle.LifecycleEnvironment;
 import io.towline.broker.lifecycle.MetadataApplier;
-import io.towline.broker.fetch.OffsetLookups;
 import io.towline.broker.manager.DataPlane;
 import io.towline.broker.manager.Environment;
 import io.towline.broker.partition.PartitionId;
@@ -129,11 +129,10 @@ final class SimulatedBroker implements MetadataListener, Peers {
                                         Messages.copyResponse(
                                             (FetchRequest) call.getRequest(), response))))));
     host.getServer()
-
         .addHandler(CreateTopicsRequest.class, call -> forwardRequest(call.getRequest(), call));
     host.getServer()
         .addHandler(DeleteTopicsRequest.class, call -> forwardRequest(call.getRequest(), call));
-host.getServer()
+    host.getServer()
         .addHandler(
             ListOffsetsRequest.class,
             call ->

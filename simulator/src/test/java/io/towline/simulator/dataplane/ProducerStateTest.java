@@ -53,14 +53,12 @@ class ProducerStateTest {
   void evictionCoversATimestampThatTheSavedBatchesNoLongerShow() throws IOException {
     int lateTimestamp = 2 * PRODUCER_COUNT;
     for (int sequence = 0; sequence < 10; sequence++) {
-      cluster.writeAndCommit(
-          createBatch(PRODUCER_COUNT, sequence, sequence == 0 ? lateTimestamp : 0));
+      cluster.writeAndCommit(createBatch(0, sequence, sequence == 0 ? lateTimestamp : 0));
     }
     deleteRecords(10);
     ScriptedBroker leader = electFrom("snapshot");
     writeWithManyProducers();
-    assertThat(
-            cluster.awaitError(leader.produce(-1, createBatch(PRODUCER_COUNT, 0, lateTimestamp))))
+    assertThat(cluster.awaitError(leader.produce(-1, createBatch(0, 0, lateTimestamp))))
         .isEqualTo(ErrorCode.UNKNOWN_SERVER_ERROR);
   }
 
