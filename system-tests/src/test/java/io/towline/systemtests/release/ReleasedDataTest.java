@@ -91,9 +91,10 @@ class ReleasedDataTest {
 
   /** A node that cannot read its witness or checkpoint still serves, so only its log shows it. */
   private static void assertNoLossReported(Cluster cluster, boolean isFirstStart) {
-    assertThat(cluster.getBrokers().getFirst().readLog()).containsPattern("previous epoch \\d+");
-    // The archived witness shares the data's device, so the first start reads but does not trust
-    // it.
+    // The archived witnesses share the data's device, so the first start does not trust them.
+    assertThat(cluster.getBrokers().getFirst().readLog())
+        .doesNotContain("Records may be missing", "-stray")
+        .containsPattern(isFirstStart ? "previous epoch -1" : "previous epoch \\d+");
     assertThat(cluster.getControllers().getFirst().readLog().lines())
         .filteredOn(line -> line.contains("Recovering before voting"))
         .hasSize(isFirstStart ? 1 : 0)
