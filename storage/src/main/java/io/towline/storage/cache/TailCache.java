@@ -30,6 +30,7 @@ public final class TailCache {
     final int heapBytes;
     ByteBuffer bytes;
 
+    @SuppressWarnings("ByteBufferBackingArray") // A slice retains the whole array.
     Block(Boundary start, ByteBuffer bytes) {
       this.start = start;
       this.bytes = bytes;

@@ -195,6 +195,7 @@ class LogStoreTest {
       log.append(ByteBuffer.allocate(909_000).put(batch.slice()).flip().slice());
       ByteBuffer cached = log.readCached(0, 1, 0, true).toBuffer();
       assertThat(cached).isEqualTo(batch);
+      assertThat(cached.arrayOffset()).isZero();
       assertThat(cached.array().length).isEqualTo(batch.remaining());
     }
   }

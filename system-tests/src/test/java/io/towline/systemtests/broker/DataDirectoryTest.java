@@ -6,15 +6,21 @@ import io.towline.testkit.Cluster;
 import io.towline.testkit.ClusterBuilder;
 import io.towline.testkit.Distribution;
 import io.towline.testkit.Node;
+import io.towline.testkit.Waits;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -70,6 +76,83 @@ class DataDirectoryTest {
     }
   }
 
+  @Test
+  void keepsAKeyDeletedThroughAReplicaThatWasOfflineUntilItsTombstoneExpired() throws Exception {
+    try (Cluster cluster =
+            new ClusterBuilder(directory)
+                .addControllers(1, Distribution.TOWLINE)
+                .addBrokers(2, Distribution.TOWLINE)
+                .setProperty("log.cleaner.backoff.ms", "100")
+                .start();
+        var producer = createProducer(cluster)) {
+      Node leader = cluster.getBrokers().getFirst();
+      Node follower = cluster.getBrokers().getLast();
+      NewTopic topic =
+          new NewTopic(TOPIC, Map.of(0, List.of(leader.getId(), follower.getId())))
+              .configs(
+                  Map.of(
+                      "cleanup.policy",
+                      "compact",
+                      "delete.retention.ms",
+                      "100",
+                      "max.compaction.lag.ms",
+                      "100",
+                      "min.insync.replicas",
+                      "1"));
+      cluster.getAdmin().createTopics(List.of(topic)).all().get();
+      producer.send(new ProducerRecord<>(TOPIC, "deleted", "value")).get();
+      follower.terminate();
+      producer.send(new ProducerRecord<>(TOPIC, "deleted", null)).get();
+      producer.send(new ProducerRecord<>(TOPIC, "kept", "value")).get();
+      cluster.waitUntil("the tombstone's expiry", () -> readKeys(leader).equals(List.of("kept")));
+
+      follower.start();
+      cluster.waitUntil(
+          "two in-sync replicas",
+          () ->
+              cluster
+                      .getAdmin()
+                      .describeTopics(List.of(TOPIC))
+                      .allTopicNames()
+                      .get()
+                      .get(TOPIC)
+                      .partitions()
+                      .getFirst()
+                      .isr()
+                      .size()
+                  == 2);
+      leader.terminate();
+      assertThat(readKeys(follower)).containsExactly("kept");
+    }
+  }
+
+  private static KafkaProducer<String, String> createProducer(Cluster cluster) {
+    return new KafkaProducer<>(
+        Map.of("bootstrap.servers", cluster.getBootstrapServers()),
+        new StringSerializer(),
+        new StringSerializer());
+  }
+
+  private static List<String> readKeys(Node broker) {
+    var partition = new TopicPartition(TOPIC, 0);
+    var keys = new ArrayList<String>();
+    try (var consumer =
+        new KafkaConsumer<>(
+            Map.of("bootstrap.servers", broker.getAddress()),
+            new StringDeserializer(),
+            new StringDeserializer())) {
+      consumer.assign(List.of(partition));
+      consumer.seek(partition, 0);
+      Waits.waitUntil(
+          "the last record",
+          () -> {
+            consumer.poll(Duration.ofMillis(100)).forEach(record -> keys.add(record.key()));
+            return keys.contains("kept");
+          });
+    }
+    return keys;
+  }
+
   private static void moveEvenPartitions(Path source, Path target) throws IOException {
     for (int partition = 0; partition < PARTITION_COUNT; partition += 2) {
       Files.move(source.resolve(TOPIC + "-" + partition), target.resolve(TOPIC + "-" + partition));
@@ -77,9 +160,7 @@ class DataDirectoryTest {
   }
 
   private static void writeToEachPartition(Cluster cluster, long expectedOffset) throws Exception {
-    Map<String, Object> properties = Map.of("bootstrap.servers", cluster.getBootstrapServers());
-    try (var producer =
-        new KafkaProducer<>(properties, new StringSerializer(), new StringSerializer())) {
+    try (var producer = createProducer(cluster)) {
       var results =
           IntStream.range(0, PARTITION_COUNT)
               .mapToObj(partition ->
