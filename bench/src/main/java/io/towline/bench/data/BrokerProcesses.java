@@ -1,6 +1,7 @@
 package io.towline.bench.data;
 
 import io.towline.bench.harness.ProcessUsage;
+import io.towline.bench.harness.WorkloadProperties;
 import io.towline.testkit.Cluster;
 import io.towline.testkit.ClusterBuilder;
 import io.towline.testkit.Distribution;
@@ -12,10 +13,11 @@ import java.util.Locale;
 import org.apache.kafka.common.utils.Utils;
 
 /** A cluster on this machine, with its brokers' CPU time and memory. Its data ends with it. */
-final class BrokerProcesses implements AutoCloseable {
+public final class BrokerProcesses implements AutoCloseable {
   private final Cluster cluster;
 
-  BrokerProcesses(Workload workload, String system, Path directory) throws IOException {
+  public BrokerProcesses(WorkloadProperties workload, String system, Path directory)
+      throws IOException {
     Distribution distribution =
         switch (system) {
           case "towline" -> Distribution.TOWLINE;
@@ -52,7 +54,7 @@ final class BrokerProcesses implements AutoCloseable {
     cluster.waitUntilServing();
   }
 
-  Cluster getCluster() {
+  public Cluster getCluster() {
     return cluster;
   }
 
