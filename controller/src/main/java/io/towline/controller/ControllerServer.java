@@ -201,6 +201,7 @@ public final class ControllerServer implements AutoCloseable {
                           .eventLoop()
                           .execute(() -> sendResponse(handler, exchange, response, error)));
           operation.limitEpoch(exchange.peerClientId());
+          operation.setCommitListener(exchange::setCommitOffset);
           Runnable submission = () -> core.getEngine().submit(operation, nowMs);
           // A connection that has sent a quorum request lives on the Raft thread or a fan-out one.
           if (operation.getPriority() == Priority.NORMAL

@@ -77,6 +77,12 @@ public interface Exchange<Q extends Request<R>, R extends Response> {
   /** The thread that owns the connection and calls its handlers. */
   EventLoop eventLoop();
 
+  /**
+   * Inside an Envelope, makes the response carry {@code endOffset}: see {@link
+   * Envelopes#writeCommitOffset}.
+   */
+  default void setCommitOffset(long endOffset) {}
+
   void sendResponse(R response);
 
   /**

@@ -1,5 +1,7 @@
 package io.towline.broker.forward;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.Unpooled;
 import io.netty.util.AttributeKey;
 import io.towline.broker.lifecycle.MetadataApplier;
@@ -23,6 +25,7 @@ import io.towline.protocol.Response;
 import io.towline.protocol.WireReader;
 import io.towline.protocol.WireWriter;
 import io.towline.protocol.message.common.ApiVersionsRequest;
+import io.towline.protocol.message.common.EnvelopeRequest;
 import io.towline.protocol.message.common.EnvelopeResponse;
 import io.towline.protocol.message.quorum.DescribeQuorumRequest;
 import io.towline.protocol.message.topic.ListPartitionReassignmentsRequest;
@@ -30,6 +33,7 @@ import java.nio.ByteBuffer;
 import java.util.EnumSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -128,11 +132,19 @@ public final class Forwarder implements AutoCloseable {
   public <R extends Response> CompletableFuture<ByteBuffer> relayRequest(
       Request<R> request, short version, ByteBuffer frame, Caller caller) {
     Api<Request<R>, R> api = Api.forRequest(request);
-    CompletableFuture<EnvelopeResponse> envelope = sendEnvelope(request, frame, caller);
+    EnvelopeRequest wrapped = Envelopes.wrap(frame, caller);
+    CompletableFuture<EnvelopeResponse> envelope = sendEnvelope(wrapped, request);
     CompletableFuture<ByteBuffer> result =
         envelope
-            .thenApply(response -> readBody(response, api, version))
-            .thenCompose(body -> waitUntilVisible(request).thenApply(_ -> body))
+            .thenCompose(response -> {
+              ByteBuffer body = readBody(response, api, version);
+              OptionalLong endOffset =
+                  Envelopes.readCommitOffset(
+                      wrapped,
+                      requireNonNull(response.responseData()),
+                      commits.getImage().endOffset());
+              return waitUntilVisible(request, endOffset).thenApply(_ -> body);
+            })
             .exceptionallyCompose(failure -> {
               // Clients resend after NOT_CONTROLLER or a closed connection, and report this error.
               if (Futures.unwrapFailure(failure) instanceof ApiException e
@@ -155,7 +167,8 @@ public final class Forwarder implements AutoCloseable {
     Api<Request<R>, R> api = Api.forRequest(request);
     var local = new VersionRange(api.minVersion(), api.maxVersion());
     short version = (short) limitVersions(api.key(), local).orElse(local).max();
-    return sendEnvelope(request, encodeRequest(request, version, origin), origin.caller())
+    return sendEnvelope(
+            Envelopes.wrap(encodeRequest(request, version, origin), origin.caller()), request)
         .thenApply(
             envelope -> api.responseCodec().decode(readBody(envelope, api, version), version));
   }
@@ -196,18 +209,19 @@ public final class Forwarder implements AutoCloseable {
 
   /** Waits until the replicas have applied all that is committed now, or until a timeout. */
   public CompletableFuture<Void> waitForCommitted() {
-    return barrier.waitForCommitted(applier.getAppliedImage());
+    return barrier.waitForChange(applier.getAppliedImage(), OptionalLong.empty());
   }
 
-  private CompletableFuture<Void> waitUntilVisible(Request<?> request) {
+  private CompletableFuture<Void> waitUntilVisible(Request<?> request, OptionalLong endOffset) {
     if (request instanceof DescribeQuorumRequest
         || request instanceof ListPartitionReassignmentsRequest) {
       return CompletableFuture.completedFuture(null);
     }
-    return barrier.waitForCommitted(
+    return barrier.waitForChange(
         REPLICA_INDEPENDENT_APIS.contains(Api.forRequest(request).key())
             ? applier.getReceivedImage()
-            : applier.getAppliedImage());
+            : applier.getAppliedImage(),
+        endOffset);
   }
 
   /** A change that its client has given up on must not be sent again, long after later ones. */
@@ -219,12 +233,12 @@ public final class Forwarder implements AutoCloseable {
   }
 
   private CompletableFuture<EnvelopeResponse> sendEnvelope(
-      Request<?> request, ByteBuffer frame, Caller caller) {
+      EnvelopeRequest envelope, Request<?> request) {
     return changes.send(
         new Change<>(
-            Envelopes.wrap(frame, caller),
+            envelope,
             request,
-            RequestCost.classifyRequest(request, frame.remaining(), commits.getImage()),
+            RequestCost.classifyRequest(request, envelope.requestData().length, commits.getImage()),
             response -> response.errorCode() == ErrorCode.NOT_CONTROLLER.code()));
   }
 

@@ -6,13 +6,13 @@ import io.towline.broker.lifecycle.WatchedImage;
 import io.towline.network.Futures;
 import io.towline.node.ControllerChannel;
 import io.towline.node.QuorumLink;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Waits until this broker has everything that is committed now. A response to a change does not
- * carry its offset, so the leader's high watermark stands in for it. Callers that arrive during one
- * query share the next.
+ * Waits until this broker has a committed change. If the response lacks the change's offset, the
+ * leader's high watermark replaces it, and callers that arrive during one query share the next.
  */
 final class ReadBarrier {
   /** A broker that lags further answers anyway, since the change itself has succeeded. */
@@ -30,8 +30,10 @@ final class ReadBarrier {
   }
 
   /** Returns a future that never fails. */
-  CompletableFuture<Void> waitForCommitted(WatchedImage watched) {
-    return queryHighWatermark().thenCompose(highWatermark -> waitForOffset(watched, highWatermark));
+  CompletableFuture<Void> waitForChange(WatchedImage watched, OptionalLong endOffset) {
+    return endOffset.isPresent()
+        ? waitForOffset(watched, endOffset.getAsLong())
+        : queryHighWatermark().thenCompose(highWatermark -> waitForOffset(watched, highWatermark));
   }
 
   private CompletableFuture<Void> waitForOffset(WatchedImage watched, long endOffset) {

@@ -13,6 +13,7 @@ import io.towline.metadata.log.MetadataBatchBuilder;
 import io.towline.network.Authorizer;
 import io.towline.network.Caller;
 import io.towline.network.ConnectionException;
+import io.towline.network.Envelopes;
 import io.towline.node.EpochFence;
 import io.towline.node.IncarnationIds;
 import io.towline.node.follower.MetadataUpdate;
@@ -22,6 +23,7 @@ import io.towline.protocol.Principal;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.WireWriter;
 import io.towline.protocol.message.admin.AlterClientQuotasRequest;
 import io.towline.protocol.message.admin.AlterConfigsRequest;
 import io.towline.protocol.message.admin.AlterUserScramCredentialsRequest;
@@ -45,6 +47,7 @@ import io.towline.protocol.message.topic.AlterPartitionReassignmentsRequest;
 import io.towline.protocol.message.topic.CreatePartitionsRequest;
 import io.towline.protocol.message.topic.CreateTopicsRequest;
 import io.towline.protocol.message.topic.DeleteTopicsRequest;
+import io.towline.protocol.message.topic.DeleteTopicsResponse;
 import io.towline.protocol.message.topic.ElectLeadersRequest;
 import io.towline.protocol.metadata.AccessControlEntryRecordBuilder;
 import io.towline.protocol.metadata.ClientQuotaRecord;
@@ -77,6 +80,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class ForwarderTest {
   private static final Caller CALLER =
@@ -91,6 +95,7 @@ final class ForwarderTest {
   private static final ConnectionException REFUSED =
       new ConnectionException(ConnectionException.Reason.REFUSED, "refused").toUnsent();
   private static final int STOCK_ID = 3;
+  private static final int CORRELATION_ID = 77;
 
   /** Longer than every backoff and poll interval. */
   private static final int STEP_MS = 300;
@@ -286,7 +291,7 @@ final class ForwarderTest {
 
   @Test
   void doesNotResendForAClientThatHasLeft() {
-    var response = forwarder.relayRequest(DELETION, (short) 6, ByteBuffer.allocate(1), CALLER);
+    var response = forwarder.relayRequest(DELETION, (short) 6, encodeFrame(DELETION), CALLER);
     Sent first = takeRequest();
     response.cancel(false);
     first.response().complete(NOT_CONTROLLER);
@@ -303,11 +308,55 @@ final class ForwarderTest {
     assertThat(takeEnvelopes()).hasSize(1);
   }
 
-  /** The frame is opaque to the forwarder. */
+  @ParameterizedTest
+  @ValueSource(longs = {100, Integer.MAX_VALUE - 1, (1L << 32) - 1})
+  void repliesOnceItHasItsOwnChangeWithoutAQuery(long startOffset) {
+    image = image.withEndOffset(startOffset);
+    forwarder.getLogListener().handleReplay(List.of(), image);
+    var response = forwardRequest(DELETION);
+    byte[] frame = encodeResponse(DELETION, new DeleteTopicsResponse(0, List.of()));
+    Envelopes.writeCommitOffset(frame, startOffset + 2);
+    takeRequest().response().complete(new EnvelopeResponse(frame, ErrorCode.NONE.code()));
+    commitRecord(1, new NoOpRecord());
+    assertThat(link.takeRequests(STEP_MS)).isEmpty();
+    assertThat(response).isNotDone();
+    commitRecord(1, new RemoveTopicRecord(TOPIC_ID));
+    assertThat(response).isCompleted();
+  }
+
+  @Test
+  void waitsForTheHighWatermarkIfTheResponseHasNoOffset() {
+    var response = forwardRequest(DELETION);
+    byte[] frame = encodeResponse(DELETION, new DeleteTopicsResponse(0, List.of()));
+    takeRequest().response().complete(new EnvelopeResponse(frame, ErrorCode.NONE.code()));
+    link.answerRequest(STEP_MS, DescribeQuorumRequest.class, describeQuorum(2, -1));
+    link.answerRequest(
+        STEP_MS, DescribeQuorumRequest.class, describeQuorum(2, image.endOffset() + 1));
+    assertThat(response).isNotDone();
+    commitRecord(1, new RemoveTopicRecord(TOPIC_ID));
+    assertThat(response).isCompleted();
+  }
+
+  private static <R extends Response> ByteBuffer encodeFrame(Request<R> request) {
+    var writer = new WireWriter();
+    Api<Request<R>, R> api = Api.forRequest(request);
+    api.writeRequest(writer, api.maxVersion(), CORRELATION_ID, "client", request);
+    return writer.toBuffer();
+  }
+
+  private static <R extends Response> byte[] encodeResponse(Request<R> request, R response) {
+    var writer = new WireWriter();
+    Api<Request<R>, R> api = Api.forRequest(request);
+    api.writeResponse(writer, api.maxVersion(), CORRELATION_ID, response);
+    byte[] frame = new byte[writer.sizeBytes()];
+    writer.toBuffer().get(frame);
+    return frame;
+  }
+
   private <R extends Response> CompletableFuture<R> forwardRequest(Request<R> request) {
     Api<Request<R>, R> api = Api.forRequest(request);
     return forwarder
-        .relayRequest(request, api.maxVersion(), ByteBuffer.allocate(1), CALLER)
+        .relayRequest(request, api.maxVersion(), encodeFrame(request), CALLER)
         .thenApply(body -> api.responseCodec().decode(body, api.maxVersion()));
   }
 

@@ -190,7 +190,7 @@ public final class ControllerEngine {
       long appendMs = pipeline.handleBatchCommit(endOffset);
       pacer.recordCommit(nowMs, nowMs - appendMs, pipeline.getCommittedBytes());
     } else {
-      deposedWrites.handleBatchCommit(epoch);
+      deposedWrites.handleBatchCommit(epoch, endOffset);
     }
   }
 

@@ -56,7 +56,7 @@ final class DeposedWrites {
     epochs.put(pipeline.getEpoch(), epoch);
   }
 
-  void handleBatchCommit(int epochNumber) {
+  void handleBatchCommit(int epochNumber, long endOffset) {
     Epoch epoch = epochs.get(epochNumber);
     if (epoch == null) {
       return;
@@ -64,7 +64,7 @@ final class DeposedWrites {
     epoch.committedBatchCount++;
     while (!epoch.writes.isEmpty()
         && epoch.writes.element().lastBatchIndex() < epoch.committedBatchCount) {
-      epoch.writes.remove().waiter().handleCommit(epochNumber);
+      epoch.writes.remove().waiter().handleCommit(epochNumber, endOffset);
     }
   }
 

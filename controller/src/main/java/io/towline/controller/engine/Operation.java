@@ -15,6 +15,9 @@ public interface Operation {
 
   void execute(ChangeSet changes);
 
+  /** Reports the end of the committed batch on which the result depends, just before the result. */
+  default void recordCommit(long endOffset) {}
+
   /** Reports that the records have committed in {@code epoch}. */
   void complete(int epoch);
 

@@ -13,6 +13,7 @@ import io.towline.protocol.ApiKey;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,7 @@ public final class RequestOperation<Q extends Request<R>, R extends Response> im
   private final Responder<R> responder;
   private final Priority priority;
   private int requiredEpoch = EpochFence.ANY_EPOCH;
+  private LongConsumer commitListener = _ -> {};
   private long firstBatchIndex = Long.MAX_VALUE;
   private @Nullable R response;
 
@@ -45,6 +47,11 @@ public final class RequestOperation<Q extends Request<R>, R extends Response> im
     requiredEpoch = EpochFence.parseEpoch(peerClientId);
   }
 
+  /** Passes the end offset of the result's batch to {@code listener}, if a Towline broker asks. */
+  public void setCommitListener(LongConsumer listener) {
+    commitListener = listener;
+  }
+
   @Override
   public boolean acceptsEpoch(int epoch) {
     return requiredEpoch == EpochFence.ANY_EPOCH || requiredEpoch == epoch;
@@ -56,6 +63,14 @@ public final class RequestOperation<Q extends Request<R>, R extends Response> im
     // The requests of nodes are safe to repeat, and must reach the next leader without delay.
     if (Envelopes.isForwardable(api) && api != ApiKey.ALLOCATE_PRODUCER_IDS) {
       firstBatchIndex = Math.min(firstBatchIndex, batchIndex);
+    }
+  }
+
+  @Override
+  public void recordCommit(long endOffset) {
+    // Only Towline brokers set an epoch fence.
+    if (requiredEpoch != EpochFence.ANY_EPOCH) {
+      commitListener.accept(endOffset);
     }
   }
 

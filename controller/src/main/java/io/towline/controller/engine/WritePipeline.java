@@ -30,7 +30,8 @@ final class WritePipeline {
 
   /** An operation that waits for a batch; with {@code error} if it is to be refused. */
   record Waiter(Operation operation, @Nullable ApiException error) {
-    void handleCommit(int epoch) {
+    void handleCommit(int epoch, long endOffset) {
+      operation.recordCommit(endOffset);
       if (error == null) {
         operation.complete(epoch);
       } else {
@@ -191,7 +192,7 @@ final class WritePipeline {
     if (batch.image() != null) {
       committedImage = batch.image().withEndOffset(endOffset);
     }
-    batch.waiters().forEach(waiter -> waiter.handleCommit(epoch));
+    batch.waiters().forEach(waiter -> waiter.handleCommit(epoch, endOffset));
     return batch.appendMs();
   }
 

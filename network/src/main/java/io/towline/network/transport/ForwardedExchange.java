@@ -36,6 +36,7 @@ final class ForwardedExchange<Q extends Request<R>, R extends Response>
   private static final int MAX_INLINE_REQUEST_BYTES = 64 << 10;
 
   private final Exchange<EnvelopeRequest, EnvelopeResponse> envelope;
+  private long commitOffset = -1;
 
   private ForwardedExchange(
       Exchange<EnvelopeRequest, EnvelopeResponse> envelope,
@@ -156,6 +157,11 @@ final class ForwardedExchange<Q extends Request<R>, R extends Response>
   }
 
   @Override
+  public void setCommitOffset(long endOffset) {
+    commitOffset = endOffset;
+  }
+
+  @Override
   public void sendResponse(R response) {
     var writer = new WireWriter();
     writer.setMeter(memory());
@@ -201,6 +207,9 @@ final class ForwardedExchange<Q extends Request<R>, R extends Response>
   private void sendContent(WireWriter writer) {
     byte[] content = new byte[writer.sizeBytes()];
     writer.toBuffer().get(content);
+    if (commitOffset >= 0) {
+      Envelopes.writeCommitOffset(content, commitOffset);
+    }
     envelope.sendResponse(new EnvelopeResponse(content, ErrorCode.NONE.code()));
   }
 }

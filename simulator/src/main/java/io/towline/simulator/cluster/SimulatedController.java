@@ -14,6 +14,7 @@ import io.towline.controller.operation.RequestHandler;
 import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataImage;
 import io.towline.network.Endpoint;
+import io.towline.network.Envelopes;
 import io.towline.network.SecurityProtocol;
 import io.towline.node.ActiveControllerChannel;
 import io.towline.node.IncarnationIds;
@@ -36,6 +37,7 @@ import io.towline.simulator.quorum.ReplicaHost;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 
 /** The counterpart of the controller server: the production core in one simulated process. */
@@ -157,19 +159,23 @@ final class SimulatedController implements MetadataListener, BrokerChannel {
   }
 
   private <R extends Response> void submitForwarded(Request<R> request, Call call) {
-    submitRequest(
-        core.getHandler(request),
-        request,
-        call,
-        (response, error) ->
-            call.sendResponse(
-                error == ErrorCode.NOT_CONTROLLER
-                    ? new EnvelopeResponse(null, error.code())
-                    : new EnvelopeResponse(
-                        Messages.encodeResponseFrame(request, response), ErrorCode.NONE.code())));
+    var commitOffset = new AtomicLong(-1);
+    Responder<R> responder =
+        (response, error) -> {
+          byte[] frame = Messages.encodeResponseFrame(request, response);
+          if (commitOffset.get() >= 0) {
+            Envelopes.writeCommitOffset(frame, commitOffset.get());
+          }
+          call.sendResponse(
+              error == ErrorCode.NOT_CONTROLLER
+                  ? new EnvelopeResponse(null, error.code())
+                  : new EnvelopeResponse(frame, ErrorCode.NONE.code()));
+        };
+    submitRequest(core.getHandler(request), request, call, responder)
+        .setCommitListener(commitOffset::set);
   }
 
-  private <Q extends Request<R>, R extends Response> void submitRequest(
+  private <Q extends Request<R>, R extends Response> RequestOperation<Q, R> submitRequest(
       RequestHandler<Q, R> handler, Request<?> received, Call call, Responder<R> responder) {
     Q request = handler.getRequestType().cast(received);
     var context =
@@ -184,6 +190,7 @@ final class SimulatedController implements MetadataListener, BrokerChannel {
     var operation = new RequestOperation<>(handler, request, context, responder);
     operation.limitEpoch(enforcesFence ? call.getClientId() : null);
     thread.execute(() -> core.getEngine().submit(operation, nowMs));
+    return operation;
   }
 
   private void pollEngine() {
