@@ -30,11 +30,9 @@ import io.towline.protocol.message.common.EnvelopeResponse;
 import io.towline.protocol.message.quorum.DescribeQuorumRequest;
 import io.towline.protocol.message.topic.ListPartitionReassignmentsRequest;
 import java.nio.ByteBuffer;
-import java.util.EnumSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -49,13 +47,6 @@ public final class Forwarder implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Forwarder.class);
   private static final int QUERY_ATTEMPT_TIMEOUT_MS = 30_000;
 
-  /**
-   * After these, no request of the client depends on this broker's having opened or closed its
-   * replicas.
-   */
-  private static final Set<ApiKey> REPLICA_INDEPENDENT_APIS =
-      EnumSet.of(ApiKey.DELETE_TOPICS, ApiKey.ALTER_PARTITION_REASSIGNMENTS);
-
   /** The connection's forwarded request. It has at most one at a time. */
   private static final AttributeKey<CompletableFuture<?>> PENDING_REQUEST =
       AttributeKey.valueOf(Forwarder.class, "pendingRequest");
@@ -63,18 +54,18 @@ public final class Forwarder implements AutoCloseable {
   private final RecentCommits commits = new RecentCommits();
   private final ControllerChannel queries;
   private final ChangeChannel changes;
-  private final MetadataApplier applier;
+
   private final ReadBarrier barrier;
 
   /** Null until a controller has answered. */
   private volatile @Nullable Map<ApiKey, VersionRange> controllerVersions;
 
   public Forwarder(QuorumLink link, int brokerId, MetadataApplier applier) {
-    this.applier = applier;
+
     queries =
         new ActiveControllerChannel(link, Integer.toString(brokerId), QUERY_ATTEMPT_TIMEOUT_MS);
     changes = new ChangeChannel(link, brokerId, queries, commits);
-    barrier = new ReadBarrier(link, queries);
+    barrier = new ReadBarrier(link, queries, applier, brokerId);
   }
 
   /** Returns the listener that must receive the broker's committed log. */
@@ -217,11 +208,7 @@ public final class Forwarder implements AutoCloseable {
         || request instanceof ListPartitionReassignmentsRequest) {
       return CompletableFuture.completedFuture(null);
     }
-    return barrier.waitForChange(
-        REPLICA_INDEPENDENT_APIS.contains(Api.forRequest(request).key())
-            ? applier.getReceivedImage()
-            : applier.getAppliedImage(),
-        endOffset);
+    return barrier.waitForChange(request, endOffset);
   }
 
   /** A change that its client has given up on must not be sent again, long after later ones. */

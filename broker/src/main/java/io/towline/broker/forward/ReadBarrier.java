@@ -2,10 +2,12 @@ package io.towline.broker.forward;
 
 import static java.util.Objects.requireNonNull;
 
+import io.towline.broker.lifecycle.MetadataApplier;
 import io.towline.broker.lifecycle.WatchedImage;
 import io.towline.network.Futures;
 import io.towline.node.ControllerChannel;
 import io.towline.node.QuorumLink;
+import io.towline.protocol.Request;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -20,26 +22,42 @@ final class ReadBarrier {
 
   private final QuorumLink link;
   private final ControllerChannel channel;
+  private final MetadataApplier applier;
+  private final int brokerId;
 
   private boolean isQueryInFlight;
   private @Nullable CompletableFuture<Long> nextRound;
 
-  ReadBarrier(QuorumLink link, ControllerChannel channel) {
+  ReadBarrier(QuorumLink link, ControllerChannel channel, MetadataApplier applier, int brokerId) {
+    this.applier = applier;
+    this.brokerId = brokerId;
     this.link = link;
     this.channel = channel;
   }
 
   /** Returns a future that never fails. */
-  CompletableFuture<Void> waitForChange(WatchedImage watched, OptionalLong endOffset) {
+  CompletableFuture<Void> waitForChange(Request<?> change, OptionalLong endOffset) {
     return endOffset.isPresent()
-        ? waitForOffset(watched, endOffset.getAsLong())
-        : queryHighWatermark().thenCompose(highWatermark -> waitForOffset(watched, highWatermark));
+        ? waitForOffset(change, endOffset.getAsLong())
+        : queryHighWatermark().thenCompose(highWatermark -> waitForOffset(change, highWatermark));
   }
 
-  private CompletableFuture<Void> waitForOffset(WatchedImage watched, long endOffset) {
+  private CompletableFuture<Void> waitForOffset(Request<?> change, long endOffset) {
+    long deadlineMs = link.getNowMs() + TIMEOUT_MS;
+    WatchedImage received = applier.getReceivedImage();
+    return waitForImage(received, endOffset, deadlineMs)
+        .thenCompose(_ ->
+            ReplicaDependence.affectsReplicas(change, received.getImage(), brokerId)
+                ? waitForImage(applier.getAppliedImage(), endOffset, deadlineMs)
+                : CompletableFuture.completedFuture(null));
+  }
+
+  private CompletableFuture<Void> waitForImage(
+      WatchedImage watched, long endOffset, long deadlineMs) {
     CompletableFuture<Void> visible = watched.waitUntil(image -> image.endOffset() >= endOffset);
     if (!visible.isDone()) {
-      Runnable cancelTimeout = link.schedule(() -> visible.complete(null), TIMEOUT_MS);
+      Runnable cancelTimeout =
+          link.schedule(() -> visible.complete(null), Math.max(0, deadlineMs - link.getNowMs()));
       Futures.handleResult(visible, (_, _) -> cancelTimeout.run());
     }
     return visible;

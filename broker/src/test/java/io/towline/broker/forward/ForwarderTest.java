@@ -34,6 +34,7 @@ import io.towline.protocol.message.admin.DeleteAclsRequest;
 import io.towline.protocol.message.admin.DeleteAclsRequestBuilder;
 import io.towline.protocol.message.admin.ExpireDelegationTokenRequest;
 import io.towline.protocol.message.admin.IncrementalAlterConfigsRequest;
+import io.towline.protocol.message.admin.IncrementalAlterConfigsResponse;
 import io.towline.protocol.message.admin.RenewDelegationTokenRequest;
 import io.towline.protocol.message.admin.UpdateFeaturesRequest;
 import io.towline.protocol.message.cluster.UnregisterBrokerRequest;
@@ -334,6 +335,36 @@ final class ForwarderTest {
         STEP_MS, DescribeQuorumRequest.class, describeQuorum(2, image.endOffset() + 1));
     assertThat(response).isNotDone();
     commitRecord(1, new RemoveTopicRecord(TOPIC_ID));
+    assertThat(response).isCompleted();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitsForItsReplicasOnlyIfItLeadsTheConfiguredTopic(boolean isLeader) {
+    int[] replicas = {101, 102};
+    MetadataImageBuilder builder = image.toBuilder();
+    builder.replay(
+        new PartitionRecordBuilder()
+            .setTopicId(TOPIC_ID)
+            .setPartitionId(0)
+            .setReplicas(replicas)
+            .setIsr(replicas)
+            .setLeader(isLeader ? 101 : 102)
+            .build());
+    image = builder.build();
+    applier.start(_ -> true, _ -> {}, _ -> {});
+    var request =
+        new IncrementalAlterConfigsRequest(
+            List.of(
+                new IncrementalAlterConfigsRequest.Resource(ConfigResource.TOPIC, "a", List.of())),
+            false);
+    var response = forwardRequest(request);
+    byte[] frame = encodeResponse(request, new IncrementalAlterConfigsResponse(0, List.of()));
+    Envelopes.writeCommitOffset(frame, image.endOffset() + 1);
+    takeRequest().response().complete(new EnvelopeResponse(frame, ErrorCode.NONE.code()));
+    commitRecord(1, new ConfigRecord(ConfigResource.TOPIC, "a", "max.message.bytes", "1"));
+    assertThat(response.isDone()).isEqualTo(!isLeader);
+    applierTasks.forEach(Runnable::run);
     assertThat(response).isCompleted();
   }
 
