@@ -37,6 +37,16 @@ class VoterChangeTest {
   }
 
   @Test
+  void timesOutAnAppendedChangeWhenItsLeaderIsDeposed() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(5).withDynamicVoters(0, false));
+    int leaderId = quorum.getLeader().getId();
+    quorum.network.block(
+        message -> message.sourceId() == leaderId && message.body() instanceof FetchResponse);
+
+    assertThat(removeVoter(quorum, leaderId % 5 + 1)).isEqualTo(ErrorCode.REQUEST_TIMED_OUT);
+  }
+
+  @Test
   void refusesDuplicateVoterOnlyWhileItCanCommit() {
     var quorum = new ScriptedQuorum(ClusterSpec.create(3).withDynamicVoters(0, false));
     assertThat(addVoter(quorum, 2)).isEqualTo(ErrorCode.DUPLICATE_VOTER);

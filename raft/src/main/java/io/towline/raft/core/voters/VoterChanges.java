@@ -45,6 +45,8 @@ public final class VoterChanges {
   private record Outcome(ErrorCode error, @Nullable String message) {
     static final Outcome SUCCESS = new Outcome(ErrorCode.NONE, null);
     static final Outcome NOT_LEADER = new Outcome(ErrorCode.NOT_LEADER_OR_FOLLOWER, "");
+    static final Outcome UNCOMMITTED =
+        new Outcome(ErrorCode.REQUEST_TIMED_OUT, "The voter change has not committed");
   }
 
   /** A change whose response is outstanding. */
@@ -126,10 +128,13 @@ public final class VoterChanges {
     if (change.leader.getHighWatermark() >= change.endOffset) {
       completeChange(change, change.outcome);
     } else if (!change.leader.equals(replica.getRole())) {
-      completeChange(change, Outcome.NOT_LEADER);
+      // Clients resend after NOT_LEADER_OR_FOLLOWER, and the next leader may commit an appended
+      // change.
+      boolean mayCommit =
+          change.endOffset != Long.MAX_VALUE && change.outcome.equals(Outcome.SUCCESS);
+      completeChange(change, mayCommit ? Outcome.UNCOMMITTED : Outcome.NOT_LEADER);
     } else if (context.clock().hasExpired(change.deadlineMs)) {
-      completeChange(
-          change, new Outcome(ErrorCode.REQUEST_TIMED_OUT, "The voter change has not committed"));
+      completeChange(change, Outcome.UNCOMMITTED);
     }
   }
 
