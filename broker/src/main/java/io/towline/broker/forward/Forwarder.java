@@ -200,7 +200,7 @@ public final class Forwarder implements AutoCloseable {
 
   /** Waits until the replicas have applied all that is committed now, or until a timeout. */
   public CompletableFuture<Void> waitForCommitted() {
-    return barrier.waitForChange(applier.getAppliedImage(), OptionalLong.empty());
+    return barrier.waitForCommitted();
   }
 
   private CompletableFuture<Void> waitUntilVisible(Request<?> request, OptionalLong endOffset) {

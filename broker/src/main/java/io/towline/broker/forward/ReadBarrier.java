@@ -42,6 +42,13 @@ final class ReadBarrier {
         : queryHighWatermark().thenCompose(highWatermark -> waitForOffset(change, highWatermark));
   }
 
+  /** Waits until the replicas reflect everything that is committed now. The future never fails. */
+  CompletableFuture<Void> waitForCommitted() {
+    return queryHighWatermark()
+        .thenCompose(highWatermark ->
+            waitForImage(applier.getAppliedImage(), highWatermark, link.getNowMs() + TIMEOUT_MS));
+  }
+
   private CompletableFuture<Void> waitForOffset(Request<?> change, long endOffset) {
     long deadlineMs = link.getNowMs() + TIMEOUT_MS;
     WatchedImage received = applier.getReceivedImage();

@@ -91,10 +91,6 @@ final class ForwarderTest {
       new DeleteTopicsRequest(List.of(new DeleteTopicsRequest.Topic("a", Uuid.ZERO)), List.of(), 0);
   private static final EnvelopeResponse NOT_CONTROLLER =
       new EnvelopeResponse(null, ErrorCode.NOT_CONTROLLER.code());
-  private static final ConnectionException RESET =
-      new ConnectionException(ConnectionException.Reason.RESET, "reset");
-  private static final ConnectionException REFUSED =
-      new ConnectionException(ConnectionException.Reason.REFUSED, "refused").toUnsent();
   private static final int STOCK_ID = 3;
   private static final int CORRELATION_ID = 77;
 
@@ -220,7 +216,10 @@ final class ForwarderTest {
   @Test
   void resendsAnUnsentOrRefusedRequestWithoutAnyCommit() {
     var _ = forwardRequest(buildAclDeletion(500));
-    takeRequest().response().completeExceptionally(REFUSED);
+    takeRequest()
+        .response()
+        .completeExceptionally(
+            new ConnectionException(ConnectionException.Reason.REFUSED, "refused").toUnsent());
     takeRequest().response().complete(NOT_CONTROLLER);
     assertThat(takeRequest().request()).isInstanceOf(EnvelopeRequest.class);
   }
@@ -228,7 +227,7 @@ final class ForwarderTest {
   @Test
   void doesNotResendWhileTheFirstCopyCanStillExecute() {
     var response = forwardRequest(DELETION);
-    takeRequest().response().completeExceptionally(RESET);
+    resetConnection();
     commitRecord(1, new NoOpRecord());
     assertThat(link.takeRequests(Attempt.VERDICT_TIMEOUT_MS)).isEmpty();
     assertTimedOut(response);
@@ -237,7 +236,7 @@ final class ForwarderTest {
   @Test
   void doesNotResendAfterASnapshotHasHiddenRecords() {
     var response = forwardRequest(DELETION);
-    takeRequest().response().completeExceptionally(RESET);
+    resetConnection();
     image = image.withEndOffset(1_000);
     forwarder.getLogListener().handleReplay(List.of(), image);
     electLeader(2, 2);
@@ -248,7 +247,7 @@ final class ForwarderTest {
   @Test
   void doesNotResendALargeRequestOnWhichAControllerEnded() {
     var response = forwardRequest(buildAclDeletion(500));
-    takeRequest().response().completeExceptionally(RESET);
+    resetConnection();
     electLeader(2, 2);
     assertThat(link.takeRequests(STEP_MS)).isEmpty();
     assertTimedOut(response);
@@ -257,9 +256,9 @@ final class ForwarderTest {
   @Test
   void doesNotResendASmallRequestOnWhichTwoControllersEnded() {
     var response = forwardRequest(DELETION);
-    takeRequest().response().completeExceptionally(RESET);
+    resetConnection();
     electLeader(2, 2);
-    takeRequest().response().completeExceptionally(RESET);
+    resetConnection();
     electLeader(1, 3);
     assertThat(link.takeRequests(STEP_MS)).isEmpty();
     assertTimedOut(response);
@@ -401,6 +400,12 @@ final class ForwarderTest {
     List<Sent> envelopes = takeEnvelopes();
     assertThat(envelopes).hasSize(1);
     return envelopes.getFirst();
+  }
+
+  private void resetConnection() {
+    takeRequest()
+        .response()
+        .completeExceptionally(new ConnectionException(ConnectionException.Reason.RESET, "reset"));
   }
 
   private void electLeader(int nodeId, int epoch) {
