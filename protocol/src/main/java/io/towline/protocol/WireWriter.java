@@ -5,6 +5,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes wire primitives into a growing byte array. A {@link Records} field that is large or in a
@@ -28,6 +30,8 @@ public final class WireWriter {
   private byte[] bytes;
   private int position;
   private MemoryMeter meter = MemoryMeter.UNLIMITED;
+  private @Nullable Consumer<List<Records>> sink;
+  private int openTaggedFieldCount;
 
   public WireWriter() {
     this(DEFAULT_CAPACITY);
@@ -42,6 +46,14 @@ public final class WireWriter {
     meter = growthMeter;
   }
 
+  /**
+   * Until {@link #reset}, passes the content to {@code segmentSink} and discards it whenever the
+   * array is full, instead of growing the array. The segments are valid only during that call.
+   */
+  public void setSink(Consumer<List<Records>> segmentSink) {
+    sink = segmentSink;
+  }
+
   public int capacityBytes() {
     return bytes.length;
   }
@@ -53,10 +65,10 @@ public final class WireWriter {
 
   /** Discards the content and keeps the array, which invalidates buffers returned earlier. */
   public void reset() {
-    truncate(0);
-    references.clear();
-    referencedBytes = 0;
+    clearContent();
     meter = MemoryMeter.UNLIMITED;
+    sink = null;
+    openTaggedFieldCount = 0;
   }
 
   /** Discards all but the first {@code sizeBytes} bytes, which must precede any records field. */
@@ -243,6 +255,7 @@ public final class WireWriter {
   /** Starts a tagged field. Write its value, then pass the result to {@link #endTaggedField}. */
   public int beginTaggedField(int tag) {
     writeUnsignedVarint(tag);
+    openTaggedFieldCount++;
     // One byte holds the size of nearly every tagged field, which saves a sizing pass.
     return advance(1) + 1;
   }
@@ -254,12 +267,19 @@ public final class WireWriter {
     int size = position - start;
     if (size <= Byte.MAX_VALUE) {
       bytes[start - 1] = (byte) size;
-      return;
+    } else {
+      int extraBytes = measureUnsigned(size) - 1;
+      advance(extraBytes);
+      System.arraycopy(bytes, start, bytes, start + extraBytes, size);
+      putUnsignedVarlong(start - 1, size);
     }
-    int extraBytes = measureUnsigned(size) - 1;
-    advance(extraBytes);
-    System.arraycopy(bytes, start, bytes, start + extraBytes, size);
-    putUnsignedVarlong(start - 1, size);
+    openTaggedFieldCount--;
+  }
+
+  private void clearContent() {
+    truncate(0);
+    references.clear();
+    referencedBytes = 0;
   }
 
   private void writeStringLength(int length, boolean compact) {
@@ -297,16 +317,24 @@ public final class WireWriter {
 
   /** Reserves {@code length} bytes and returns the index of the first. It may replace the array. */
   private int advance(int length) {
-    int start = position;
-    if (length > bytes.length - start) {
-      growArray(length);
+    if (length > bytes.length - position) {
+      ensureCapacity(length);
     }
+    int start = position;
     position = start + length;
     return start;
   }
 
   /** Separate from {@link #advance}, which must stay small enough for every compiler to inline. */
-  private void growArray(int addedBytes) {
+  private void ensureCapacity(int addedBytes) {
+    // The size of an open tagged field is still to be written at an index of this array.
+    if (sink != null && openTaggedFieldCount == 0) {
+      sink.accept(toSegments());
+      clearContent();
+      if (addedBytes <= bytes.length) {
+        return;
+      }
+    }
     long requiredBytes = (long) position + addedBytes;
     if (requiredBytes > MAX_CAPACITY) {
       throw new IllegalArgumentException("The encoded size exceeds " + MAX_CAPACITY + " bytes");

@@ -8,7 +8,10 @@ import io.towline.protocol.MemoryMeter;
  */
 final class CodecMeter implements MemoryMeter {
   /** About 4,000 list elements, or two batches of the default maximum size. */
-  static final int MAX_INLINE_BYTES = 2 << 20;
+  static final int MAX_INLINE_REQUEST_BYTES = 2 << 20;
+
+  /** A small request can cause such a response, so thousands of them can be due at once. */
+  static final int MAX_INLINE_RESPONSE_BYTES = 512 << 10;
 
   /** The work must start again on a bulk event loop. */
   static final class BulkWorkException extends RuntimeException {
@@ -19,9 +22,11 @@ final class CodecMeter implements MemoryMeter {
 
   private final MemoryMeter reservation;
   private final LoopAssignment loops;
+  private final int maxInlineBytes;
   private long reservedBytes;
 
-  CodecMeter(MemoryMeter reservation, LoopAssignment loops) {
+  CodecMeter(MemoryMeter reservation, LoopAssignment loops, int maxInlineBytes) {
+    this.maxInlineBytes = maxInlineBytes;
     this.reservation = reservation;
     this.loops = loops;
   }
@@ -30,7 +35,7 @@ final class CodecMeter implements MemoryMeter {
   public void reserve(long sizeBytes) {
     reservation.reserve(sizeBytes);
     reservedBytes += sizeBytes;
-    if (reservedBytes > MAX_INLINE_BYTES && !loops.tryStartBulkWork()) {
+    if (reservedBytes > maxInlineBytes && !loops.tryStartBulkWork()) {
       throw new BulkWorkException();
     }
   }

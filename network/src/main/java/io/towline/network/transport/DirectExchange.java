@@ -140,7 +140,7 @@ final class DirectExchange<Q extends Request<R>, R extends Response> extends Rec
           output.writeFrame(
               writer -> writeResponse(writer, response),
               encodedResponse,
-              new CodecMeter(memory, connection.getLoops()));
+              new CodecMeter(memory, connection.getLoops(), CodecMeter.MAX_INLINE_RESPONSE_BYTES));
       response = null;
       encodedResponse = null;
     }

@@ -4,11 +4,13 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.DefaultFileRegion;
+import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.FastThreadLocal;
 import io.towline.protocol.MemoryMeter;
 import io.towline.protocol.Records;
 import io.towline.protocol.WireWriter;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -50,24 +52,18 @@ final class FrameWriter {
    */
   long writeFrame(Consumer<WireWriter> content, @Nullable ByteBuf body, MemoryMeter meter) {
     WireWriter writer = SCRATCH.get();
+    var frame = new Frame(meter);
     try {
       writer.reset();
       writer.setMeter(meter);
+      writer.setSink(frame::addSegments);
       writer.writeInt(0);
       content.accept(writer);
-      int bodyBytes = body == null ? 0 : body.readableBytes();
-      writer.setInt(0, Math.addExact(writer.sizeBytes() - Integer.BYTES, bodyBytes));
-      List<Records> segments = writer.toSegments();
-      long heldBytes = (long) BUFFER_OVERHEAD_BYTES + bodyBytes;
-      for (Records segment : segments) {
-        heldBytes += isOnHeap(segment) ? segment.sizeBytes() : 0;
-      }
-      meter.reserve(heldBytes);
-      writeSegments(segments);
-      if (body != null) {
-        write(body);
-      }
-      return heldBytes;
+      frame.addSegments(writer.toSegments());
+      return frame.queueMessages(body);
+    } catch (RuntimeException e) {
+      frame.messages.forEach(ReferenceCountUtil::release);
+      throw e;
     } finally {
       writer.reset();
       if (writer.capacityBytes() > MAX_SCRATCH_BYTES) {
@@ -80,45 +76,9 @@ final class FrameWriter {
     return segment instanceof Records.Memory(ByteBuffer buffer) && !buffer.isDirect();
   }
 
-  private void writeSegments(List<Records> segments) {
-    for (int start = 0; start < segments.size(); ) {
-      if (segments.get(start) instanceof Records.File file) {
-        write(createRegion(file));
-        start++;
-      } else if (segments.get(start) instanceof Records.Memory(ByteBuffer buffer)
-          && buffer.isDirect()) {
-        write(Unpooled.wrappedBuffer(buffer));
-        start++;
-      } else {
-        start = writeMemoryRun(segments, start);
-      }
-    }
-  }
-
   /** Runs {@code listener} once everything queued so far is written or has failed. */
   void addWriteListener(Runnable listener) {
     channel.write(Unpooled.EMPTY_BUFFER).addListener(_ -> listener.run());
-  }
-
-  /** Copies consecutive heap segments into one direct buffer, and returns the next index. */
-  private int writeMemoryRun(List<Records> segments, int start) {
-    int end = start;
-    int sizeBytes = 0;
-    for (; end < segments.size() && isOnHeap(segments.get(end)); end++) {
-      sizeBytes += segments.get(end).sizeBytes();
-    }
-    ByteBuf output = channel.alloc().directBuffer(sizeBytes);
-    for (int index = start; index < end; index++) {
-      ByteBuffer source = ((Records.Memory) segments.get(index)).buffer();
-      if (source.hasArray()) {
-        output.writeBytes(
-            source.array(), source.arrayOffset() + source.position(), source.remaining());
-      } else {
-        output.writeBytes(source.duplicate());
-      }
-    }
-    write(output);
-    return end;
   }
 
   /** Netty closes a file after sending it, but this one belongs to its log. */
@@ -132,7 +92,73 @@ final class FrameWriter {
     return new FileChunks(channel, file);
   }
 
-  private void write(Object message) {
-    channel.write(message, channel.voidPromise());
+  /** The messages of one frame, which are queued once its size is known. */
+  private final class Frame {
+    private final MemoryMeter meter;
+    private final List<Object> messages = new ArrayList<>(2);
+    private int sizeBytes;
+    private long heldBytes;
+
+    Frame(MemoryMeter meter) {
+      this.meter = meter;
+    }
+
+    void addSegments(List<Records> segments) {
+      long copiedBytes = BUFFER_OVERHEAD_BYTES;
+      for (Records segment : segments) {
+        sizeBytes = Math.addExact(sizeBytes, segment.sizeBytes());
+        copiedBytes += isOnHeap(segment) ? segment.sizeBytes() : 0;
+      }
+      meter.reserve(copiedBytes);
+      heldBytes += copiedBytes;
+      for (int index = 0; index < segments.size(); ) {
+        Records segment = segments.get(index);
+        if (isOnHeap(segment)) {
+          index = addHeapSegments(segments, index);
+        } else {
+          messages.add(
+              segment instanceof Records.File file
+                  ? createRegion(file)
+                  : Unpooled.wrappedBuffer(((Records.Memory) segment).buffer()));
+          index++;
+        }
+      }
+    }
+
+    /** Returns the bytes that the queued messages hold. */
+    long queueMessages(@Nullable ByteBuf body) {
+      if (body != null) {
+        meter.reserve(body.readableBytes());
+        heldBytes += body.readableBytes();
+        sizeBytes = Math.addExact(sizeBytes, body.readableBytes());
+        messages.add(body);
+      }
+      ((ByteBuf) messages.getFirst()).setInt(0, sizeBytes - Integer.BYTES);
+      for (Object message : messages) {
+        channel.write(message, channel.voidPromise());
+      }
+      return heldBytes;
+    }
+
+    /** Copies consecutive heap segments into one direct buffer, and returns the next index. */
+    private int addHeapSegments(List<Records> segments, int start) {
+      int end = start;
+      int runBytes = 0;
+      for (; end < segments.size() && isOnHeap(segments.get(end)); end++) {
+        runBytes += segments.get(end).sizeBytes();
+      }
+      ByteBuf output = channel.alloc().directBuffer(runBytes);
+      messages.add(output);
+      for (int index = start; index < end; index++) {
+        ByteBuffer source = ((Records.Memory) segments.get(index)).buffer();
+        if (source.hasArray()) {
+          output.writeBytes(
+              source.array(), source.arrayOffset() + source.position(), source.remaining());
+        } else {
+          output.writeBytes(source.duplicate());
+        }
+      }
+      return end;
+    }
   }
 }

@@ -161,7 +161,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
     turnRequestCount = 0;
     flush();
     // A handler that has paused the connection relies on the order of this event loop's timers.
-    if (input.getIncompleteFrameSize() > CodecMeter.MAX_INLINE_BYTES
+    if (input.getIncompleteFrameSize() > CodecMeter.MAX_INLINE_REQUEST_BYTES
         && pauseCount == 0
         && !loops.isMoving()) {
       loops.runBulkTask(() -> {});
@@ -392,7 +392,11 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
     boolean isClusterApi = ClusterRequests.isClusterApi(api.key());
     setClusterTraffic(isClusterApi && loops.isClusterTraffic());
     Q request =
-        ReceivedRequest.readRequest(api, header, reader, new CodecMeter(reservation, loops));
+        ReceivedRequest.readRequest(
+            api,
+            header,
+            reader,
+            new CodecMeter(reservation, loops, CodecMeter.MAX_INLINE_REQUEST_BYTES));
     setClusterTraffic(isClusterApi && ClusterRequests.isFromNode(request, listener, getCaller()));
     if (listener.role() == Role.BROKER && Envelopes.isForwardable(api.key())) {
       reservation.reserve((long) FORWARDING_COPY_COUNT * frame.limit());

@@ -212,6 +212,34 @@ final class ServerTest {
   }
 
   @Test
+  void sendsAResponseWhoseTaggedFieldsCrossChunkBoundaries() throws Exception {
+    List<ProduceResponse.Partition> partitions =
+        IntStream.range(0, 100_000)
+            .mapToObj(index ->
+                new ProduceResponse.Partition(
+                    index,
+                    (short) 0,
+                    index,
+                    -1,
+                    0,
+                    List.of(),
+                    "e".repeat(index % 7),
+                    new ProduceResponse.CurrentLeader(index, 1)))
+            .toList();
+    var expected =
+        new ProduceResponse(
+            List.of(new ProduceResponse.Topic("orders", Uuid.ZERO, partitions)),
+            0,
+            Collections.nCopies(20_000, new ProduceResponse.NodeEndpoint(1, "host", 9092, null)));
+    try (var node = new TestNode(Map.of())) {
+      node.server.register(ProduceRequest.class, exchange -> exchange.sendResponse(expected));
+      try (var client = new RawClient(node.start().port)) {
+        assertThat(client.send(PRODUCE, 12)).isEqualTo(expected);
+      }
+    }
+  }
+
+  @Test
   void releasesAResponseWhoseConnectionHasClosed() throws Exception {
     try (var node = new TestNode(Map.of())) {
       var produces = node.collectExchanges(ProduceRequest.class);
