@@ -18,8 +18,27 @@ leadership moves, which reloads anyway, or when the partition cannot commit, whe
 make progress either. Requests that arrive together share one batch.
 
 Holding responses does not stop a deposed leader from answering a read when it has nothing to
-commit, and an old offset makes a consumer repeat work. So OffsetFetch appends a tombstone for an
-unused key. The price is one small batch per fetch, and no offsets while the ISR is below its minimum.
+commit, and an old offset makes a consumer repeat work. At first, reads appended a tombstone for an
+unused key. Below the minimum ISR each such append failed and caused a reload: 558 in one run, with every read
+timing out. Refusals and heartbeats were not covered at all. Every response without a commit now waits for the
+[leadership confirmation](leadership-confirmation.md). Below the minimum ISR the shard is read-only, so that one
+member's refused commit does not discard the state that others read. A new coordinator whose log ends above its high
+watermark still waits: those records may or may not have been acknowledged.
+
+## Listing while coordinators move
+
+9 of 788 listings failed with NOT_COORDINATOR, which clients do not retry for ListGroups. Mapping it to a retriable error
+would have hidden a worse result: the client asks only that broker again, the successor has already answered, and the
+groups are missing. No broker knows whether another has answered, so a complete listing needs two brokers to list the group.
+
+| Option | Verdict |
+|---|---|
+| The former coordinator lists what it had | Shows groups that the successor has deleted |
+| Every broker lists every group | Quadratic, and breaks tools that describe groups on the broker that listed them |
+| **The former coordinator asks its successor, for an overlap period** | Chosen. The request is a ListGroups whose state filter names partitions |
+
+The Java client removes duplicates, so its overlap is its default timeout. For other clients a long overlap could turn a rare
+miss into a regular duplicate, so theirs is 1 s. A successor on 51e5617 answers that filter with no groups.
 
 ## What the comparison with stock found
 
