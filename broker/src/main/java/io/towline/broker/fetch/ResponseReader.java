@@ -176,6 +176,7 @@ public final class ResponseReader {
       return isConsumer && mayBeCompacted ? EmptyBatches.omitAllButLast(records) : records;
     }
 
+    @SuppressWarnings("ByteBufferBackingArray") // A slice keeps its whole array in memory.
     private Records readFromDisk(PartitionLog log, long offset, long maxOffset, int maxBytes)
         throws IOException {
       fetcher.memory().reserve(maxBytes);

@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 /** Checks a client's batch against the protocol and its topic's policy, and applies that policy. */
 final class BatchValidator {
   private static final int FIRST_ZSTD_VERSION = 7;
-  private static final int MAX_RECORD_ERROR_COUNT = 1_000;
   private static final long NO_TIMESTAMP = -1;
 
   /** A refusal that names the records at fault. */
