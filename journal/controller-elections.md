@@ -7,6 +7,8 @@ promise gave three places where they can lose one. The whole-cluster simulation 
 
 ## The last known leader
 
+The wait for an operator that this section chose was later replaced by a [log comparison](log-comparison.md).
+
 When the ISR and the ELR are both empty, stock elects the last leader, even with `unclean.leader.election.enable=false`.
 That replica left the ELR because it restarted uncleanly, so it is exactly the one that may have lost its tail.
 
