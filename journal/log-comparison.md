@@ -48,7 +48,7 @@ Instead, an ISR whose members are all silent goes below its minimum in one recor
 
 In the last row the only live complete replica may be an old snapshot, and nothing can tell. The unclean election takes the latest
 live log, so it loses nothing unless that disk really was restored. Before, it took the first live replica, which may be the lagging one.
-`LeaderlessPartitionTest` runs the default column on real processes.
+`LeaderlessPartitionTest` runs the default column on real processes; the other columns follow from the code.
 
 ## Which log is the latest
 

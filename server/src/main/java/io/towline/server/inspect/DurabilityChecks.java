@@ -36,7 +36,7 @@ final class DurabilityChecks {
     }
     if (image.features().isBootstrapped() && !image.features().isElrEnabled()) {
       weaknesses.add(
-          "eligible.leader.replicas.version is 0, so the last in-sync replica leads again even if it lost data; set the cluster default of min.insync.replicas, which then replaces the value in the brokers' files, and upgrade the feature to 1");
+          "eligible.leader.replicas.version is 0, so a stock broker that was the last in-sync replica leads again even if it lost data; set the cluster default of min.insync.replicas, which then replaces the value in the brokers' files, and upgrade the feature to 1");
     }
     addTopics(
         weaknesses,

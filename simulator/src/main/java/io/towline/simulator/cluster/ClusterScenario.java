@@ -48,9 +48,8 @@ public final class ClusterScenario implements Scenario {
           random.nextInt(4) == 0
               ? scheduler.pickRandom(List.of(MetadataVersion.values()))
               : MetadataVersion.LATEST;
-      // Without the ELR, a partition's last in-sync replica is elected even if it has lost its
-      // disk.
-      boolean losesDisks = Feature.ELR.getDefaultLevel(version) > 0 && random.nextBoolean();
+      
+      boolean losesDisks =  random.nextBoolean();
       ClusterSpec spec = drawSpec(scheduler);
       scheduler.trace(
           () -> "%s, metadata.version=%s, losesDisks=%b".formatted(spec, version, losesDisks));

@@ -96,7 +96,7 @@ final class DataClients {
 
   private boolean handleProduceResult(ProduceResponse.Partition result, long value) {
     if (result.errorCode() == ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER.code()) {
-      tracker.reportViolation(
+      throw tracker.createViolation(
           "an outdated answer refused value %d, whose predecessor is acknowledged, as out of order"
               .formatted(value));
     }
@@ -133,7 +133,7 @@ final class DataClients {
           if (response != null && !response.responses().isEmpty()) {
             if (response.responses().getFirst().partitions().getFirst().errorCode()
                 == ErrorCode.OFFSET_OUT_OF_RANGE.code()) {
-              tracker.reportViolation(
+              throw tracker.createViolation(
                   "an outdated answer refused the consumer's offset %d".formatted(offset));
             }
             long expectedOffset = offset;
@@ -143,7 +143,7 @@ final class DataClients {
                             response.responses().getFirst().partitions().getFirst().records())
                         .toBuffer())) {
               if (batch.baseOffset() != expectedOffset++) {
-                tracker.reportViolation(
+                throw tracker.createViolation(
                     "a fetch from offset %d returned %s out of order".formatted(offset, batch));
               }
               tracker.addRecord(batch.baseOffset(), RecordTracker.readValue(batch));
@@ -168,7 +168,7 @@ final class DataClients {
           if (result != null && result.errorCode() == ErrorCode.NONE.code()) {
             scheduler.countEvent("end offset listed");
             if (result.offset() < knownEndOffset) {
-              tracker.reportViolation(
+              throw tracker.createViolation(
                   "an outdated answer gave end offset %d after clients knew offset %d"
                       .formatted(result.offset(), knownEndOffset - 1));
             }

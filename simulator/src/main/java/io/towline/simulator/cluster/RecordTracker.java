@@ -50,7 +50,7 @@ final class RecordTracker {
       entries.add(new Entry(offset, value));
       endOffset = Math.max(endOffset, offset + 1);
     } else if (!Objects.equals(knownValue, value)) {
-      reportViolation(
+      throw createViolation(
           "value %d is at offset %d, but clients have seen value %s there and this value at offset %s"
               .formatted(value, offset, knownValue, knownOffset));
     }
@@ -62,7 +62,7 @@ final class RecordTracker {
       return;
     }
     if (replica.getLog().getEndOffset() < endOffset) {
-      reportViolation(
+      throw createViolation(
           "the leader of epoch %d ends at offset %d, but clients know offset %d"
               .formatted(leaderEpoch, replica.getLog().getEndOffset(), endOffset - 1));
     }
@@ -80,9 +80,8 @@ final class RecordTracker {
     entries.forEach(entry -> checkEntry(replica, entry));
   }
 
-  void reportViolation(String problem) {
-
-    throw new SafetyViolation("Records: in partition %d, %s".formatted(id.index(), problem));
+  SafetyViolation createViolation(String problem) {
+ return new SafetyViolation("Records: in partition %d, %s".formatted(id.index(), problem));
   }
 
   /** Returns the value of a batch, which has one record. */
@@ -100,7 +99,7 @@ final class RecordTracker {
                   replica.getLog().read(entry.offset(), entry.offset() + 1, 1, true))
               : List.of();
       if (batches.isEmpty() || readValue(batches.getFirst()) != entry.value()) {
-        reportViolation(
+        throw createViolation(
             "a replica in leader epoch %d lacks %s".formatted(replica.getLeaderEpoch(), entry));
       }
     } catch (IOException e) {

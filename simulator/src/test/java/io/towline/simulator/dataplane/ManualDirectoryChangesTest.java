@@ -233,6 +233,18 @@ class ManualDirectoryChangesTest {
   }
 
   @Test
+  void keepsAnUnassignedReplicaIfAForcedRecoveryMayHaveRaisedTheEpoch() throws IOException {
+    stopBroker(true);
+    reassignPartition(2);
+    for (int count = 0; count < 1_000; count++) {
+      cluster.applyRecord(cluster.buildChange().setLeader(2).build());
+    }
+    cluster.start(1);
+    stopBroker(true);
+    assertThat(readStrayValues()).hasSize(4);
+  }
+
+  @Test
   void leavesForeignFilesAndAStockPartitionUnchanged() throws IOException {
     stopBroker(true);
     copyDirectory(FIRST, SECOND);
