@@ -35,7 +35,9 @@ import org.slf4j.LoggerFactory;
 public final class LogDirectories {
   private static final Logger LOG = LoggerFactory.getLogger(LogDirectories.class);
 
-  /** {@code towline quorum recover} raises leader epochs by more, so a larger gap may include one. */
+  /**
+   * {@code towline quorum recover} raises leader epochs by more, so a larger gap may include one.
+   */
   private static final int MAX_REDUNDANT_EPOCH_GAP = 500;
 
   /** A copy of a directory under another topic name has the same {@code id}. */
@@ -173,10 +175,11 @@ public final class LogDirectories {
     } else if (!partition.hasReplica(brokerId)) {
       // Metadata that was restored from a backup may name replicas that no longer have the records.
       int epochGap = partition.leaderEpoch() - log.getEpochs().getLastEpoch();
-boolean isRedundant =
+      boolean isRedundant =
           log.getOrigin() == LogOrigin.OWN
               && partition.hasLeader()
-              && epochGap >= 0 && epochGap <= MAX_REDUNDANT_EPOCH_GAP;
+              && epochGap >= 0
+              && epochGap <= MAX_REDUNDANT_EPOCH_GAP;
       removeLog(replicaLog, isRedundant, "the partition is assigned to other brokers");
     } else if (log.getOrigin() == LogOrigin.MISSING_START && partition.replicas().length > 1) {
       // A replica fetches only at its end, and as a leader it would raise the others' start

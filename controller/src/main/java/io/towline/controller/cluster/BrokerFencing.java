@@ -141,9 +141,12 @@ public final class BrokerFencing {
           next.getKey(),
           departingIds,
           brokerId -> sessions.isSilent(brokerId, changes.getMonotonicMs()));
-if (changes.getRecordCount() > 0) {
-  LOG.info("Keeping the whole ISR of {} partitions of broker {} eligible: no member sends heartbeats", changes.getRecordCount(), next.getKey());
-}
+      if (changes.getRecordCount() > 0) {
+        LOG.info(
+            "Keeping the whole ISR of {} partitions of broker {} eligible: no member sends heartbeats",
+            changes.getRecordCount(),
+            next.getKey());
+      }
       fenceBroker(
           changes,
           requireNonNull(image.getBroker(next.getKey())),

@@ -9,7 +9,6 @@ import io.towline.controller.cluster.ClusterSettings;
 import io.towline.metadata.Broker;
 import io.towline.metadata.Partition;
 import io.towline.metadata.config.TopicConfigs;
-import io.towline.metadata.feature.Feature;
 import io.towline.metadata.feature.MetadataVersion;
 import io.towline.node.follower.SnapshotSettings;
 import io.towline.protocol.message.topic.CreateTopicsRequest;
@@ -48,8 +47,8 @@ public final class ClusterScenario implements Scenario {
           random.nextInt(4) == 0
               ? scheduler.pickRandom(List.of(MetadataVersion.values()))
               : MetadataVersion.LATEST;
-      
-      boolean losesDisks =  random.nextBoolean();
+
+      boolean losesDisks = random.nextBoolean();
       ClusterSpec spec = drawSpec(scheduler);
       scheduler.trace(
           () -> "%s, metadata.version=%s, losesDisks=%b".formatted(spec, version, losesDisks));

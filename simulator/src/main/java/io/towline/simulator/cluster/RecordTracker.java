@@ -81,7 +81,7 @@ final class RecordTracker {
   }
 
   SafetyViolation createViolation(String problem) {
- return new SafetyViolation("Records: in partition %d, %s".formatted(id.index(), problem));
+    return new SafetyViolation("Records: in partition %d, %s".formatted(id.index(), problem));
   }
 
   /** Returns the value of a batch, which has one record. */

@@ -15,7 +15,8 @@ import javax.tools.ToolProvider;
 /** Loads a private copy of the upper modules in which some classes are mutated. */
 final class MutantLoader extends ClassLoader {
   private static final Pattern COPIED_CLASS =
-      Pattern.compile("io\\.towline\\.(raft|node|controller|coordinator|broker|simulator)\\..*");
+      Pattern.compile(
+          "io\\.towline\\.(storage|raft|node|controller|coordinator|broker|simulator)\\..*");
 
   private final Path classDirectory;
 
