@@ -19,6 +19,12 @@ public interface Connection {
    */
   void moveTo(EventLoop eventLoop);
 
+  /**
+   * Runs {@code listener} once, on the event loop, if another request arrives before the current one
+   * is answered. Call it from a handler.
+   */
+  void setNextRequestListener(Runnable listener);
+
   /** Stops reading requests for {@code durationMs}, to enforce a quota. Thread-safe. */
   void throttle(int durationMs);
 

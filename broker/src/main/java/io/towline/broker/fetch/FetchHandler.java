@@ -1,5 +1,7 @@
 package io.towline.broker.fetch;
 
+import io.towline.network.Caller;
+
 import io.towline.broker.partition.ReadBounds;
 import io.towline.broker.partition.Replica;
 import io.towline.broker.partition.Replicas;
@@ -69,7 +71,7 @@ public final class FetchHandler {
       return;
     }
     FetchSession session = sessions.get(request.sessionId());
-    boolean isOwner = session != null && session.isOwnedBy(request, fetcher);
+    boolean isOwner = session != null && session.isOwnedBy(request, fetcher.caller());
     boolean isFull =
         request.sessionEpoch() == INITIAL_EPOCH || request.sessionEpoch() == FINAL_EPOCH;
     if (session != null && isOwner) {
@@ -86,13 +88,19 @@ public final class FetchHandler {
     }
   }
 
-  /**
-   * Lets broker {@code followerId} start to follow a new leader here without waiting for a poll.
-   */
+  /** Serves the partitions that broker {@code followerId} asked for before this broker led them. */
   public void expectFollower(int followerId) {
     FetchSession session = followerSessions.get(followerId);
     if (session != null) {
-      session.shortenPolls(replicas.getBroker().getScheduler().getNowMs());
+      session.retryWithheldEntries();
+    }
+  }
+
+  /** Ends the wait of a follower that has sent another request behind {@code request}. */
+  public void interruptPoll(FetchRequest request, Caller caller) {
+    FetchSession session = followerSessions.get(request.getSenderId());
+    if (session != null && session.isOwnedBy(request, caller)) {
+      session.interruptPoll();
     }
   }
 

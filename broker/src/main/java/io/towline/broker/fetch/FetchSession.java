@@ -27,11 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class FetchSession implements FollowerSession {
   static final int NO_SESSION_ID = 0;
 
-  /** The shortest poll that {@link #shortenPolls} causes. */
-  private static final long MIN_POLL_MS = 2;
-
-  /** A shortened poll lasts this share of the time since the election. */
-  private static final int POLL_GROWTH_DIVISOR = 4;
+  
 
   /** The longest poll, which bounds how long the request of a closed connection is kept. */
   private static final long MAX_POLL_MS = 30_000;
@@ -62,7 +58,7 @@ final class FetchSession implements FollowerSession {
   private final Runnable cancellation = this::endPoll;
   private int nextEpoch = 1;
   private @Nullable Poll poll;
-  private long shortenedAtMs;
+  
   private boolean isClosed;
   private volatile long lastUseMs;
   private long sizeBytes;
@@ -83,8 +79,7 @@ final class FetchSession implements FollowerSession {
     owner = fetcher.caller().principal();
     usesTopicIds = usesTopicIds(fetcher);
     lastUseMs = fetcher.scheduler().getNowMs();
-    // A new follower may not yet have seen all the partitions that it is to follow here.
-    shortenedAtMs = followerId >= 0 && id != NO_SESSION_ID ? lastUseMs : Long.MIN_VALUE / 2;
+    
   }
 
   int getId() {
@@ -104,9 +99,9 @@ final class FetchSession implements FollowerSession {
   }
 
   /** Whether the sender of {@code request} is the one that created this session. */
-  boolean isOwnedBy(FetchRequest request, Fetcher fetcher) {
+  boolean isOwnedBy(FetchRequest request, Caller caller) {
     return followerId == Math.max(-1, request.getSenderId())
-        && owner.equals(fetcher.caller().principal());
+        && owner.equals(caller.principal());
   }
 
   /** Handles the request that creates the session. */
@@ -139,14 +134,17 @@ final class FetchSession implements FollowerSession {
     continueRequest(error, fetcher);
   }
 
-  /**
-   * Ends the current poll and keeps the next ones short for a while, so that a follower can add a
-   * partition soon after it learns of this broker's new leadership.
-   */
-  synchronized void shortenPolls(long nowMs) {
-    shortenedAtMs = nowMs;
+  /** Answers the waiting request, so that its sender can change the session. */
+  synchronized void interruptPoll() {
     if (poll != null) {
-      poll = new Poll(poll.request, poll.fetcher, nowMs);
+      poll = new Poll(poll.request, poll.fetcher, Long.MIN_VALUE);
+      poll.fetcher.scheduler().execute(this::resumePoll);
+    }
+  }
+
+  /** Reconsiders the partitions whose errors are withheld, after a change of the metadata. */
+  synchronized void retryWithheldEntries() {
+    if (poll != null && !candidates.isEmpty()) {
       poll.fetcher.scheduler().execute(this::resumePoll);
     }
   }
@@ -207,20 +205,19 @@ final class FetchSession implements FollowerSession {
       // Progress is recorded only on arrival: a waiting request says nothing about the present.
       candidates.addAll(joining);
       joining.clear();
-      for (SessionEntry entry : candidates) {
-        if (!entry.recordProgress(replicas, request.replicaState().replicaEpoch())) {
-          joining.add(entry);
-        }
-      }
+      candidates.forEach(entry -> recordProgress(entry, request));
     }
     long nowMs = fetcher.scheduler().getNowMs();
-    long maxWaitMs =
-        Math.min(
-            request.maxWaitMs(),
-            Math.clamp((nowMs - shortenedAtMs) / POLL_GROWTH_DIVISOR, MIN_POLL_MS, MAX_POLL_MS));
+    long maxWaitMs = Math.min(request.maxWaitMs(), MAX_POLL_MS);
     poll = new Poll(request, fetcher, entries.isEmpty() ? nowMs : nowMs + maxWaitMs);
     lastUseMs = nowMs;
     fetcher.memory().setCancellation(cancellation);
+  }
+
+  private void recordProgress(SessionEntry entry, FetchRequest request) {
+    if (!entry.recordProgress(replicas, request.replicaState().replicaEpoch())) {
+      joining.add(entry);
+    }
   }
 
   private void updateEntries(FetchRequest request) {
@@ -277,10 +274,11 @@ final class FetchSession implements FollowerSession {
       }
       finished = poll;
       Scheduler scheduler = poll.fetcher.scheduler();
-      plans = planReads(poll.fetcher.caller());
+plans = planReads(poll);
       if (scheduler.getNowMs() < poll.deadlineMs
           && !roundTrip.needsResponse()
           && !isSatisfied(plans, poll.request.minBytes())) {
+
         timer.arm(scheduler, poll.deadlineMs);
         changes.park(scheduler);
         return;
@@ -305,15 +303,20 @@ final class FetchSession implements FollowerSession {
     }
   }
 
-  private List<ReadPlan> planReads(Caller caller) {
+  private List<ReadPlan> planReads(Poll current) {
+ // A full response must list every partition.
+ boolean canWithhold = followerId >= 0 && current.request.sessionEpoch() > 0;
     changes.drainTo(candidates);
     var plans = new ArrayList<ReadPlan>(candidates.size());
     for (Iterator<SessionEntry> iterator = candidates.iterator(); iterator.hasNext(); ) {
       SessionEntry entry = iterator.next();
-      if (entry.isProgressStale()) {
+      if (entry.isErrorWithheld()) {
+        // The leader treats the position as if the request had arrived after the metadata.
+        recordProgress(entry, current.request);
+      } else if (entry.isProgressStale()) {
         joining.add(entry);
       }
-      ReadPlan plan = entry.planRead(replicas, caller);
+      ReadPlan plan = entry.planRead(replicas, current.fetcher.caller(), canWithhold);
       if (plan == null) {
         iterator.remove();
       } else {

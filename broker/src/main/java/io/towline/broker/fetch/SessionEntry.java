@@ -1,5 +1,8 @@
 package io.towline.broker.fetch;
 
+import java.util.EnumSet;
+import java.util.Set;
+
 import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.ReadBounds;
 import io.towline.broker.partition.Replica;
@@ -20,8 +23,23 @@ final class SessionEntry implements ReplicaWatcher {
   /** A partition as requests name it: {@code topic} is empty or {@code topicId} is zero. */
   record Key(String topic, Uuid topicId, int index) {}
 
+
   /** An entry with its key, its position, and its nodes in the session and in the replica. */
   private static final long ENTRY_BYTES = 320;
+
+  /** How long a difference between two brokers' metadata may last before a follower is told. */
+  private static final long MAX_WITHHOLDING_MS = 250;
+
+  private static final long NOT_REFUSED = Long.MAX_VALUE;
+
+  private static final Set<ErrorCode> METADATA_ERRORS =
+      EnumSet.of(
+          ErrorCode.FENCED_LEADER_EPOCH,
+          ErrorCode.UNKNOWN_LEADER_EPOCH,
+          ErrorCode.NOT_LEADER_OR_FOLLOWER,
+          ErrorCode.UNKNOWN_TOPIC_ID,
+          ErrorCode.UNKNOWN_TOPIC_OR_PARTITION);
+
 
   private final Key key;
   private final ChangeQueue changes;
@@ -30,7 +48,9 @@ final class SessionEntry implements ReplicaWatcher {
   private @Nullable Replica replica;
   private long reportedHighWatermark = -1;
   private long reportedStartOffset = -1;
-  private boolean isRemoved;
+  private long refusedSinceMs = NOT_REFUSED;
+ private boolean isErrorWithheld;
+ private boolean isRemoved;
   private volatile boolean isProgressStale;
 
   /** Whether the entry is in its {@link ChangeQueue}, whose lock guards this field. */
@@ -65,8 +85,9 @@ final class SessionEntry implements ReplicaWatcher {
     if (position.currentLeaderEpoch() != this.position.currentLeaderEpoch()) {
       // A follower discards a response from before its change of epoch.
       reportedHighWatermark = -1;
-    }
-    this.position = position;
+ refusedSinceMs = NOT_REFUSED;
+ }
+ this.position = position;
   }
 
   int getLeaderEpoch() {
@@ -99,8 +120,33 @@ final class SessionEntry implements ReplicaWatcher {
     }
   }
 
-  /** Returns what a response would say about this partition now, or null if nothing changed. */
-  @Nullable ReadPlan planRead(Replicas replicas, Caller caller) {
+  /** Whether the last plan had an error that the response omits. */
+  boolean isErrorWithheld() {
+    return isErrorWithheld;
+  }
+
+  /**
+   * Returns what a response would say about this partition now, or null if nothing changed.
+   *
+   * @param canWithhold whether to omit an error that ends once both brokers have the same metadata.
+   *     A follower that gets it needs two more round trips to leave and rejoin the session
+   */
+  @Nullable ReadPlan planRead(Replicas replicas, Caller caller, boolean canWithhold) {
+    ReadPlan plan = createPlan(replicas, caller);
+    if (plan == null || !canWithhold || !METADATA_ERRORS.contains(plan.bounds().error())) {
+      refusedSinceMs = NOT_REFUSED;
+      isErrorWithheld = false;
+      return plan;
+    }
+    long nowMs = replicas.getBroker().getScheduler().getNowMs();
+    refusedSinceMs = Math.min(refusedSinceMs, nowMs);
+    isErrorWithheld = nowMs - refusedSinceMs < MAX_WITHHOLDING_MS;
+    return isErrorWithheld
+        ? new ReadPlan(key, null, position, plan.bounds(), false, false, null)
+        : plan;
+  }
+
+  private @Nullable ReadPlan createPlan(Replicas replicas, Caller caller) {
     try {
       // A denial comes before any error that would show whether the topic exists.
       if (followerId < 0
@@ -120,7 +166,7 @@ final class SessionEntry implements ReplicaWatcher {
       boolean isUrgent =
           bounds.isRefusal()
               || (followerId >= 0
-                  && (hasNewStart || (hasNewHighWatermark && current.isAtMinIsr())));
+                  && ((hasNewStart && bounds.startOffset() > position.logStartOffset()) || (hasNewHighWatermark && current.isAtMinIsr())));
       if (!mustReport && bounds.maxOffset() <= position.fetchOffset()) {
         return null;
       }
@@ -143,6 +189,9 @@ final class SessionEntry implements ReplicaWatcher {
   }
 
   void markReported(ReadBounds bounds) {
+ if (isErrorWithheld) {
+ return;
+ }
     // A follower ignores the high watermark that comes with a divergence.
     reportedHighWatermark = bounds.isRefusal() ? -1 : bounds.highWatermark();
     reportedStartOffset = bounds.startOffset();

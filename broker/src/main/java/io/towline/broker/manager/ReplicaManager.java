@@ -1,5 +1,8 @@
 package io.towline.broker.manager;
 
+import io.towline.broker.fetch.FetchHandler;
+import io.towline.protocol.message.fetch.FetchResponse;
+
 import static java.util.Objects.requireNonNull;
 
 import io.towline.broker.directory.DataDirectory;
@@ -136,19 +139,9 @@ public final class ReplicaManager implements Closeable {
     LogDirsHandler logDirs = plane.createLogDirsHandler();
     registry.register(ProduceRequest.class, new ProduceEndpoint(plane.getProduceHandler())::handle);
     registry.register(
-        FetchRequest.class,
-        exchange ->
-            plane
-                .getFetchHandler()
-                .handle(
-                    exchange.request(),
-                    new Fetcher(
-                        exchange.caller(),
-                        exchange.version(),
-                        exchange.listenerName(),
-                        new EventLoopScheduler(exchange.eventLoop()),
-                        exchange.memory(),
-                        exchange::sendResponse)));
+
+        FetchRequest.class, this::handleFetch);
+
     registry.register(
         ListOffsetsRequest.class,
         exchange -> {
@@ -226,6 +219,21 @@ public final class ReplicaManager implements Closeable {
         store.close();
       }
     }
+  }
+
+  private void handleFetch(Exchange<FetchRequest, FetchResponse> exchange) {
+    var fetcher =
+        new Fetcher(
+            exchange.caller(),
+            exchange.version(),
+            exchange.listenerName(),
+            new EventLoopScheduler(exchange.eventLoop()),
+            exchange.memory(), exchange::sendResponse);
+    FetchHandler handler = plane.getFetchHandler();
+    if (exchange.request().getSenderId() >= 0) {
+      exchange.connection().setNextRequestListener(() -> handler.interruptPoll(exchange.request(), exchange.caller()));
+    }
+    handler.handle(exchange.request(), fetcher);
   }
 
   /** Keeps a crash from bringing back records whose deletion was acknowledged. */

@@ -1,5 +1,7 @@
 package io.towline.broker.replication;
 
+import io.towline.metadata.Partition;
+
 import io.towline.broker.partition.DeadlineTimer;
 import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.PartitionId;
@@ -14,6 +16,7 @@ import io.towline.protocol.MalformedInputException;
 import io.towline.protocol.Records;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.fetch.FetchRequest;
+import io.towline.protocol.message.fetch.FetchRequestBuilder;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.log.PartitionLog;
@@ -87,6 +90,7 @@ final class LeaderFetcher {
   private int sessionId;
   private int sessionEpoch;
   private boolean isInFlight;
+ private boolean isInterrupted;
   private int unsyncedCount;
 
   /** A store that was overloaded after an append from the last response. */
@@ -113,7 +117,8 @@ final class LeaderFetcher {
   void update(List<Runnable> tasks) {
     scheduler.execute(() -> {
       tasks.forEach(Runnable::run);
-      sendFetch();
+ interruptPoll();
+ sendFetch();
     });
   }
 
@@ -141,6 +146,24 @@ final class LeaderFetcher {
   void close() {
     entries.clear();
     disconnect();
+  }
+
+  /**
+   * Ends a long poll that lacks new partitions. A Towline leader answers a poll once another request
+   * waits behind it, and this one reads nothing.
+   */
+  private void interruptPoll() {
+    if (isInFlight && !isInterrupted && !changed.isEmpty() && sender != null) {
+      isInterrupted = true;
+      var _ =
+          sender.send(
+              new FetchRequestBuilder()
+                  .setReplicaId(broker.getId())
+                  .setReplicaState(new FetchRequest.ReplicaState(broker.getId(), broker.getEpoch()))
+                  .build(),
+              VERSIONS,
+              TIMEOUT_MS + limits.maxWaitMs());
+    }
   }
 
   private void sendFetch() {
@@ -259,6 +282,7 @@ final class LeaderFetcher {
     changed.clear();
     forgotten.clear();
     isInFlight = true;
+ isInterrupted = false;
     Futures.handleResult(
         sender.send(request, VERSIONS, TIMEOUT_MS + maxWaitMs), this::handleResponse);
   }

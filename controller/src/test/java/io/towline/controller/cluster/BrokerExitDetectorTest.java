@@ -63,7 +63,10 @@ class BrokerExitDetectorTest {
     }
 
     @Override
-    public void throttle(int durationMs) {
+ public void setNextRequestListener(Runnable listener) {}
+
+ @Override
+ public void throttle(int durationMs) {
       throw new AssertionError("Unexpected throttling");
     }
 

@@ -1,5 +1,7 @@
 package io.towline.network.transport;
 
+import org.jspecify.annotations.Nullable;
+
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.buffer.ByteBuf;
@@ -77,6 +79,8 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
 
   /** The number of throttles and pending closes that suspend request handling. */
   private int pauseCount;
+
+private @Nullable Runnable nextRequestListener;
 
   ServerConnection(EpollSocketChannel channel, Listener listener) {
     this.channel = channel;
@@ -202,7 +206,12 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
   }
 
   @Override
-  public void throttle(int durationMs) {
+ public void setNextRequestListener(Runnable requestListener) {
+ nextRequestListener = requestListener;
+ }
+
+ @Override
+ public void throttle(int durationMs) {
     if (!eventLoop().inEventLoop()) {
       execute(() -> throttle(durationMs));
       return;
@@ -304,14 +313,19 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
   private void dispatchWaiting() {
     isDispatching = true;
     try {
-      while (!waitingFrames.isEmpty() && canDispatch(waitingFrames.getFirst()) && continueTurn()) {
-        dispatchFrame(waitingFrames.removeFirst());
+while (!waitingFrames.isEmpty() && canDispatch(waitingFrames.getFirst()) && continueTurn()) {
+nextRequestListener = null;
+dispatchFrame(waitingFrames.removeFirst());
       }
     } catch (RuntimeException e) {
       fail(e);
     } finally {
       isDispatching = false;
       turnRequestCount = isReading ? turnRequestCount : 0;
+    }
+    if (nextRequestListener != null && !waitingFrames.isEmpty() && hasUnansweredRequests()) {
+      execute(nextRequestListener);
+      nextRequestListener = null;
     }
     if (channel.config().isAutoRead() != waitingFrames.isEmpty()) {
       channel.config().setAutoRead(waitingFrames.isEmpty());

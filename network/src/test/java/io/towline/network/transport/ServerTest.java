@@ -74,6 +74,24 @@ final class ServerTest {
   }
 
   @Test
+  void tellsAHandlerThatAnotherRequestWaits() throws Exception {
+    try (var node = new TestNode(Map.of())) {
+      var produces = node.collectExchanges(ProduceRequest.class);
+      try (var client = new RawClient(node.start().port)) {
+        client.write(RawClient.encode(PRODUCE, 9, 1));
+        var first = produces.take();
+        first
+            .eventLoop()
+            .submit(() -> first.connection().setNextRequestListener(() -> first.sendResponse(PRODUCED)))
+            .sync();
+        client.write(RawClient.encode(DESCRIBE, 0, 2));
+        assertThat(client.readFrame().getInt()).isEqualTo(1);
+        assertThat(client.readFrame().getInt()).isEqualTo(2);
+      }
+    }
+  }
+
+  @Test
   void holdsProducesBeyondThePipelineLimit() throws Exception {
     try (var node = new TestNode(Map.of("towline.network.max.pipelined.requests", "2"))) {
       var produces = node.collectExchanges(ProduceRequest.class);

@@ -42,7 +42,10 @@ class SendBudgetTest {
     public void moveTo(EventLoop eventLoop) {}
 
     @Override
-    public void throttle(int durationMs) {}
+ public void setNextRequestListener(Runnable listener) {}
+
+ @Override
+ public void throttle(int durationMs) {}
 
     @Override
     public void close() {}

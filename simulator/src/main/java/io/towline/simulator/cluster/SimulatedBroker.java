@@ -1,5 +1,7 @@
 package io.towline.simulator.cluster;
 
+import io.towline.broker.fetch.FetchHandler;
+
 import static java.util.Objects.requireNonNull;
 
 import io.towline.broker.directory.DataDirectory;
@@ -50,6 +52,7 @@ import io.towline.simulator.quorum.ReplicaHost;
 import io.towline.storage.store.LogStore;
 import io.towline.storage.store.StoreConfig;
 import io.towline.storage.witness.WitnessLocation;
+import io.towline.simulator.engine.Call;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -111,23 +114,7 @@ final class SimulatedBroker implements MetadataListener, Peers {
                                 call::sendResponse))));
     host.getServer()
         .addHandler(
-            FetchRequest.class,
-            call ->
-                thread.execute(() ->
-                    requireNonNull(plane)
-                        .getFetchHandler()
-                        .handle(
-                            (FetchRequest) call.getRequest(),
-                            new Fetcher(
-                                Messages.CALLER,
-                                call.getVersion(),
-                                LISTENER_NAME,
-                                thread,
-                                RequestMemory.UNCOUNTED,
-                                response ->
-                                    call.sendResponse(
-                                        Messages.copyResponse(
-                                            (FetchRequest) call.getRequest(), response))))));
+FetchRequest.class, call -> thread.execute(() -> handleFetch(call)));
     host.getServer()
         .addHandler(CreateTopicsRequest.class, call -> forwardRequest(call.getRequest(), call));
     host.getServer()
@@ -217,6 +204,19 @@ final class SimulatedBroker implements MetadataListener, Peers {
             .getNetwork()
             .connect(host.getProcess(), peer.endpoints().getFirst().host()),
         thread);
+  }
+
+  private void handleFetch(Call call) {
+    var request = (FetchRequest) call.getRequest();
+    FetchHandler handler = requireNonNull(plane).getFetchHandler();
+    handler.handle(
+        request,
+        new Fetcher(
+            Messages.CALLER,
+            call.getVersion(),
+            LISTENER_NAME,
+            thread, RequestMemory.UNCOUNTED, response -> call.sendResponse(Messages.copyResponse(request, response))));
+    call.setNextRequestListener(() -> thread.execute(() -> handler.interruptPoll(request, Messages.CALLER)));
   }
 
   private void recoverAndRegister() {

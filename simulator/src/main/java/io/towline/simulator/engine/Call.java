@@ -1,5 +1,7 @@
 package io.towline.simulator.engine;
 
+import java.util.concurrent.CompletableFuture;
+
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.raft.core.io.OutboundRequest;
@@ -15,6 +17,7 @@ public final class Call {
   final Consumer<OutboundRequest.Failure> onFailure;
   short version;
   private boolean isAnswered;
+ private final CompletableFuture<Void> nextRequest = new CompletableFuture<>();
 
   Call(
       Connection connection,
@@ -39,6 +42,17 @@ public final class Call {
 
   public short getVersion() {
     return version;
+  }
+
+  /** Runs {@code listener} if another request arrives before this one is answered. */
+  public void setNextRequestListener(Runnable listener) {
+    var _ = nextRequest.thenRun(listener);
+  }
+
+  void handleNextRequest() {
+    if (!isAnswered) {
+      nextRequest.complete(null);
+    }
   }
 
   public void sendResponse(Response response) {

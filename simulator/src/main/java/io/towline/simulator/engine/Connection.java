@@ -1,5 +1,7 @@
 package io.towline.simulator.engine;
 
+import io.towline.protocol.message.fetch.FetchRequest;
+
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.raft.core.io.OutboundRequest;
@@ -42,6 +44,10 @@ public final class Connection {
     calls.add(new Call(this, request, deadlineUs, onResponse, onFailure));
     if (calls.size() == 1) {
       transmitNext();
+    } else if (request instanceof FetchRequest fetch && fetch.topics().isEmpty()) {
+      // Only a follower's poll has a listener, and this request interrupts it.
+      Call poll = calls.stream().skip(calls.size() - 2L).findFirst().orElseThrow();
+      network.transmit(client.getMachine(), destination, null, poll::handleNextRequest);
     }
   }
 

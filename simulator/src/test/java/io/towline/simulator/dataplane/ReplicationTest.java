@@ -73,6 +73,26 @@ class ReplicationTest {
     assertThat(readValues(cluster.fetchAsConsumer(nextLeaderId, 0))).containsExactly("a", "b");
   }
 
+  /** The broker {@code lateId} learns 20 ms after the others that broker 1 leads a new epoch. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void continuesInANewEpochWithoutPolling(int lateId) {
+    cluster.writeAndCommit("a");
+    int fetchCount = first.followerFetchCount;
+    cluster.getBroker(lateId).isMetadataDelayed = true;
+    cluster.electLeader(1, 1, 2, 3);
+    cluster.runFor(20);
+    cluster.getBroker(lateId).isMetadataDelayed = false;
+    cluster.publishImage();
+    cluster.runFor(20);
+    assertThat(first.followerFetchCount - fetchCount).as("one for each follower").isEqualTo(2);
+
+    var result = first.produce(-1, createBatch("b"));
+    cluster.runFor(10);
+    assertThat(result).isDone();
+    assertThat(cluster.awaitError(result)).isEqualTo(ErrorCode.NONE);
+  }
+
   @Test
   void acknowledgesNothingWhileTheLeaderIsAloneInTheIsr() throws IOException {
     cluster.writeAndCommit("a");

@@ -247,12 +247,18 @@ final class ScriptedBroker {
     public RequestSender connect(Broker registration) {
       ScriptedBroker leader = cluster.getBroker(registration.id());
       return new RequestSender() {
-        private CompletableFuture<?> lastResult = new CompletableFuture<>();
+        private CompletableFuture<?> lastResult = CompletableFuture.completedFuture(null);
 
         @Override
         public <R extends Response> CompletableFuture<R> send(
             Request<R> request, VersionRange versions, int timeoutMs) {
           var result = new CompletableFuture<R>();
+          if (!lastResult.isDone()) {
+            if (canReach(leader)) {
+              leader.getPlane().getFetchHandler().interruptPoll((FetchRequest) request, CALLER);
+            }
+            return result;
+          }
           lastResult = result;
           ownScheduler.schedule(
               () -> result.completeExceptionally(new IOException("Timed out")),
