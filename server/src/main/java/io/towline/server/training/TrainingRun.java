@@ -1,5 +1,7 @@
 package io.towline.server.training;
 
+import io.towline.controller.engine.EngineSettings;
+
 import static java.util.Objects.requireNonNull;
 
 import io.towline.config.ConfigFile;
@@ -49,6 +51,8 @@ final class TrainingRun implements AutoCloseable {
       Map.of(
           SnapshotSettings.MAX_BYTES_BETWEEN_SNAPSHOTS.name(),
           "20000",
+ EngineSettings.COMPRESSION.name(),
+ "true",
           NetworkSettings.EVENT_LOOP_COUNT.name(),
           "2");
 
@@ -119,7 +123,7 @@ final class TrainingRun implements AutoCloseable {
     startNode(nodeId);
   }
 
-  /** Changes a topic's configuration and replica order, then writes and reads one record. */
+  /** Changes a topic's configuration and moves its replicas, then writes and reads one record. */
   private List<RecordBatch> changeTopic(int changeIndex) throws IOException {
     String name = getTopicName(changeIndex % TOPIC_COUNT);
     InetSocketAddress broker = layout.getAddress(layout.getBrokerIds().getLast());
@@ -143,7 +147,7 @@ final class TrainingRun implements AutoCloseable {
         IntStream.range(0, PARTITION_COUNT)
             .mapToObj(index ->
                 new AlterPartitionReassignmentsRequest.Partition(
-                    index, replicas.stream().mapToInt(Integer::intValue).toArray()))
+                    index, replicas.stream().limit(index == 0 ? CLUSTER_SIZE : CLUSTER_SIZE - 1).mapToInt(Integer::intValue).toArray()))
             .toList();
     quorum
         .getClient()
