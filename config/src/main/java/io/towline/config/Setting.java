@@ -36,9 +36,13 @@ public record Setting<T>(
   }
 
   public static Setting<Boolean> defineBoolean(
-      String name, boolean defaultValue, String description) {
+      String name, @Nullable Boolean defaultValue, String description) {
     return new Setting<>(
-        name, Type.BOOLEAN, Boolean.toString(defaultValue), Setting::parseBoolean, description);
+        name,
+        Type.BOOLEAN,
+        defaultValue == null ? null : defaultValue.toString(),
+        Setting::parseBoolean,
+        description);
   }
 
   public static Setting<Integer> defineInt(

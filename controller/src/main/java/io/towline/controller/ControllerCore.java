@@ -78,7 +78,7 @@ public final class ControllerCore {
     handlers =
         List.of(
             new BrokerRegistrationHandler(clusterId, quorum.kraftVersion(), sessions, elections),
-            new BrokerHeartbeatHandler(sessions, fencing, elections),
+            new BrokerHeartbeatHandler(sessions, fencing, elections, engine),
             new UnregisterBrokerHandler(sessions, elections),
             new AllocateProducerIdsHandler(),
             new ControllerRegistrationHandler(),

@@ -10,14 +10,14 @@ import java.util.Iterator;
 /** A log in memory whose batches commit when a test says so. */
 public class ManualLog implements ReplicatedLog {
   final ArrayDeque<ByteBuffer> uncommittedBatches = new ArrayDeque<>();
-  private long observerBacklogBytes;
+  private long observerOffset = Long.MAX_VALUE;
 
   public int getUncommittedBatchCount() {
     return uncommittedBatches.size();
   }
 
-  public void setObserverBacklogBytes(long sizeBytes) {
-    observerBacklogBytes = sizeBytes;
+  public void setObserverOffset(long offset) {
+    observerOffset = offset;
   }
 
   @Override
@@ -32,13 +32,8 @@ public class ManualLog implements ReplicatedLog {
   }
 
   @Override
-  public int getFanOutLoad() {
-    return 0;
-  }
-
-  @Override
-  public long getObserverBacklogBytes(int percentile) {
-    return observerBacklogBytes;
+  public long getObserverOffset(int percentile) {
+    return observerOffset;
   }
 
   @Override

@@ -20,8 +20,8 @@ public interface Connection {
   void moveTo(EventLoop eventLoop);
 
   /**
-   * Runs {@code listener} once, on the event loop, if another request arrives before the current one
-   * is answered. Call it from a handler.
+   * Runs {@code listener} once, on the event loop, if another request arrives before the current
+   * one is answered. Call it from a handler.
    */
   void setNextRequestListener(Runnable listener);
 

@@ -20,16 +20,10 @@ public interface ReplicatedLog {
   void resign(int epoch);
 
   /**
-   * Returns the committed bytes that the live observer at {@code percentile} (1 to 100, where 100
-   * is the slowest) has not fetched, for the admission of writes.
+   * Returns the fetch offset of the live observer at {@code percentile} (1 to 100, where 100 is the
+   * slowest), or {@link Long#MAX_VALUE} if there is none, for the admission of writes.
    */
-  long getObserverBacklogBytes(int percentile);
-
-  /**
-   * Returns the number of observers for each thread that answers them, to which the processor time
-   * of a round of replies is proportional. An observer that uses TLS counts twice.
-   */
-  int getFanOutLoad();
+  long getObserverOffset(int percentile);
 
   /**
    * Writes a snapshot from data batches, adding its header, voters and footer. Blocks the calling

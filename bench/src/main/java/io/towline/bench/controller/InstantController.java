@@ -118,13 +118,8 @@ final class InstantController implements ReplicatedLog {
   }
 
   @Override
-  public int getFanOutLoad() {
-    return 0;
-  }
-
-  @Override
-  public long getObserverBacklogBytes(int percentile) {
-    return 0;
+  public long getObserverOffset(int percentile) {
+    return Long.MAX_VALUE;
   }
 
   @Override

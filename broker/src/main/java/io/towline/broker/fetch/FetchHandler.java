@@ -1,11 +1,10 @@
 package io.towline.broker.fetch;
 
-import io.towline.network.Caller;
-
 import io.towline.broker.partition.ReadBounds;
 import io.towline.broker.partition.Replica;
 import io.towline.broker.partition.Replicas;
 import io.towline.config.resource.MemoryPool;
+import io.towline.network.Caller;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.acl.AclOperation;

@@ -27,8 +27,6 @@ import org.jspecify.annotations.Nullable;
 final class FetchSession implements FollowerSession {
   static final int NO_SESSION_ID = 0;
 
-  
-
   /** The longest poll, which bounds how long the request of a closed connection is kept. */
   private static final long MAX_POLL_MS = 30_000;
 
@@ -58,7 +56,7 @@ final class FetchSession implements FollowerSession {
   private final Runnable cancellation = this::endPoll;
   private int nextEpoch = 1;
   private @Nullable Poll poll;
-  
+
   private boolean isClosed;
   private volatile long lastUseMs;
   private long sizeBytes;
@@ -79,7 +77,6 @@ final class FetchSession implements FollowerSession {
     owner = fetcher.caller().principal();
     usesTopicIds = usesTopicIds(fetcher);
     lastUseMs = fetcher.scheduler().getNowMs();
-    
   }
 
   int getId() {
@@ -100,8 +97,7 @@ final class FetchSession implements FollowerSession {
 
   /** Whether the sender of {@code request} is the one that created this session. */
   boolean isOwnedBy(FetchRequest request, Caller caller) {
-    return followerId == Math.max(-1, request.getSenderId())
-        && owner.equals(caller.principal());
+    return followerId == Math.max(-1, request.getSenderId()) && owner.equals(caller.principal());
   }
 
   /** Handles the request that creates the session. */
@@ -274,7 +270,7 @@ final class FetchSession implements FollowerSession {
       }
       finished = poll;
       Scheduler scheduler = poll.fetcher.scheduler();
-plans = planReads(poll);
+      plans = planReads(poll);
       if (scheduler.getNowMs() < poll.deadlineMs
           && !roundTrip.needsResponse()
           && !isSatisfied(plans, poll.request.minBytes())) {
@@ -304,8 +300,8 @@ plans = planReads(poll);
   }
 
   private List<ReadPlan> planReads(Poll current) {
- // A full response must list every partition.
- boolean canWithhold = followerId >= 0 && current.request.sessionEpoch() > 0;
+    // A full response must list every partition.
+    boolean canWithhold = followerId >= 0 && current.request.sessionEpoch() > 0;
     changes.drainTo(candidates);
     var plans = new ArrayList<ReadPlan>(candidates.size());
     for (Iterator<SessionEntry> iterator = candidates.iterator(); iterator.hasNext(); ) {

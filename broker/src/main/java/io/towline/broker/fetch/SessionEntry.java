@@ -1,8 +1,5 @@
 package io.towline.broker.fetch;
 
-import java.util.EnumSet;
-import java.util.Set;
-
 import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.ReadBounds;
 import io.towline.broker.partition.Replica;
@@ -16,13 +13,14 @@ import io.towline.protocol.Uuid;
 import io.towline.protocol.acl.AclOperation;
 import io.towline.protocol.acl.ResourceType;
 import io.towline.protocol.message.fetch.FetchRequest;
+import java.util.EnumSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One partition of a fetch session. The session's lock guards it, except where noted. */
 final class SessionEntry implements ReplicaWatcher {
   /** A partition as requests name it: {@code topic} is empty or {@code topicId} is zero. */
   record Key(String topic, Uuid topicId, int index) {}
-
 
   /** An entry with its key, its position, and its nodes in the session and in the replica. */
   private static final long ENTRY_BYTES = 320;
@@ -40,7 +38,6 @@ final class SessionEntry implements ReplicaWatcher {
           ErrorCode.UNKNOWN_TOPIC_ID,
           ErrorCode.UNKNOWN_TOPIC_OR_PARTITION);
 
-
   private final Key key;
   private final ChangeQueue changes;
   private final int followerId;
@@ -49,8 +46,8 @@ final class SessionEntry implements ReplicaWatcher {
   private long reportedHighWatermark = -1;
   private long reportedStartOffset = -1;
   private long refusedSinceMs = NOT_REFUSED;
- private boolean isErrorWithheld;
- private boolean isRemoved;
+  private boolean isErrorWithheld;
+  private boolean isRemoved;
   private volatile boolean isProgressStale;
 
   /** Whether the entry is in its {@link ChangeQueue}, whose lock guards this field. */
@@ -85,9 +82,9 @@ final class SessionEntry implements ReplicaWatcher {
     if (position.currentLeaderEpoch() != this.position.currentLeaderEpoch()) {
       // A follower discards a response from before its change of epoch.
       reportedHighWatermark = -1;
- refusedSinceMs = NOT_REFUSED;
- }
- this.position = position;
+      refusedSinceMs = NOT_REFUSED;
+    }
+    this.position = position;
   }
 
   int getLeaderEpoch() {
@@ -166,7 +163,8 @@ final class SessionEntry implements ReplicaWatcher {
       boolean isUrgent =
           bounds.isRefusal()
               || (followerId >= 0
-                  && ((hasNewStart && bounds.startOffset() > position.logStartOffset()) || (hasNewHighWatermark && current.isAtMinIsr())));
+                  && ((hasNewStart && bounds.startOffset() > position.logStartOffset())
+                      || (hasNewHighWatermark && current.isAtMinIsr())));
       if (!mustReport && bounds.maxOffset() <= position.fetchOffset()) {
         return null;
       }
@@ -189,9 +187,9 @@ final class SessionEntry implements ReplicaWatcher {
   }
 
   void markReported(ReadBounds bounds) {
- if (isErrorWithheld) {
- return;
- }
+    if (isErrorWithheld) {
+      return;
+    }
     // A follower ignores the high watermark that comes with a divergence.
     reportedHighWatermark = bounds.isRefusal() ? -1 : bounds.highWatermark();
     reportedStartOffset = bounds.startOffset();

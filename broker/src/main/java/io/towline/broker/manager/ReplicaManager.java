@@ -1,13 +1,11 @@
 package io.towline.broker.manager;
 
-import io.towline.broker.fetch.FetchHandler;
-import io.towline.protocol.message.fetch.FetchResponse;
-
 import static java.util.Objects.requireNonNull;
 
 import io.towline.broker.directory.DataDirectory;
 import io.towline.broker.directory.LogDirectories;
 import io.towline.broker.directory.LogDirsHandler;
+import io.towline.broker.fetch.FetchHandler;
 import io.towline.broker.fetch.Fetcher;
 import io.towline.broker.fetch.OffsetLookups;
 import io.towline.broker.produce.ProducerIdAllocator;
@@ -31,6 +29,7 @@ import io.towline.protocol.message.data.ListOffsetsRequest;
 import io.towline.protocol.message.data.OffsetForLeaderEpochRequest;
 import io.towline.protocol.message.data.ProduceRequest;
 import io.towline.protocol.message.fetch.FetchRequest;
+import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.storage.MetaProperties;
 import io.towline.storage.disk.LocalDisk;
 import io.towline.storage.store.LogStore;
@@ -138,9 +137,7 @@ public final class ReplicaManager implements Closeable {
     var admin = new ReplicaAdmin(plane.getReplicas());
     LogDirsHandler logDirs = plane.createLogDirsHandler();
     registry.register(ProduceRequest.class, new ProduceEndpoint(plane.getProduceHandler())::handle);
-    registry.register(
-
-        FetchRequest.class, this::handleFetch);
+    registry.register(FetchRequest.class, this::handleFetch);
 
     registry.register(
         ListOffsetsRequest.class,
@@ -228,10 +225,14 @@ public final class ReplicaManager implements Closeable {
             exchange.version(),
             exchange.listenerName(),
             new EventLoopScheduler(exchange.eventLoop()),
-            exchange.memory(), exchange::sendResponse);
+            exchange.memory(),
+            exchange::sendResponse);
     FetchHandler handler = plane.getFetchHandler();
     if (exchange.request().getSenderId() >= 0) {
-      exchange.connection().setNextRequestListener(() -> handler.interruptPoll(exchange.request(), exchange.caller()));
+      exchange
+          .connection()
+          .setNextRequestListener(
+              () -> handler.interruptPoll(exchange.request(), exchange.caller()));
     }
     handler.handle(exchange.request(), fetcher);
   }

@@ -1,7 +1,5 @@
 package io.towline.broker.replication;
 
-import io.towline.metadata.Partition;
-
 import io.towline.broker.partition.DeadlineTimer;
 import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.PartitionId;
@@ -90,7 +88,7 @@ final class LeaderFetcher {
   private int sessionId;
   private int sessionEpoch;
   private boolean isInFlight;
- private boolean isInterrupted;
+  private boolean isInterrupted;
   private int unsyncedCount;
 
   /** A store that was overloaded after an append from the last response. */
@@ -117,8 +115,8 @@ final class LeaderFetcher {
   void update(List<Runnable> tasks) {
     scheduler.execute(() -> {
       tasks.forEach(Runnable::run);
- interruptPoll();
- sendFetch();
+      interruptPoll();
+      sendFetch();
     });
   }
 
@@ -149,8 +147,8 @@ final class LeaderFetcher {
   }
 
   /**
-   * Ends a long poll that lacks new partitions. A Towline leader answers a poll once another request
-   * waits behind it, and this one reads nothing.
+   * Ends a long poll that lacks new partitions. A Towline leader answers a poll once another
+   * request waits behind it, and this one reads nothing.
    */
   private void interruptPoll() {
     if (isInFlight && !isInterrupted && !changed.isEmpty() && sender != null) {
@@ -282,7 +280,7 @@ final class LeaderFetcher {
     changed.clear();
     forgotten.clear();
     isInFlight = true;
- isInterrupted = false;
+    isInterrupted = false;
     Futures.handleResult(
         sender.send(request, VERSIONS, TIMEOUT_MS + maxWaitMs), this::handleResponse);
   }

@@ -2,6 +2,7 @@ package io.towline.controller.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import io.towline.controller.engine.ControllerEngine;
 import io.towline.controller.operation.ChangeSet;
 import io.towline.controller.operation.Lookups;
 import io.towline.controller.operation.Priority;
@@ -32,9 +33,14 @@ public final class BrokerHeartbeatHandler
   private final BrokerSessions sessions;
   private final BrokerFencing fencing;
   private final LeaderElections elections;
+  private final ControllerEngine engine;
 
   public BrokerHeartbeatHandler(
-      BrokerSessions sessions, BrokerFencing fencing, LeaderElections elections) {
+      BrokerSessions sessions,
+      BrokerFencing fencing,
+      LeaderElections elections,
+      ControllerEngine engine) {
+    this.engine = engine;
     this.sessions = sessions;
     this.fencing = fencing;
     this.elections = elections;
@@ -73,6 +79,9 @@ public final class BrokerHeartbeatHandler
     BrokerSession session = sessions.getSession(broker);
     session.renewLease(changes.getMonotonicMs());
     session.appliedOffset = request.currentMetadataOffset();
+    if (!broker.isFenced()) {
+      engine.recordAppliedOffset(broker.id(), request.currentMetadataOffset() + 1);
+    }
     boolean isCaughtUp = request.currentMetadataOffset() >= broker.registrationOffset();
     boolean shouldShutDown = advanceState(request, changes, broker, isCaughtUp);
     if (shouldShutDown) {

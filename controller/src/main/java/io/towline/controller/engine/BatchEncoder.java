@@ -21,7 +21,6 @@ final class BatchEncoder {
   /** Smaller batches gain too few bytes to pay for 300 decompressions. */
   private static final int MIN_COMPRESSED_BYTES = 512;
 
-  private final boolean isCompressionEnabled;
   private final RecordBatchBuilder batch = new RecordBatchBuilder();
   private final WireWriter stagedValues = new WireWriter();
   private final IntArrayList stagedEnds = new IntArrayList();
@@ -29,10 +28,6 @@ final class BatchEncoder {
   private int longestValueBytes;
   private long batchTimestampMs;
   private ByteBuffer stagedBuffer = ByteBuffer.allocate(0);
-
-  BatchEncoder(boolean isCompressionEnabled) {
-    this.isCompressionEnabled = isCompressionEnabled;
-  }
 
   /**
    * Replaces the staged records, and returns the size of their values.
@@ -84,11 +79,11 @@ final class BatchEncoder {
   }
 
   /** Returns the open batch, whose offset and epoch the log will set, and starts another. */
-  ByteBuffer finishBatch() {
+  ByteBuffer finishBatch(boolean shouldCompress) {
     ByteBuffer plain = batch.build(0, 0);
     int longestRecordBytes = longestValueBytes + RecordBatchBuilder.MAX_RECORD_OVERHEAD_BYTES;
     longestValueBytes = 0;
-    if (!isCompressionEnabled || plain.remaining() < MIN_COMPRESSED_BYTES) {
+    if (!shouldCompress || plain.remaining() < MIN_COMPRESSED_BYTES) {
       return plain;
     }
     RecordBatch compressed =

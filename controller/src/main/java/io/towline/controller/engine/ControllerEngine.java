@@ -1,5 +1,7 @@
 package io.towline.controller.engine;
 
+import static java.util.Objects.requireNonNull;
+
 import io.towline.config.Config;
 import io.towline.controller.operation.ChangeSet;
 import io.towline.controller.operation.Instants;
@@ -8,7 +10,6 @@ import io.towline.metadata.MetadataImage;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.metadata.NoOpRecord;
-import io.towline.raft.QuorumSettings;
 import io.towline.raft.ReplicatedLog;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -38,37 +39,24 @@ public final class ControllerEngine {
 
   private static final int MAX_RECORDS_PER_POLL = 1_000;
 
-  private static final long MAX_COMPRESSION_LINGER_MS = 30;
-
-  /** The slowest tenth cannot hold writes back. The median would let half fall behind. */
-  private static final int TYPICAL_PERCENTILE = 90;
-
-  private static final int[] QUINTILE_MIDPOINTS = {10, 30, 50, 70, TYPICAL_PERCENTILE};
-
-  /** Producers wait for some small changes, so this many brokers, up to half, cannot slow them. */
-  private static final int MIN_IGNORED_BROKER_COUNT = 5;
-
   private record QueuedOperation(Operation operation, Consumer<ChangeSet> step, long arrivalMs) {}
 
   private final ReplicatedLog log;
   private final PendingImageListener pendingImages;
   private final RandomGenerator random;
   private final long maxIdleMs;
-  private final long bulkDelayMs;
-  private final long voterFetchBytes;
-  private final long maxBacklogMs;
-  private final boolean isCompressionEnabled;
+  private final Config config;
   private final ArrayDeque<QueuedOperation> urgentQueue = new ArrayDeque<>();
   private final ArrayDeque<QueuedOperation> failoverQueue = new ArrayDeque<>();
   private final ArrayDeque<QueuedOperation> normalQueue = new ArrayDeque<>();
+  private final ArrayDeque<QueuedOperation> completionQueue = new ArrayDeque<>();
   private final ArrayDeque<QueuedOperation> bulkQueue = new ArrayDeque<>();
   private final DeposedWrites deposedWrites = new DeposedWrites();
   private final TaskSchedule schedule = new TaskSchedule();
   private final EngineStatistics statistics = new EngineStatistics();
   private @Nullable WritePipeline pipeline;
   private long lastPollMs;
-  private BulkPacer pacer;
-  private BacklogLimiter limiter;
+  private @Nullable AdmissionControl admission;
 
   public ControllerEngine(
       Config config,
@@ -79,12 +67,7 @@ public final class ControllerEngine {
     this.pendingImages = pendingImages;
     this.random = random;
     maxIdleMs = config.get(EngineSettings.MAX_IDLE_INTERVAL_MS);
-    bulkDelayMs = config.get(EngineSettings.BULK_DELAY_MS);
-    voterFetchBytes = config.get(QuorumSettings.FETCH_MAX_BYTES);
-    pacer = new BulkPacer(bulkDelayMs, voterFetchBytes);
-    maxBacklogMs = config.get(EngineSettings.MAX_BACKLOG_MS);
-    limiter = new BacklogLimiter(maxBacklogMs, 0);
-    isCompressionEnabled = config.get(EngineSettings.COMPRESSION);
+    this.config = config;
   }
 
   public EngineStatistics getStatistics() {
@@ -121,20 +104,14 @@ public final class ControllerEngine {
     deactivate();
     var started =
         new WritePipeline(
-            epoch,
-            log,
-            pendingImages,
-            image,
-            new BatchEncoder(isCompressionEnabled),
-            time.monotonicMs());
+            epoch, log, pendingImages, image, new CompressionPolicy(config), time.monotonicMs());
     ChangeSet changes = started.beginChanges(time, random);
     activation.accept(changes);
     started.write(changes, time);
     started.flush(time);
     schedule.restart(time.monotonicMs());
     lastPollMs = time.monotonicMs();
-    pacer = new BulkPacer(bulkDelayMs, voterFetchBytes);
-    limiter = new BacklogLimiter(maxBacklogMs, time.monotonicMs());
+    admission = new AdmissionControl(config, log, started);
     pipeline = started;
   }
 
@@ -187,8 +164,8 @@ public final class ControllerEngine {
   /** Handles the commit of a data batch of {@code epoch} that ends at {@code endOffset}. */
   public void handleBatchCommit(int epoch, long endOffset, long nowMs) {
     if (pipeline != null && pipeline.getEpoch() == epoch) {
-      long appendMs = pipeline.handleBatchCommit(endOffset);
-      pacer.recordCommit(nowMs, nowMs - appendMs, pipeline.getCommittedBytes());
+      pipeline.handleBatchCommit(endOffset);
+      getAdmission().recordCommit(nowMs, endOffset);
     } else {
       deposedWrites.handleBatchCommit(epoch, endOffset);
     }
@@ -197,6 +174,11 @@ public final class ControllerEngine {
   /** Handles the proof that the uncommitted batches of {@code epoch} never commit. */
   public void handleBatchLoss(int epoch) {
     deposedWrites.handleBatchLoss(epoch);
+  }
+
+  /** Notes that an unfenced broker has applied the records below {@code appliedEndOffset}. */
+  public void recordAppliedOffset(int brokerId, long appliedEndOffset) {
+    getAdmission().recordHeartbeat(lastPollMs, brokerId, appliedEndOffset);
   }
 
   /**
@@ -212,6 +194,7 @@ public final class ControllerEngine {
     }
     long nowMs = time.monotonicMs();
     lastPollMs = nowMs;
+    getAdmission().updateWindows(nowMs);
     long nextTaskMs = schedule.submitDueTasks(this, nowMs);
     boolean hasSmallWork = executeSmallOperations(active, time);
     if (active.needsNoOp() || nowMs >= getIdleDeadlineMs(active)) {
@@ -219,30 +202,21 @@ public final class ControllerEngine {
       changes.append(new NoOpRecord());
       active.write(changes, time);
     }
-    boolean isLingering = shouldLinger(active, nowMs);
-    if (!isLingering) {
-      active.flush(time);
-    }
-    if (executeBulkOperation(active, time) || hasSmallWork) {
+    active.flush(time);
+    if (appendBulkBatch(active, time) || hasSmallWork) {
       return nowMs;
     }
     // Nothing signals the observers' progress, so paced work polls for it.
     return bulkQueue.isEmpty()
             && normalQueue.isEmpty()
-            && !isLingering
-            && !pacer.hasOperationInFlight(nowMs)
+            && completionQueue.isEmpty()
+            && !getAdmission().hasUnfetchedBulkBatch()
         ? Math.min(nextTaskMs, getIdleDeadlineMs(active))
         : nowMs + 1;
   }
 
-  /**
-   * Returns whether to keep the batch open. Small batches do not compress, and while the brokers
-   * are behind they would not receive this one any sooner.
-   */
-  private boolean shouldLinger(WritePipeline active, long nowMs) {
-    return isCompressionEnabled
-        && nowMs < active.getLastAppendMs() + MAX_COMPRESSION_LINGER_MS
-        && log.getObserverBacklogBytes(TYPICAL_PERCENTILE) > BulkPacer.MIN_WINDOW_BYTES / 4;
+  private AdmissionControl getAdmission() {
+    return requireNonNull(admission);
   }
 
   /** Returns whether more operations could execute at once. */
@@ -281,56 +255,47 @@ public final class ControllerEngine {
 
   /** Returns whether one was waiting and the limiter admitted it. */
   private boolean executeNormalOperation(WritePipeline active, Instants time) {
-    if (normalQueue.isEmpty()
-        || isQuorumBehind(active)
-        || !limiter.canAdmit(time.monotonicMs(), () -> getDeliveredBytes(active))) {
+    if (normalQueue.isEmpty() || isQuorumBehind(active) || !getAdmission().canAdmitSmallChange()) {
       return false;
     }
     long startBytes = active.getWrittenBytes();
     executeOperation(active, normalQueue.remove(), time);
-    limiter.recordAdmission(active.getAppendedBytes(), active.getWrittenBytes() - startBytes);
+    getAdmission()
+        .addSmallChange(
+            time.monotonicMs(),
+            active.getPendingEndOffset(),
+            active.getWrittenBytes() - startBytes);
     return true;
-  }
-
-  /** Returns the log position of the typical broker, for the admission of small changes. */
-  private long getDeliveredBytes(WritePipeline active) {
-    int ignoredPercent = 100 * MIN_IGNORED_BROKER_COUNT / Math.max(1, active.getBrokerCount());
-    int percentile = Math.clamp(100L - ignoredPercent, 50, TYPICAL_PERCENTILE);
-    return active.getCommittedBytes() - log.getObserverBacklogBytes(percentile);
   }
 
   private static boolean isQuorumBehind(WritePipeline active) {
     return active.getUncommittedBytes() >= MAX_UNCOMMITTED_BYTES;
   }
 
-  /** Returns whether one was waiting and the pacer admitted it. */
-  private boolean executeBulkOperation(WritePipeline active, Instants time) {
-    long nowMs = time.monotonicMs();
-    if (!bulkQueue.isEmpty() || pacer.hasOperationInFlight(nowMs)) {
-      pacer.sampleDelivery(nowMs, () -> active.getCommittedBytes() - getMeanBacklogBytes());
-    }
-    if (bulkQueue.isEmpty()
-        || isQuorumBehind(active)
-        || !pacer.canAdmit(nowMs, bulkQueue.element().arrivalMs(), active.getAppendedBytes())) {
+  /** Appends waiting completions and one bulk operation, and returns whether it admitted any. */
+  private boolean appendBulkBatch(WritePipeline active, Instants time) {
+    // Completions wait until the brokers have the previous batch, so that many share the next one.
+    boolean hasWork =
+        !bulkQueue.isEmpty()
+            || (!completionQueue.isEmpty() && !getAdmission().hasUnfetchedBulkBatch());
+    if (!hasWork || isQuorumBehind(active) || !getAdmission().canAdmitBulkBatch()) {
       return false;
     }
-    executeOperation(active, bulkQueue.remove(), time);
-    active.flush(time);
-    pacer.setFanOutLoad(log.getFanOutLoad());
-    pacer.recordAdmission(nowMs, active.getAppendedBytes());
-    return true;
-  }
-
-  /**
-   * Estimates the committed bytes that a broker lacks on average. Unlike a single percentile, this
-   * falls steadily during a round of replies, and so predicts the round's end.
-   */
-  private long getMeanBacklogBytes() {
-    long sumBytes = 0;
-    for (int percentile : QUINTILE_MIDPOINTS) {
-      sumBytes += log.getObserverBacklogBytes(percentile);
+    long startBytes = active.getWrittenBytes();
+    long startOffset = active.getPendingEndOffset();
+    while (!completionQueue.isEmpty()
+        && active.getWrittenBytes() - startBytes < AdmissionControl.MIN_WINDOW_BYTES) {
+      executeOperation(active, completionQueue.remove(), time);
     }
-    return sumBytes / QUINTILE_MIDPOINTS.length;
+    executeFirst(active, bulkQueue, time);
+    active.flush(time);
+    getAdmission()
+        .addBulkBatch(
+            time.monotonicMs(),
+            startOffset,
+            active.getPendingEndOffset(),
+            active.getWrittenBytes() - startBytes);
+    return true;
   }
 
   private void executeOperation(WritePipeline active, QueuedOperation queued, Instants time) {
@@ -368,7 +333,7 @@ public final class ControllerEngine {
     }
     Consumer<ChangeSet> nextStep = changes.getNextStep();
     if (nextStep != null) {
-      getQueue(operation.getPriority())
+      getQueue(changes.isCompletion() ? Priority.COMPLETION : operation.getPriority())
           .add(new QueuedOperation(operation, nextStep, time.monotonicMs()));
     } else if (changes.getRecordCount() > 0 || changes.needsConfirmation()) {
       active.addWaiter(new WritePipeline.Waiter(operation, null));
@@ -405,6 +370,7 @@ public final class ControllerEngine {
       case URGENT -> urgentQueue;
       case FAILOVER -> failoverQueue;
       case NORMAL -> normalQueue;
+      case COMPLETION -> completionQueue;
       case BULK -> bulkQueue;
     };
   }

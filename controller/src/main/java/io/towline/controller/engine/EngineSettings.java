@@ -15,28 +15,25 @@ public final class EngineSettings {
           "towline.controller.bulk.delay.ms",
           2,
           0,
-          "How long the records of a large request may queue behind earlier ones on their way to the brokers. With 0, each is admitted so that it commits as the previous one arrives. A higher value finishes a burst sooner and with less CPU, and delays small changes by about as much.");
+          "How long the records of a large request may queue behind earlier ones on their way to the brokers, in addition to one round trip of up to 30 ms. A higher value finishes a burst sooner and with less CPU, and delays small changes by about as much.");
 
   public static final Setting<Integer> MAX_BACKLOG_MS =
       Setting.defineInt(
           "towline.controller.max.backlog.ms",
           500,
           1,
-          "How far small changes may put the typical broker behind the log. Beyond it they are admitted at the rate at which the brokers receive them.");
+          "How far small changes may put the typical broker behind the log, and large ones the slowest brokers' applied offset. Beyond it they are admitted at the brokers' rate.");
 
   /**
-   * Compresses large metadata batches with zstd.
-   *
-   * <p>Gain: change records shrink 3.6 times and creations 10 times, and a burst on a saturated
-   * link ends that much sooner. Off by default because stock controllers never write such batches,
-   * although they read them. Enable it when the leader's link limits a burst. See
+   * Change records shrink 3.6 times and creations 10 times. Stock reads such batches but never
+   * writes them, so by default a cluster with a stock node gets none. See
    * journal/metadata-compression.md.
    */
   public static final Setting<Boolean> COMPRESSION =
       Setting.defineBoolean(
           "towline.controller.compression.enable",
-          false,
-          "Whether to compress large metadata batches with zstd.");
+          null,
+          "Whether to compress large metadata batches with zstd. Default: while every registered node is Towline, unless towline.quorum.strict.stock.replies is set.");
 
   private EngineSettings() {}
 }

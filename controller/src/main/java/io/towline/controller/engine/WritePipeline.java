@@ -41,23 +41,19 @@ final class WritePipeline {
   }
 
   private record Batch(
-      long appendMs,
-      int sizeBytes,
-      long expectedEndOffset,
-      @Nullable MetadataImage image,
-      List<Waiter> waiters) {}
+      int sizeBytes, long expectedEndOffset, @Nullable MetadataImage image, List<Waiter> waiters) {}
 
   private final int epoch;
   private final ReplicatedLog log;
   private final PendingImageListener pendingImages;
-  private final BatchEncoder encoder;
+  private final CompressionPolicy compression;
+  private final BatchEncoder encoder = new BatchEncoder();
   private final ArrayDeque<Batch> uncommittedBatches = new ArrayDeque<>();
   private List<Waiter> openWaiters = new ArrayList<>();
   private MetadataImage committedImage;
   private MetadataImage pendingImage;
   private long appendedEndOffset;
   private long appendedBatchCount;
-  private long appendedBytes;
   private long writtenBytes;
   private long uncommittedBytes;
   private long lastAppendMs;
@@ -70,12 +66,12 @@ final class WritePipeline {
       ReplicatedLog log,
       PendingImageListener pendingImages,
       MetadataImage image,
-      BatchEncoder encoder,
+      CompressionPolicy compression,
       long nowMs) {
     this.epoch = epoch;
     this.log = log;
     this.pendingImages = pendingImages;
-    this.encoder = encoder;
+    this.compression = compression;
     committedImage = image.getStableImage();
     pendingImage = image;
     appendedEndOffset = image.endOffset();
@@ -88,15 +84,6 @@ final class WritePipeline {
 
   long getUncommittedBytes() {
     return uncommittedBytes + encoder.getBatchBytes();
-  }
-
-  /** Returns the size of all batches of this epoch. */
-  long getAppendedBytes() {
-    return appendedBytes;
-  }
-
-  long getCommittedBytes() {
-    return appendedBytes - uncommittedBytes;
   }
 
   /** Returns the size of this epoch's batches before compression, the open one included. */
@@ -182,8 +169,8 @@ final class WritePipeline {
     }
   }
 
-  /** Handles the commit of the oldest uncommitted batch, and returns when that was appended. */
-  long handleBatchCommit(long endOffset) {
+  /** Handles the commit of the oldest uncommitted batch. */
+  void handleBatchCommit(long endOffset) {
     Batch batch = uncommittedBatches.removeFirst();
     uncommittedBytes -= batch.sizeBytes();
     long drift = endOffset - batch.expectedEndOffset() - offsetCorrection;
@@ -193,7 +180,6 @@ final class WritePipeline {
       committedImage = batch.image().withEndOffset(endOffset);
     }
     batch.waiters().forEach(waiter -> waiter.handleCommit(epoch, endOffset));
-    return batch.appendMs();
   }
 
   /** Returns the waiters of each uncommitted batch in order, and last those of the open batch. */
@@ -212,11 +198,10 @@ final class WritePipeline {
     appendedBatchCount++;
     appendedEndOffset += encoder.getBatchRecordCount();
     writtenBytes += encoder.getBatchBytes();
-    ByteBuffer bytes = encoder.finishBatch();
-    uncommittedBatches.add(
-        new Batch(time.monotonicMs(), bytes.remaining(), appendedEndOffset, image, openWaiters));
+    ByteBuffer bytes = encoder.finishBatch(compression.shouldCompress(pendingImage.cluster()));
+    uncommittedBatches.add(new Batch(bytes.remaining(), appendedEndOffset, image, openWaiters));
     openWaiters = new ArrayList<>();
-    appendedBytes += bytes.remaining();
+
     uncommittedBytes += bytes.remaining();
     lastAppendMs = time.monotonicMs();
     pendingImages.addPendingImage(epoch, image);

@@ -25,6 +25,7 @@ public final class ChangeSet {
   private final RandomGenerator random;
   private final List<MetadataRecord> records = new ArrayList<>();
   private boolean isAtomic = true;
+  private boolean isCompletion;
   private boolean needsConfirmation = true;
   private @Nullable Consumer<ChangeSet> nextStep;
 
@@ -89,6 +90,16 @@ public final class ChangeSet {
    */
   public void continueWith(Consumer<ChangeSet> step) {
     nextStep = step;
+  }
+
+  /** Like {@link #continueWith}, but {@code step} waits as a {@link Priority#COMPLETION}. */
+  public void continueAsCompletion(Consumer<ChangeSet> step) {
+    nextStep = step;
+    isCompletion = true;
+  }
+
+  public boolean isCompletion() {
+    return isCompletion;
   }
 
   public @Nullable Consumer<ChangeSet> getNextStep() {

@@ -8,7 +8,10 @@ public enum Priority {
   FAILOVER,
   /** Small changes, which wait only if they arrive faster than the brokers can fetch them. */
   NORMAL,
-  /** Large changes, admitted at the rate at which the brokers fetch the log. */
+  /** ISR expansions that result from large changes. They share batches, and are paced as bulk. */
+  COMPLETION,
+
+  /** Large changes, admitted at the rate at which the brokers apply the log. */
   BULK;
 
   private static final int MIN_BULK_RECORD_COUNT = 100;

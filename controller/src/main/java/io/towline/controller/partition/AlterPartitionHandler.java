@@ -27,6 +27,11 @@ public final class AlterPartitionHandler
     implements RequestHandler<AlterPartitionRequest, AlterPartitionResponse> {
   private static final int MIN_BULK_PARTITION_COUNT = 1_000;
 
+  /**
+   * This many expansions in one request come from brokers that return, not from a late follower.
+   */
+  private static final int MIN_BULK_EXPANSION_COUNT = 100;
+
   private final ElectionRules rules;
 
   public AlterPartitionHandler(ElectionRules rules) {
@@ -41,26 +46,18 @@ public final class AlterPartitionHandler
   /** A broker's next ISR change waits for this response, so only very large requests are paced. */
   @Override
   public Priority getPriority(AlterPartitionRequest request) {
-    int partitionCount = 0;
-    for (AlterPartitionRequest.Topic topic : request.topics()) {
-      partitionCount += topic.partitions().size();
-    }
-    return partitionCount < MIN_BULK_PARTITION_COUNT ? Priority.NORMAL : Priority.BULK;
+    return countPartitions(request) < MIN_BULK_PARTITION_COUNT ? Priority.NORMAL : Priority.BULK;
   }
 
   @Override
   public AlterPartitionResponse handle(
       AlterPartitionRequest request, RequestContext context, ChangeSet changes) {
     context.requireClusterAccess(AclOperation.CLUSTER_ACTION);
-    Lookups.requireBroker(changes.getImage(), request.brokerId(), request.brokerEpoch());
-    changes.allowSplit();
     var topics = new ArrayList<AlterPartitionResponse.Topic>(request.topics().size());
-    for (AlterPartitionRequest.Topic topic : request.topics()) {
-      var results = new ArrayList<AlterPartitionResponse.Partition>(topic.partitions().size());
-      for (AlterPartitionRequest.Partition proposal : topic.partitions()) {
-        results.add(alterPartition(changes, request.brokerId(), topic.topicId(), proposal));
-      }
-      topics.add(new AlterPartitionResponse.Topic(topic.topicId(), results));
+    if (getPriority(request) == Priority.NORMAL && isCompletion(changes.getImage(), request)) {
+      changes.continueAsCompletion(later -> alterPartitions(later, request, topics));
+    } else {
+      alterPartitions(changes, request, topics);
     }
     return new AlterPartitionResponse(0, ErrorCode.NONE.code(), topics);
   }
@@ -69,6 +66,43 @@ public final class AlterPartitionHandler
   public AlterPartitionResponse createErrorResponse(
       AlterPartitionRequest request, ErrorCode error, @Nullable String message) {
     return new AlterPartitionResponse(0, error.code(), List.of());
+  }
+
+  private static int countPartitions(AlterPartitionRequest request) {
+    int partitionCount = 0;
+    for (AlterPartitionRequest.Topic topic : request.topics()) {
+      partitionCount += topic.partitions().size();
+    }
+    return partitionCount;
+  }
+
+  /** Returns whether every proposal enlarges an ISR, for a reassignment or for a mass return. */
+  private static boolean isCompletion(MetadataView image, AlterPartitionRequest request) {
+    boolean isLarge = countPartitions(request) >= MIN_BULK_EXPANSION_COUNT;
+    for (AlterPartitionRequest.Topic topic : request.topics()) {
+      for (AlterPartitionRequest.Partition proposal : topic.partitions()) {
+        Partition partition = image.getPartition(topic.topicId(), proposal.partitionIndex());
+        if (partition == null
+            || !(isLarge || partition.isReassigning())
+            || getProposedIsr(proposal).length <= partition.isr().length) {
+          return false;
+        }
+      }
+    }
+    return !request.topics().isEmpty();
+  }
+
+  private void alterPartitions(
+      ChangeSet changes, AlterPartitionRequest request, List<AlterPartitionResponse.Topic> topics) {
+    Lookups.requireBroker(changes.getImage(), request.brokerId(), request.brokerEpoch());
+    changes.allowSplit();
+    for (AlterPartitionRequest.Topic topic : request.topics()) {
+      var results = new ArrayList<AlterPartitionResponse.Partition>(topic.partitions().size());
+      for (AlterPartitionRequest.Partition proposal : topic.partitions()) {
+        results.add(alterPartition(changes, request.brokerId(), topic.topicId(), proposal));
+      }
+      topics.add(new AlterPartitionResponse.Topic(topic.topicId(), results));
+    }
   }
 
   private AlterPartitionResponse.Partition alterPartition(

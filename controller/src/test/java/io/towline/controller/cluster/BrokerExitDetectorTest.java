@@ -63,10 +63,10 @@ class BrokerExitDetectorTest {
     }
 
     @Override
- public void setNextRequestListener(Runnable listener) {}
+    public void setNextRequestListener(Runnable listener) {}
 
- @Override
- public void throttle(int durationMs) {
+    @Override
+    public void throttle(int durationMs) {
       throw new AssertionError("Unexpected throttling");
     }
 

@@ -5,23 +5,31 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.controller.ControllerFixture;
 import io.towline.metadata.feature.MetadataVersion;
+import io.towline.node.IncarnationIds;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.cluster.AllocateProducerIdsRequest;
+import io.towline.protocol.message.topic.AlterPartitionReassignmentsRequest;
 import io.towline.protocol.message.topic.CreateTopicsRequest;
 import io.towline.protocol.message.topic.CreateTopicsResponse;
 import io.towline.protocol.message.topic.DeleteTopicsRequest;
 import io.towline.protocol.message.topic.ElectLeadersRequest;
 import io.towline.protocol.message.topic.ListPartitionReassignmentsRequest;
 import io.towline.protocol.metadata.NoOpRecord;
+import io.towline.protocol.metadata.RegisterControllerRecordBuilder;
 import io.towline.protocol.metadata.RegisteredEndpoint;
 import io.towline.protocol.metadata.RemoveTopicRecord;
 import io.towline.protocol.metadata.TopicRecord;
+import io.towline.protocol.record.Compression;
+import io.towline.raft.QuorumSettings;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ControllerEngineTest {
   private final ControllerFixture controller = new ControllerFixture().startBrokers(1, 2, 3);
@@ -114,19 +122,21 @@ class ControllerEngineTest {
 
   @Test
   void smallChangesAndHeartbeatsPassPacedBulkWork() {
-    controller.log.setObserverBacklogBytes(10 << 20);
+    controller.log.setObserverOffset(0);
+    controller.call(buildCreation("unfetched", 2_000, 3));
     var bulk = controller.submit(buildCreation("bulk", 2_000, 3));
     assertThat(getError(controller.call(buildCreation("small", 1, 3)))).isEqualTo(ErrorCode.NONE);
     assertThat(controller.call(controller.beginHeartbeat(1).build()).errorCode()).isZero();
     assertThat(bulk).isNotDone();
-    controller.log.setObserverBacklogBytes(0);
+    controller.log.setObserverOffset(Long.MAX_VALUE);
     controller.pause(1);
     assertThat(getError(controller.awaitResponse(bulk))).isEqualTo(ErrorCode.NONE);
   }
 
   @Test
   void bulkWorkProceedsWhenBrokersNeverCatchUp() {
-    controller.log.setObserverBacklogBytes(10 << 20);
+    controller.log.setObserverOffset(0);
+    controller.call(buildCreation("unfetched", 2_000, 3));
     var bulk = controller.submit(buildCreation("bulk", 200, 3));
     controller.runFor(2_100);
     assertThat(bulk).isDone();
@@ -134,7 +144,7 @@ class ControllerEngineTest {
 
   /** Submits small changes, which the brokers do not receive, until one has to wait. */
   private CompletableFuture<CreateTopicsResponse> fillBacklogWindow() {
-    controller.log.setObserverBacklogBytes(10 << 20);
+    controller.log.setObserverOffset(0);
     for (int index = 0; index < 100; index++) {
       var response = controller.submit(buildCreation("small-" + index, 90, 3));
       controller.runUntilIdle();
@@ -148,7 +158,7 @@ class ControllerEngineTest {
   @Test
   void smallChangesWaitUntilTheBrokersHaveReceivedEarlierOnes() {
     var waiting = fillBacklogWindow();
-    controller.log.setObserverBacklogBytes(0);
+    controller.log.setObserverOffset(Long.MAX_VALUE);
     controller.pause(1);
     assertThat(getError(controller.awaitResponse(waiting))).isEqualTo(ErrorCode.NONE);
   }
@@ -156,7 +166,7 @@ class ControllerEngineTest {
   @Test
   void smallChangesProceedWhenBrokersNeverCatchUp() {
     var waiting = fillBacklogWindow();
-    controller.runFor(500);
+    controller.runFor(AdmissionWindow.EXPIRY_MS + 100);
     assertThat(waiting).isDone();
   }
 
@@ -303,19 +313,64 @@ class ControllerEngineTest {
         .startBrokers(1, 2, 3);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "true, true, false, ZSTD",
+    "false, true, false, NONE",
+    "true, false, false, NONE",
+    "true, true, true, NONE"
+  })
+  void compressesByDefaultOnlyAmongTowlineNodes(
+      boolean isTowlineController, boolean isTowlineBroker, String isStrict, Compression expected) {
+    var cluster =
+        new ControllerFixture(
+            MetadataVersion.LATEST, Map.of(QuorumSettings.STRICT_STOCK_REPLIES.name(), isStrict));
+    var random = new SplittableRandom(1);
+    cluster.commitRecords(
+        new RegisterControllerRecordBuilder()
+            .setControllerId(ControllerFixture.NODE_ID)
+            .setIncarnationId(
+                isTowlineController ? IncarnationIds.generate(random) : Uuid.generate(random))
+            .build());
+    cluster.startBroker(
+        cluster
+            .beginRegistration(1)
+            .setIncarnationId(
+                isTowlineBroker ? IncarnationIds.generate(random) : Uuid.generate(random))
+            .build());
+    var _ = cluster.submit(buildCreation("a", 1_000, 1));
+    cluster.poll();
+    assertThat(cluster.log.getLastUncommittedBatch().compression()).isEqualTo(expected);
+  }
+
   @Test
-  void recordsOfALingeringBatchShareOneTimestamp() {
-    var compressing = startCompressingController();
-    compressing.log.setObserverBacklogBytes(10 << 20);
+  void completionsShareABatchAndAShrinkPassesThem() {
+    controller.startBrokers(4);
+    controller.createTopic("shrinking", 3, 2, 1);
     for (String name : List.of("a", "b")) {
-      var _ = compressing.submit(buildCreation(name, 1, 3));
-      compressing.poll();
-      compressing.pause(20);
+      controller.createTopic(name, 1, 2, 3);
+      var move = new AlterPartitionReassignmentsRequest.Partition(0, new int[] {1, 2, 4});
+      controller.call(
+          new AlterPartitionReassignmentsRequest(
+              0, true, List.of(new AlterPartitionReassignmentsRequest.Topic(name, List.of(move)))));
     }
-    compressing.poll();
-    var batch = compressing.log.getLastUncommittedBatch();
-    assertThat(batch.recordCount()).isEqualTo(4);
-    assertThat(batch.maxTimestamp()).isEqualTo(batch.baseTimestamp());
+    controller.log.setObserverOffset(0);
+    controller.call(buildCreation("unfetched", 2_000, 3));
+    var first = controller.submit(controller.buildIsrChange("a", 1, 2, 3, 4));
+    controller.runUntilIdle();
+    var second = controller.submit(controller.buildIsrChange("b", 1, 2, 3, 4));
+    assertThat(controller.alterIsr(controller.buildIsrChange("shrinking", 3, 2)))
+        .isEqualTo(ErrorCode.NONE);
+    assertThat(first).isNotDone();
+
+    controller.takeBatches();
+    controller.log.setObserverOffset(Long.MAX_VALUE);
+    controller.pause(1);
+    assertThat(controller.awaitResponse(second).errorCode()).isZero();
+    assertThat(controller.takeBatches())
+        .singleElement()
+        .satisfies(batch -> assertThat(batch).hasSize(2));
+    assertThat(controller.getPartition("a").replicas()).containsExactly(1, 2, 4);
   }
 
   @Test

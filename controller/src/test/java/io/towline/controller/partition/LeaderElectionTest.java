@@ -188,6 +188,8 @@ class LeaderElectionTest {
                     .setLeader(topic.requirePartition(index).replicas()[1])
                     .build())
             .toArray(MetadataRecord[]::new));
+    // The admission window returns to its minimum.
+    controller.runFor(2_000);
     controller.takeBatches();
   }
 

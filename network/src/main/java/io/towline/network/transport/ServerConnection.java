@@ -1,7 +1,5 @@
 package io.towline.network.transport;
 
-import org.jspecify.annotations.Nullable;
-
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.buffer.ByteBuf;
@@ -37,6 +35,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -80,7 +79,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
   /** The number of throttles and pending closes that suspend request handling. */
   private int pauseCount;
 
-private @Nullable Runnable nextRequestListener;
+  private @Nullable Runnable nextRequestListener;
 
   ServerConnection(EpollSocketChannel channel, Listener listener) {
     this.channel = channel;
@@ -206,12 +205,12 @@ private @Nullable Runnable nextRequestListener;
   }
 
   @Override
- public void setNextRequestListener(Runnable requestListener) {
- nextRequestListener = requestListener;
- }
+  public void setNextRequestListener(Runnable requestListener) {
+    nextRequestListener = requestListener;
+  }
 
- @Override
- public void throttle(int durationMs) {
+  @Override
+  public void throttle(int durationMs) {
     if (!eventLoop().inEventLoop()) {
       execute(() -> throttle(durationMs));
       return;
@@ -313,9 +312,9 @@ private @Nullable Runnable nextRequestListener;
   private void dispatchWaiting() {
     isDispatching = true;
     try {
-while (!waitingFrames.isEmpty() && canDispatch(waitingFrames.getFirst()) && continueTurn()) {
-nextRequestListener = null;
-dispatchFrame(waitingFrames.removeFirst());
+      while (!waitingFrames.isEmpty() && canDispatch(waitingFrames.getFirst()) && continueTurn()) {
+        nextRequestListener = null;
+        dispatchFrame(waitingFrames.removeFirst());
       }
     } catch (RuntimeException e) {
       fail(e);

@@ -82,7 +82,8 @@ final class ServerTest {
         var first = produces.take();
         first
             .eventLoop()
-            .submit(() -> first.connection().setNextRequestListener(() -> first.sendResponse(PRODUCED)))
+            .submit(
+                () -> first.connection().setNextRequestListener(() -> first.sendResponse(PRODUCED)))
             .sync();
         client.write(RawClient.encode(DESCRIBE, 0, 2));
         assertThat(client.readFrame().getInt()).isEqualTo(1);

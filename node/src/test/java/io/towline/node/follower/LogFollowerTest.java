@@ -281,13 +281,8 @@ class LogFollowerTest {
     }
 
     @Override
-    public int getFanOutLoad() {
-      return 0;
-    }
-
-    @Override
-    public long getObserverBacklogBytes(int percentile) {
-      return 0;
+    public long getObserverOffset(int percentile) {
+      return Long.MAX_VALUE;
     }
 
     @Override

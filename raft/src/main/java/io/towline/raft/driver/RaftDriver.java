@@ -193,13 +193,8 @@ public final class RaftDriver implements RaftNode {
   }
 
   @Override
-  public int getFanOutLoad() {
-    return fanOut == null ? 0 : fanOut.getLoad();
-  }
-
-  @Override
-  public long getObserverBacklogBytes(int percentile) {
-    return fanOut == null ? 0 : fanOut.getBacklogBytes(percentile);
+  public long getObserverOffset(int percentile) {
+    return fanOut == null ? Long.MAX_VALUE : fanOut.getObserverOffset(percentile);
   }
 
   @Override

@@ -166,14 +166,9 @@ public final class FanOut {
     }
   }
 
-  /** Implements {@link ReplicatedLog#getObserverBacklogBytes}. */
-  public long getBacklogBytes(int percentile) {
-    return sessions.getBacklogBytes(view, percentile);
-  }
-
-  /** Implements {@link ReplicatedLog#getFanOutLoad}. */
-  public int getLoad() {
-    return sessions.getLoadPerLoop();
+  /** Implements {@link ReplicatedLog#getObserverOffset}. */
+  public long getObserverOffset(int percentile) {
+    return sessions.getFetchOffset(percentile);
   }
 
   public void handleFetch(Exchange<FetchRequest, FetchResponse> exchange) {

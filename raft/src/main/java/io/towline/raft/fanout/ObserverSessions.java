@@ -4,7 +4,6 @@ import io.netty.util.AttributeKey;
 import io.towline.network.Connection;
 import io.towline.network.Exchange;
 import io.towline.raft.MonotonicClock;
-import io.towline.raft.core.model.QuorumView;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -26,11 +25,8 @@ final class ObserverSessions {
 
   private static final int REQUESTS_PER_ROUND_TRIP_SAMPLE = 256;
 
-  /** The processor time of an encrypted reply, relative to that of a plaintext one. */
-  private static final int TLS_LOAD = 2;
-
   private final int loopCount;
-  private final AtomicInteger totalLoad = new AtomicInteger();
+
   private final AtomicInteger nextLoopIndex = new AtomicInteger();
   private final List<ObserverSession> sessions = new CopyOnWriteArrayList<>();
 
@@ -43,7 +39,7 @@ final class ObserverSessions {
     Connection connection = exchange.connection();
     ObserverSession session = connection.attributes().attr(SESSION).get();
     if (session == null) {
-      session = createSession(connection, exchange.listener().protocol().usesTls() ? TLS_LOAD : 1);
+      session = createSession(connection);
     }
     if (session.requestCount.getAndIncrement() % REQUESTS_PER_ROUND_TRIP_SAMPLE == 0) {
       session.minRoundTripMicros =
@@ -53,12 +49,8 @@ final class ObserverSessions {
     return session;
   }
 
-  int getLoadPerLoop() {
-    return totalLoad.get() / loopCount;
-  }
-
-  /** Returns the committed bytes that the live observer at {@code percentile} lacks. */
-  long getBacklogBytes(QuorumView view, int percentile) {
+  /** Returns the offset of the live observer at {@code percentile}, or {@link Long#MAX_VALUE}. */
+  long getFetchOffset(int percentile) {
     long oldestLiveMs = MonotonicClock.getMs() - LIVENESS_TIMEOUT_MS;
     var offsets = new long[sessions.size()];
     int count = 0;
@@ -73,11 +65,7 @@ final class ObserverSessions {
       }
     }
     Arrays.sort(offsets, 0, count);
-    return count == 0
-        ? 0
-        : view.log()
-            .tail()
-            .getSizeBytes(offsets[count * (100 - percentile) / 100], view.highWatermark());
+    return count == 0 ? Long.MAX_VALUE : offsets[count * (100 - percentile) / 100];
   }
 
   /** Returns the lowest offset from which a live observer reads, or {@link Long#MAX_VALUE}. */
@@ -105,16 +93,13 @@ final class ObserverSessions {
     }
   }
 
-  private ObserverSession createSession(Connection connection, int load) {
+  private ObserverSession createSession(Connection connection) {
     var session =
         new ObserverSession(connection, Math.floorMod(nextLoopIndex.getAndIncrement(), loopCount));
     connection.attributes().attr(SESSION).set(session);
     sessions.add(session);
-    totalLoad.addAndGet(load);
-    connection.addCloseListener(() -> {
-      sessions.remove(session);
-      totalLoad.addAndGet(-load);
-    });
+
+    connection.addCloseListener(() -> sessions.remove(session));
     return session;
   }
 }

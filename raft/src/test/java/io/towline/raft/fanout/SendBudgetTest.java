@@ -42,10 +42,10 @@ class SendBudgetTest {
     public void moveTo(EventLoop eventLoop) {}
 
     @Override
- public void setNextRequestListener(Runnable listener) {}
+    public void setNextRequestListener(Runnable listener) {}
 
- @Override
- public void throttle(int durationMs) {}
+    @Override
+    public void throttle(int durationMs) {}
 
     @Override
     public void close() {}

@@ -1,10 +1,9 @@
 package io.towline.server.training;
 
-import io.towline.controller.engine.EngineSettings;
-
 import static java.util.Objects.requireNonNull;
 
 import io.towline.config.ConfigFile;
+import io.towline.controller.engine.EngineSettings;
 import io.towline.metadata.ConfigResource;
 import io.towline.network.NetworkSettings;
 import io.towline.node.follower.SnapshotSettings;
@@ -51,8 +50,8 @@ final class TrainingRun implements AutoCloseable {
       Map.of(
           SnapshotSettings.MAX_BYTES_BETWEEN_SNAPSHOTS.name(),
           "20000",
- EngineSettings.COMPRESSION.name(),
- "true",
+          EngineSettings.COMPRESSION.name(),
+          "true",
           NetworkSettings.EVENT_LOOP_COUNT.name(),
           "2");
 
@@ -147,7 +146,11 @@ final class TrainingRun implements AutoCloseable {
         IntStream.range(0, PARTITION_COUNT)
             .mapToObj(index ->
                 new AlterPartitionReassignmentsRequest.Partition(
-                    index, replicas.stream().limit(index == 0 ? CLUSTER_SIZE : CLUSTER_SIZE - 1).mapToInt(Integer::intValue).toArray()))
+                    index,
+                    replicas.stream()
+                        .limit(index == 0 ? CLUSTER_SIZE : CLUSTER_SIZE - 1)
+                        .mapToInt(Integer::intValue)
+                        .toArray()))
             .toList();
     quorum
         .getClient()

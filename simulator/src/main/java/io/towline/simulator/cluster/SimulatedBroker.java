@@ -1,11 +1,10 @@
 package io.towline.simulator.cluster;
 
-import io.towline.broker.fetch.FetchHandler;
-
 import static java.util.Objects.requireNonNull;
 
 import io.towline.broker.directory.DataDirectory;
 import io.towline.broker.directory.LogDirectories;
+import io.towline.broker.fetch.FetchHandler;
 import io.towline.broker.fetch.Fetcher;
 import io.towline.broker.fetch.OffsetLookups;
 import io.towline.broker.forward.Forwarder;
@@ -52,7 +51,6 @@ import io.towline.simulator.quorum.ReplicaHost;
 import io.towline.storage.store.LogStore;
 import io.towline.storage.store.StoreConfig;
 import io.towline.storage.witness.WitnessLocation;
-import io.towline.simulator.engine.Call;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -113,8 +111,7 @@ final class SimulatedBroker implements MetadataListener, Peers {
                                 () -> {},
                                 call::sendResponse))));
     host.getServer()
-        .addHandler(
-FetchRequest.class, call -> thread.execute(() -> handleFetch(call)));
+        .addHandler(FetchRequest.class, call -> thread.execute(() -> handleFetch(call)));
     host.getServer()
         .addHandler(CreateTopicsRequest.class, call -> forwardRequest(call.getRequest(), call));
     host.getServer()
@@ -215,8 +212,11 @@ FetchRequest.class, call -> thread.execute(() -> handleFetch(call)));
             Messages.CALLER,
             call.getVersion(),
             LISTENER_NAME,
-            thread, RequestMemory.UNCOUNTED, response -> call.sendResponse(Messages.copyResponse(request, response))));
-    call.setNextRequestListener(() -> thread.execute(() -> handler.interruptPoll(request, Messages.CALLER)));
+            thread,
+            RequestMemory.UNCOUNTED,
+            response -> call.sendResponse(Messages.copyResponse(request, response))));
+    call.setNextRequestListener(
+        () -> thread.execute(() -> handler.interruptPoll(request, Messages.CALLER)));
   }
 
   private void recoverAndRegister() {

@@ -1,10 +1,9 @@
 package io.towline.simulator.engine;
 
-import java.util.concurrent.CompletableFuture;
-
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.raft.core.io.OutboundRequest;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +16,7 @@ public final class Call {
   final Consumer<OutboundRequest.Failure> onFailure;
   short version;
   private boolean isAnswered;
- private final CompletableFuture<Void> nextRequest = new CompletableFuture<>();
+  private final CompletableFuture<Void> nextRequest = new CompletableFuture<>();
 
   Call(
       Connection connection,

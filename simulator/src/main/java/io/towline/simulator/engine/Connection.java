@@ -1,9 +1,8 @@
 package io.towline.simulator.engine;
 
-import io.towline.protocol.message.fetch.FetchRequest;
-
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
+import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.raft.core.io.OutboundRequest;
 import java.util.ArrayDeque;
 import java.util.Deque;

@@ -204,13 +204,8 @@ public final class ReplicaHost implements RaftEffects, ReplicatedLog {
   }
 
   @Override
-  public int getFanOutLoad() {
-    return 0;
-  }
-
-  @Override
-  public long getObserverBacklogBytes(int percentile) {
-    return 0;
+  public long getObserverOffset(int percentile) {
+    return Long.MAX_VALUE;
   }
 
   @Override
