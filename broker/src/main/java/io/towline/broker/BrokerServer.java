@@ -17,6 +17,7 @@ import io.towline.network.Network;
 import io.towline.network.Server;
 import io.towline.node.ActiveControllerChannel;
 import io.towline.node.ControllerChannel;
+import io.towline.node.LeadershipLease;
 import io.towline.node.NetworkQuorumLink;
 import io.towline.node.admin.LocalAdminApis;
 import io.towline.node.follower.MetadataPublisher;
@@ -166,6 +167,11 @@ public final class BrokerServer implements Closeable {
     @Override
     public List<Uuid> getOfflineDirectoryIds() {
       return replicas.getOfflineDirectoryIds();
+    }
+
+    @Override
+    public LeadershipLease getLease() {
+      return replicas.getDataPlane().getReplicas().getBroker().getLease();
     }
 
     @Override

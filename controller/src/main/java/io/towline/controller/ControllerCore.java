@@ -7,6 +7,7 @@ import io.towline.controller.cluster.BrokerFencing;
 import io.towline.controller.cluster.BrokerHeartbeatHandler;
 import io.towline.controller.cluster.BrokerRegistrationHandler;
 import io.towline.controller.cluster.BrokerSessions;
+import io.towline.controller.cluster.ClusterSettings;
 import io.towline.controller.cluster.ControllerRegistrationHandler;
 import io.towline.controller.cluster.UnregisterBrokerHandler;
 import io.towline.controller.cluster.UnregisterControllerHandler;
@@ -25,6 +26,7 @@ import io.towline.controller.partition.ElectionRules;
 import io.towline.controller.partition.LeaderElections;
 import io.towline.controller.partition.ListReassignmentsHandler;
 import io.towline.controller.partition.PartitionSettings;
+import io.towline.controller.suspicion.FailureDetector;
 import io.towline.controller.topic.CreatePartitionsHandler;
 import io.towline.controller.topic.CreateTopicsHandler;
 import io.towline.controller.topic.DeleteTopicsHandler;
@@ -53,6 +55,7 @@ public final class ControllerCore {
   private final BrokerSessions sessions;
   private final ElectionRules electionRules;
   private final BrokerFencing fencing;
+  private final FailureDetector failureDetector;
   private final LeaderElections elections;
   private final LogComparisons comparisons;
   private final List<RequestHandler<?, ?>> handlers;
@@ -75,10 +78,13 @@ public final class ControllerCore {
     electionRules.setLatestLogFinder(comparisons::findLatestLog);
     var quotas = new MutationQuotas(config);
     fencing = new BrokerFencing(sessions, elections, engine);
+    failureDetector =
+        new FailureDetector(
+            config.get(ClusterSettings.SUSPICION_TIMEOUT_MS), engine, electionRules);
     handlers =
         List.of(
             new BrokerRegistrationHandler(clusterId, quorum.kraftVersion(), sessions, elections),
-            new BrokerHeartbeatHandler(sessions, fencing, elections, engine),
+            new BrokerHeartbeatHandler(sessions, fencing, elections, engine, failureDetector),
             new UnregisterBrokerHandler(sessions, elections),
             new AllocateProducerIdsHandler(),
             new ControllerRegistrationHandler(),
@@ -86,7 +92,7 @@ public final class ControllerCore {
             new CreateTopicsHandler(config, configs, quotas),
             new CreatePartitionsHandler(quotas),
             new DeleteTopicsHandler(config, quotas),
-            new AlterPartitionHandler(electionRules),
+            new AlterPartitionHandler(electionRules, failureDetector.getPartitions()),
             new AlterReassignmentsHandler(electionRules),
             new ListReassignmentsHandler(),
             new ElectLeadersHandler(electionRules),
@@ -130,6 +136,10 @@ public final class ControllerCore {
             .orElseThrow();
   }
 
+  public FailureDetector getFailureDetector() {
+    return failureDetector;
+  }
+
   BrokerSessions getSessions() {
     return sessions;
   }
@@ -155,6 +165,7 @@ public final class ControllerCore {
       sessions.deactivate();
       elections.deactivate();
       comparisons.deactivate();
+      failureDetector.resetState(time.monotonicMs());
     }
     if (leaderId == nodeId) {
       LOG.info(
@@ -169,6 +180,7 @@ public final class ControllerCore {
             Activation.appendRecords(changes, quorum.bootstrapBatches(), config);
             sessions.activate(changes.getImage(), time.monotonicMs());
             fencing.activate(time.monotonicMs());
+            failureDetector.resetState(time.monotonicMs());
           });
       // The predecessor may have committed an unfencing without the elections that follow it.
       engine.submit(elections.createMissingLeaderTask());

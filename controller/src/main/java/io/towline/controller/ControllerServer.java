@@ -15,6 +15,7 @@ import io.towline.controller.engine.RequestOperation;
 import io.towline.controller.operation.Priority;
 import io.towline.controller.operation.RequestContext;
 import io.towline.controller.operation.RequestHandler;
+import io.towline.controller.suspicion.Suspicion;
 import io.towline.metadata.MetadataImage;
 import io.towline.network.Authorizer;
 import io.towline.network.Exchange;
@@ -115,6 +116,12 @@ public final class ControllerServer implements AutoCloseable {
     AdminHandlers.create(config, raft, localAdmin.getLoggers()).forEach(this::registerHandler);
     AdminHandlers.scheduleTasks(config, core.getEngine());
     localAdmin.registerCommonApis(server);
+    localAdmin
+        .getStatusValues()
+        .addValue(
+            identity.nodeId(),
+            Suspicion.STATUS_KEY,
+            () -> Suspicion.formatReasons(core.getFailureDetector().getSuspicions()));
     var describeHandler =
         new DescribeControllersHandler(
             identity.clusterId(), publisher::getImage, () -> raft.getStatus().leaderId());
@@ -166,7 +173,9 @@ public final class ControllerServer implements AutoCloseable {
         thread.getBusyNanos(),
         queueTimeMs.copy(),
         processingTimeMicros.copy(),
-        core.getSessions().getHeartbeatAgesMs(nowMs));
+        core.getSessions().getHeartbeatAgesMs(nowMs),
+        core.getFailureDetector().getSuspicionCount(),
+        core.getFailureDetector().getSuspicions());
   }
 
   /** Closes the listeners. Close the Raft node first, which needs them to hand leadership over. */

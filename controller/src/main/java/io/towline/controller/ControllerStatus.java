@@ -1,5 +1,6 @@
 package io.towline.controller;
 
+import io.towline.controller.suspicion.Suspicion;
 import java.util.Map;
 import org.HdrHistogram.Histogram;
 
@@ -12,6 +13,8 @@ import org.HdrHistogram.Histogram;
  * @param queueTimeMs how long operations have waited, over a recent interval
  * @param processingTimeMicros how long the thread's iterations took, over a recent interval
  * @param heartbeatAgesMs the time since each leased broker's heartbeat; empty on a standby
+ * @param suspicionCount how often this process has begun to suspect a broker
+ * @param suspicions the current ones, by broker id; empty on a standby
  */
 public record ControllerStatus(
     boolean isActive,
@@ -25,4 +28,6 @@ public record ControllerStatus(
     long busyNanos,
     Histogram queueTimeMs,
     Histogram processingTimeMicros,
-    Map<Integer, Long> heartbeatAgesMs) {}
+    Map<Integer, Long> heartbeatAgesMs,
+    long suspicionCount,
+    Map<Integer, Suspicion> suspicions) {}

@@ -28,6 +28,18 @@ public final class IncarnationIds {
     return incarnationId.low() == computeLowBits(incarnationId.high());
   }
 
+  /** Returns an id for a broker that honors a {@link LeadershipLease}. */
+  public static Uuid generateWithLeases(RandomGenerator random) {
+    long high = random.nextLong();
+    return new Uuid(high, computeLeaseMarker(high) | computeChecksum(high));
+  }
+
+  /** Returns whether {@code incarnationId} is from {@link #generateWithLeases}. */
+  public static boolean supportsLeases(Uuid incarnationId) {
+    long high = incarnationId.high();
+    return incarnationId.low() == (computeLeaseMarker(high) | computeChecksum(high));
+  }
+
   public static boolean isFromTowline(Uuid incarnationId) {
     return (incarnationId.low() & CHECKSUM_MASK) == computeChecksum(incarnationId.high());
   }
@@ -45,6 +57,10 @@ public final class IncarnationIds {
 
   private static long computeLowBits(long high) {
     return (~high & ~CHECKSUM_MASK) | computeChecksum(high);
+  }
+
+  private static long computeLeaseMarker(long high) {
+    return ((high + 2) * MULTIPLIER) & ~CHECKSUM_MASK;
   }
 
   private static long computeChecksum(long high) {

@@ -9,6 +9,7 @@ import io.towline.metadata.MetadataImage;
 import io.towline.network.Futures;
 import io.towline.node.ActiveControllerChannel;
 import io.towline.node.ControllerChannel;
+import io.towline.node.LeadershipLease;
 import io.towline.node.QuorumLink;
 import io.towline.protocol.Uuid;
 import java.io.File;
@@ -59,6 +60,8 @@ public final class BrokerLifecycle {
 
     /** The epoch up to which the directories hold every acknowledged record, or -1. */
     long getPreviousEpoch();
+
+    LeadershipLease getLease();
 
     /** Called once, after registration and before any metadata. */
     void start(long brokerEpoch) throws IOException;
@@ -160,7 +163,7 @@ public final class BrokerLifecycle {
   }
 
   private void startRecovery(long epoch, PendingRegistration pending) throws IOException {
-    var started = new Heartbeats(config, epoch, link, channel, new Report());
+    var started = new Heartbeats(config, epoch, link, channel, new Report(), member.getLease());
     heartbeats = started;
     started.triggerHeartbeat();
     state = State.RECOVERY;

@@ -4,6 +4,7 @@ import io.towline.config.Config;
 import io.towline.config.NodeSettings;
 import io.towline.network.Futures;
 import io.towline.node.ControllerChannel;
+import io.towline.node.LeadershipLease;
 import io.towline.node.QuorumLink;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
@@ -54,6 +55,7 @@ public final class Heartbeats implements AutoCloseable {
   private final int intervalMs;
   private final ControllerChannel channel;
   private final Report report;
+  private final LeadershipLease lease;
   private final QuorumLink link;
   private final CompletableFuture<Boolean> release = new CompletableFuture<>();
   private volatile Goal goal = Goal.FENCED;
@@ -69,7 +71,13 @@ public final class Heartbeats implements AutoCloseable {
   private ErrorCode lastError = ErrorCode.NONE;
 
   public Heartbeats(
-      Config config, long brokerEpoch, QuorumLink link, ControllerChannel channel, Report report) {
+      Config config,
+      long brokerEpoch,
+      QuorumLink link,
+      ControllerChannel channel,
+      Report report,
+      LeadershipLease lease) {
+    this.lease = lease;
     this.link = link;
     this.brokerEpoch = brokerEpoch;
     this.channel = channel;
@@ -144,6 +152,7 @@ public final class Heartbeats implements AutoCloseable {
             requested == Goal.SHUT_DOWN,
             report.getOfflineDirectoryIds(),
             report.findCordonedDirectoryIds());
+    long sentMs = link.getNowMs();
     Futures.handleResult(
         channel.send(
             request, answer -> answer.errorCode() == ErrorCode.NOT_CONTROLLER.code(), intervalMs),
@@ -154,13 +163,15 @@ public final class Heartbeats implements AutoCloseable {
             LOG.warn("{}", failure.getMessage());
           }
           int delayMs =
-              response == null ? TRANSITION_INTERVAL_MS : handleResponse(response, requested);
+              response == null
+                  ? TRANSITION_INTERVAL_MS
+                  : handleResponse(response, requested, sentMs);
           scheduleHeartbeat(isTriggered ? 0 : delayMs);
         });
   }
 
   /** Returns the delay until the next heartbeat. */
-  private int handleResponse(BrokerHeartbeatResponse response, Goal requested) {
+  private int handleResponse(BrokerHeartbeatResponse response, Goal requested, long sentMs) {
     ErrorCode error = ErrorCode.forCode(response.errorCode());
     if (error != ErrorCode.NONE && error != lastError) {
       LOG.warn(
@@ -191,6 +202,7 @@ public final class Heartbeats implements AutoCloseable {
     }
     boolean isInTransition =
         requested == Goal.SHUT_DOWN || (requested == Goal.UNFENCED && isFenced);
-    return isInTransition ? TRANSITION_INTERVAL_MS : intervalMs;
+    return lease.applyResponse(
+        response, sentMs, isInTransition ? TRANSITION_INTERVAL_MS : intervalMs);
   }
 }

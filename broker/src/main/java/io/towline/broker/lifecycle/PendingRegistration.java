@@ -30,7 +30,7 @@ final class PendingRegistration {
 
   /** Returns the id to register with. If {@code previousEpoch} is -1, it is always a new one. */
   Uuid reserveIncarnationId(long previousEpoch, RandomGenerator random) throws IOException {
-    Uuid id = IncarnationIds.generate(random);
+    Uuid id = IncarnationIds.generateWithLeases(random);
     if (previousEpoch < 0) {
       return id;
     }

@@ -7,6 +7,7 @@ import io.towline.broker.directory.LogDirectories;
 import io.towline.broker.directory.LogDirsHandler;
 import io.towline.broker.fetch.FetchHandler;
 import io.towline.broker.fetch.ResponseReader;
+import io.towline.broker.latency.LatencyMonitor;
 import io.towline.broker.partition.LeadershipListener;
 import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.ProducerMemory;
@@ -61,7 +62,8 @@ public final class DataPlane {
         new LocalBroker(
             config.get(NodeSettings.NODE_ID),
             environment.scheduler(),
-            config.get(ReplicaSettings.REPLICA_LAG_TIME_MAX_MS));
+            config.get(ReplicaSettings.REPLICA_LAG_TIME_MAX_MS),
+            config.get(ReplicaSettings.STALL_TIMEOUT_MS));
     replicas = new Replicas(broker, environment.controller());
     produceHandler = new ProduceHandler(replicas);
     fetchHandler =
@@ -102,6 +104,11 @@ public final class DataPlane {
         () -> replicas.getAll().forEach(Replica::reviewIsr),
         Math.clamp(broker.getMaxLagMs() / 2, 1, MAX_REVIEW_INTERVAL_MS));
     scheduler.repeat(replicas::confirmConsumedLeaders, CONFIRMATION_INTERVAL_MS);
+    if (broker.getLatencies().isEnabled()) {
+      scheduler.repeat(
+          () -> broker.getLatencies().checkLatencies(scheduler.getNowMs()),
+          LatencyMonitor.CHECK_INTERVAL_MS);
+    }
     scheduler.repeat(fetchHandler::removeIdleSessions, SESSION_EXPIRY_INTERVAL_MS);
     scheduler.repeat(
         new ProducerMemory(replicas, directories.getProducerPool())::reviewUsage,

@@ -10,6 +10,12 @@ public final class ReplicaSettings {
           30_000L,
           1,
           "How long a follower may lag before its leader removes it from the ISR.");
+  public static final Setting<Integer> STALL_TIMEOUT_MS =
+      Setting.defineInt(
+          "towline.replica.stall.timeout.ms",
+          300,
+          0,
+          "The shortest time for which a record waits for one follower, while the others are much faster, before the leader removes that follower from an ISR above the minimum size. 0 disables this and the detection of slow followers and disks.");
   public static final Setting<Integer> REPLICA_FETCH_WAIT_MAX_MS =
       Setting.defineInt(
               "replica.fetch.wait.max.ms",

@@ -1,5 +1,6 @@
 package io.towline.broker.partition;
 
+import io.towline.broker.latency.LatencyProbe;
 import io.towline.protocol.message.fetch.FetchRequest;
 
 /** What a leader knows about one follower in the current leader epoch. */
@@ -8,6 +9,7 @@ final class FollowerProgress {
   private static final long NEVER_MS = Long.MIN_VALUE / 2;
 
   final int brokerId;
+  final LatencyProbe probe;
   long brokerEpoch = UNKNOWN;
   long startOffset = UNKNOWN;
 
@@ -26,8 +28,16 @@ final class FollowerProgress {
   private long lastFetchMs = NEVER_MS;
   private long leaderEndAtLastFetch = Long.MAX_VALUE;
 
-  FollowerProgress(int brokerId) {
+  FollowerProgress(int brokerId, LatencyProbe probe) {
     this.brokerId = brokerId;
+    this.probe = probe;
+  }
+
+  void setBrokerEpoch(long epoch) {
+    if (epoch != brokerEpoch) {
+      probe.cancelWait();
+    }
+    brokerEpoch = epoch;
   }
 
   void recordFetch(long fetchOffset, long leaderEndOffset, long nowMs) {
@@ -37,6 +47,7 @@ final class FollowerProgress {
       caughtUpMs = Math.max(caughtUpMs, lastFetchMs);
     }
     endOffset = fetchOffset;
+    probe.recordProgress(fetchOffset, nowMs);
     lastFetchMs = nowMs;
     leaderEndAtLastFetch = leaderEndOffset;
   }

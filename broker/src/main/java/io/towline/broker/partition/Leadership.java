@@ -1,8 +1,10 @@
 package io.towline.broker.partition;
 
+import io.towline.broker.latency.LatencyProbe;
 import io.towline.metadata.Broker;
 import io.towline.metadata.BrokerIds;
 import io.towline.metadata.Partition;
+import io.towline.node.Responsiveness;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.cluster.AlterPartitionRequest;
 import io.towline.protocol.message.cluster.AlterPartitionResponse;
@@ -21,11 +23,13 @@ final class Leadership {
   /** How long the high watermark waits for a follower that has caught up but is outside the ISR. */
   private static final long JOIN_WINDOW_MS = 1_000;
 
-  private static final long PROPOSAL_BACKOFF_MS = 100;
+  private static final long MIN_PROPOSAL_BACKOFF_MS = 100;
+  private static final long MAX_PROPOSAL_BACKOFF_MS = 1_000;
 
   private final LocalBroker broker;
   private final int epoch;
   private final long epochStartOffset;
+  private final LatencyProbe localProbe;
   private FollowerProgress[] followers = {};
   private int[] isr = BrokerIds.NONE;
 
@@ -42,11 +46,14 @@ final class Leadership {
   private int partitionEpoch = -1;
   private @Nullable IsrProposal proposal;
   private long nextProposalMs = Long.MIN_VALUE;
+  private long proposalBackoffMs;
+  private boolean isReassigning;
 
   Leadership(LocalBroker broker, int epoch, long epochStartOffset) {
     this.broker = broker;
     this.epoch = epoch;
     this.epochStartOffset = epochStartOffset;
+    localProbe = broker.getLatencies().createProbe(broker.getId());
   }
 
   long getEpochStartOffset() {
@@ -61,13 +68,23 @@ final class Leadership {
     return BrokerIds.contains(isr, brokerId);
   }
 
+  /** Whether the controller may have elected another leader, as far as this one can tell. */
+  boolean mayBeReplaced(int minIsrSize) {
+    // A suspicion moves no leadership below the minimum ISR, but a proposal may have committed.
+    return (isr.length >= minIsrSize || proposal != null)
+        && (isUnconfirmed || !broker.getLease().isValid(broker.getScheduler().getNowMs()));
+  }
+
   void applyMetadata(Partition state) {
     followers =
         Arrays.stream(state.replicas())
             .filter(id -> id != broker.getId())
             .mapToObj(id ->
-                Objects.requireNonNullElseGet(findFollower(id), () -> new FollowerProgress(id)))
+                Objects.requireNonNullElseGet(
+                    findFollower(id),
+                    () -> new FollowerProgress(id, broker.getLatencies().createProbe(id))))
             .toArray(FollowerProgress[]::new);
+    isReassigning = state.isReassigning();
     commitIsr(state.isr(), state.partitionEpoch());
     if (state.partitionEpoch() == partitionEpoch) {
       electable = mergeIds(state.isr(), state.elr());
@@ -97,7 +114,9 @@ final class Leadership {
     if (error == ErrorCode.INELIGIBLE_REPLICA || error == ErrorCode.OPERATION_NOT_ATTEMPTED) {
       // The controller has not applied it and never will.
       proposal = null;
-      nextProposalMs = broker.getScheduler().getNowMs() + PROPOSAL_BACKOFF_MS;
+      proposalBackoffMs =
+          Math.clamp(2 * proposalBackoffMs, MIN_PROPOSAL_BACKOFF_MS, MAX_PROPOSAL_BACKOFF_MS);
+      nextProposalMs = broker.getScheduler().getNowMs() + proposalBackoffMs;
     } else if (error == ErrorCode.NONE && result.leaderEpoch() == epoch) {
       commitIsr(result.isr(), result.partitionEpoch());
       electable = mergeIds(electable, result.isr());
@@ -124,7 +143,20 @@ final class Leadership {
       if (follower.endOffset == previousEndOffset && isInIsr(follower.brokerId)) {
         follower.caughtUpMs = nowMs;
       }
+      if (isReplicatingTail(follower, previousEndOffset, nowMs)) {
+        follower.probe.recordAppend(previousEndOffset, nowMs);
+      }
     }
+    localProbe.recordAppend(previousEndOffset, nowMs);
+  }
+
+  void recordDurableOffset(long durableEndOffset) {
+    localProbe.recordProgress(durableEndOffset, broker.getScheduler().getNowMs());
+  }
+
+  /** Compares the wait for this broker's own sync with that for the fastest follower. */
+  void checkLocalDisk(long nowMs) {
+    localProbe.checkLocalDisk(getFastestLatencyMs(nowMs), nowMs);
   }
 
   /** Returns the offset below which every replica that may be elected has all records on disk. */
@@ -180,11 +212,12 @@ final class Leadership {
 
   /** Returns a proposal to add {@code follower}, or null if it may not join now. */
   @Nullable IsrProposal proposeExpansion(
-      FollowerProgress follower, long highWatermark, long nowMs) {
+      FollowerProgress follower, long highWatermark, int minIsrSize, long nowMs) {
     // A new leader's high watermark may be behind its predecessor's, but not its epoch's start.
     if (!canPropose(nowMs)
         || follower.endOffset < Math.max(highWatermark, epochStartOffset)
-        || !isEligible(follower)) {
+        || !isEligible(follower)
+        || isExcluded(follower.brokerId, minIsrSize, nowMs)) {
       return null;
     }
     return createProposal(IntStream.concat(Arrays.stream(isr), IntStream.of(follower.brokerId)));
@@ -199,6 +232,58 @@ final class Leadership {
       }
     }
     return null;
+  }
+
+  /** Returns a proposal to remove stalled or slow members that the ISR does not need, or null. */
+  @Nullable IsrProposal proposeExclusion(int minIsrSize, long nowMs) {
+    for (int member : isr) {
+      if (isExcluded(member, minIsrSize, nowMs) && canPropose(nowMs)) {
+        return createProposal(Arrays.stream(isr).filter(id -> !isExcluded(id, minIsrSize, nowMs)));
+      }
+    }
+    return null;
+  }
+
+  private boolean isExcluded(int brokerId, int minIsrSize, long nowMs) {
+    // A member that has not fetched in this epoch has no probe running, and may be silent.
+    return getResponsiveness(brokerId, nowMs)
+        .isExcludedFrom(
+            isr,
+            minIsrSize,
+            member ->
+                hasFetched(member) ? getResponsiveness(member, nowMs) : Responsiveness.SILENT);
+  }
+
+  private boolean hasFetched(int brokerId) {
+    FollowerProgress follower = findFollower(brokerId);
+    return follower == null || follower.endOffset != FollowerProgress.UNKNOWN;
+  }
+
+  private Responsiveness getResponsiveness(int brokerId, long nowMs) {
+    FollowerProgress follower = findFollower(brokerId);
+    return follower == null
+        ? Responsiveness.NORMAL
+        : follower.probe.getResponsiveness(getFastestLatencyMs(nowMs), nowMs);
+  }
+
+  private long getFastestLatencyMs(long nowMs) {
+    long latencyMs = Long.MAX_VALUE;
+    for (FollowerProgress follower : followers) {
+      if (follower.endOffset != FollowerProgress.UNKNOWN
+          && (isInIsr(follower.brokerId) || nowMs - follower.caughtUpMs <= JOIN_WINDOW_MS)) {
+        latencyMs = Math.min(latencyMs, follower.probe.getLatencyMs(nowMs));
+      }
+    }
+    return latencyMs;
+  }
+
+  /** A follower that is starting, catching up or throttled is late without being slow. */
+  private boolean isReplicatingTail(FollowerProgress follower, long leaderEndOffset, long nowMs) {
+    return isInIsr(follower.brokerId)
+        ? follower.endOffset != FollowerProgress.UNKNOWN
+        : !isReassigning
+            && (follower.endOffset == leaderEndOffset
+                || nowMs - follower.caughtUpMs <= JOIN_WINDOW_MS);
   }
 
   /** Adopts a committed ISR, unless the metadata log or the controller gave a later one first. */
@@ -217,6 +302,8 @@ final class Leadership {
     }
     isr = committedIsr;
     partitionEpoch = committedPartitionEpoch;
+    proposalBackoffMs = 0;
+    nextProposalMs = Long.MIN_VALUE;
     // A proposal is valid for one partition epoch: it is part of this state, or it can never be.
     proposal = null;
   }
@@ -256,8 +343,11 @@ final class Leadership {
 
   /** Without this wait, a follower that is always one round trip behind would never join. */
   private boolean isJoining(FollowerProgress follower) {
-    return broker.getScheduler().getNowMs() - follower.caughtUpMs <= JOIN_WINDOW_MS
-        && isEligible(follower);
+    long nowMs = broker.getScheduler().getNowMs();
+    return nowMs - follower.caughtUpMs <= JOIN_WINDOW_MS
+        && nowMs >= nextProposalMs
+        && isEligible(follower)
+        && getResponsiveness(follower.brokerId, nowMs) == Responsiveness.NORMAL;
   }
 
   private boolean isEligible(FollowerProgress follower) {

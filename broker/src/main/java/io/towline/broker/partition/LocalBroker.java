@@ -1,8 +1,10 @@
 package io.towline.broker.partition;
 
+import io.towline.broker.latency.LatencyMonitor;
 import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Partition;
+import io.towline.node.LeadershipLease;
 import io.towline.protocol.Uuid;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -12,6 +14,8 @@ public final class LocalBroker {
   private final int id;
   private final Scheduler scheduler;
   private final long maxLagMs;
+  private final LeadershipLease lease = new LeadershipLease();
+  private final LatencyMonitor latencies;
   private final Throttle leaderThrottle;
   private final Throttle followerThrottle;
   private final Throttle moveThrottle;
@@ -21,10 +25,11 @@ public final class LocalBroker {
   private volatile MetadataImage image = MetadataImage.EMPTY;
 
   /** Creates a broker whose leaders remove a follower that lags by more than {@code maxLagMs}. */
-  public LocalBroker(int id, Scheduler scheduler, long maxLagMs) {
+  public LocalBroker(int id, Scheduler scheduler, long maxLagMs, long minStallMs) {
     this.id = id;
     this.scheduler = scheduler;
     this.maxLagMs = maxLagMs;
+    latencies = new LatencyMonitor(id, minStallMs, lease, scheduler.getNowMs());
     leaderThrottle = new Throttle(scheduler);
     followerThrottle = new Throttle(scheduler);
     moveThrottle = new Throttle(scheduler);
@@ -40,6 +45,14 @@ public final class LocalBroker {
 
   public long getMaxLagMs() {
     return maxLagMs;
+  }
+
+  public LeadershipLease getLease() {
+    return lease;
+  }
+
+  public LatencyMonitor getLatencies() {
+    return latencies;
   }
 
   /** Returns the limit on what this broker sends to throttled followers. */

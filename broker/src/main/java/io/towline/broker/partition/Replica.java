@@ -50,6 +50,7 @@ public final class Replica {
   private volatile int leaderEpoch = -1;
   private volatile boolean isAtMinIsr;
   private int replicaCount;
+  private boolean isLatencyReviewed;
   private volatile @Nullable Leadership leadership;
   private volatile long resignationMs = Long.MIN_VALUE / 2;
 
@@ -246,6 +247,10 @@ public final class Replica {
       batch.setLeaderEpoch(leaderEpoch);
       log.append(batch, getLog().getHighWatermark(), scheduler.getWallClockMs());
       leader.recordAppend(result.baseOffset(), nowMs);
+      if (!isLatencyReviewed && broker.getLatencies().isEnabled()) {
+        isLatencyReviewed = true;
+        broker.getLatencies().addReview(this::reviewLatency);
+      }
       notifyWatchers(ReplicaWatcher.Change.APPENDED);
     }
     // A retry waits for the log end too, which keeps the waiters in order of offset.
@@ -253,7 +258,7 @@ public final class Replica {
     if (request.waitsForReplicas()) {
       waiters.completeCommitted(getAcknowledgeableOffset(leader));
     } else {
-      waiters.completeDurable(getLog().getDurableEndOffset());
+      completeDurableWaiters();
     }
     return result;
   }
@@ -313,13 +318,14 @@ public final class Replica {
       return false;
     }
     long nowMs = broker.getScheduler().getNowMs();
-    follower.brokerEpoch = brokerEpoch;
+    follower.setBrokerEpoch(brokerEpoch);
     follower.startOffset = position.logStartOffset();
     follower.highWatermark = knownHighWatermark;
     follower.recordFetch(position.fetchOffset(), getLog().getEndOffset(), nowMs);
     boolean isInIsr = leader.isInIsr(followerId);
     if (!isInIsr) {
-      sendProposal(leader.proposeExpansion(follower, getLog().getHighWatermark(), nowMs));
+      sendProposal(
+          leader.proposeExpansion(follower, getLog().getHighWatermark(), getMinIsrSize(), nowMs));
     }
     advanceHighWatermark();
     return isInIsr;
@@ -533,8 +539,33 @@ public final class Replica {
     }
   }
 
+  /** Proposes to remove slow followers, and returns whether records still wait for any replica. */
+  private synchronized boolean reviewLatency() {
+    isLatencyReviewed = false;
+    if (leadership != null && getLog().getHighWatermark() < getLog().getEndOffset()) {
+      isLatencyReviewed = true;
+      long nowMs = broker.getScheduler().getNowMs();
+      leadership.checkLocalDisk(nowMs);
+      sendProposal(leadership.proposeExclusion(getMinIsrSize(), nowMs));
+      advanceHighWatermark();
+    }
+    return isLatencyReviewed;
+  }
+
+  /** A successor would discard uncommitted records, so {@code acks=1} then waits for the commit. */
+  private void completeDurableWaiters() {
+    boolean mayBeReplaced = leadership != null && leadership.mayBeReplaced(getMinIsrSize());
+    waiters.completeDurable(
+        Math.min(
+            getLog().getDurableEndOffset(),
+            mayBeReplaced ? getLog().getHighWatermark() : Long.MAX_VALUE));
+  }
+
   private synchronized void handleDurableOffset() {
-    waiters.completeDurable(getLog().getDurableEndOffset());
+    if (leadership != null) {
+      leadership.recordDurableOffset(getLog().getDurableEndOffset());
+    }
+    completeDurableWaiters();
     advanceHighWatermark();
   }
 
@@ -554,6 +585,7 @@ public final class Replica {
               : ReplicaWatcher.Change.COMMITTED);
     }
     waiters.completeCommitted(getAcknowledgeableOffset(leadership));
+    completeDurableWaiters();
   }
 
   /**

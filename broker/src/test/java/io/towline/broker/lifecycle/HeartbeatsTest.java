@@ -6,6 +6,7 @@ import io.towline.broker.ScriptedLink;
 import io.towline.config.Config;
 import io.towline.metadata.MetadataImage;
 import io.towline.node.ActiveControllerChannel;
+import io.towline.node.LeadershipLease;
 import io.towline.node.follower.MetadataUpdate;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.cluster.BrokerHeartbeatRequest;
@@ -99,7 +100,8 @@ final class HeartbeatsTest {
               public List<Uuid> findCordonedDirectoryIds() {
                 return List.of();
               }
-            });
+            },
+            new LeadershipLease());
     heartbeats.triggerHeartbeat();
     return heartbeats;
   }

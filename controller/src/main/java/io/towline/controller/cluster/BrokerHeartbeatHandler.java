@@ -9,6 +9,7 @@ import io.towline.controller.operation.Priority;
 import io.towline.controller.operation.RequestContext;
 import io.towline.controller.operation.RequestHandler;
 import io.towline.controller.partition.LeaderElections;
+import io.towline.controller.suspicion.FailureDetector;
 import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataView;
 import io.towline.protocol.ErrorCode;
@@ -34,12 +35,15 @@ public final class BrokerHeartbeatHandler
   private final BrokerFencing fencing;
   private final LeaderElections elections;
   private final ControllerEngine engine;
+  private final FailureDetector failureDetector;
 
   public BrokerHeartbeatHandler(
       BrokerSessions sessions,
       BrokerFencing fencing,
       LeaderElections elections,
-      ControllerEngine engine) {
+      ControllerEngine engine,
+      FailureDetector failureDetector) {
+    this.failureDetector = failureDetector;
     this.engine = engine;
     this.sessions = sessions;
     this.fencing = fencing;
@@ -93,8 +97,11 @@ public final class BrokerHeartbeatHandler
       // The answer repeats committed state and grants nothing, so it needs no record.
       changes.skipConfirmation();
     }
-    return new BrokerHeartbeatResponse(
-        0, ErrorCode.NONE.code(), isCaughtUp, result.isFenced(), shouldShutDown);
+    var response =
+        new BrokerHeartbeatResponse(
+            0, ErrorCode.NONE.code(), isCaughtUp, result.isFenced(), shouldShutDown);
+    return failureDetector.recordHeartbeat(
+        changes, result, request.currentMetadataOffset(), response);
   }
 
   @Override

@@ -16,5 +16,12 @@ public final class ClusterSettings {
           true,
           "Whether a broker is fenced before its lease ends once its heartbeat connection has closed and all its listeners refuse connections.");
 
+  public static final Setting<Integer> SUSPICION_TIMEOUT_MS =
+      Setting.defineInt(
+          "towline.controller.suspicion.timeout.ms",
+          600,
+          0,
+          "The time without a heartbeat after which a Towline broker loses its leaderships and ISR memberships, without being fenced. It sends five heartbeats in that time. 0 disables all suspicion of brokers.");
+
   private ClusterSettings() {}
 }

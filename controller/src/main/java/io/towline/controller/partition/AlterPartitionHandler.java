@@ -33,8 +33,10 @@ public final class AlterPartitionHandler
   private static final int MIN_BULK_EXPANSION_COUNT = 100;
 
   private final ElectionRules rules;
+  private final SuspectPartitions suspectPartitions;
 
-  public AlterPartitionHandler(ElectionRules rules) {
+  public AlterPartitionHandler(ElectionRules rules, SuspectPartitions suspectPartitions) {
+    this.suspectPartitions = suspectPartitions;
     this.rules = rules;
   }
 
@@ -121,6 +123,9 @@ public final class AlterPartitionHandler
     ErrorCode error = validateProposal(image, senderId, partition, proposal, isr);
     if (error != ErrorCode.NONE) {
       return createError(index, error);
+    }
+    if (!suspectPartitions.reviewProposal(changes, topic, partition, isr)) {
+      return createError(index, ErrorCode.INELIGIBLE_REPLICA);
     }
     new PartitionChange(rules, changes, topic, index, partition)
         .setIsr(isr)

@@ -41,6 +41,7 @@ final class PartitionChange {
   private int[] elr = BrokerIds.NONE;
   private byte recoveryState;
   private int[] departingBrokerIds = BrokerIds.NONE;
+  private int preferredLeaderId = NO_BROKER;
   private int untrustedBrokerId = NO_BROKER;
   private boolean mayEmptyIsr;
   private boolean isUncleanElection;
@@ -98,6 +99,12 @@ final class PartitionChange {
   /** Keeps {@code brokerIds} from being elected, although their registrations are still active. */
   PartitionChange setDepartingBrokers(int[] brokerIds) {
     departingBrokerIds = brokerIds;
+    return this;
+  }
+
+  /** Makes {@link Election#PREFERRED} elect {@code brokerId} instead of the first replica. */
+  PartitionChange setPreferredLeader(int brokerId) {
+    preferredLeaderId = brokerId;
     return this;
   }
 
@@ -208,8 +215,9 @@ final class PartitionChange {
   private int electLeader(Election election) {
     int[] candidates = isr.length > 0 ? isr : elr;
     int leader;
-    if (election == Election.PREFERRED && isElectable(replicas[0], candidates)) {
-      leader = replicas[0];
+    int preferredId = preferredLeaderId == NO_BROKER ? replicas[0] : preferredLeaderId;
+    if (election == Election.PREFERRED && isElectable(preferredId, candidates)) {
+      leader = preferredId;
     } else {
       leader =
           isElectable(current.leader(), candidates) ? current.leader() : findElectable(candidates);

@@ -35,6 +35,7 @@ public final class LocalAdminApis {
   private final List<Setting<?>> settings;
   private final ConfigDescriber configs;
   private final LoggerConfigs loggers;
+  private final StatusValues statusValues = new StatusValues();
   private final CredentialDescriber credentials;
 
   /**
@@ -94,6 +95,10 @@ public final class LocalAdminApis {
                 exchange.request(), exchange.version(), exchange.caller(), image));
   }
 
+  public StatusValues getStatusValues() {
+    return statusValues;
+  }
+
   public LoggerConfigs getLoggers() {
     return loggers;
   }
@@ -105,6 +110,12 @@ public final class LocalAdminApis {
 
   private void handleDescribeConfigs(
       Exchange<DescribeConfigsRequest, DescribeConfigsResponse> exchange) {
+    DescribeConfigsResponse status =
+        statusValues.describeValue(exchange.request(), exchange.caller());
+    if (status != null) {
+      exchange.sendResponse(status);
+      return;
+    }
     // Log levels are no metadata, and an operator needs them most on a node that cannot catch up.
     boolean needsMetadata =
         exchange.request().resources().stream()

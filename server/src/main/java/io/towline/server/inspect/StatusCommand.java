@@ -1,6 +1,7 @@
 package io.towline.server.inspect;
 
-import io.towline.protocol.message.quorum.DescribeQuorumResponse;
+import io.towline.controller.suspicion.Suspicion;
+import io.towline.node.admin.StatusValues;
 import io.towline.server.client.QuorumClient;
 import io.towline.server.client.RemoteLogReader;
 import io.towline.server.client.RequestException;
@@ -12,6 +13,7 @@ import io.towline.server.status.Json;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ForkJoinPool;
@@ -26,7 +28,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "status",
     description = {
-      "Shows the quorum's leader and voters, lagging or fenced brokers, and unhealthy partitions.",
+      "Shows the quorum's leader and voters, and unhealthy brokers and partitions.",
       "Works on stock and mixed quorums."
     },
     footer = {"", "Example:", "  towline status --bootstrap-controller controller-1:9093 --watch"})
@@ -77,13 +79,25 @@ public final class StatusCommand implements Callable<Integer> {
   private static ClusterStatus readStatus(
       QuorumClient quorum, RemoteLogReader log, ImageReader images) throws IOException {
     log.readToHighWatermark();
-    DescribeQuorumResponse.Partition description = quorum.describeQuorum().partition();
-    if (!ClusterStatus.hasMajority(description)) {
+    QuorumClient.Description description = quorum.describeQuorum();
+    QuorumClient.Leader leader = description.leader();
+    if (!ClusterStatus.hasMajority(description.partition())) {
       throw new RequestException(
           "Found no working quorum leader. Node %d, which led epoch %d, has no contact with a majority of the voters"
-              .formatted(description.leaderId(), description.leaderEpoch()));
+              .formatted(leader.id(), leader.epoch()));
     }
-    return ClusterStatus.create(description, images.getImage());
+    var request = StatusValues.buildRequest(leader.id(), Suspicion.STATUS_KEY);
+    // A stock leader answers without the value, or before metadata.version 3.7 not at all.
+    String reasons =
+        quorum
+            .getClient()
+            .sendAsync(leader.address(), request)
+            .thenApply(StatusValues::readValue)
+            .exceptionally(_ -> Optional.empty())
+            .join()
+            .orElse("");
+    return ClusterStatus.create(
+        description.partition(), images.getImage(), Suspicion.parseReasons(reasons)::get);
   }
 
   private synchronized void printProblem(String message) {
@@ -129,11 +143,7 @@ public final class StatusCommand implements Callable<Integer> {
         .add(
             "Brokers: %,d registered, %,d active and caught up"
                 .formatted(status.brokers().size(), status.brokers().size() - unhealthy.size()));
-    unhealthy.stream()
-        .limit(MAX_LISTED_BROKERS)
-        .forEach(broker ->
-            lines.add(
-                "  %-6d %-14s %s".formatted(broker.id(), broker.state(), formatLag(broker.lag()))));
+    unhealthy.stream().limit(MAX_LISTED_BROKERS).forEach(broker -> lines.add(formatBroker(broker)));
     if (unhealthy.size() > MAX_LISTED_BROKERS) {
       lines.add(
           "  and %,d more; --json lists all".formatted(unhealthy.size() - MAX_LISTED_BROKERS));
@@ -149,6 +159,15 @@ public final class StatusCommand implements Callable<Integer> {
                     partitions.underReplicated(),
                     partitions.reassigning()))
         .toString();
+  }
+
+  private static String formatBroker(BrokerStatus broker) {
+    boolean isSuspected = broker.suspicion() != null;
+    return "  %-6d %-14s %s"
+        .formatted(
+            broker.id(),
+            isSuspected ? "suspected" : broker.state(),
+            isSuspected ? broker.suspicion() : formatLag(broker.lag()));
   }
 
   private static String formatLag(Lag lag) {

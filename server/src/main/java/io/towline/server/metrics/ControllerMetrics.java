@@ -8,6 +8,7 @@ import io.towline.node.follower.MetadataUpdate;
 import io.towline.server.status.QuorumObservation;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Predicate;
 
 /**
@@ -100,6 +101,21 @@ final class ControllerMetrics {
         status.processingTimeMicros(),
         MICROSECOND,
         status.startedOperationCount());
+    samples.addCounter(
+        "broker_suspicions",
+        "Times that this controller began to suspect a broker.",
+        status.suspicionCount());
+    status
+        .suspicions()
+        .forEach((brokerId, suspicion) ->
+            samples.addGauge(
+                "broker_suspected",
+                "1 for each broker that the active controller suspects.",
+                1,
+                "broker",
+                brokerId.toString(),
+                "reason",
+                suspicion.responsiveness().name().toLowerCase(Locale.ROOT)));
     status
         .heartbeatAgesMs()
         .forEach((brokerId, ageMs) ->

@@ -12,6 +12,7 @@ import io.towline.protocol.metadata.RegisterControllerRecord;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,10 +55,12 @@ public record ClusterStatus(
    * A registered broker.
    *
    * @param state {@code active}, {@code fenced} or {@code shutting-down}
+   * @param suspicion why the controller suspects this active broker, or null
    */
-  public record BrokerStatus(int id, String state, @Nullable String rack, Lag lag) {
+  public record BrokerStatus(
+      int id, String state, @Nullable String rack, Lag lag, @Nullable String suspicion) {
     public boolean hasProblem() {
-      return !state.equals("active") || lag.lagging();
+      return !state.equals("active") || lag.lagging() || suspicion != null;
     }
   }
 
@@ -89,6 +92,14 @@ public record ClusterStatus(
   }
 
   public static ClusterStatus create(DescribeQuorumResponse.Partition quorum, MetadataImage image) {
+    return create(quorum, image, _ -> null);
+  }
+
+  /** Creates the status with the reason that {@code suspicions} returns for each broker id. */
+  public static ClusterStatus create(
+      DescribeQuorumResponse.Partition quorum,
+      MetadataImage image,
+      IntFunction<@Nullable String> suspicions) {
     // A node with a replaced disk appears twice; its latest fetch describes it.
     var replicas = new HashMap<Integer, ReplicaState>();
     Stream.concat(quorum.currentVoters().stream(), quorum.observers().stream())
@@ -114,7 +125,8 @@ public record ClusterStatus(
                     broker.id(),
                     getState(broker),
                     broker.rack(),
-                    computeLag(replicas.get(broker.id()), quorum.highWatermark(), nowMs)))
+                    computeLag(replicas.get(broker.id()), quorum.highWatermark(), nowMs),
+                    suspicions.apply(broker.id())))
             .toList(),
         Partitions.countPartitions(image));
   }

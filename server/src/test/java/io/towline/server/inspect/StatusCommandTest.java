@@ -26,7 +26,7 @@ class StatusCommandTest {
   private static String formatWithFencedBrokers(int brokerCount) {
     List<BrokerStatus> brokers =
         IntStream.rangeClosed(1, brokerCount)
-            .mapToObj(id -> new BrokerStatus(id, "fenced", null, new Lag(0, 0, false)))
+            .mapToObj(id -> new BrokerStatus(id, "fenced", null, new Lag(0, 0, false), null))
             .toList();
     return StatusCommand.formatText(
         new ClusterStatus(1, 1, 0, "4.4-IV2", List.of(), brokers, new Partitions(0, 0, 0, 0, 0)));

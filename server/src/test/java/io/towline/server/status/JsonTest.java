@@ -11,9 +11,10 @@ class JsonTest {
   void writesComponentsAndNoDerivedProperty() {
     assertThat(
             Json.format(
-                new ClusterStatus.BrokerStatus(1, "fenced", "a\"b", ClusterStatus.Lag.UNKNOWN)))
+                new ClusterStatus.BrokerStatus(
+                    1, "fenced", "a\"b", ClusterStatus.Lag.UNKNOWN, null)))
         .isEqualTo(
-            "{\"id\":1,\"state\":\"fenced\",\"rack\":\"a\\\"b\",\"lag\":{\"recordCount\":-1,\"timeMs\":-1,\"lagging\":true}}");
+            "{\"id\":1,\"state\":\"fenced\",\"rack\":\"a\\\"b\",\"lag\":{\"recordCount\":-1,\"timeMs\":-1,\"lagging\":true},\"suspicion\":null}");
     assertThat(Json.format(new TopicRecord("t", Uuid.METADATA_TOPIC_ID)))
         .isEqualTo("{\"name\":\"t\",\"topicId\":\"AAAAAAAAAAAAAAAAAAAAAQ\"}");
   }

@@ -84,6 +84,10 @@ public final class ClusterScenario implements Scenario {
         Long.toString(scheduler.drawLogUniform(800, 3_000)),
         LifecycleSettings.HEARTBEAT_INTERVAL_MS.name(),
         "250",
+        ClusterSettings.SUSPICION_TIMEOUT_MS.name(),
+        Long.toString(scheduler.drawLogUniform(200, 800)),
+        ReplicaSettings.STALL_TIMEOUT_MS.name(),
+        Long.toString(scheduler.drawLogUniform(20, 400)),
         ReplicaSettings.REPLICA_FETCH_WAIT_MAX_MS.name(),
         "300",
         SnapshotSettings.MAX_BYTES_BETWEEN_SNAPSHOTS.name(),
@@ -130,6 +134,10 @@ public final class ClusterScenario implements Scenario {
     forwarding.start((int) scheduler.drawLogUniform(50, 500));
     var brokerFaults = new BrokerFaults(cluster, losesDisks);
     brokerFaults.start((int) scheduler.drawLogUniform(400, 4_000));
+    var slowMachines = new SlowMachines(cluster);
+    if (random.nextBoolean()) {
+      slowMachines.start((int) scheduler.drawLogUniform(2_000, 20_000));
+    }
     FaultInjector faults =
         FaultInjector.start(
             cluster.getQuorum(),
@@ -140,6 +148,7 @@ public final class ClusterScenario implements Scenario {
     scheduler.trace(() -> "faults stop");
     faults.stop();
     brokerFaults.stop();
+    slowMachines.stop();
     admin.stop();
     forwarding.stop();
     long endOffset = cluster.getHistory().getLatestImage().endOffset();
@@ -167,6 +176,10 @@ public final class ClusterScenario implements Scenario {
             areBrokersActive(cluster)
                 && cluster.getTrackers().stream()
                     .allMatch(tracker -> isReplicated(cluster, tracker)));
+    waitUntil(
+        cluster,
+        "no broker is suspected",
+        () -> cluster.getControllers().stream().noneMatch(SimulatedController::suspectsAnyBroker));
     for (RecordTracker tracker : cluster.getTrackers()) {
       for (int brokerId : cluster.getPartition(tracker).replicas()) {
         tracker.checkReplica(requireNonNull(cluster.findReplica(brokerId, tracker.getId())));

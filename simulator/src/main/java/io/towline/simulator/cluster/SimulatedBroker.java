@@ -30,6 +30,7 @@ import io.towline.network.RequestMemory;
 import io.towline.network.RequestSender;
 import io.towline.network.SecurityProtocol;
 import io.towline.node.ActiveControllerChannel;
+import io.towline.node.LeadershipLease;
 import io.towline.node.follower.MetadataListener;
 import io.towline.node.follower.MetadataUpdate;
 import io.towline.protocol.Api;
@@ -337,6 +338,11 @@ final class SimulatedBroker implements MetadataListener, Peers {
     @Override
     public List<Uuid> getOfflineDirectoryIds() {
       return List.of();
+    }
+
+    @Override
+    public LeadershipLease getLease() {
+      return requireNonNull(plane).getReplicas().getBroker().getLease();
     }
 
     @Override

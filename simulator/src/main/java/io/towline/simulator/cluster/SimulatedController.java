@@ -36,6 +36,7 @@ import io.towline.simulator.quorum.QuorumCluster;
 import io.towline.simulator.quorum.ReplicaHost;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
@@ -54,6 +55,7 @@ final class SimulatedController implements MetadataListener, BrokerChannel {
   private final ControllerRegistrar registrar;
   private final boolean enforcesFence;
   private long timerDeadlineMs = Long.MAX_VALUE;
+  private Set<Integer> suspectedIds = Set.of();
 
   SimulatedController(ReplicaHost host, SimulatedCluster cluster) {
     this.host = host;
@@ -193,7 +195,22 @@ final class SimulatedController implements MetadataListener, BrokerChannel {
     return operation;
   }
 
+  boolean suspectsAnyBroker() {
+    return !core.getFailureDetector().getSuspicions().isEmpty();
+  }
+
+  private void countNewSuspicions() {
+    var suspicions = core.getFailureDetector().getSuspicions();
+    suspicions.forEach((brokerId, suspicion) -> {
+      if (!suspectedIds.contains(brokerId)) {
+        cluster.getScheduler().countEvent("broker suspected: " + suspicion.responsiveness());
+      }
+    });
+    suspectedIds = suspicions.keySet();
+  }
+
   private void pollEngine() {
+    countNewSuspicions();
     long deadlineMs = core.getEngine().poll(readClocks());
     if (core.getEngine().getStatistics().errorCount.sum() > 0) {
       throw new SafetyViolation(

@@ -20,6 +20,7 @@ public final class Machine {
   private long wallClockOffsetMs = INITIAL_WALL_CLOCK_MS;
   private long diskLatencyUs = 500;
   private long diskStallEndUs;
+  private long linkDelayUs;
   private boolean isPoweredOff;
 
   Machine(Scheduler scheduler, int id) {
@@ -62,6 +63,19 @@ public final class Machine {
 
   public void setDiskLatencyUs(long diskLatencyUs) {
     this.diskLatencyUs = diskLatencyUs;
+  }
+
+  public void addDiskLatencyUs(long deltaUs) {
+    diskLatencyUs += deltaUs;
+  }
+
+  /** Changes the extra delay of the messages that this machine sends. */
+  public void addLinkDelayUs(long deltaUs) {
+    linkDelayUs += deltaUs;
+  }
+
+  long getLinkDelayUs() {
+    return linkDelayUs;
   }
 
   /** Holds the disk work that starts within {@code durationMs}; 0 ends that for new work. */

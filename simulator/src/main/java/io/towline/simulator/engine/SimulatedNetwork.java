@@ -116,19 +116,19 @@ public final class SimulatedNetwork {
       listener.accept(message);
     }
     if (scheduler.getRandom().nextDouble() >= lossProbability.applyAsDouble(message)) {
-      routeMessage(message, onArrival);
+      routeMessage(message, source.getLinkDelayUs(), onArrival);
     }
   }
 
-  private void routeMessage(Message message, Runnable onArrival) {
+  private void routeMessage(Message message, long linkDelayUs, Runnable onArrival) {
     for (BlockRule blockRule : blockRules) {
       if (blockRule.matcher.test(message)) {
-        blockRule.held.add(() -> routeMessage(message, onArrival));
+        blockRule.held.add(() -> routeMessage(message, linkDelayUs, onArrival));
         return;
       }
     }
     RandomGenerator random = scheduler.getRandom();
-    long delayUs = random.nextLong(latencyUs / 2, latencyUs * 3 / 2 + 1);
+    long delayUs = linkDelayUs + random.nextLong(latencyUs / 2, latencyUs * 3 / 2 + 1);
     if (spikeProbability > 0 && random.nextDouble() < spikeProbability) {
       delayUs += scheduler.drawLogUniform(Scheduler.MICROS_PER_MS, MAX_SPIKE_US);
     }

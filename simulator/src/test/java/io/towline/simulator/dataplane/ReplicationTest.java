@@ -43,6 +43,8 @@ class ReplicationTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
   void acknowledgesOnlyAfterEveryInSyncReplicaHasSynced(int stalledId) throws IOException {
+    // The stalled follower stays in the ISR, although the leader proposes its removal.
+    cluster.controller.isUnreachable = true;
     cluster.getBroker(stalledId).isDiskStalled = true;
     var result = first.produce(-1, createBatch("a"));
     cluster.runFor(MAX_LAG_MS / 2);

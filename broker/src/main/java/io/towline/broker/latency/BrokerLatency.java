@@ -1,0 +1,79 @@
+package io.towline.broker.latency;
+
+/** The recent latency of one broker, over all partitions that this broker leads. Thread-safe. */
+final class BrokerLatency {
+  /** The time constant of {@link #overdueMs}, which is also its value for a constant delay. */
+  private static final double DECAY_MS = 3_000;
+
+  /** A broker is slow once it has been overdue for about a third of the recent time. */
+  private static final double SLOW_OVERDUE_MS = 900;
+
+  private static final double RECOVERED_OVERDUE_MS = 200;
+
+  /** Bounds the time from the end of a long fault until the recovery, to 6 s. */
+  private static final double MAX_OVERDUE_MS = 1_500;
+
+  /** How many times the typical broker's overdue time a slow one has. */
+  private static final double SLOW_RATIO = 4;
+
+  private static final double RECOVERED_RATIO = 2;
+
+  /** The number of samples over which {@link #meanMs} is averaged. */
+  private static final int MEAN_SAMPLE_COUNT = 8;
+
+  /** The recent time in which some record waited for this broker for longer than it should. */
+  private double overdueMs;
+
+  private double meanMs;
+  private long decayedAtMs;
+  private long countedUntilMs = Long.MIN_VALUE / 2;
+  private long lastSampleMs = Long.MIN_VALUE / 2;
+  private volatile boolean isSlow;
+
+  BrokerLatency(long nowMs) {
+    decayedAtMs = nowMs;
+  }
+
+  boolean isSlow() {
+    return isSlow;
+  }
+
+  synchronized double getMeanMs() {
+    return meanMs;
+  }
+
+  synchronized double getOverdueMs(long nowMs) {
+    if (nowMs > decayedAtMs) {
+      overdueMs *= StrictMath.exp((double) (decayedAtMs - nowMs) / DECAY_MS);
+      decayedAtMs = nowMs;
+    }
+    return overdueMs;
+  }
+
+  synchronized boolean hasRecentSample(long nowMs) {
+    return (double) (nowMs - lastSampleMs) < DECAY_MS;
+  }
+
+  /** Adds a wait of {@code latencyMs} that has ended at {@code nowMs}. */
+  synchronized void addSample(long latencyMs, boolean isOverdue, long nowMs) {
+    meanMs += ((double) latencyMs - meanMs) / MEAN_SAMPLE_COUNT;
+    lastSampleMs = nowMs;
+    if (isOverdue && nowMs > countedUntilMs) {
+      // The waits of several partitions overlap, and each instant counts once.
+      long addedMs = Math.min(latencyMs, nowMs - countedUntilMs);
+      overdueMs = Math.min(MAX_OVERDUE_MS, getOverdueMs(nowMs) + (double) addedMs);
+      countedUntilMs = nowMs;
+    }
+  }
+
+  /** Compares this broker with the typical one, and returns whether {@link #isSlow} has changed. */
+  boolean updateSlowness(double typicalOverdueMs, long nowMs) {
+    boolean wasSlow = isSlow;
+    isSlow =
+        getOverdueMs(nowMs)
+            > (wasSlow
+                ? Math.max(RECOVERED_OVERDUE_MS, RECOVERED_RATIO * typicalOverdueMs)
+                : Math.max(SLOW_OVERDUE_MS, SLOW_RATIO * typicalOverdueMs));
+    return isSlow != wasSlow;
+  }
+}

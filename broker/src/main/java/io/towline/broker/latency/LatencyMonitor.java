@@ -1,0 +1,156 @@
+package io.towline.broker.latency;
+
+import io.towline.node.LeadershipLease;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BooleanSupplier;
+import java.util.stream.DoubleStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds the followers, and the local disk, that are much slower than the typical follower. Every
+ * threshold is relative, so a cluster that is slow everywhere has no outlier. Thread-safe. See
+ * journal/silent-and-slow-brokers.md.
+ */
+public final class LatencyMonitor {
+  /** The period of {@link #checkLatencies}. */
+  public static final long CHECK_INTERVAL_MS = 25;
+
+  private static final Logger LOG = LoggerFactory.getLogger(LatencyMonitor.class);
+
+  /** A longer gap between two checks means that this process was paused. */
+  private static final long MAX_CHECK_GAP_MS = 125;
+
+  private static final long MIN_OVERDUE_LATENCY_MS = 60;
+
+  /** A wait is overdue at this multiple of the typical follower's mean latency. */
+  private static final int OVERDUE_RATIO = 3;
+
+  /** A wait is a stall at this multiple of another replica's. */
+  private static final int STALL_RATIO = 4;
+
+  /**
+   * Moving leaderships costs more than an ISR change, so a local stall must last this much longer.
+   */
+  private static final int LOCAL_STALL_RATIO = 3;
+
+  private final int localId;
+  private final long minStallMs;
+  private final LeadershipLease lease;
+  private final BrokerLatency localDisk;
+  private final Map<Integer, BrokerLatency> followers = new ConcurrentSkipListMap<>();
+
+  /** It holds each leader with a waiting probe once, so idle partitions cost nothing. */
+  private final Queue<BooleanSupplier> reviews = new ConcurrentLinkedQueue<>();
+
+  private volatile long lastCheckMs;
+  private volatile long resumeMs;
+  private volatile long overdueLatencyMs = MIN_OVERDUE_LATENCY_MS;
+  private volatile long typicalDelayMs;
+  private volatile long localStallMs = Long.MIN_VALUE;
+  private boolean isHandingOver;
+
+  /** Creates a monitor for which no wait below {@code minStallMs} is a stall; 0 disables it. */
+  public LatencyMonitor(int localId, long minStallMs, LeadershipLease lease, long nowMs) {
+    this.localId = localId;
+    this.minStallMs = minStallMs;
+    this.lease = lease;
+    localDisk = new BrokerLatency(nowMs);
+    lastCheckMs = nowMs;
+    resumeMs = nowMs;
+  }
+
+  public boolean isEnabled() {
+    return minStallMs > 0;
+  }
+
+  /** Creates the probe of one replica on {@code brokerId}, which may be this broker. */
+  public LatencyProbe createProbe(int brokerId) {
+    return new LatencyProbe(
+        this,
+        brokerId == localId
+            ? localDisk
+            : followers.computeIfAbsent(brokerId, _ -> new BrokerLatency(lastCheckMs)));
+  }
+
+  /** Runs {@code review} at each check, until it returns false. */
+  public void addReview(BooleanSupplier review) {
+    reviews.add(review);
+  }
+
+  /** Updates the thresholds and runs the reviews. One thread calls it. */
+  public void checkLatencies(long nowMs) {
+    if (nowMs - lastCheckMs > MAX_CHECK_GAP_MS) {
+      resumeMs = nowMs;
+    }
+    lastCheckMs = nowMs;
+    compareBrokers(nowMs);
+    for (int count = reviews.size(); count > 0; count--) {
+      BooleanSupplier review = reviews.remove();
+      if (review.getAsBoolean()) {
+        reviews.add(review);
+      }
+    }
+    if (isHandingOver != (localDisk.isSlow() || localStallMs >= nowMs)) {
+      isHandingOver = !isHandingOver;
+      lease.setRenewalSuspended(isHandingOver);
+      if (isHandingOver) {
+        LOG.warn("Giving up leaderships: this broker syncs much more slowly than its followers");
+      }
+    }
+  }
+
+  /** Returns the time since {@code startMs}, or since this process resumed from a later pause. */
+  long getObservedMs(long startMs, long nowMs) {
+    return nowMs - lastCheckMs > MAX_CHECK_GAP_MS
+        ? 0
+        : Math.max(0, nowMs - Math.max(startMs, resumeMs));
+  }
+
+  boolean isOverdue(long latencyMs) {
+    return latencyMs > overdueLatencyMs;
+  }
+
+  boolean isStalled(long waitMs, long fastestLatencyMs) {
+    return isEnabled()
+        && waitMs > minStallMs
+        && waitMs / STALL_RATIO > Math.max(fastestLatencyMs, typicalDelayMs);
+  }
+
+  void checkLocalWait(long waitMs, long fastestLatencyMs, long nowMs) {
+    if (isStalled(waitMs / LOCAL_STALL_RATIO, fastestLatencyMs)) {
+      localStallMs = nowMs;
+    }
+  }
+
+  private void compareBrokers(long nowMs) {
+    List<BrokerLatency> active =
+        followers.values().stream().filter(follower -> follower.hasRecentSample(nowMs)).toList();
+    double meanMs = getTypicalValue(active.stream().mapToDouble(BrokerLatency::getMeanMs));
+    double overdueMs =
+        getTypicalValue(active.stream().mapToDouble(follower -> follower.getOverdueMs(nowMs)));
+    overdueLatencyMs = Math.max(MIN_OVERDUE_LATENCY_MS, (long) (OVERDUE_RATIO * meanMs));
+    typicalDelayMs = (long) Math.max(meanMs, overdueMs);
+    localDisk.updateSlowness(overdueMs, nowMs);
+    followers.forEach((brokerId, follower) -> {
+      if (follower.updateSlowness(overdueMs, nowMs)) {
+        LOG.info(
+            "Follower {} is {}: it syncs a record in {} ms, and the typical follower in {} ms",
+            brokerId,
+            follower.isSlow() ? "slow" : "no longer slow",
+            Math.round(follower.getMeanMs()),
+            Math.round(meanMs));
+      }
+    });
+  }
+
+  /** Returns the lower tercile. The median would fail when one of two other racks is slow. */
+  private static double getTypicalValue(DoubleStream values) {
+    double[] sorted = values.sorted().toArray();
+    return sorted.length == 0 ? 0 : sorted[sorted.length / 3];
+  }
+}

@@ -1,0 +1,70 @@
+package io.towline.broker.latency;
+
+import io.towline.node.Responsiveness;
+
+/**
+ * Times one append at a time, until one replica of the partition has it on disk. The lock of the
+ * leader's replica guards it.
+ */
+public final class LatencyProbe {
+  private static final long IDLE = -1;
+
+  private final LatencyMonitor monitor;
+  private final BrokerLatency broker;
+  private long awaitedOffset = IDLE;
+  private long startMs;
+  private long lastLatencyMs;
+
+  LatencyProbe(LatencyMonitor monitor, BrokerLatency broker) {
+    this.monitor = monitor;
+    this.broker = broker;
+  }
+
+  public boolean isWaiting() {
+    return awaitedOffset != IDLE;
+  }
+
+  /** Starts to time the record at {@code offset}, unless an earlier one is still awaited. */
+  public void recordAppend(long offset, long nowMs) {
+    if (!isWaiting()) {
+      awaitedOffset = offset;
+      startMs = nowMs;
+    }
+  }
+
+  /** Notes that the replica has every record before {@code endOffset} on disk. */
+  public void recordProgress(long endOffset, long nowMs) {
+    if (isWaiting() && endOffset > awaitedOffset) {
+      lastLatencyMs = getWaitMs(nowMs);
+      awaitedOffset = IDLE;
+      broker.addSample(lastLatencyMs, monitor.isOverdue(lastLatencyMs), nowMs);
+    }
+  }
+
+  /** Discards the current wait, which says nothing about a process that has restarted since. */
+  public void cancelWait() {
+    awaitedOffset = IDLE;
+  }
+
+  /** Returns the longer of the current wait and the previous one. */
+  public long getLatencyMs(long nowMs) {
+    return Math.max(lastLatencyMs, getWaitMs(nowMs));
+  }
+
+  /** Judges a follower, given the latency of the partition's fastest follower. */
+  public Responsiveness getResponsiveness(long fastestLatencyMs, long nowMs) {
+    if (monitor.isStalled(getWaitMs(nowMs), fastestLatencyMs)) {
+      return Responsiveness.SILENT;
+    }
+    return broker.isSlow() ? Responsiveness.SLOW : Responsiveness.NORMAL;
+  }
+
+  /** Judges the leader's own disk, given the latency of the partition's fastest follower. */
+  public void checkLocalDisk(long fastestLatencyMs, long nowMs) {
+    monitor.checkLocalWait(getWaitMs(nowMs), fastestLatencyMs, nowMs);
+  }
+
+  private long getWaitMs(long nowMs) {
+    return isWaiting() ? monitor.getObservedMs(startMs, nowMs) : 0;
+  }
+}

@@ -1,0 +1,152 @@
+package io.towline.controller.partition;
+
+import io.towline.controller.operation.ChangeSet;
+import io.towline.metadata.Broker;
+import io.towline.metadata.BrokerIds;
+import io.towline.metadata.MetadataView;
+import io.towline.metadata.Partition;
+import io.towline.metadata.PartitionEntry;
+import io.towline.metadata.Topic;
+import io.towline.node.IncarnationIds;
+import io.towline.node.Responsiveness;
+import io.towline.protocol.Uuid;
+import java.util.Iterator;
+import java.util.Set;
+
+/**
+ * The partition changes that follow from a suspicion. Each is a clean election or an ISR change
+ * above the minimum, so a wrong suspicion costs no record and no availability.
+ */
+public final class SuspectPartitions {
+  /**
+   * A partition whose leadership was taken from a suspect.
+   *
+   * @param preferredLeaderId its first replica at that time
+   */
+  public record MovedLeadership(Uuid topicId, int index, int preferredLeaderId) {}
+
+  private final ElectionRules rules;
+  private final Suspects suspects;
+
+  public SuspectPartitions(ElectionRules rules, Suspects suspects) {
+    this.rules = rules;
+    this.suspects = suspects;
+  }
+
+  /** Replaces {@code brokerId} as leader and ISR member, and adds what it led to {@code moved}. */
+  public void excludeBroker(ChangeSet changes, int brokerId, Set<MovedLeadership> moved) {
+    MetadataView image = changes.getImage();
+    for (PartitionEntry entry : image.getPartitionsOfBroker(brokerId)) {
+      Partition partition = entry.partition();
+      if (!partition.isInIsr(brokerId) || !partition.hasLeader()) {
+        continue;
+      }
+      int leaderId =
+          partition.leader() == brokerId ? findBestLeader(image, entry) : partition.leader();
+      boolean isExcluded = isExcluded(image, entry.topic(), partition, leaderId, brokerId);
+      if (leaderId != partition.leader()) {
+        moved.add(new MovedLeadership(entry.topic().id(), entry.index(), partition.replicas()[0]));
+      } else if (!isExcluded) {
+        continue;
+      }
+      int[] isr = isExcluded ? ReplicaLists.remove(partition.isr(), brokerId) : partition.isr();
+      appendChange(changes, entry, leaderId, isr);
+    }
+  }
+
+  /**
+   * Elects {@code brokerId} for up to {@code maxCount} of {@code moved}, and keeps in that set only
+   * the partitions that are still to be returned.
+   */
+  public void restoreLeaderships(
+      ChangeSet changes, int brokerId, Set<MovedLeadership> moved, int maxCount) {
+    MetadataView image = changes.getImage();
+    int recordLimit = changes.getRecordCount() + maxCount;
+    Iterator<MovedLeadership> iterator = moved.iterator();
+    while (iterator.hasNext() && changes.getRecordCount() < recordLimit) {
+      MovedLeadership next = iterator.next();
+      Topic topic = image.getTopic(next.topicId());
+      Partition partition = topic == null ? null : topic.getPartition(next.index());
+      if (topic == null
+          || partition == null
+          || !partition.hasReplica(brokerId)
+          || partition.replicas()[0] != next.preferredLeaderId()) {
+        // An operator has deleted or reassigned the partition.
+        iterator.remove();
+      } else if (isElectable(image, partition, brokerId)) {
+        var entry = new PartitionEntry(topic, next.index(), partition);
+        appendChange(changes, entry, brokerId, partition.isr());
+        iterator.remove();
+      }
+    }
+  }
+
+  /**
+   * Reports a leader's valid proposal of {@code isr} to the failure detector, and returns false if
+   * it adds a suspect that the partition does not need.
+   */
+  boolean reviewProposal(ChangeSet changes, Topic topic, Partition partition, int[] isr) {
+    int leaderId = partition.leader();
+    for (int brokerId : partition.isr()) {
+      if (!BrokerIds.contains(isr, brokerId)) {
+        suspects.recordRemoval(brokerId, leaderId, changes.getMonotonicMs());
+      }
+    }
+    boolean isAllowed = true;
+    for (int brokerId : isr) {
+      if (!partition.isInIsr(brokerId)) {
+        suspects.recordProposedAddition(brokerId, leaderId, changes.getMonotonicMs());
+        isAllowed &= !isExcluded(changes.getImage(), topic, partition, leaderId, brokerId);
+      }
+    }
+    return isAllowed;
+  }
+
+  private boolean isExcluded(
+      MetadataView image, Topic topic, Partition partition, int leaderId, int brokerId) {
+    Responsiveness state = suspects.getResponsiveness(brokerId);
+    if (state == Responsiveness.NORMAL) {
+      return false;
+    }
+    // A stock leader's high watermark waits for an unfenced replica also outside the ISR.
+    Broker leader = image.getBroker(leaderId);
+    return leader != null
+        && IncarnationIds.isFromTowline(leader.incarnationId())
+        && isElectable(image, partition, leaderId)
+        && state.isExcludedFrom(
+            partition.isr(), rules.getMinIsr(image, topic), suspects::getResponsiveness);
+  }
+
+  /** Returns the first ISR member that responds best, or the current leader if none is better. */
+  private int findBestLeader(MetadataView image, PartitionEntry entry) {
+    Partition partition = entry.partition();
+    int leaderId = partition.leader();
+    int minIsrSize = Math.min(rules.getMinIsr(image, entry.topic()), partition.replicas().length);
+    if (partition.isr().length < minIsrSize) {
+      // Nothing commits here, so the leader acknowledges acks=1 without its lease.
+      return leaderId;
+    }
+    for (int brokerId : partition.replicas()) {
+      if (suspects.getResponsiveness(brokerId).isBetterThan(suspects.getResponsiveness(leaderId))
+          && isElectable(image, partition, brokerId)) {
+        leaderId = brokerId;
+      }
+    }
+    return leaderId;
+  }
+
+  private static boolean isElectable(MetadataView image, Partition partition, int brokerId) {
+    Broker broker = image.getBroker(brokerId);
+    return partition.isInIsr(brokerId)
+        && broker != null
+        && broker.isActive()
+        && broker.isDirectoryOnline(partition.getDirectory(brokerId));
+  }
+
+  private void appendChange(ChangeSet changes, PartitionEntry entry, int leaderId, int[] isr) {
+    new PartitionChange(rules, changes, entry)
+        .setIsr(isr)
+        .setPreferredLeader(leaderId)
+        .append(Election.PREFERRED);
+  }
+}

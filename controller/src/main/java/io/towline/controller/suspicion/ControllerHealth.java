@@ -1,0 +1,44 @@
+package io.towline.controller.suspicion;
+
+import io.towline.controller.operation.ChangeSet;
+
+/** Decides whether the controller's own state lets it draw conclusions from missing heartbeats. */
+final class ControllerHealth {
+  private final long maxDelayMs;
+  private long lastCheckMs;
+  private long awaitedEndOffset;
+  private long awaitedSinceMs;
+  private long reliableFromMs;
+
+  /** Starts a term, in which a check or a commit may take {@code maxDelayMs}. */
+  ControllerHealth(long maxDelayMs, long nowMs) {
+    this.maxDelayMs = maxDelayMs;
+    lastCheckMs = nowMs;
+    awaitedSinceMs = nowMs;
+    reliableFromMs = nowMs;
+  }
+
+  /** Returns false if records wait for their commit, as they do on a deposed controller. */
+  boolean isCommitting(long nowMs) {
+    return nowMs - awaitedSinceMs <= maxDelayMs;
+  }
+
+  /**
+   * Records one periodic check, and returns whether it may suspect a broker.
+   *
+   * @param isHalfUnresponsive whether half of the brokers look silent or slow
+   */
+  boolean checkReliability(ChangeSet changes, boolean isHalfUnresponsive) {
+    long nowMs = changes.getMonotonicMs();
+    if (changes.getCommittedImage().endOffset() >= awaitedEndOffset) {
+      awaitedEndOffset = changes.getImage().endOffset();
+      awaitedSinceMs = nowMs;
+    }
+    if (isHalfUnresponsive || nowMs - lastCheckMs > maxDelayMs || !isCommitting(nowMs)) {
+      // The heartbeats of that time may still be unread, or on their way.
+      reliableFromMs = nowMs + maxDelayMs;
+    }
+    lastCheckMs = nowMs;
+    return nowMs >= reliableFromMs;
+  }
+}

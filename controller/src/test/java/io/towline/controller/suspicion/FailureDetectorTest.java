@@ -1,0 +1,238 @@
+package io.towline.controller.suspicion;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.controller.ControllerFixture;
+import io.towline.metadata.ConfigResource;
+import io.towline.node.IncarnationIds;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Uuid;
+import io.towline.protocol.message.cluster.BrokerHeartbeatResponse;
+import io.towline.protocol.metadata.ConfigRecord;
+import io.towline.protocol.metadata.PartitionChangeRecord;
+import io.towline.protocol.metadata.PartitionChangeRecordBuilder;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Broker 1 leads one partition and follows brokers 2 and 3 in two others. */
+class FailureDetectorTest {
+  private static final int[] ALL_IDS = {1, 2, 3, 4, 5};
+  private static final int[] OTHER_IDS = {2, 3, 4, 5};
+  private static final int SILENCE_MS = 700;
+
+  private final ControllerFixture controller = new ControllerFixture();
+  private final FailureDetector detector = controller.core.getFailureDetector();
+  private final RandomGenerator random = new SplittableRandom(1);
+
+  FailureDetectorTest() {
+    for (int brokerId : ALL_IDS) {
+      startBroker(brokerId, IncarnationIds.generateWithLeases(random));
+    }
+    controller.createTopic("led", 1, 2, 3);
+    controller.createTopic("followed", 2, 1, 3);
+    controller.createTopic("also-followed", 3, 1, 4);
+    controller.runFor(1_000, ALL_IDS);
+    controller.takeRecords();
+  }
+
+  @Test
+  void replacesASilentBrokerWithOneRecordForEachPartition() {
+    controller.runFor(SILENCE_MS, OTHER_IDS);
+    assertThat(controller.takeRecords())
+        .hasSize(3)
+        .hasOnlyElementsOfType(PartitionChangeRecord.class);
+    assertPartition("led", 2, 2, 3);
+    assertPartition("followed", 2, 2, 3);
+    assertThat(Suspicion.formatReasons(detector.getSuspicions()))
+        .isEqualTo("1 no heartbeat for 600 ms");
+  }
+
+  @Test
+  void toleratesShorterSilences() {
+    for (int count = 0; count < 10; count++) {
+      controller.runFor(400, OTHER_IDS);
+      controller.runFor(100, ALL_IDS);
+    }
+    assertThat(controller.takeRecords()).isEmpty();
+  }
+
+  @Test
+  void suspectsNoOneIfMostAreSilent() {
+    controller.runFor(3_000, 4, 5);
+    controller.runFor(200, OTHER_IDS);
+    controller.runFor(1_000, ALL_IDS);
+    assertThat(controller.takeRecords()).isEmpty();
+  }
+
+  @Test
+  void suspectsNoOneAfterItsOwnPause() {
+    controller.pause(3_000);
+    for (int brokerId : OTHER_IDS) {
+      var _ = controller.submit(controller.beginHeartbeat(brokerId).build());
+    }
+    controller.runFor(200, OTHER_IDS);
+    controller.runFor(1_000, ALL_IDS);
+    assertThat(controller.takeRecords()).isEmpty();
+  }
+
+  @Test
+  void suspectsABrokerThatWasSilentBeforeTheFailover() {
+    controller.startNewEpoch();
+    controller.runFor(SILENCE_MS + 100, OTHER_IDS);
+    assertPartition("led", 2, 2, 3);
+  }
+
+  @Test
+  void leavesStockAndEarlierTowlineBrokersToTheirSessions() {
+    startBroker(6, Uuid.generate(random));
+    startBroker(7, IncarnationIds.generate(random));
+    controller.createTopic("stock", 6, 1, 2);
+    controller.createTopic("earlier", 7, 1, 2);
+    assertThat(sendHeartbeat(6).throttleTimeMs()).isZero();
+    assertThat(sendHeartbeat(7).throttleTimeMs()).isZero();
+
+    controller.runFor(3_000, OTHER_IDS);
+    assertPartition("stock", 6, 6, 1, 2);
+    assertPartition("earlier", 7, 7, 2);
+  }
+
+  @Test
+  void keepsTheMinimumIsrAndTwoCopies() {
+    controller.createTopic("strict", 1, 2, 3);
+    controller.createTopic("pair", 1, 2);
+    controller.createTopic("single", 1);
+    controller.commitRecords(
+        new ConfigRecord(ConfigResource.TOPIC, "strict", "min.insync.replicas", "3"),
+        new ConfigRecord(ConfigResource.TOPIC, "pair", "min.insync.replicas", "1"));
+    controller.runFor(SILENCE_MS, OTHER_IDS);
+    assertPartition("strict", 2, 1, 2, 3);
+    assertPartition("pair", 2, 1, 2);
+    assertPartition("single", 1, 1);
+  }
+
+  @Test
+  void readmitsASuspectAtOnceBelowTheMinimumIsr() {
+    controller.runFor(SILENCE_MS, OTHER_IDS);
+    assertThat(proposeIsr("led", 2, 3, 1)).isEqualTo(ErrorCode.INELIGIBLE_REPLICA);
+    controller.killBrokers(3);
+    assertThat(proposeIsr("led", 2, 1)).isEqualTo(ErrorCode.NONE);
+    controller.runFor(1_000, 2, 4, 5);
+    assertPartition("led", 2, 2, 1);
+  }
+
+  @Test
+  void returnsLeadershipsAfterADelayThatDoubles() {
+    for (int expectedDelayMs : new int[] {4_000, 8_000, 16_000}) {
+      controller.runFor(SILENCE_MS, OTHER_IDS);
+      runWithProposals(expectedDelayMs - 500);
+      assertPartition("led", 2, 2, 3);
+      runWithProposals(2_000);
+      assertPartition("led", 1, 2, 3, 1);
+    }
+    assertThat(detector.getSuspicionCount()).isEqualTo(3);
+  }
+
+  @Test
+  void keepsTheSuspicionWhileLeadersDoNotProposeTheBroker() {
+    controller.runFor(SILENCE_MS, OTHER_IDS);
+    for (int count = 0; count < 30; count++) {
+      controller.runFor(1_000, ALL_IDS);
+      assertThat(proposeIsr("led", 2, 3, 1)).isEqualTo(ErrorCode.INELIGIBLE_REPLICA);
+    }
+  }
+
+  @Test
+  void returnsLeadershipsToARestartedBrokerUnlessTheyWereReassigned() {
+    controller.createTopic("reordered", 1, 2, 3);
+    controller.runFor(10_000, OTHER_IDS);
+    controller.commitRecords(
+        new PartitionChangeRecordBuilder()
+            .setTopicId(controller.getTopic("reordered").id())
+            .setPartitionId(0)
+            .setReplicas(new int[] {2, 1, 3})
+            .setDirectories(
+                Stream.of(2, 1, 3).map(id -> ControllerFixture.getDirectoryId(id, 0)).toList())
+            .build());
+    startBroker(1, IncarnationIds.generateWithLeases(random));
+    assertThat(proposeIsr("reordered", 2, 3, 1)).isEqualTo(ErrorCode.NONE);
+    runWithProposals(1_000);
+    assertPartition("led", 1, 2, 3, 1);
+    assertPartition("reordered", 2, 2, 3, 1);
+  }
+
+  @Test
+  void movesTheLeadershipsOfASlowFollowerOnlyAfterItsLease() {
+    proposeIsr("followed", 2, 3);
+    controller.runFor(2_000, ALL_IDS);
+    assertThat(detector.getSuspicions()).as("suspicions after one leader's removal").isEmpty();
+
+    proposeIsr("also-followed", 3, 4);
+    controller.runFor(1_100, ALL_IDS);
+    assertThat(Suspicion.formatReasons(detector.getSuspicions()))
+        .isEqualTo("1 it replicates slowly from brokers [2, 3]");
+    assertThat(sendHeartbeat(1).isCaughtUp()).isFalse();
+    controller.runFor(400, ALL_IDS);
+    assertPartition("led", 1, 1, 2, 3);
+    controller.runFor(500, ALL_IDS);
+    assertPartition("led", 2, 2, 3);
+  }
+
+  @Test
+  void ignoresRemovalsThatLeadersRevert() {
+    proposeIsr("followed", 2, 3);
+    proposeIsr("also-followed", 3, 4);
+    controller.runFor(500, ALL_IDS);
+    runWithProposals(3_000);
+    assertThat(detector.getSuspicionCount()).isZero();
+  }
+
+  @Test
+  void grantsNoLeaseBeforeTheBrokerHasAppliedItsReplacement() {
+    var outdatedHeartbeat = controller.beginHeartbeat(1).build();
+    controller.runFor(SILENCE_MS, OTHER_IDS);
+    runWithProposals(6_000);
+    assertThat(controller.call(outdatedHeartbeat).isCaughtUp()).isFalse();
+    assertThat(sendHeartbeat(1).isCaughtUp()).isTrue();
+  }
+
+  @Test
+  void grantsNoLeaseWhileNothingCommits() {
+    for (int elapsedMs = 0; elapsedMs < 1_000; elapsedMs += 20) {
+      controller.pause(20);
+      controller.poll();
+    }
+    var response = controller.submit(controller.beginHeartbeat(1).build());
+    controller.poll();
+    assertThat(response).isCompletedWithValueMatching(result -> !result.isCaughtUp());
+  }
+
+  private void startBroker(int brokerId, Uuid incarnationId) {
+    controller.startBroker(
+        controller.beginRegistration(brokerId).setIncarnationId(incarnationId).build());
+  }
+
+  private BrokerHeartbeatResponse sendHeartbeat(int brokerId) {
+    return controller.call(controller.beginHeartbeat(brokerId).build());
+  }
+
+  private ErrorCode proposeIsr(String topicName, int... isr) {
+    return controller.alterIsr(controller.buildIsrChange(topicName, isr));
+  }
+
+  /** Runs while every broker responds and the leaders propose full ISRs. */
+  private void runWithProposals(int durationMs) {
+    for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 500) {
+      proposeIsr("led", 2, 3, 1);
+      proposeIsr("followed", 2, 3, 1);
+      proposeIsr("also-followed", 3, 4, 1);
+      controller.runFor(500, ALL_IDS);
+    }
+  }
+
+  private void assertPartition(String topicName, int expectedLeaderId, int... expectedIsr) {
+    assertThat(controller.getPartition(topicName).leader()).isEqualTo(expectedLeaderId);
+    assertThat(controller.getPartition(topicName).isr()).containsExactlyInAnyOrder(expectedIsr);
+  }
+}

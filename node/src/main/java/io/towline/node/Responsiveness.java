@@ -1,0 +1,33 @@
+package io.towline.node;
+
+import java.util.function.IntFunction;
+
+/** How a broker responds, from best to worst, as the controller or a partition leader sees it. */
+public enum Responsiveness {
+  NORMAL,
+  SLOW,
+  SILENT;
+
+  /** A suspicion can be wrong, so it never leaves acknowledged records with a single copy. */
+  private static final int MIN_COPY_COUNT = 2;
+
+  public boolean isBetterThan(Responsiveness other) {
+    return compareTo(other) < 0;
+  }
+
+  /**
+   * Returns whether a broker in this state is kept out of {@code isr}, because the members that
+   * respond better reach {@code minIsrSize} without it. Removal and readmission use this one rule,
+   * so two suspects in one partition do not replace each other in turn.
+   */
+  public boolean isExcludedFrom(int[] isr, int minIsrSize, IntFunction<Responsiveness> members) {
+    if (this == NORMAL) {
+      return false;
+    }
+    int betterCount = 0;
+    for (int memberId : isr) {
+      betterCount += members.apply(memberId).isBetterThan(this) ? 1 : 0;
+    }
+    return betterCount >= Math.max(MIN_COPY_COUNT, minIsrSize);
+  }
+}
