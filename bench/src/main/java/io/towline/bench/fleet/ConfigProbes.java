@@ -47,6 +47,9 @@ final class ConfigProbes {
   ConfigProbes(Target target) throws ExecutionException, InterruptedException {
     this.target = target;
     brokers = target.listProbedBrokers();
+    if (target.workload.getInt("config.probe.interval.ms") == 0) {
+      return;
+    }
     target
         .admin
         .createTopics(

@@ -30,7 +30,8 @@ record FleetRun(Target target, @Nullable LocalNodes nodes, Path directory) {
       createMarker(START_TOPIC);
     }
     waitForMarker(START_TOPIC);
-    var producers = new Producers(target, topics);
+    var faultProbes = new FaultProbes(target, topics, samplesByName);
+    var producers = new Producers(target, topics, faultProbes::recordCompletion);
     samplesByName.put("produce", producers.latencies);
     if (hasPhases) {
       windows.addAll(runPhases(new Phases(target, topics, nodes), samplesByName));
@@ -38,6 +39,7 @@ record FleetRun(Target target, @Nullable LocalNodes nodes, Path directory) {
     }
     waitForMarker(END_TOPIC);
     producers.stopProducers();
+    faultProbes.stopProbes();
     RunFiles.writeRun(directory, windows, samplesByName);
     producers.verifyRecords();
   }
@@ -58,7 +60,9 @@ record FleetRun(Target target, @Nullable LocalNodes nodes, Path directory) {
     var configProbes = new ConfigProbes(target);
     var leaderProbes = new LeaderProbes(target);
     var fencingCheck = new Threads();
-    fencingCheck.startThreads(1, _ -> checkFencing(fencingCheck));
+    if (target.workload.getList("fault.broker.ids").isEmpty()) {
+      fencingCheck.startThreads(1, _ -> checkFencing(fencingCheck));
+    }
     Thread.sleep(1000L * target.workload.getInt("warmup.seconds"));
     var windows = new ArrayList<Window>();
     for (String name : target.workload.getList("phases")) {

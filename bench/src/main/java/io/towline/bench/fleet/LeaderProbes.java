@@ -4,6 +4,7 @@ import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Records;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.data.ProduceRequest;
+import io.towline.protocol.message.data.ProduceResponse;
 import io.towline.protocol.record.RecordBatchBuilder;
 import io.towline.testkit.Waits;
 import io.towline.testkit.WireConnection;
@@ -51,6 +52,19 @@ final class LeaderProbes {
     threads.startThreads(PARTITION_COUNT, index -> sendProbes(index, replicas.get(index)));
   }
 
+  /** Sends one record with {@code acks=all}, and returns its result. */
+  static ProduceResponse.Partition sendRecord(WireConnection connection, TopicPartition partition)
+      throws IOException {
+    ByteBuffer batch =
+        new RecordBatchBuilder()
+            .append(System.currentTimeMillis(), null, ByteBuffer.allocate(8))
+            .build(0, -1);
+    var data = new ProduceRequest.Partition(partition.partition(), new Records.Memory(batch));
+    var topic = new ProduceRequest.Topic(partition.topic(), Uuid.ZERO, List.of(data));
+    var response = connection.send(new ProduceRequest(null, (short) -1, 30_000, List.of(topic)), 9);
+    return response.responses().getFirst().partitionResponses().getFirst();
+  }
+
   void stopProbes() throws InterruptedException {
     threads.stopThreads();
   }
@@ -83,13 +97,7 @@ final class LeaderProbes {
       throws IOException {
     while (true) {
       long sentMs = System.currentTimeMillis();
-      ByteBuffer batch =
-          new RecordBatchBuilder().append(sentMs, null, ByteBuffer.allocate(8)).build(0, -1);
-      var data = new ProduceRequest.Partition(index, new Records.Memory(batch));
-      var topic = new ProduceRequest.Topic(TOPIC, Uuid.ZERO, List.of(data));
-      var response =
-          connection.send(new ProduceRequest(null, (short) -1, 30_000, List.of(topic)), 9);
-      var result = response.responses().getFirst().partitionResponses().getFirst();
+      var result = sendRecord(connection, new TopicPartition(TOPIC, index));
       if (result.errorCode() == ErrorCode.NONE.code()) {
         return;
       }

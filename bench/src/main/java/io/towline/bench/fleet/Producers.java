@@ -10,6 +10,7 @@ import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.ObjLongConsumer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 
@@ -25,13 +26,16 @@ final class Producers {
 
   private final Target target;
   private final LoadTopics topics;
+  private final ObjLongConsumer<TopicPartition> completionListener;
   private final Threads threads = new Threads();
   private final Queue<Exception> failures = new ConcurrentLinkedQueue<>();
 
   /** The acknowledged offset of each record id, or -1 if the broker gave none. */
   private final Map<TopicPartition, Map<Long, Long>> expectedOffsets = new ConcurrentHashMap<>();
 
-  Producers(Target target, LoadTopics topics) {
+  /** Starts the producers. {@code completionListener} gets each acknowledged record's due time. */
+  Producers(Target target, LoadTopics topics, ObjLongConsumer<TopicPartition> completionListener) {
+    this.completionListener = completionListener;
     this.target = target;
     this.topics = topics;
     threads.startThreads(target.workload.getInt("producer.count"), _ -> runProducer());
@@ -104,6 +108,7 @@ final class Producers {
                     return;
                   }
                   latencies.addCompletion(intendedMs);
+                  completionListener.accept(partition, intendedMs);
                   expectedOffsets
                       .computeIfAbsent(partition, _ -> new ConcurrentHashMap<>())
                       .put(recordId, metadata.offset());
