@@ -2,6 +2,7 @@
 #define _GNU_SOURCE
 #include <arpa/inet.h>
 #include <dlfcn.h>
+#include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <unistd.h>
@@ -24,10 +25,19 @@ int connect(int descriptor, const struct sockaddr *address, socklen_t length) {
   return next(descriptor, (struct sockaddr *)&copy, length);
 }
 
-// Blocks while FAULT_STALL_FILE exists, then calls the C library's function.
+// Blocks while FAULT_STALL_FILE exists and for the milliseconds in FAULT_DELAY_FILE, then calls the
+// C library's function.
 static int sync_after_stall(const char *function_name, int descriptor) {
   while (access(getenv("FAULT_STALL_FILE"), F_OK) == 0) {
     usleep(10000);
+  }
+  FILE *delay_file = fopen(getenv("FAULT_DELAY_FILE"), "re");
+  if (delay_file != NULL) {
+    unsigned delay_ms;
+    if (fscanf(delay_file, "%u", &delay_ms) == 1) {
+      usleep(delay_ms * 1000);
+    }
+    fclose(delay_file);
   }
   int (*next)(int) = dlsym(RTLD_NEXT, function_name);
   return next(descriptor);

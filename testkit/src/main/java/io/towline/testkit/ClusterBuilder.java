@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -28,6 +29,7 @@ public final class ClusterBuilder {
   private final Map<String, String> overrides = new HashMap<>();
   private final List<String> formatArguments = new ArrayList<>();
   private final Random random = new Random();
+  private Optional<Path> launcher = Optional.empty();
   private boolean dynamicQuorum;
   private @Nullable Security security;
 
@@ -60,6 +62,12 @@ public final class ClusterBuilder {
   /** Sets a key in every node's properties file. */
   public ClusterBuilder setProperty(String key, String value) {
     overrides.put(key, value);
+    return this;
+  }
+
+  /** Applies {@link Node#setLauncher} to every node before it is formatted. */
+  public ClusterBuilder setLauncher(Path path) {
+    launcher = Optional.of(path);
     return this;
   }
 
@@ -112,6 +120,7 @@ public final class ClusterBuilder {
           if (dynamicQuorum && controllers.contains(node)) {
             arguments.addAll(List.of("--initial-controllers", initialControllers));
           }
+          node.setLauncher(launcher);
           node.setFormatArguments(arguments);
           node.formatStorage();
         });

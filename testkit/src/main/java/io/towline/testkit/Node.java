@@ -14,6 +14,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -35,6 +36,7 @@ public final class Node {
   private volatile @Nullable ChildProcess process;
   private Consumer<ProcessBuilder> commandEditor = _ -> {};
   private List<String> formatArguments = List.of();
+  private volatile Optional<Path> launcher = Optional.empty();
   private int startCount;
 
   Node(int id, int port, int httpPort, Path directory, Distribution distribution) {
@@ -119,6 +121,11 @@ public final class Node {
     commandEditor = editor;
   }
 
+  /** Replaces this checkout's {@code bin/towline} in later commands, such as with a release's. */
+  public void setLauncher(Optional<Path> launcher) {
+    this.launcher = launcher;
+  }
+
   public long getPid() {
     return getProcess().getPid();
   }
@@ -128,7 +135,8 @@ public final class Node {
    */
   public void formatStorage(String... flags) {
     List<String> arguments = Stream.concat(formatArguments.stream(), Stream.of(flags)).toList();
-    ChildProcess.run(distribution.createFormatCommand(arguments), directory).requireSuccess();
+    ChildProcess.run(applyLauncher(distribution.createFormatCommand(arguments)), directory)
+        .requireSuccess();
   }
 
   public void start() {
@@ -142,7 +150,8 @@ public final class Node {
     }
     distribution = next;
     Path logFile = directory.resolve("run-%02d-%s.log".formatted(++startCount, next));
-    ProcessBuilder command = next.createCommand("server", getConfigFile().toString());
+    ProcessBuilder command =
+        applyLauncher(next.createCommand("server", getConfigFile().toString()));
     commandEditor.accept(command);
     var started = ChildProcess.start(command, logFile);
     if (next.isStock()) {
@@ -234,6 +243,13 @@ public final class Node {
     if (current != null) {
       current.close();
     }
+  }
+
+  private ProcessBuilder applyLauncher(ProcessBuilder command) {
+    if (!distribution.isStock()) {
+      launcher.ifPresent(path -> command.command().set(0, path.toString()));
+    }
+    return command;
   }
 
   private ChildProcess detachProcess() {

@@ -3,35 +3,66 @@ package io.towline.systemtests.fault;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.testkit.check.Report;
+import io.towline.testkit.fault.FaultKind;
 import io.towline.testkit.fault.FaultRun;
+import io.towline.testkit.fault.FaultRun.Variant;
 import java.nio.file.Path;
 import java.util.EnumSet;
+import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** One round of the fault harness: every kind of fault hits a controller and a broker. */
 @NeedsCompiler
 class RandomFaultTest {
+  /** These take as long as all others together, so they have a run of their own. */
+  private static final EnumSet<FaultKind> ROLLBACKS_AND_SLOW_NODES =
+      EnumSet.of(
+          FaultKind.ISOLATE_LEADER,
+          FaultKind.SLOW_DISK,
+          FaultKind.FLAP,
+          FaultKind.REBOOT_AND_RESTORE_DISK,
+          FaultKind.KILL_ALL_AND_RESTORE,
+          FaultKind.REBOOT_ALL_AND_RESTORE);
+
+  private static final Set<FaultKind> OTHER_FAULTS = EnumSet.complementOf(ROLLBACKS_AND_SLOW_NODES);
+
   @TempDir Path directory;
 
   // Jepsen, Bufstream 0.1.0; Jepsen, Redpanda 21.10.1.
-  @ParameterizedTest(name = "stockControllerCount={0}")
-  @ValueSource(ints = {0, 2})
-  void keepsEveryGuaranteeUnderRandomFaults(int stockControllerCount) throws Exception {
-    verifyReport(
-        new FaultRun(directory, stockControllerCount, Set.of(), 1, 1 + stockControllerCount)
-            .execute());
+  @Test
+  void keepsEveryGuaranteeUnderRandomFaults() throws Exception {
+    verifyReport(createRun(5, 2).injectFaults(OTHER_FAULTS, 1, 3));
   }
 
   @Test
   void keepsEveryGuaranteeOverTlsWhileVotersChange() throws Exception {
     Report report =
-        new FaultRun(directory, 0, EnumSet.allOf(FaultRun.Variant.class), 1, 2).execute();
+        createRun(5, 0, Variant.DYNAMIC_QUORUM, Variant.QUORUM_CHANGES, Variant.SECURITY)
+            .injectFaults(OTHER_FAULTS, 1, 2);
+
     verifyReport(report);
     requireCounts(report, "leadership transfers", "voter removals", "voter additions");
+  }
+
+  @Test
+  void keepsEveryGuaranteeWithThreeVotersUnderRollbacksAndSlowNodes() throws Exception {
+    verifyReport(createRun(3, 0).injectFaults(ROLLBACKS_AND_SLOW_NODES, 1, 1));
+  }
+
+  @Test
+  void keepsTheControllersGuaranteesOnStockBrokers() throws Exception {
+    Set<FaultKind> kinds =
+        Set.of(FaultKind.TERMINATE, FaultKind.KILL_ALL, FaultKind.LOSE_RESPONSES);
+    Report report = createRun(3, 0, Variant.STOCK_BROKERS).injectFaults(kinds, 1, 4);
+
+    assertThat(report.getViolatedRules()).as("%s%n%s", directory, report).isEmpty();
+  }
+
+  private FaultRun createRun(int controllerCount, int stockControllerCount, Variant... variants) {
+    return new FaultRun(
+        directory, controllerCount, stockControllerCount, Set.of(variants), Optional.empty());
   }
 
   private void verifyReport(Report report) {

@@ -26,10 +26,11 @@ final class RecordCheck {
   private final Map<RecordId, Long> offsetsByRecord = new HashMap<>();
   private final Set<RecordId> confirmedRecords = new HashSet<>();
 
-  /** Records that were retried after retention could delete their first copy. */
-  private final Set<RecordId> repeatableRecords = new HashSet<>();
+  /** A stock broker forgets a batch after five later ones, or when retention deletes it. */
+  private final boolean recognizesEveryRetry;
 
-  private RecordCheck(Report report, PartitionHistory partition) {
+  private RecordCheck(Report report, PartitionHistory partition, boolean recognizesEveryRetry) {
+    this.recognizesEveryRetry = recognizesEveryRetry;
     this.report = report;
     this.partition = partition;
   }
@@ -40,8 +41,10 @@ final class RecordCheck {
             .mapToLong(Completion::timeMicros)
             .findAny()
             .orElse(Long.MAX_VALUE);
+    boolean recognizesEveryRetry = history.getSetup().stockBrokerIds().isEmpty();
     PartitionHistory.splitHistory(history)
-        .forEach(partition -> new RecordCheck(report, partition).checkPartition(endMicros));
+        .forEach(partition ->
+            new RecordCheck(report, partition, recognizesEveryRetry).checkPartition(endMicros));
     report.addRequiredCount(
         "acknowledged records",
         history.selectEvents(Produced.class).stream().filter(Produced::acknowledged).count());
@@ -70,11 +73,7 @@ final class RecordCheck {
       if (record.acknowledged()) {
         confirmedRecords.add(id);
       }
-      if (partition.getTopic() == DataTopic.EXPIRING
-          && CleanupCheck.isOlderThan(record, DataTopic.RETENTION, record.endMicros())) {
-        repeatableRecords.add(id);
-        report.addCount("records answered after their retention", 1);
-      }
+
       if (record.offset() >= 0) {
         addLocation(id, record.offset(), record);
       }
@@ -96,8 +95,9 @@ final class RecordCheck {
       report.addViolation("one record per offset", evidence, otherRecord);
     }
     long otherOffset = offsetsByRecord.getOrDefault(id, offset);
-    if (otherOffset != offset && !repeatableRecords.contains(id)) {
-      report.addViolation("one offset per record", evidence, "also at offset " + otherOffset);
+    if (otherOffset != offset) {
+      report.addWrongAnswer(
+          recognizesEveryRetry, "one offset per record", evidence, "also at offset " + otherOffset);
     }
     offsetsByRecord.put(id, Math.max(offset, otherOffset));
   }
@@ -114,12 +114,13 @@ final class RecordCheck {
   private void checkProducerOrder() {
     var lastSequences = new HashMap<Integer, Long>();
     recordsByOffset.forEach((offset, id) -> {
-      if (!repeatableRecords.contains(id)) {
-        Long lastSequence = lastSequences.put(id.producerId(), id.sequence());
-        if (lastSequence != null && lastSequence > id.sequence()) {
-          report.addViolation(
-              "producer order", formatLocation(id, offset), "after " + lastSequence);
-        }
+      Long lastSequence = lastSequences.put(id.producerId(), id.sequence());
+      if (lastSequence != null && lastSequence > id.sequence()) {
+        report.addWrongAnswer(
+            recognizesEveryRetry,
+            "producer order",
+            formatLocation(id, offset),
+            "after " + lastSequence);
       }
     });
   }

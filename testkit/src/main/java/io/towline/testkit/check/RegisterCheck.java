@@ -15,12 +15,15 @@ final class RegisterCheck {
   private RegisterCheck() {}
 
   static void checkHistory(History history, Report report) {
+    boolean hasStockBrokers = !history.getSetup().stockBrokerIds().isEmpty();
     var writesByRegister = history.groupEvents(RegisterWrite.class, RegisterWrite::register);
     history
         .groupEvents(RegisterRead.class, RegisterRead::register)
         .forEach((register, reads) -> {
           List<RegisterWrite> writes = writesByRegister.getOrDefault(register, List.of());
-          reads.forEach(read -> checkRead(read, writes, report));
+          // A new stock coordinator answers from its outdated high watermark, but loses nothing.
+          reads.forEach(read ->
+              checkRead(read, !hasStockBrokers || read.equals(reads.getLast()), writes, report));
           String kind = getKind(register);
           report.addCount(kind + " reads", reads.size());
           report.addCount(
@@ -38,7 +41,8 @@ final class RegisterCheck {
     return register.replaceFirst("/.*", "");
   }
 
-  private static void checkRead(RegisterRead read, List<RegisterWrite> writes, Report report) {
+  private static void checkRead(
+      RegisterRead read, boolean isPromised, List<RegisterWrite> writes, Report report) {
     Optional<RegisterWrite> latest =
         writes.stream()
             .filter(write -> write.acknowledged() && write.endMicros() < read.startMicros())
@@ -53,7 +57,7 @@ final class RegisterCheck {
                         && write.startMicros() <= read.endMicros()
                         && (!write.definite() || write.endMicros() >= replacedBeforeMicros));
     if (!isPossible) {
-      report.addViolation("read returns the latest write", read, latest);
+      report.addWrongAnswer(isPromised, "read returns the latest write", read, latest);
     }
   }
 }

@@ -39,6 +39,9 @@ public final class Report {
     BrokerViewCheck.checkHistory(history, report);
     RecordCheck.checkHistory(history, report);
     EndOffsetCheck.checkHistory(history, report);
+    StaleReadCheck.checkHistory(history, report);
+    RetryCheck.checkHistory(history, report);
+    PlacementCheck.checkHistory(history, report);
     RegisterCheck.checkHistory(history, report);
     return report;
   }
@@ -67,6 +70,15 @@ public final class Report {
     violations
         .computeIfAbsent(rule, _ -> new ArrayList<>())
         .add(Stream.of(evidence).map(String::valueOf).collect(Collectors.joining("\n    ")));
+  }
+
+  /** Adds a violation if {@code isPromised}. Otherwise it only counts the answer. */
+  void addWrongAnswer(boolean isPromised, String rule, Object... evidence) {
+    if (isPromised) {
+      addViolation(rule, evidence);
+    } else {
+      addCount("violations by stock or an earlier release: " + rule, 1);
+    }
   }
 
   void addCount(String name, long count) {

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -18,8 +19,8 @@ import java.util.stream.IntStream;
  */
 final class TopicCheck {
   /**
-   * A broker abandons a request without an answer no sooner than this. An abandoned copy can still
-   * be in the network when the client has the answer to the resent one.
+   * A stock broker abandons a request without an answer no sooner than this. An abandoned copy can
+   * still be in the network when the client has the answer to the resent one.
    */
   private static final long MIN_ABANDON_MICROS = 400_000;
 
@@ -31,22 +32,31 @@ final class TopicCheck {
   private final List<Attempt> attempts = new ArrayList<>();
   private final Set<SearchState> visited = new HashSet<>();
 
-  private TopicCheck(List<TopicOperation> operations, Set<Integer> stockControllerIds) {
+  /**
+   * Lists the executions that {@code operations} may have had.
+   *
+   * @param runsAtMostOnce whether the operation's node promises no effect other than the one that
+   *     it reports
+   */
+  private TopicCheck(
+      List<TopicOperation> operations,
+      Set<Integer> stockControllerIds,
+      Predicate<TopicOperation> runsAtMostOnce) {
     for (TopicOperation operation : operations) {
-      boolean isRead =
-          operation.validateOnly()
-              || (operation.outcome() != Outcome.SUCCESS && operation.outcome() != Outcome.UNKNOWN);
+      boolean isRead = operation.validateOnly() || operation.outcome() != Outcome.SUCCESS;
       boolean mayBeFromStock =
           operation.forwarded()
               ? !stockControllerIds.isEmpty()
               : stockControllerIds.contains(operation.nodeId());
-      if (operation.outcome() == Outcome.UNKNOWN) {
-        addOptionalAttempt(operation, Long.MAX_VALUE);
+      if (!operation.outcome().isAnswer()) {
+        if (operation.outcome() == Outcome.UNKNOWN || !runsAtMostOnce.test(operation)) {
+          addOptionalAttempt(operation, Long.MAX_VALUE);
+        }
       } else if (!(isRead && mayBeFromStock)) {
         // A deposed stock leader answers from its old state, so its reads prove nothing.
         attempts.add(new Attempt(operation, operation.outcome(), operation.endMicros()));
       }
-      if (operation.forwarded()) {
+      if (operation.forwarded() && !runsAtMostOnce.test(operation)) {
         // After a failover the broker resends a change that the former leader may have committed.
         boolean mayBeAbandoned =
             operation.outcome() == Outcome.UNKNOWN
@@ -58,18 +68,27 @@ final class TopicCheck {
 
   static void checkHistory(History history, Report report) {
     Set<Integer> stockControllerIds = history.getSetup().stockControllerIds();
+    var versions = new NodeVersions(history);
+    Predicate<TopicOperation> isCurrent =
+        operation -> versions.isCurrent(operation.nodeId(), operation.startMicros());
     history
         .groupEvents(TopicOperation.class, TopicOperation::topic)
         .forEach((_, operations) -> {
-          if (!new TopicCheck(operations, stockControllerIds).findOrder(new BitSet(), 0)) {
-            report.addViolation("linearizable metadata", operations.toArray());
+          if (!new TopicCheck(operations, stockControllerIds, isCurrent)
+              .findOrder(new BitSet(), 0)) {
+            boolean isExplainedByResend =
+                new TopicCheck(operations, stockControllerIds, _ -> false)
+                    .findOrder(new BitSet(), 0);
+            report.addViolation(
+                isExplainedByResend ? "request takes effect at most once" : "linearizable metadata",
+                operations.toArray());
           }
         });
     List<TopicOperation> operations = history.selectEvents(TopicOperation.class);
     operations.forEach(operation -> report.addCount("topic operations: " + operation.outcome(), 1));
     report.addRequiredCount(
         "answered topic operations",
-        operations.stream().filter(operation -> operation.outcome() != Outcome.UNKNOWN).count());
+        operations.stream().filter(operation -> operation.outcome().isAnswer()).count());
   }
 
   private void addOptionalAttempt(TopicOperation operation, long endMicros) {

@@ -1,7 +1,7 @@
 package io.towline.testkit.fault;
 
 /** What {@link FaultInjector} does to one node, or to all nodes of a role. */
-enum FaultKind {
+public enum FaultKind {
   KILL,
   TERMINATE,
   KILL_ALL,
@@ -14,12 +14,26 @@ enum FaultKind {
   PARTITION_INBOUND,
   /** Holds all bytes between the node and a random half of the others. */
   PARTITION_PARTIAL,
+  /** Cuts the leader of the quorum or of the busiest partition off until it is long deposed. */
+  ISOLATE_LEADER,
+  /** Holds what the quorum's leader sends to the brokers, and then kills it. */
+  LOSE_RESPONSES,
   SLOW_LINK,
   DISK_STALL,
+  /** Delays each sync. */
+  SLOW_DISK,
+  /** Pauses the node, cuts it off or stalls its disk several times, with short recoveries. */
+  FLAP,
   /** Restarts the node on a newly formatted directory, with or without its witness. */
   WIPE_DISK,
-  /** Restarts the node on an earlier copy of its directory, with or without the earlier witness. */
+  /** Restarts the node on an earlier copy of its whole volume. */
   RESTORE_DISK,
+  /** The same after a reboot, so that nothing on the host shows the rollback. */
+  REBOOT_AND_RESTORE_DISK,
+  /** Kills all nodes and restores one's volume. It starts first, with voters that lag as far. */
+  KILL_ALL_AND_RESTORE,
+  /** The same after a reboot of all nodes. */
+  REBOOT_ALL_AND_RESTORE,
   /** Kills all nodes and wipes one of them, which then starts while no node leads. */
   KILL_ALL_AND_WIPE,
   /** Kills all controllers and deletes their witnesses, so that every Towline voter recovers. */
@@ -30,8 +44,22 @@ enum FaultKind {
     return this == KILL_ALL || this == DELETE_WITNESSES;
   }
 
+  /** Returns whether the fault also hits brokers, and not only controllers. */
+  boolean appliesToBrokers() {
+    return this != LOSE_RESPONSES && this != DELETE_WITNESSES;
+  }
+
   /** Stock promises nothing about a voter that has lost data. */
   boolean losesData() {
-    return this == WIPE_DISK || this == RESTORE_DISK || this == KILL_ALL_AND_WIPE;
+    return switch (this) {
+      case WIPE_DISK,
+          KILL_ALL_AND_WIPE,
+          RESTORE_DISK,
+          REBOOT_AND_RESTORE_DISK,
+          KILL_ALL_AND_RESTORE,
+          REBOOT_ALL_AND_RESTORE ->
+          true;
+      default -> false;
+    };
   }
 }

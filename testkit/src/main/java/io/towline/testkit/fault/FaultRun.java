@@ -12,24 +12,30 @@ import io.towline.testkit.load.Target;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
 /**
- * Starts five controllers and four Towline brokers, records a history while faults hit controllers
- * and brokers concurrently, and checks it.
+ * Starts controllers and four brokers, records a history during faults or an upgrade, and checks
+ * it.
  *
  * @param directory receives the nodes' files and {@code history.jsonl}
  * @param stockControllerCount how many of the controllers are stock 4.4.0
- * @param variants what differs from a static plaintext quorum whose leadership only faults move
- * @param roundCount how often each kind of fault hits each role
- * @param seed determines the order and duration of the faults
+ * @param variants what differs from Towline brokers and a static plaintext quorum whose leadership
+ *     only faults move
+ * @param launcher the {@code bin/towline} with which the nodes start, if not this checkout's
  */
 public record FaultRun(
-    Path directory, int stockControllerCount, Set<Variant> variants, int roundCount, long seed) {
+    Path directory,
+    int controllerCount,
+    int stockControllerCount,
+    Set<Variant> variants,
+    Optional<Path> launcher) {
   /** An optional feature of the cluster or of the load. */
   public enum Variant {
     /** The quorum has {@code kraft.version} 1. */
@@ -37,13 +43,44 @@ public record FaultRun(
     /** The load transfers the leadership, and removes and adds the voters of a dynamic quorum. */
     QUORUM_CHANGES,
     /** Every listener requires TLS and SASL, and an authorizer checks each request. */
-    SECURITY
+    SECURITY,
+    /** The brokers are stock 4.4.0. */
+    STOCK_BROKERS
   }
 
-  private static final int CONTROLLER_COUNT = 5;
   private static final int BROKER_COUNT = 4;
 
-  public Report execute() throws IOException, ExecutionException, InterruptedException {
+  /**
+   * Injects faults into controllers and brokers concurrently.
+   *
+   * @param roundCount how often each of {@code kinds} hits each role
+   * @param seed determines the order and duration of the faults
+   */
+  public Report injectFaults(Set<FaultKind> kinds, int roundCount, long seed)
+      throws IOException, ExecutionException, InterruptedException {
+    return runSchedule((control, history) -> {
+      var tasks = new ArrayList<Schedule.Task>();
+      for (List<Node> nodes :
+          List.of(control.cluster().getControllers(), control.cluster().getBrokers())) {
+        var injector = new FaultInjector(control, nodes, history, seed * 1000 + nodes.size());
+        tasks.add(() -> {
+          for (int round = 0; round < roundCount; round++) {
+            injector.runRound(kinds);
+          }
+        });
+      }
+      return tasks;
+    });
+  }
+
+  /** Moves one node at a time from {@code launcher} to this checkout's build. */
+  public Report upgradeNodes(boolean startsWithBrokers)
+      throws IOException, ExecutionException, InterruptedException {
+    return runSchedule(new RollingUpgrade(startsWithBrokers));
+  }
+
+  private Report runSchedule(Schedule schedule)
+      throws IOException, ExecutionException, InterruptedException {
     Path historyFile = Files.createDirectories(directory).resolve("history.jsonl");
     try (Cluster cluster = formatCluster();
         var network = new ProxyNetwork(cluster)) {
@@ -56,11 +93,9 @@ public record FaultRun(
                   variants.contains(Variant.QUORUM_CHANGES),
                   history)) {
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-          for (List<Node> nodes : List.of(cluster.getControllers(), cluster.getBrokers())) {
-            var injector =
-                new FaultInjector(cluster, nodes, network, history, seed * 1000 + nodes.size());
-            executor.execute(() -> runRounds(injector, history));
-          }
+          schedule
+              .createTasks(new NodeControl(cluster, network), history)
+              .forEach(task -> executor.execute(() -> runTask(task, history)));
         }
         recorder.finishRecording();
         cluster.findStockFaults().forEach(line -> history.appendFailure("stock node", line));
@@ -72,6 +107,7 @@ public record FaultRun(
 
   private Cluster formatCluster() throws IOException {
     var builder = new ClusterBuilder(directory);
+    launcher.ifPresent(builder::setLauncher);
     if (variants.contains(Variant.DYNAMIC_QUORUM)) {
       builder.enableDynamicQuorum();
     }
@@ -80,9 +116,13 @@ public record FaultRun(
     }
     // Frequent snapshots and cleanup passes make restarts and catch-ups use them.
     return builder
-        .addControllers(CONTROLLER_COUNT - stockControllerCount, Distribution.TOWLINE)
+        .addControllers(controllerCount - stockControllerCount, Distribution.TOWLINE)
         .addControllers(stockControllerCount, Distribution.STOCK_4_4)
-        .addBrokers(BROKER_COUNT, Distribution.TOWLINE)
+        .addBrokers(
+            BROKER_COUNT,
+            variants.contains(Variant.STOCK_BROKERS)
+                ? Distribution.STOCK_4_4
+                : Distribution.TOWLINE)
         .setProperty("metadata.log.max.record.bytes.between.snapshots", "100000")
         .setProperty("log.cleaner.backoff.ms", "1000")
         .setProperty("log.retention.check.interval.ms", "1000")
@@ -90,11 +130,9 @@ public record FaultRun(
         .format();
   }
 
-  private void runRounds(FaultInjector injector, HistoryWriter history) {
+  private static void runTask(Schedule.Task task, HistoryWriter history) {
     try {
-      for (int round = 0; round < roundCount; round++) {
-        injector.runRound();
-      }
+      task.run();
     } catch (IOException | RuntimeException | AssertionError e) {
       history.appendFailure("fault injector", e + ", cause: " + e.getCause());
     }

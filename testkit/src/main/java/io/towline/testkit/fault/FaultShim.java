@@ -6,7 +6,7 @@ import io.towline.testkit.Node;
 import java.nio.file.Path;
 import java.util.Map;
 
-/** The preloaded library, {@code fault-shim.c}, that reroutes connections and stalls disk syncs. */
+/** The preloaded library, {@code fault-shim.c}, that reroutes connections and delays disk syncs. */
 public final class FaultShim {
   private final Path library;
 
@@ -42,6 +42,11 @@ public final class FaultShim {
     return node.getDirectory().resolve("disk-stalled");
   }
 
+  /** Returns the file whose content, while it exists, is the delay of each sync in milliseconds. */
+  public static Path getDelayFile(Node node) {
+    return node.getDirectory().resolve("disk-delay-ms");
+  }
+
   /** Loads the library into every later process of {@code node}. */
   void install(Node node) {
     node.setCommandEditor(command ->
@@ -49,8 +54,13 @@ public final class FaultShim {
             .environment()
             .putAll(
                 Map.of(
-                    "LD_PRELOAD", library.toString(),
-                    "FAULT_PROXY_HOST", getProxyHost(node),
-                    "FAULT_STALL_FILE", getStallFile(node).toString())));
+                    "LD_PRELOAD",
+                    library.toString(),
+                    "FAULT_PROXY_HOST",
+                    getProxyHost(node),
+                    "FAULT_DELAY_FILE",
+                    getDelayFile(node).toString(),
+                    "FAULT_STALL_FILE",
+                    getStallFile(node).toString())));
   }
 }

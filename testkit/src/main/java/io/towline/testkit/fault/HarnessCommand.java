@@ -9,14 +9,17 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.EnumSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -44,29 +47,54 @@ public final class HarnessCommand {
   int runLocalCluster(
       @Parameters(paramLabel = "DIRECTORY", description = "A new directory for all files.")
           Path directory,
-      @Option(names = "--rounds", defaultValue = "10", description = "Rounds of 27 faults.")
+      @Option(names = "--rounds", defaultValue = "10", description = "How often each fault occurs.")
           int roundCount,
+      @Mixin ClusterOptions cluster,
       @Option(
-              names = "--stock-controllers",
-              defaultValue = "0",
-              description = "How many of the five are stock.")
-          int stockControllerCount,
-      @Option(
-              names = "--variants",
+              names = "--faults",
               split = ",",
-              paramLabel = "VARIANT",
-              description = "Any of ${COMPLETION-CANDIDATES}.")
-          @Nullable Set<FaultRun.Variant> variants,
+              paramLabel = "FAULT",
+              description = "Only these of ${COMPLETION-CANDIDATES}.")
+          @Nullable Set<FaultKind> kinds,
+      @Option(
+              names = "--launcher",
+              paramLabel = "FILE",
+              description = "The bin/towline of another build to test.")
+          @Nullable Path launcher,
       @Option(names = "--seed", defaultValue = "1", description = "Seeds the faults.") long seed)
       throws Exception {
     return printReport(
-        new FaultRun(
-                directory.toAbsolutePath(),
-                stockControllerCount,
-                Objects.requireNonNullElse(variants, Set.of()),
+        cluster
+            .createRun(directory, Optional.ofNullable(launcher))
+            .injectFaults(
+                Objects.requireNonNullElse(kinds, EnumSet.allOf(FaultKind.class)),
                 roundCount,
-                seed)
-            .execute());
+                seed));
+  }
+
+  @Command(
+      name = "upgrade",
+      description = "Upgrades a local cluster node by node under load, and checks the history.")
+  int upgradeLocalCluster(
+      @Parameters(
+              index = "0",
+              paramLabel = "DIRECTORY",
+              description = "A new directory for all files.")
+          Path directory,
+      @Option(
+              names = "--from",
+              required = true,
+              paramLabel = "FILE",
+              description = "The bin/towline of the earlier release.")
+          Path launcher,
+      @Option(
+              names = "--brokers-first",
+              description = "Upgrades the brokers before the controllers.")
+          boolean startsWithBrokers,
+      @Mixin ClusterOptions cluster)
+      throws Exception {
+    return printReport(
+        cluster.createRun(directory, Optional.of(launcher)).upgradeNodes(startsWithBrokers));
   }
 
   @Command(
@@ -79,7 +107,9 @@ public final class HarnessCommand {
       @Option(names = "--brokers", required = true, split = ",", paramLabel = "ID=HOST:PORT")
           Map<Integer, InetSocketAddress> brokers,
       @Option(names = "--stock-controller-ids", split = ",", paramLabel = "ID")
-          @Nullable Set<Integer> stockIds,
+          @Nullable Set<Integer> stockControllerIds,
+      @Option(names = "--stock-broker-ids", split = ",", paramLabel = "ID")
+          @Nullable Set<Integer> stockBrokerIds,
       @Option(
               names = "--quorum-changes",
               description = "Transfers the leadership, and removes and adds dynamic voters.")
@@ -98,7 +128,8 @@ public final class HarnessCommand {
         new Target(
             controllers,
             brokers,
-            Objects.requireNonNullElse(stockIds, Set.of()),
+            Objects.requireNonNullElse(stockControllerIds, Set.of()),
+            Objects.requireNonNullElse(stockBrokerIds, Set.of()),
             securityProperties);
     var stopRequest = new CompletableFuture<Boolean>();
     var completion = new CompletableFuture<Boolean>();

@@ -10,12 +10,15 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A TCP proxy on each link between two nodes. Clients connect directly, so they still reach a node
@@ -34,6 +37,7 @@ public final class ProxyNetwork implements AutoCloseable {
   private final List<Node> nodes;
   private final List<Impairment> impairments = new CopyOnWriteArrayList<>();
   private final Map<Link, ServerSocket> listeners = new ConcurrentHashMap<>();
+  private final Map<Socket, Link> waitingLinksByDestination = new ConcurrentHashMap<>();
 
   /** Routes the later processes of {@code cluster} through proxies, with {@link FaultShim}. */
   public ProxyNetwork(Cluster cluster) throws IOException {
@@ -45,12 +49,30 @@ public final class ProxyNetwork implements AutoCloseable {
     }
   }
 
+  /** Returns both directions between {@code node} and each of {@code peers}. */
+  static Set<Link> listLinks(Node node, List<Node> peers) {
+    return peers.stream()
+        .filter(peer -> !peer.equals(node))
+        .flatMap(peer -> Stream.of(new Link(node, peer), new Link(peer, node)))
+        .collect(Collectors.toCollection(HashSet::new));
+  }
+
   public void addImpairment(Impairment impairment) {
     impairments.add(impairment);
   }
 
   public void removeImpairment(Impairment impairment) {
     impairments.remove(impairment);
+  }
+
+  /** Removes {@code impairment} after it has closed the connections on which it holds bytes. */
+  void discardHeldBytes(Impairment impairment) throws IOException {
+    for (Map.Entry<Socket, Link> waiting : waitingLinksByDestination.entrySet()) {
+      if (impairment.links().contains(waiting.getValue())) {
+        waiting.getKey().close();
+      }
+    }
+    removeImpairment(impairment);
   }
 
   public void openListeners(Node destination) throws IOException {
@@ -119,7 +141,9 @@ public final class ProxyNetwork implements AutoCloseable {
       do {
         count = source.getInputStream().read(buffer);
         // The end of the stream is held as well, since a partition would also lose it.
+        waitingLinksByDestination.put(destination, link);
         waitForLink(link);
+        waitingLinksByDestination.remove(destination);
         destination.getOutputStream().write(buffer, 0, Math.max(count, 0));
       } while (count >= 0);
     } catch (IOException _) {

@@ -14,7 +14,7 @@ public enum DataTopic {
 
   public static final Duration RETENTION = Duration.ofSeconds(30);
 
-  /** A replica that is offline for longer can miss a tombstone, so no fault may last as long. */
+  /** A consumer that lags by more can miss a tombstone. */
   public static final Duration TOMBSTONE_RETENTION = Duration.ofSeconds(60);
 
   /** Returns the topic of a partition that is named {@code TOPIC-INDEX}. */

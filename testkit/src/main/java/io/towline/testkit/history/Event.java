@@ -10,8 +10,12 @@ import java.util.Set;
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "event")
 public sealed interface Event {
-  /** The first event. Promises about replies apply to Towline's controllers only. */
-  record Setup(Set<Integer> stockControllerIds, Set<Integer> brokerIds) implements Event {}
+  /** The first event. Promises about a node's own replies apply to Towline's nodes only. */
+  record Setup(Set<Integer> stockControllerIds, Set<Integer> brokerIds, Set<Integer> stockBrokerIds)
+      implements Event {}
+
+  /** Node {@code nodeId} ran an earlier release, with fewer promises, until {@code timeMicros}. */
+  record Upgrade(int nodeId, long timeMicros) implements Event {}
 
   /** The last event: faults had ended, the cluster had recovered, and the final reads are done. */
   record Completion(long timeMicros) implements Event {}
@@ -39,7 +43,14 @@ public sealed interface Event {
     TOPIC_EXISTS,
     NO_SUCH_TOPIC,
     TOO_FEW_PARTITIONS,
-    UNKNOWN
+    /** A controller's refusal, after which only a stock controller's change may still commit. */
+    NOT_CONTROLLER,
+    UNKNOWN;
+
+    /** Returns whether the answer tells the state of the topic. */
+    public boolean isAnswer() {
+      return this != NOT_CONTROLLER && this != UNKNOWN;
+    }
   }
 
   /**
@@ -56,6 +67,13 @@ public sealed interface Event {
       Outcome outcome,
       long startMicros,
       long endMicros)
+      implements Event {}
+
+  /**
+   * The answer to the creation of a topic with a replica on every broker. The same request created
+   * a topic with one replica, so some broker was live.
+   */
+  record Placement(String topic, boolean isRefused, long startMicros, long endMicros)
       implements Event {}
 
   /** The offsets, exclusive at the end, and the identity of one batch of the metadata log. */
@@ -103,7 +121,32 @@ public sealed interface Event {
   record LogStart(String partition, long offset, long timeMicros) implements Event {}
 
   /** The end offset for consumers that a broker reported as the leader of {@code leaderEpoch}. */
-  record EndOffset(String partition, int brokerId, int leaderEpoch, long offset, long timeMicros)
+  record EndOffset(
+      String partition,
+      int brokerId,
+      int leaderEpoch,
+      long offset,
+      long startMicros,
+      long endMicros)
+      implements Event {}
+
+  /** A broker's final answer to a Fetch at an offset that was acknowledged before the request. */
+  record OffsetProbe(
+      String partition, int brokerId, long offset, boolean isOutOfRange, long startMicros)
+      implements Event {}
+
+  /**
+   * A broker's final answer to one copy of an idempotent batch, whose predecessors were all
+   * acknowledged before the request. {@code offset} is -1 after a sequence error.
+   */
+  record BatchReply(
+      String partition,
+      int brokerId,
+      int producerId,
+      int sequence,
+      boolean isSequenceError,
+      long offset,
+      long startMicros)
       implements Event {}
 
   /** A record that a consumer returned. A reader's events are in the order of its polls. */

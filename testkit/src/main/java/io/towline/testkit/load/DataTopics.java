@@ -8,7 +8,6 @@ import io.towline.testkit.history.HistoryWriter;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -53,7 +52,7 @@ final class DataTopics {
 
   /** Returns the header that identifies a record, a tombstone too, and holds its value's hash. */
   static Header createIdHeader(int producerId, long sequence, @Nullable String value) {
-    String fields = producerId + " " + sequence + " " + Objects.hashCode(value);
+    String fields = producerId + " " + sequence + " " + hashValue(value);
     return new RecordHeader(ID_HEADER, fields.getBytes(UTF_8));
   }
 
@@ -63,7 +62,7 @@ final class DataTopics {
     for (ConsumerRecord<String, String> record : records) {
       String[] fields =
           new String(record.headers().lastHeader(ID_HEADER).value(), UTF_8).split(" ", -1);
-      if (Integer.parseInt(fields[2]) != Objects.hashCode(record.value())) {
+      if (Integer.parseInt(fields[2]) != hashValue(record.value())) {
         history.appendFailure(reader, "The value's hash is not " + fields[2] + " in " + record);
       }
       history.append(
@@ -76,6 +75,11 @@ final class DataTopics {
               record.key(),
               record.value() == null));
     }
+  }
+
+  /** A tombstone's hash differs from that of an empty value, which is 0. */
+  private static int hashValue(@Nullable String value) {
+    return value == null ? -1 : value.hashCode();
   }
 
   private static Map<String, String> buildConfigs(DataTopic topic) {

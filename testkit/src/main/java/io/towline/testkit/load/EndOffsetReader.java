@@ -40,9 +40,11 @@ final class EndOffsetReader implements Client {
 
   @Override
   public void runStep() {
+    long startMicros = history.getTimeMicros();
     channel.send(REQUEST, LIST_OFFSETS_VERSION).stream()
         .flatMap(response -> response.topics().stream())
-        .forEach(topic -> topic.partitions().forEach(reply -> recordReply(topic.name(), reply)));
+        .forEach(topic ->
+            topic.partitions().forEach(reply -> recordReply(topic.name(), reply, startMicros)));
     Waits.sleep(INTERVAL);
   }
 
@@ -51,13 +53,18 @@ final class EndOffsetReader implements Client {
     channel.close();
   }
 
-  private void recordReply(String topic, ListOffsetsResponse.Partition reply) {
+  private void recordReply(String topic, ListOffsetsResponse.Partition reply, long startMicros) {
     String partition = new TopicPartition(topic, reply.partitionIndex()).toString();
     ErrorCode error = ErrorCode.forCode(reply.errorCode());
     if (error == ErrorCode.NONE) {
       history.append(
           new EndOffset(
-              partition, brokerId, reply.leaderEpoch(), reply.offset(), history.getTimeMicros()));
+              partition,
+              brokerId,
+              reply.leaderEpoch(),
+              reply.offset(),
+              startMicros,
+              history.getTimeMicros()));
     } else if (!error.isRetriable()) {
       history.appendFailure("ListOffsets of " + partition + " on broker " + brokerId, error);
     }

@@ -34,6 +34,10 @@ final class GroupProgress {
   void waitUntilRead(TopicPartition partition, long endOffset) {
     Waits.waitUntil(
         getGroupId() + " to reach " + partition + "@" + endOffset,
-        () -> nextOffsets.getOrDefault(partition, 0L) >= endOffset);
+        () -> hasRead(partition, endOffset));
+  }
+
+  boolean hasRead(TopicPartition partition, long endOffset) {
+    return nextOffsets.getOrDefault(partition, 0L) >= endOffset;
   }
 }

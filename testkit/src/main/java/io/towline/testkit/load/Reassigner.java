@@ -96,8 +96,7 @@ final class Reassigner implements Client {
     for (TopicDescription topic :
         admin.describeTopics(DataTopics.NAMES).allTopicNames().get().values()) {
       for (TopicPartitionInfo partition : topic.partitions()) {
-        if (partition.replicas().size() != DataTopics.REPLICATION_FACTOR
-            || partition.isr().size() != DataTopics.REPLICATION_FACTOR) {
+        if (!CatchUpConditions.isFullyReplicated(partition)) {
           throw new IllegalStateException(topic.name() + " has " + partition);
         }
         replicas.put(

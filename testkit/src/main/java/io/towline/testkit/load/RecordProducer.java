@@ -25,9 +25,18 @@ final class RecordProducer implements Client {
   private final HistoryWriter history;
   private final int producerId;
   private final KafkaProducer<String, String> producer;
+  private final Map<TopicPartition, Long> acknowledgedOffsets;
   private long nextSequence;
 
-  RecordProducer(int producerId, Target target, HistoryWriter history) {
+  /**
+   * Creates a producer that keeps each partition's highest offset in {@code acknowledgedOffsets}.
+   */
+  RecordProducer(
+      int producerId,
+      Map<TopicPartition, Long> acknowledgedOffsets,
+      Target target,
+      HistoryWriter history) {
+    this.acknowledgedOffsets = acknowledgedOffsets;
     this.history = history;
     this.producerId = producerId;
     var properties = Map.of("acks", "all", "enable.idempotence", "true", "linger.ms", "0");
@@ -78,7 +87,9 @@ final class RecordProducer implements Client {
                       acknowledged ? metadata.offset() : -1,
                       startMicros,
                       history.getTimeMicros()));
-              if (!acknowledged && !(error instanceof RetriableException)) {
+              if (acknowledged) {
+                acknowledgedOffsets.merge(partition, metadata.offset(), Math::max);
+              } else if (!(error instanceof RetriableException)) {
                 history.appendFailure("producer " + producerId + " of " + partition, error);
               }
             });

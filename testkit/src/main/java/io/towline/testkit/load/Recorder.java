@@ -12,8 +12,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
@@ -55,7 +57,8 @@ public final class Recorder implements AutoCloseable {
       throws ExecutionException, InterruptedException {
     this.target = target;
     this.history = history;
-    history.append(new Setup(target.stockControllerIds(), target.brokers().keySet()));
+    history.append(
+        new Setup(target.stockControllerIds(), target.brokers().keySet(), target.stockBrokerIds()));
     try (Admin admin =
         Admin.create(target.buildClientProperties(Map.of("request.timeout.ms", "30000")))) {
       DataTopics.createTopics(admin);
@@ -133,11 +136,14 @@ public final class Recorder implements AutoCloseable {
       Waits.waitUntil(
           "every controller to reach offset " + highWatermark,
           () ->
-              query.call().voters().stream()
-                  .filter(voter -> voter.logEndOffset() >= highWatermark)
-                  .map(QuorumInfo.ReplicaState::replicaId)
-                  .toList()
-                  .containsAll(target.controllers().keySet()));
+              CatchUpConditions.haveVotersReached(
+                  highWatermark,
+                  target.controllers().keySet(),
+                  query.call().voters().stream()
+                      .collect(
+                          Collectors.toMap(
+                              QuorumInfo.ReplicaState::replicaId,
+                              QuorumInfo.ReplicaState::logEndOffset))));
     }
   }
 
@@ -150,9 +156,16 @@ public final class Recorder implements AutoCloseable {
         .controllers()
         .keySet()
         .forEach(id -> clients.add(new QuorumObserver(id, target, history)));
-    target.brokers().keySet().forEach(id -> clients.add(new EndOffsetReader(id, target, history)));
+    var acknowledgedOffsets = new ConcurrentHashMap<TopicPartition, Long>();
+    for (int id : target.brokers().keySet()) {
+      clients.add(new TopicCycler(id, target, history));
+      clients.add(new EndOffsetReader(id, target, history));
+      clients.add(new OffsetProber(id, acknowledgedOffsets, target, history));
+    }
+    DataTopics.NAMES.forEach(
+        topic -> clients.add(new RetryingProducer(new TopicPartition(topic, 0), target, history)));
     IntStream.range(0, PRODUCER_COUNT)
-        .forEach(id -> clients.add(new RecordProducer(id, target, history)));
+        .forEach(id -> clients.add(new RecordProducer(id, acknowledgedOffsets, target, history)));
     return clients;
   }
 }

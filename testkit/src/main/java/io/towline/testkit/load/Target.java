@@ -25,6 +25,7 @@ public record Target(
     Map<Integer, InetSocketAddress> controllers,
     Map<Integer, InetSocketAddress> brokers,
     Set<Integer> stockControllerIds,
+    Set<Integer> stockBrokerIds,
     Map<String, String> securityProperties) {
   /** A stock client closes a connection after this timeout, and resends on another. */
   static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(3);
@@ -33,10 +34,8 @@ public record Target(
     return new Target(
         listAddresses(cluster.getControllers()),
         listAddresses(cluster.getBrokers()),
-        cluster.getControllers().stream()
-            .filter(node -> node.getDistribution().isStock())
-            .map(Node::getId)
-            .collect(Collectors.toSet()),
+        listStockIds(cluster.getControllers()),
+        listStockIds(cluster.getBrokers()),
         cluster.buildSecurityProperties(Security.NODE_USER));
   }
 
@@ -70,6 +69,13 @@ public record Target(
     properties.put("enable.auto.commit", "false");
     properties.put("default.api.timeout.ms", "5000");
     return new KafkaConsumer<>(properties, new StringDeserializer(), new StringDeserializer());
+  }
+
+  private static Set<Integer> listStockIds(List<Node> nodes) {
+    return nodes.stream()
+        .filter(node -> node.getDistribution().isStock())
+        .map(Node::getId)
+        .collect(Collectors.toSet());
   }
 
   private static Map<Integer, InetSocketAddress> listAddresses(List<Node> nodes) {

@@ -1,17 +1,10 @@
 package io.towline.testkit.load;
 
-import io.towline.protocol.ErrorCode;
-import io.towline.protocol.message.topic.CreatePartitionsRequest;
-import io.towline.protocol.message.topic.CreateTopicsRequest;
-import io.towline.protocol.message.topic.DeleteTopicsRequest;
 import io.towline.testkit.Waits;
-import io.towline.testkit.history.Event.Outcome;
 import io.towline.testkit.history.Event.TopicAction;
-import io.towline.testkit.history.Event.TopicOperation;
 import io.towline.testkit.history.HistoryWriter;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -25,28 +18,24 @@ final class TopicClient implements Client {
   private static final int MAX_PARTITION_COUNT = 4;
   private static final int MAX_INTERVAL_MS = 400;
 
-  /** Long enough to receive the answer of a node that was paused. */
-  private static final int TIMEOUT_MS = 12_000;
-
-  private final HistoryWriter history;
   private final AtomicInteger sharedOperationCount;
-  private final int nodeId;
+
   private final boolean isBroker;
-  private final NodeChannel channel;
+  private final TopicChannel channel;
 
   TopicClient(
       Target target, int nodeId, AtomicInteger sharedOperationCount, HistoryWriter history) {
-    this.history = history;
+
     this.sharedOperationCount = sharedOperationCount;
-    this.nodeId = nodeId;
+
     isBroker = target.brokers().containsKey(nodeId);
-    channel = target.createChannel(nodeId, Duration.ofMillis(TIMEOUT_MS));
+    channel = new TopicChannel(target, nodeId, history);
   }
 
   @Override
   public void runStep() {
     var random = ThreadLocalRandom.current();
-    // Direct requests allow the stricter check, so they are the majority.
+    // Only direct requests reach a deposed leader, so they are the majority.
     Waits.sleep(Duration.ofMillis(random.nextInt(MAX_INTERVAL_MS) / (isBroker ? 1 : 8)));
     if (!channel.connect()) {
       return;
@@ -55,31 +44,11 @@ final class TopicClient implements Client {
     TopicAction action = ACTIONS.get(random.nextInt(ACTIONS.size()));
     int partitionCount = action == TopicAction.DELETE ? 0 : 1 + random.nextInt(MAX_PARTITION_COUNT);
     boolean validateOnly = action != TopicAction.DELETE && random.nextInt(3) > 0;
-    long startMicros = history.getTimeMicros();
-    ErrorCode error =
-        sendRequest(topic, action, partitionCount, validateOnly)
-            .map(ErrorCode::forCode)
-            .orElse(ErrorCode.NETWORK_EXCEPTION);
-    if (error == ErrorCode.INVALID_REPLICATION_FACTOR && !isBroker) {
-      // The correct answer while every broker is fenced, which the history does not show.
-      return;
-    }
-    Outcome outcome = classifyError(error);
-    if (outcome != Outcome.UNKNOWN) {
+    if (channel
+        .applyChange(new TopicChannel.Change(topic, action, partitionCount, validateOnly))
+        .isAnswer()) {
       sharedOperationCount.incrementAndGet();
-    }
-    history.append(
-        new TopicOperation(
-            topic,
-            action,
-            partitionCount,
-            validateOnly,
-            nodeId,
-            isBroker,
-            outcome,
-            startMicros,
-            history.getTimeMicros()));
-    if (outcome == Outcome.UNKNOWN) {
+    } else {
       Waits.sleep(Duration.ofMillis(MAX_INTERVAL_MS));
     }
   }
@@ -87,45 +56,5 @@ final class TopicClient implements Client {
   @Override
   public void close() {
     channel.close();
-  }
-
-  private Optional<Short> sendRequest(
-      String topic, TopicAction action, int partitionCount, boolean validateOnly) {
-    return switch (action) {
-      case CREATE -> {
-        var created =
-            new CreateTopicsRequest.Topic(topic, partitionCount, (short) 1, List.of(), List.of());
-        yield channel
-            .send(new CreateTopicsRequest(List.of(created), TIMEOUT_MS, validateOnly), 7)
-            .map(response -> response.topics().getFirst().errorCode());
-      }
-      case DELETE ->
-          channel
-              .send(new DeleteTopicsRequest(List.of(), List.of(topic), TIMEOUT_MS), 5)
-              .map(response -> response.responses().getFirst().errorCode());
-      case GROW -> {
-        var grown = new CreatePartitionsRequest.Topic(topic, partitionCount, null);
-        yield channel
-            .send(new CreatePartitionsRequest(List.of(grown), TIMEOUT_MS, validateOnly), 3)
-            .map(response -> response.results().getFirst().errorCode());
-      }
-    };
-  }
-
-  private Outcome classifyError(ErrorCode error) {
-    return switch (error) {
-      case NONE -> Outcome.SUCCESS;
-      case TOPIC_ALREADY_EXISTS -> Outcome.TOPIC_EXISTS;
-      case UNKNOWN_TOPIC_OR_PARTITION -> Outcome.NO_SUCH_TOPIC;
-      case INVALID_PARTITIONS -> Outcome.TOO_FEW_PARTITIONS;
-      // The broker may have resent a request that had succeeded.
-      case INVALID_REPLICATION_FACTOR -> Outcome.UNKNOWN;
-      default -> {
-        if (!error.isRetriable()) {
-          history.appendFailure("topic client of node " + nodeId, error);
-        }
-        yield Outcome.UNKNOWN;
-      }
-    };
   }
 }

@@ -11,13 +11,16 @@ import static io.towline.testkit.history.Event.TopicAction.GROW;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.testkit.history.Event;
+import io.towline.testkit.history.Event.BatchReply;
 import io.towline.testkit.history.Event.Completion;
 import io.towline.testkit.history.Event.Consumed;
 import io.towline.testkit.history.Event.EndOffset;
 import io.towline.testkit.history.Event.Failure;
 import io.towline.testkit.history.Event.FetchedBatch;
 import io.towline.testkit.history.Event.LogStart;
+import io.towline.testkit.history.Event.OffsetProbe;
 import io.towline.testkit.history.Event.Outcome;
+import io.towline.testkit.history.Event.Placement;
 import io.towline.testkit.history.Event.Produced;
 import io.towline.testkit.history.Event.QuorumFetch;
 import io.towline.testkit.history.Event.RegisterRead;
@@ -27,6 +30,7 @@ import io.towline.testkit.history.Event.SequenceWrite;
 import io.towline.testkit.history.Event.Setup;
 import io.towline.testkit.history.Event.TopicAction;
 import io.towline.testkit.history.Event.TopicOperation;
+import io.towline.testkit.history.Event.Upgrade;
 import io.towline.testkit.history.History;
 import io.towline.testkit.history.HistoryWriter;
 import java.io.IOException;
@@ -48,7 +52,7 @@ class ReportTest {
   private static final FetchedBatch FIRST_BATCH = new FetchedBatch(0, 2, 1, 11);
   private static final List<Event> VALID_EVENTS =
       List.of(
-          new Setup(Set.of(5), Set.of(101)),
+          new Setup(Set.of(5), Set.of(101), Set.of()),
           createOperation(CREATE, 2, SUCCESS, 0, 10),
           createFetch(1, 1, 0, 2, FIRST_BATCH),
           new SequenceWrite(0, true, 0, 1),
@@ -57,9 +61,13 @@ class ReportTest {
           new SequenceView(101, 3, Set.of(1), true, 100),
           createProduced(PLAIN, 0, 0),
           createConsumed(FINAL, PLAIN, 0, 0),
-          new EndOffset(PLAIN, 101, 2, 1, 10),
+          new EndOffset(PLAIN, 101, 2, 1, 0, 10),
           new RegisterWrite("offset/0", "1", true, true, 0, 10),
           new RegisterRead("offset/0", "1", 20, 30),
+          new Placement("t", false, 0, 10),
+          new OffsetProbe(PLAIN, 101, 0, false, 10),
+          new BatchReply(PLAIN, 101, 0, 0, false, 0, 0),
+          new BatchReply(PLAIN, 101, 0, 0, false, 0, 10),
           new Completion(100 * SECOND));
 
   @Test
@@ -115,15 +123,108 @@ class ReportTest {
   }
 
   @Test
-  void allowsResendOnlyWhileForwardedOperationRuns() {
-    var resent = new TopicOperation("t", DELETE, 0, false, 101, true, NO_SUCH_TOPIC, 20, 30);
-    assertThat(findViolationsWithoutStock(resent)).isEmpty();
+  void allowsResendOfStockBrokerOnlyWhileOperationRuns() {
+    var resent = new TopicOperation("t", DELETE, 0, false, 105, true, NO_SUCH_TOPIC, 20, 30);
+    assertThat(findViolationsWithStockBroker(resent)).isEmpty();
     assertThat(
-            findViolationsWithoutStock(
-                new TopicOperation("t", DELETE, 0, false, 101, true, SUCCESS, 20, 30),
+            findViolationsWithStockBroker(
+                new TopicOperation("t", DELETE, 0, false, 105, true, SUCCESS, 20, 30),
                 createOperation(CREATE, 1, SUCCESS, 40, 50),
                 createOperation(CREATE, 1, SUCCESS, 60, 70)))
         .containsExactly("linearizable metadata");
+  }
+
+  @Test
+  void rejectsSecondEffectOfForwardedOperation() {
+    String rule = "request takes effect at most once";
+    var refusedCopy = new TopicOperation("u", CREATE, 1, false, 101, true, TOPIC_EXISTS, 20, 30);
+    assertThat(findViolationsWithStockBroker(refusedCopy)).containsExactly(rule);
+    assertThat(findViolationsWithStockBroker(refusedCopy, new Upgrade(101, 19)))
+        .containsExactly(rule);
+    assertThat(findViolationsWithStockBroker(refusedCopy, new Upgrade(101, 31))).isEmpty();
+    for (Outcome outcome : List.of(SUCCESS, UNKNOWN)) {
+      assertViolation(
+          rule,
+          new TopicOperation("t", DELETE, 0, false, 101, true, outcome, 20, 55),
+          createOperation(CREATE, 1, SUCCESS, 40, 50),
+          createOperation(GROW, 3, NO_SUCH_TOPIC, 60, 70));
+    }
+  }
+
+  @Test
+  void rejectsEffectOfChangeThatTowlineControllerRefused() {
+    TopicOperation read = createOperation(GROW, 3, NO_SUCH_TOPIC, 40, 50);
+    assertViolation(
+        "request takes effect at most once",
+        createOperation(DELETE, 0, Outcome.NOT_CONTROLLER, 20, 30),
+        read);
+    assertValid(
+        new TopicOperation("t", DELETE, 0, false, 5, false, Outcome.NOT_CONTROLLER, 20, 30), read);
+  }
+
+  @Test
+  void rejectsRefusedPlacementOnceEveryControllerIsCurrent() {
+    String rule = "topic creation needs only one live broker";
+    var refused = new Placement("u", true, 20, 30);
+    assertThat(findViolationsWithStockBroker(refused)).containsExactly(rule);
+    assertThat(findViolationsWithStockBroker(refused, new Upgrade(1, 10), new Upgrade(101, 40)))
+        .containsExactly(rule);
+    assertThat(findViolationsWithStockBroker(refused, new Upgrade(1, 40))).isEmpty();
+  }
+
+  @Test
+  void rejectsShortEndOffsetOfDeposedLeader() {
+    String rule = "end offset is current";
+    assertViolation(rule, new EndOffset(PLAIN, 102, 1, 0, 1, 5));
+    var successor = new EndOffset(PLAIN, 102, 3, 2, 20, 30);
+    assertViolation(rule, successor, new EndOffset(PLAIN, 101, 2, 1, 31, 40));
+    assertValid(successor, new EndOffset(PLAIN, 101, 2, 1, 29, 40));
+  }
+
+  @Test
+  void rejectsAcknowledgedOffsetOutOfRange() {
+    assertViolation("acknowledged offset is in range", new OffsetProbe(PLAIN, 102, 0, true, 20));
+  }
+
+  @Test
+  void rejectsSequenceErrorAndSecondOffsetOfRetry() {
+    assertViolation("no sequence error", new BatchReply(PLAIN, 102, 0, 1, true, -1, 20));
+
+    assertViolation("retry is stored once", new BatchReply(PLAIN, 102, 0, 0, false, 1, 20));
+  }
+
+  @Test
+  void countsWrongAnswersOfStockBrokerButRejectsLostData() {
+    assertThat(
+            findViolationsWithStockBroker(
+                new EndOffset(PLAIN, 105, 1, 0, 1, 5),
+                new OffsetProbe(PLAIN, 105, 0, true, 20),
+                new BatchReply(PLAIN, 105, 0, 1, true, -1, 20),
+                createConsumed(FINAL, PLAIN, 0, 1)))
+        .isEmpty();
+    var staleRead = new RegisterRead("offset/0", RegisterRead.UNSET, 40, 50);
+    assertThat(findViolationsWithStockBroker(staleRead, new RegisterRead("offset/0", "1", 60, 70)))
+        .isEmpty();
+    assertThat(findViolationsWithStockBroker(staleRead, createProduced(PLAIN, 1, 1)))
+        .containsExactly("acknowledged record survives", "read returns the latest write");
+  }
+
+  @Test
+  void rejectsBrokerWithoutFinalView() {
+    var events = new ArrayList<>(VALID_EVENTS);
+    events.set(0, new Setup(Set.of(), Set.of(101, 102), Set.of()));
+    assertThat(findViolations(events)).containsExactly("recovery");
+  }
+
+  @Test
+  void requiresEventsOfEveryProbe() {
+    for (Class<? extends Event> type :
+        List.of(Placement.class, OffsetProbe.class, BatchReply.class, EndOffset.class)) {
+      assertThat(
+              findViolations(
+                  VALID_EVENTS.stream().filter(event -> !type.isInstance(event)).toList()))
+          .containsExactly("coverage");
+    }
   }
 
   @Test
@@ -167,11 +268,11 @@ class ReportTest {
 
   @Test
   void rejectsSecondPartitionLeaderAndDecreasingEndOffset() {
-    assertValid(new EndOffset(PLAIN, 102, 1, 0, 20), new EndOffset(PLAIN, 102, 3, 1, 30));
-    assertViolation("one partition leader per epoch", new EndOffset(PLAIN, 102, 2, 1, 20));
-    assertViolation("end offset only grows", new EndOffset(PLAIN, 101, 2, 0, 20));
-    assertViolation("end offset only grows", new EndOffset(PLAIN, 102, 3, 0, 20));
-    assertViolation("end offset only grows", new EndOffset(PLAIN, 102, 1, 2, 20));
+    assertValid(new EndOffset(PLAIN, 102, 1, 0, 0, 20), new EndOffset(PLAIN, 102, 3, 1, 0, 30));
+    assertViolation("one partition leader per epoch", new EndOffset(PLAIN, 102, 2, 1, 0, 20));
+    assertViolation("end offset only grows", new EndOffset(PLAIN, 101, 2, 0, 0, 20));
+    assertViolation("end offset only grows", new EndOffset(PLAIN, 102, 3, 0, 0, 20));
+    assertViolation("end offset only grows", new EndOffset(PLAIN, 102, 1, 2, 0, 20));
   }
 
   @Test
@@ -275,11 +376,11 @@ class ReportTest {
   }
 
   @Test
-  void allowsSecondCopyOnlyOfRecordThatWasRetriedAfterItsRetention() {
+  void rejectsSecondCopyOfRecordThatWasRetriedAfterItsRetention() {
     Consumed first = createConsumed("tail", EXPIRING, 0, 0);
     Consumed second = createConsumed(FINAL, EXPIRING, 0, 1);
-    assertValid(new Produced(EXPIRING, 0, 0, "key", false, true, 1, 0, 30 * SECOND), first, second);
-    assertThat(findViolations(VALID_EVENTS, createProduced(EXPIRING, 0, 1), first, second))
+    var lateRetry = new Produced(EXPIRING, 0, 0, "key", false, true, 1, 0, 30 * SECOND);
+    assertThat(findViolations(VALID_EVENTS, lateRetry, first, second))
         .contains("one offset per record");
   }
 
@@ -305,9 +406,10 @@ class ReportTest {
     assertThat(findViolations(VALID_EVENTS, events)).containsExactly(rule);
   }
 
-  private static Set<String> findViolationsWithoutStock(Event... events) {
+  /** Here every controller is Towline, and broker 105 is stock. */
+  private static Set<String> findViolationsWithStockBroker(Event... events) {
     var prefix = new ArrayList<>(VALID_EVENTS);
-    prefix.set(0, new Setup(Set.of(), Set.of(101)));
+    prefix.set(0, new Setup(Set.of(), Set.of(101), Set.of(105)));
     return findViolations(prefix, events);
   }
 
