@@ -1,5 +1,7 @@
 package io.towline.simulator;
 
+import java.util.concurrent.ForkJoinPool;
+import io.towline.simulator.search.RecoverySearch;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import io.towline.simulator.cluster.ClusterScenario;
@@ -49,6 +51,17 @@ public final class SimulatorCommand implements Callable<Integer> {
   @Option(names = "--replay", description = "Run this one seed and print every step.")
   private @Nullable Long replaySeed;
 
+  @Option(
+      names = "--search",
+      paramLabel = "EVENTS",
+      description = "Instead of seeds, try every sequence of this many events on three voters.")
+  private @Nullable Integer searchEventCount;
+
+  @Option(
+      names = "--preemptions",
+      description = "How many events of a search may come while a message or a write is due.")
+  private int preemptionCount = 1;
+
   public static void main(String[] arguments) {
     System.exit(new CommandLine(new SimulatorCommand()).execute(arguments));
   }
@@ -69,6 +82,10 @@ public final class SimulatorCommand implements Callable<Integer> {
     }
     var rootLogger = (Logger) LoggerFactory.getLogger(Logger.ROOT_LOGGER_NAME);
     rootLogger.setLevel(replaySeed == null ? Level.OFF : Level.INFO);
+    if (searchEventCount != null) {
+      runSearch(new RecoverySearch.Bound(searchEventCount, preemptionCount));
+      return CommandLine.ExitCode.OK;
+    }
     if (replaySeed != null) {
       var scheduler = new Scheduler(replaySeed);
       scheduler.setTraceConsumer(
@@ -96,5 +113,19 @@ public final class SimulatorCommand implements Callable<Integer> {
         (System.nanoTime() - startNanos) / 1e9,
         threadCount);
     return report.failures().isEmpty() ? CommandLine.ExitCode.OK : CommandLine.ExitCode.SOFTWARE;
+  }
+
+  private void runSearch(RecoverySearch.Bound bound) {
+    long startNanos = System.nanoTime();
+    try (var pool = new ForkJoinPool(threadCount)) {
+      RecoverySearch.Report report = pool.submit(() -> RecoverySearch.run(bound)).join();
+      System.out.printf(
+          "%s: no violation in %,d quorum states and %,d voter states; %,.0f s on %d threads%n",
+          bound,
+          report.quorumStateCount(),
+          report.voterStateCount(),
+          (System.nanoTime() - startNanos) / 1e9,
+          threadCount);
+    }
   }
 }
