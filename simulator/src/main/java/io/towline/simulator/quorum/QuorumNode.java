@@ -43,6 +43,7 @@ public final class QuorumNode {
   private Implementation implementation;
   private Uuid directoryId;
   private RaftConfig.Timeouts timeouts = RaftConfig.Timeouts.DEFAULTS;
+  private boolean hasBootstrapServers = true;
   private @Nullable ReplicaHost host;
 
   QuorumNode(QuorumCluster cluster, Machine machine, Implementation implementation) {
@@ -79,6 +80,15 @@ public final class QuorumNode {
   /** Sets the timeouts of the processes that start from now on. */
   public void setTimeouts(RaftConfig.Timeouts timeouts) {
     this.timeouts = timeouts;
+  }
+
+  boolean hasBootstrapServers() {
+    return hasBootstrapServers;
+  }
+
+  /** Makes the processes that start from now on know only the controllers in their log. */
+  public void removeBootstrapServers() {
+    hasBootstrapServers = false;
   }
 
   public boolean isController() {

@@ -161,8 +161,9 @@ class RebootTest {
     quorum.waitForConvergence();
   }
 
-  @Test
-  void volumeRestoredToSoleVoterDoesNotLeadAlone() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void volumeRestoredToSoleVoterDoesNotLeadAlone(boolean isIsolated) {
     var quorum = new ScriptedQuorum(ClusterSpec.create(1).withDynamicVoters(2, false), 0, true);
     QuorumNode first = quorum.getLeader();
     quorum.waitForConvergence();
@@ -175,11 +176,19 @@ class RebootTest {
 
     first.losePower();
     first.restore(backup);
-    quorum.isolate(first);
+    if (isIsolated) {
+      quorum.isolate(first);
+    } else {
+      first.removeBootstrapServers();
+    }
+    quorum.commitRecord();
+    List<String> trace = quorum.startTrace();
     first.start();
     quorum.runFor(ABSTENTION_MS);
 
-    assertThat(first.getView().recoveryPhase()).isEqualTo(RecoveryPhase.SURVEYING);
+    assertThat(trace).noneMatch(line -> line.startsWith("1: LEADER"));
+    assertThat(first.getView().recoveryPhase())
+        .isEqualTo(isIsolated ? RecoveryPhase.SURVEYING : RecoveryPhase.CURRENT);
     quorum.network.heal();
     quorum.waitForConvergence();
   }

@@ -21,6 +21,9 @@ final class SmallQuorumCheck {
   private final Prober prober;
   private final boolean isSmall;
 
+  /** Until then, a leader that no configuration names can announce itself. */
+  private final long announcementDeadlineMs;
+
   /** By request id, the bootstrap servers that have not confirmed the voter set. */
   private final Map<Integer, Endpoint> unconfirmedServers = new TreeMap<>();
 
@@ -28,6 +31,7 @@ final class SmallQuorumCheck {
     this.context = context;
     this.replica = replica;
     prober = new Prober(context, replica, this::recordAnswer);
+    announcementDeadlineMs = context.clock().getNowMs() + context.config().timeouts().fetchMs();
     int voterCount = context.getVoterSet().size();
     isSmall =
         context.log().getVoterHistory().kraftVersion() > 0
@@ -43,13 +47,16 @@ final class SmallQuorumCheck {
   }
 
   boolean hasPassed() {
-    return !isSmall || (replica.isLogIntact() && unconfirmedServers.isEmpty());
+    return !isSmall || (replica.isLogIntact() && unconfirmedServers.isEmpty() && context.clock().hasExpired(announcementDeadlineMs));
   }
 
   /** Asks the bootstrap servers for their voter sets, and returns what the node waits for. */
   String pollServers() {
     if (!replica.isLogIntact()) {
       return "waiting for a leader, because this node has lost data that may have added a voter; if no other controller can lead, run towline quorum recover";
+    }
+    if (unconfirmedServers.isEmpty()) {
+      return "waiting one fetch timeout for a leader outside the voters " + context.getVoterSet().listIds();
     }
     unconfirmedServers.forEach(prober::probeNode);
     return "waiting for bootstrap servers %s to confirm the voters %s; if they cannot, %s"
