@@ -1,5 +1,6 @@
 package io.towline.raft.core;
 
+import io.towline.raft.core.fetch.LeaderConfirmation;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.quorum.AddRaftVoterRequest;
 import io.towline.protocol.message.quorum.BeginQuorumEpochRequest;
@@ -57,6 +58,7 @@ public final class RaftCore extends AbstractReplica {
   private final VoteHandler voteHandler;
   private final EpochHandler epochHandler;
   private final FetchServer fetchServer;
+  private final LeaderConfirmation confirmation;
   private final Fetcher fetcher;
   private final LeaderDiscovery discovery;
   private final QuorumDescriber describer;
@@ -88,6 +90,7 @@ public final class RaftCore extends AbstractReplica {
     voteHandler = new VoteHandler(context, replica, recovery);
     epochHandler = new EpochHandler(context, replica, leadership);
     fetchServer = new FetchServer(context, replica, observers);
+    confirmation = new LeaderConfirmation(replica);
     fetcher = new Fetcher(context, replica, delivery);
     discovery = new LeaderDiscovery(context, replica);
     describer = new QuorumDescriber(context, replica, observers);
@@ -112,6 +115,7 @@ public final class RaftCore extends AbstractReplica {
       fetcher.poll();
       campaign.poll();
       leadership.updateHighWatermark();
+      confirmation.poll(this::dispatchRequest);
       voterChanges.poll();
       leadership.poll();
       resignation.poll();
@@ -134,6 +138,12 @@ public final class RaftCore extends AbstractReplica {
 
   @Override
   public void handleRequest(InboundRequest inbound) {
+    if (!confirmation.tryHold(inbound)) {
+      dispatchRequest(inbound);
+    }
+  }
+
+  private void dispatchRequest(InboundRequest inbound) {
     String listenerName = inbound.listenerName();
     Outbox outbox = context.outbox();
     switch (inbound.request()) {

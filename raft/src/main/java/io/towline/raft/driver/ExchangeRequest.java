@@ -11,6 +11,9 @@ import io.towline.raft.core.io.InboundRequest;
 /** Presents a network exchange to the consensus core. */
 record ExchangeRequest<Q extends Request<R>, R extends Response>(Exchange<Q, R> exchange)
     implements InboundRequest {
+  /** Starts the client id of a consensus core, stock's or Towline's. */
+  static final String REPLICA_CLIENT_ID_PREFIX = "raft-client-";
+
   @Override
   public Request<?> request() {
     return exchange.request();
@@ -24,6 +27,17 @@ record ExchangeRequest<Q extends Request<R>, R extends Response>(Exchange<Q, R> 
   @Override
   public String listenerName() {
     return exchange.listenerName();
+  }
+
+  @Override
+  public Object connection() {
+    return exchange.connection();
+  }
+
+  @Override
+  public boolean isFromClient() {
+    String clientId = exchange.peerClientId();
+    return clientId == null || !clientId.startsWith(REPLICA_CLIENT_ID_PREFIX);
   }
 
   @Override

@@ -114,7 +114,7 @@ public final class RaftDriver implements RaftNode {
     peers =
         new PeerConnections(
             network.createClient(
-                NodeSettings.Role.CONTROLLER, "raft-client-" + raftConfig.localId()),
+                NodeSettings.Role.CONTROLLER, ExchangeRequest.REPLICA_CLIENT_ID_PREFIX + raftConfig.localId()),
             raftThread);
 
     fanOut =

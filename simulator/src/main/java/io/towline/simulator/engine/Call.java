@@ -1,5 +1,6 @@
 package io.towline.simulator.engine;
 
+import java.util.List;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.raft.core.io.OutboundRequest;
@@ -15,6 +16,7 @@ public final class Call {
   final Consumer<Response> onResponse;
   final Consumer<OutboundRequest.Failure> onFailure;
   short version;
+  int closeCount;
   private boolean isAnswered;
   private final CompletableFuture<Void> nextRequest = new CompletableFuture<>();
 
@@ -52,6 +54,15 @@ public final class Call {
     if (!isAnswered) {
       nextRequest.complete(null);
     }
+  }
+
+  public int getSenderId() {
+    return connection.getClientId();
+  }
+
+  /** Returns an object that is equal for the calls that were sent without a reconnection. */
+  public Object getSocket() {
+    return List.of(connection, closeCount);
   }
 
   public void sendResponse(Response response) {

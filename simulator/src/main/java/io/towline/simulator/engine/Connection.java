@@ -22,6 +22,7 @@ public final class Connection {
   private @Nullable SimulatedProcess server;
   private boolean isTimerSet;
   @Nullable String clientId;
+  private int closeCount;
 
   Connection(SimulatedNetwork network, SimulatedProcess client, Machine destination) {
     this.network = network;
@@ -48,6 +49,10 @@ public final class Connection {
       Call poll = calls.stream().skip(calls.size() - 2L).findFirst().orElseThrow();
       network.transmit(client.getMachine(), destination, null, poll::handleNextRequest);
     }
+  }
+
+  int getClientId() {
+    return client.getMachine().getId();
   }
 
   void sendResponse(Call call, Response response) {
@@ -78,6 +83,7 @@ public final class Connection {
     Call call = calls.peek();
     if (call != null && client.isAlive()) {
       SimulatedProcess connected = server;
+      call.closeCount = closeCount;
       network.transmit(
           client.getMachine(), destination, call.getRequest(), () -> receive(call, connected));
       startTimer(call);
@@ -138,6 +144,7 @@ public final class Connection {
       server.getInboundConnections().remove(this);
       server = null;
     }
+    closeCount++;
     List<Call> failed = List.copyOf(calls);
     calls.clear();
     failed.forEach(call -> client.execute(() -> call.onFailure.accept(failure)));

@@ -56,6 +56,9 @@ public final class FetchServer {
     int waitMs = call.maxWaitMs();
     long wallClockMs = context.clock().getWallClockMs();
     VoterProgress voter = isAccepted(decision) ? recordVoterContact(call.replicaKey()) : null;
+    if (voter != null) {
+      voter.getFetchSequence().recordRequest(inbound.connection());
+    }
     if (voter != null && decision.isValid()) {
       voter.recordValidFetch(call.fetchOffset(), view.log().endOffset(), wallClockMs);
       waitMs = Math.min(waitMs, getVoterWaitMs(voter, call, view, decision));
@@ -94,7 +97,7 @@ public final class FetchServer {
   private boolean tryAnswer(QuorumView view, ParkedFetch fetch) {
     FetchCall call = fetch.call;
     int senderId = call.replicaKey().nodeId();
-    boolean canWait = !context.clock().hasExpired(fetch.deadlineMs);
+    boolean canWait = !tryUseForConfirmation(fetch) && !context.clock().hasExpired(fetch.deadlineMs);
     long sentHighWatermark = sentHighWatermarks.getOrDefault(senderId, -1L);
     switch (fetchPolicy.decideResponse(view, call, sentHighWatermark, canWait)) {
       case FetchDecision.Park _ -> {
@@ -110,6 +113,20 @@ public final class FetchServer {
       }
       sentHighWatermarks.put(senderId, view.role() == RoleName.LEADER ? view.highWatermark() : -1);
     }
+    return true;
+  }
+
+  /** Returns whether {@code fetch} must be answered now, to confirm the leadership. */
+  private boolean tryUseForConfirmation(ParkedFetch fetch) {
+    if (!(replica.getRole() instanceof Leader leader)) {
+      return false;
+    }
+    VoterProgress voter = leader.findVoter(fetch.call.replicaKey());
+    long round = leader.getConfirmationRound();
+    if (voter == null || voter.getFetchSequence().getConfirmedRound() == round) {
+      return false;
+    }
+    voter.getFetchSequence().recordResponse(fetch.inbound.connection(), round);
     return true;
   }
 

@@ -1,5 +1,6 @@
 package io.towline.raft.core.io;
 
+import org.jspecify.annotations.Nullable;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 
@@ -10,6 +11,12 @@ public interface InboundRequest {
   short version();
 
   String listenerName();
+
+  /** Returns an object that is equal for the requests of one connection, or null if it has none. */
+  @Nullable Object connection();
+
+  /** Returns whether the sender is neither this process nor the core of another replica. */
+  boolean isFromClient();
 
   void sendResponse(Response response);
 }

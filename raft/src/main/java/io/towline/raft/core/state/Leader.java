@@ -28,6 +28,7 @@ public final class Leader implements Role {
   private List<VoterProgress> otherVoters = List.of();
   private long highWatermark = -1;
   private @Nullable Handover handover;
+  private long confirmationRound;
 
   Leader(ReplicaKey localKey, long epochStartOffset) {
     this.localKey = localKey;
@@ -104,6 +105,21 @@ public final class Leader implements Role {
   /** Returns the latest time since which a majority has been in contact. */
   public long getMajorityContactMs(long nowMs) {
     return getMajorityValue(nowMs, VoterProgress::getLastContactMs);
+  }
+
+  /** Begins to confirm that this node still leads, and returns the number of that round. */
+  public long beginConfirmationRound() {
+    return ++confirmationRound;
+  }
+
+  public long getConfirmationRound() {
+    return confirmationRound;
+  }
+
+  /** Returns the latest round after whose beginning a majority followed this leader. */
+  public long getConfirmedRound() {
+    return getMajorityValue(
+        confirmationRound, voter -> voter.getFetchSequence().getConfirmedRound());
   }
 
   /** Returns the other voters: {@code firstId}, then by descending match offset. */

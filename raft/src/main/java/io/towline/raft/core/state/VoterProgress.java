@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What the leader knows about one other voter. */
 public final class VoterProgress {
+  private final FetchSequence fetchSequence = new FetchSequence();
   private ReplicaProgress progress;
   private long matchOffset = -1;
   private long lastContactMs;
@@ -20,6 +21,10 @@ public final class VoterProgress {
 
   public ReplicaKey getKey() {
     return progress.key();
+  }
+
+  public FetchSequence getFetchSequence() {
+    return fetchSequence;
   }
 
   public ReplicaProgress getProgress() {
