@@ -1,5 +1,8 @@
 # Recovery of a voter with an old or empty disk
 
+The later form of this design is in [voter-recovery-states.md](voter-recovery-states.md) and
+[witness-location.md](witness-location.md).
+
 ## Problem
 
 Stock lets a reformatted voter vote and acknowledge at once, so one lost disk and one stopped leader lose committed

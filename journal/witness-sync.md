@@ -1,5 +1,7 @@
 # When a voter syncs its witness
 
+[witness-location.md](witness-location.md) has since replaced the delayed sync with a witness in memory.
+
 ## Problem
 
 `quorum` seed 851,047 at fb7660a lost a committed record. The leader synced offset 15 and lost power, which dropped the

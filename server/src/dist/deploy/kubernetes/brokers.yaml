@@ -145,6 +145,7 @@ spec:
         resources:
           requests:
             storage: 100Gi
+    # It shows that the data volume was restored, so never back it up or restore it.
     - metadata:
         name: witness
       spec:

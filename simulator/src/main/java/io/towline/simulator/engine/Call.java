@@ -57,7 +57,7 @@ public final class Call {
   }
 
   public int getSenderId() {
-    return connection.getClientId();
+    return connection.getClientMachineId();
   }
 
   /** Returns an object that is equal for the calls that were sent without a reconnection. */

@@ -51,7 +51,7 @@ public final class Connection {
     }
   }
 
-  int getClientId() {
+  int getClientMachineId() {
     return client.getMachine().getId();
   }
 

@@ -1,0 +1,55 @@
+# Recovery as states, without clocks, and an exhaustive search
+
+## Problem
+
+Recovery had grown by one rule for each failing seed, to five witness statuses and five flags for each peer. One rule used a clock (W18): among
+five, a voter took three answers for enough once 4 s had passed by *its own* settings, assuming that the absent voter's candidacy had
+expired. `ForgottenVoteTest` gives that candidate a timeout of 60 s, and before this change it was elected without a committed record.
+
+## Without a clock
+
+| Option | Why not |
+|---|---|
+| A fixed limit on every candidacy | Still a clock, and stock does not obey it |
+| Always wait for every voter | One dead voter of five would block every other's recovery, and now every reboot |
+| Never vote in the next epoch, but keep acknowledging in this one | A forgotten vote is also a promise to acknowledge nothing older. The test's history needs only that |
+| Move to the next epoch and treat its vote as used (chosen) | One election, and only if a voter is absent |
+
+A candidate in epoch e has pre-votes from a majority in e - 1, or was named by the leader of e - 1. So a survey that meets every majority
+sees at least e - 1. A 3.9 voter has no pre-vote, so for it only the 4 s remain. The argument also assumes that the voters who granted the pre-vote
+still know e - 1; we found no way to break that with fewer than three disk losses during one candidacy, but have no proof.
+
+A node outside the voter set skips the extra epoch. Seed 3,036 showed why: nobody adopted its epoch, and it ignored the leader for good.
+
+## The states
+
+`RecoveryState` has the five states and the invariant. A peer has one ordered piece of evidence in each survey, and `Coverage` is the one rule
+for "enough". The statuses EMPTY and DAMAGED became INCOMPLETE; the core distinguishes three statuses, and WRITE_FAILED only tells the loader where to cut.
+
+Three rules assumed that a missing witness is rare, and had to change once every reboot erases it:
+
+- After a proven loss, a voter needed *current* peers. A power loss with one damaged disk would have needed an operator. Intact peers now suffice if
+  all voters answer. That gives up one case beyond the promise: a detected loss together with a silent one, among three.
+- A recovering dynamic voter did not vote for a current one with a longer log, which might name other voters. Two reboots of three would have stopped the
+  quorum. The answer to a probe now has the log end and a hash of the voter ids.
+- A voter of two waited for good if three bootstrap servers were listed, and logged that it had lost data. It now asks those servers. A dynamic quorum
+  of *one* had no such rule, though every quorum that is formatted with `--standalone` was once that small.
+
+We first meant to take every log end from probes. But a probe is answered from the published view, whose epoch may not be durable yet, and a log end counts only
+with a durable promise. A current voter now describes its log only when no write is pending. `disk-loss` seed 5,170 needs that report: a voter with a long
+election timeout voted for a 3.9 candidate in every epoch, and so never sent a pre-vote.
+
+## The search
+
+| Option | Result |
+|---|---|
+| A model in TLA+ | Checks the model, and the past bugs were in details that a model omits |
+| Every interleaving of the real core | Estimated at 10^9 states before the first fault, from the retry states of each request. Not built |
+| One schedule with a bounded number of events at any point (chosen) | About 45 times more states for each event |
+
+The core holds callbacks and cannot be copied. A voter's state is therefore the inputs that first reached it, identified by a reflective hash, and each transition
+is cached, so most steps run no core code. Two first versions did not terminate: retries piled up on a delayed link, and behind a stalled disk.
+
+The search checks the invariant, not only its consequences, which shortens a counterexample by the election that would lose the record. With three extra
+initial states, each of six planted bugs needs one or two events. The real core had no violation; docs/simulator.md has the bounds. The search does not reach what needs
+five voters, W18 included, or a dynamic quorum.
