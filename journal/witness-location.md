@@ -37,8 +37,8 @@ Time from the start of the voters to the first commit, in `RebootTest` (simulate
 |---|---|---|
 | Every process killed | 2 of 3; 4 of 5; 3 of 5 | 14 ms; 15 ms; 25 ms |
 | Power loss on all | 1 of 1, static | 2 ms |
-| | 1 of 1 or 2 of 2, dynamic | About 2 s, the wait for a forgotten leader |
-| | 3 of 3; 5 of 5 | 0.50 s; 0.56 s |
+| | 1 of 1 or 2 of 2, dynamic | About 4 s, the wait for a forgotten leader. 2 s was too short: its request to the dead host must time out first |
+| | 3 of 3; 5 of 5 | 0.5 s |
 | | 4 of 5 | 4.6 s |
 | | 2 of 3; 3 of 5 | No leader until `towline quorum trust`, or until an empty static replacement starts |
 

@@ -1,14 +1,14 @@
 package io.towline.simulator;
 
-import java.util.concurrent.ForkJoinPool;
-import io.towline.simulator.search.RecoverySearch;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import io.towline.simulator.cluster.ClusterScenario;
 import io.towline.simulator.engine.Scheduler;
+import io.towline.simulator.search.RecoverySearch;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ForkJoinPool;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;

@@ -1,6 +1,5 @@
 package io.towline.raft.core;
 
-import io.towline.raft.core.fetch.LeaderConfirmation;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.quorum.AddRaftVoterRequest;
 import io.towline.protocol.message.quorum.BeginQuorumEpochRequest;
@@ -18,6 +17,7 @@ import io.towline.raft.core.election.Resignation;
 import io.towline.raft.core.election.VoteHandler;
 import io.towline.raft.core.fetch.FetchServer;
 import io.towline.raft.core.fetch.Fetcher;
+import io.towline.raft.core.fetch.LeaderConfirmation;
 import io.towline.raft.core.fetch.LeaderDiscovery;
 import io.towline.raft.core.io.InboundRequest;
 import io.towline.raft.core.io.ObserverRegistry;

@@ -114,7 +114,8 @@ public final class RaftDriver implements RaftNode {
     peers =
         new PeerConnections(
             network.createClient(
-                NodeSettings.Role.CONTROLLER, ExchangeRequest.REPLICA_CLIENT_ID_PREFIX + raftConfig.localId()),
+                NodeSettings.Role.CONTROLLER,
+                ExchangeRequest.REPLICA_CLIENT_ID_PREFIX + raftConfig.localId()),
             raftThread);
 
     fanOut =

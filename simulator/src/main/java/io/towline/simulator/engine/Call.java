@@ -1,9 +1,9 @@
 package io.towline.simulator.engine;
 
-import java.util.List;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.raft.core.io.OutboundRequest;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

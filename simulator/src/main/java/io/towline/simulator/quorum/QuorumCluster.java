@@ -176,7 +176,9 @@ public final class QuorumCluster {
         node.isController() ? List.of(node.getEndpoint()) : List.of(),
         LISTENER_NAME,
         spec.isDynamic() ? VoterSet.EMPTY : initialVoters,
-        node.hasBootstrapServers() && (spec.isDynamic() || spec.spareCount() > 0) ? controllers : List.of(),
+        node.hasBootstrapServers() && (spec.isDynamic() || spec.spareCount() > 0)
+            ? controllers
+            : List.of(),
         node.isController(),
         spec.isAutoJoinEnabled(),
         spec.isStrict() || node.getImplementation() != Implementation.TOWLINE,

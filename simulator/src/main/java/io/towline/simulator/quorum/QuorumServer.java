@@ -84,10 +84,17 @@ public final class QuorumServer implements SimulatedProcess.Server {
             pendingChecks.add(() -> checkResponse(call.getRequest(), response));
             call.sendResponse(response);
           };
-      boolean isFromClient = call.getSenderId() == QuorumCluster.CLIENT_ID || call.getSenderId() > cluster.getSpec().getControllerCount();
+      boolean isFromClient =
+          call.getSenderId() == QuorumCluster.CLIENT_ID
+              || call.getSenderId() > cluster.getSpec().getControllerCount();
       var inbound =
           new DirectRequest(
-              call.getRequest(), call.getVersion(), QuorumCluster.LISTENER_NAME, call.getSocket(), isFromClient, responder);
+              call.getRequest(),
+              call.getVersion(),
+              QuorumCluster.LISTENER_NAME,
+              call.getSocket(),
+              isFromClient,
+              responder);
       replicaInputs.accept(replica -> replica.handleRequest(inbound));
     }
   }

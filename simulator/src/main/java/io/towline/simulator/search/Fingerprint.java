@@ -14,8 +14,8 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Hashes an object graph by reflection, so that a new field of the core is part of its state without
- * a change here. A time counts only as expired, due within a short timer, or later.
+ * Hashes an object graph by reflection, so that a new field of the core is part of its state
+ * without a change here. A time counts only as expired, due within a short timer, or later.
  */
 final class Fingerprint {
   /** Constants, request numbers, logging state, and counters that only scale a short delay. */

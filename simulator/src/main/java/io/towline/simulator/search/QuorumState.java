@@ -175,7 +175,10 @@ final class QuorumState {
   private boolean isBehindStalledCall(Call call) {
     return call.stage == Stage.TO_SERVER
         && call.message.serverId() == stalledNodeId
-        && calls.stream().anyMatch(other -> other.stage == Stage.AT_SERVER && other.message.requestHash() == call.message.requestHash());
+        && calls.stream()
+            .anyMatch(other ->
+                other.stage == Stage.AT_SERVER
+                    && other.message.requestHash() == call.message.requestHash());
   }
 
   private boolean tryDeliver(int index) {
@@ -185,7 +188,10 @@ final class QuorumState {
         call.stage == Stage.TO_SERVER
             ? networkFault.affects(message.clientId(), message.serverId())
             : networkFault.affects(message.serverId(), message.clientId());
-    boolean isDelayed = isAffected ? networkFault.kind() != NetworkFault.Kind.DISCONNECTED_NODE : isBehindStalledCall(call);
+    boolean isDelayed =
+        isAffected
+            ? networkFault.kind() != NetworkFault.Kind.DISCONNECTED_NODE
+            : isBehindStalledCall(call);
     if (call.stage == Stage.AT_SERVER || (isDelayed && !isRepeated(index))) {
       return false;
     }

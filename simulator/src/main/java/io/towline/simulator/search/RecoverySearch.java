@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tries every sequence of events up to a bound, at every point of a deterministic schedule, from
- * each {@link InitialState}. It checks {@link Promises} after every step. The
- * search is breadth-first, so it reports a shortest sequence. See docs/simulator.md.
+ * each {@link InitialState}. It checks {@link Promises} after every step. The search is
+ * breadth-first, so it reports a shortest sequence. See docs/simulator.md.
  */
 public final class RecoverySearch {
   private static final int MAX_STEP_COUNT = 2000;
@@ -75,7 +75,8 @@ public final class RecoverySearch {
 
     List<Branch> branches = new ArrayList<>();
     for (InitialState root : InitialState.values()) {
-      branches.addAll(runSchedule(root.deriveFrom(initial), new Trace(null, 0, "From " + root), 0, true));
+      branches.addAll(
+          runSchedule(root.deriveFrom(initial), new Trace(null, 0, "From " + root), 0, true));
     }
     for (int count = 1; count <= bound.eventCount; count++) {
       boolean hasNextEvent = count < bound.eventCount;
@@ -142,7 +143,8 @@ public final class RecoverySearch {
         branches.add(new Branch(before, trace, stepCount, preemptionCount + 1));
       }
     }
-    throw new IllegalStateException("Progress: no state repeats in %d steps".formatted(MAX_STEP_COUNT));
+    throw new IllegalStateException(
+        "Progress: no state repeats in %d steps".formatted(MAX_STEP_COUNT));
   }
 
   /** Returns false if {@code state} was visited with at least as many remaining preemptions. */

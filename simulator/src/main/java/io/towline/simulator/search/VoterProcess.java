@@ -127,14 +127,18 @@ final class VoterProcess implements RaftEffects, RaftListener {
             }));
   }
 
-  /** Completes the oldest equal request with the response of {@code message}, or as disconnected. */
+  /**
+   * Completes the oldest equal request with the response of {@code message}, or as disconnected.
+   */
   void completeRequest(Message message) {
     OutboundRequest request =
         pendingRequests.stream()
             .filter(pending -> pending.nodeId() == message.serverId())
             .filter(pending -> message.hasRequest(pending.request()))
             .findFirst()
-            .orElseThrow(() -> new IllegalStateException("%s is not in pendingRequests=%s".formatted(message, pendingRequests)));
+            .orElseThrow(() ->
+                new IllegalStateException(
+                    "%s is not in pendingRequests=%s".formatted(message, pendingRequests)));
     pendingRequests.remove(request);
     if (message.response() == null) {
       core.handleFailure(request, OutboundRequest.Failure.DISCONNECTED);
@@ -179,7 +183,8 @@ final class VoterProcess implements RaftEffects, RaftListener {
         new ReplicaKey(nodeId, new Uuid(nodeId, nodeId)),
         List.of(createEndpoint(nodeId)),
         QuorumCluster.LISTENER_NAME,
-        new VoterSet(VOTER_IDS.stream().map(id -> Voter.createStatic(id, createEndpoint(id))).toList()),
+        new VoterSet(
+            VOTER_IDS.stream().map(id -> Voter.createStatic(id, createEndpoint(id))).toList()),
         List.of(),
         /* canVote= */ true,
         /* isAutoJoinEnabled= */ false,

@@ -94,7 +94,8 @@ final class VoterState {
   }
 
   Transition receiveRequest(Message message) {
-    return applyInput(InputKind.REQUEST, message.hash(), process -> process.receiveRequest(message));
+    return applyInput(
+        InputKind.REQUEST, message.hash(), process -> process.receiveRequest(message));
   }
 
   Transition completeRequest(Message message) {
@@ -119,7 +120,11 @@ final class VoterState {
             runInput(process, input).computeFingerprint(),
             fingerprint ->
                 new VoterState(
-                    knownStates, nodeId, () -> runInput(replay.get(), input), fingerprint, process));
+                    knownStates,
+                    nodeId,
+                    () -> runInput(replay.get(), input),
+                    fingerprint,
+                    process));
     return new Transition(next, List.copyOf(outputs));
   }
 

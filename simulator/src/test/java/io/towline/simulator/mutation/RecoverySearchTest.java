@@ -30,12 +30,16 @@ class RecoverySearchTest {
               "ignore the log end of the witness",
               "Log floor",
               new Mutation(
-                  WitnessCheck.class, "witness.logEnd().compareTo(stored.log().end()) > 0", "false")),
+                  WitnessCheck.class,
+                  "witness.logEnd().compareTo(stored.log().end()) > 0",
+                  "false")),
           new PlantedBug(
               "acknowledge during the survey",
               "Epoch floor",
               new Mutation(
-                  RecoveryPhase.class, "this == CATCHING_UP || this == CURRENT", "this != VERIFYING")),
+                  RecoveryPhase.class,
+                  "this == CATCHING_UP || this == CURRENT",
+                  "this != VERIFYING")),
           new PlantedBug(
               "take a bare majority for all voters",
               "Log floor|Epoch floor",

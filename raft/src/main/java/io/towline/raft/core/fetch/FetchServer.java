@@ -97,7 +97,8 @@ public final class FetchServer {
   private boolean tryAnswer(QuorumView view, ParkedFetch fetch) {
     FetchCall call = fetch.call;
     int senderId = call.replicaKey().nodeId();
-    boolean canWait = !tryUseForConfirmation(fetch) && !context.clock().hasExpired(fetch.deadlineMs);
+    boolean canWait =
+        !tryUseForConfirmation(fetch) && !context.clock().hasExpired(fetch.deadlineMs);
     long sentHighWatermark = sentHighWatermarks.getOrDefault(senderId, -1L);
     switch (fetchPolicy.decideResponse(view, call, sentHighWatermark, canWait)) {
       case FetchDecision.Park _ -> {

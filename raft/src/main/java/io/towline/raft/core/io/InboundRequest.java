@@ -1,8 +1,8 @@
 package io.towline.raft.core.io;
 
-import org.jspecify.annotations.Nullable;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
+import org.jspecify.annotations.Nullable;
 
 /** A received quorum request. The core calls {@link #sendResponse} exactly once. */
 public interface InboundRequest {

@@ -52,9 +52,13 @@ final class Coverage {
             : voterSet.getMajoritySize();
     int outsideCount = voterSet.size() - quorumSize;
     // A reboot erases a witness in memory, so of two intact logs one is taken to be no old copy.
-    return context.clock().hasExpired(absenceDeadlineMs)
+    return hasAbsenceTimeoutExpired()
         && (countVoters(answers, Evidence.CURRENT) > outsideCount
             || (isWitnessInMemory && countVoters(answers, Evidence.INTACT) > outsideCount + 1));
+  }
+
+  boolean hasAbsenceTimeoutExpired() {
+    return context.clock().hasExpired(absenceDeadlineMs);
   }
 
   boolean isComplete(IntFunction<Evidence> answers) {

@@ -64,7 +64,7 @@ final class LogSurvey {
     coverage = epochs.getCoverage();
     voterIds = context.getVoterSet().listIds();
     electionGraceEndMs = context.clock().getNowMs() + ELECTION_GRACE_MS;
-    smallQuorumCheck = new SmallQuorumCheck(context, replica);
+    smallQuorumCheck = new SmallQuorumCheck(context, replica, coverage);
     prober = new Prober(context, replica, this::recordProbeAnswer);
     preVotes = context.createTracker(OutboundRequest.Lane.CONTROL);
     if (replica.isLogIntact() && context.log().isEndForced()) {

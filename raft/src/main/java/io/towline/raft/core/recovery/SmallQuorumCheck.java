@@ -18,20 +18,18 @@ final class SmallQuorumCheck {
 
   private final ReplicaContext context;
   private final Replica replica;
+  private final Coverage coverage;
   private final Prober prober;
   private final boolean isSmall;
-
-  /** Until then, a leader that no configuration names can announce itself. */
-  private final long announcementDeadlineMs;
 
   /** By request id, the bootstrap servers that have not confirmed the voter set. */
   private final Map<Integer, Endpoint> unconfirmedServers = new TreeMap<>();
 
-  SmallQuorumCheck(ReplicaContext context, Replica replica) {
+  SmallQuorumCheck(ReplicaContext context, Replica replica, Coverage coverage) {
     this.context = context;
     this.replica = replica;
+    this.coverage = coverage;
     prober = new Prober(context, replica, this::recordAnswer);
-    announcementDeadlineMs = context.clock().getNowMs() + context.config().timeouts().fetchMs();
     int voterCount = context.getVoterSet().size();
     isSmall =
         context.log().getVoterHistory().kraftVersion() > 0
@@ -46,8 +44,12 @@ final class SmallQuorumCheck {
     }
   }
 
+  /** The timeout lets a leader that no configuration names announce itself. */
   boolean hasPassed() {
-    return !isSmall || (replica.isLogIntact() && unconfirmedServers.isEmpty() && context.clock().hasExpired(announcementDeadlineMs));
+    return !isSmall
+        || (replica.isLogIntact()
+            && unconfirmedServers.isEmpty()
+            && coverage.hasAbsenceTimeoutExpired());
   }
 
   /** Asks the bootstrap servers for their voter sets, and returns what the node waits for. */
@@ -56,7 +58,7 @@ final class SmallQuorumCheck {
       return "waiting for a leader, because this node has lost data that may have added a voter; if no other controller can lead, run towline quorum recover";
     }
     if (unconfirmedServers.isEmpty()) {
-      return "waiting one fetch timeout for a leader outside the voters " + context.getVoterSet().listIds();
+      return "waiting briefly for a leader outside the voters " + context.getVoterSet().listIds();
     }
     unconfirmedServers.forEach(prober::probeNode);
     return "waiting for bootstrap servers %s to confirm the voters %s; if they cannot, %s"
