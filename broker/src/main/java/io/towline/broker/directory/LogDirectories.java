@@ -3,7 +3,7 @@ package io.towline.broker.directory;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.broker.partition.PartitionId;
-import io.towline.broker.partition.Replica;
+import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.ReplicaLog;
 import io.towline.config.resource.MemoryPool;
 import io.towline.metadata.DirectoryIds;
@@ -152,7 +152,7 @@ public final class LogDirectories {
   }
 
   /** Deletes the log of a closed replica. */
-  public synchronized void deleteLog(Replica replica) {
+  public synchronized void deleteLog(PartitionReplica replica) {
     logCounts.merge(getDirectory(replica.getStore()).id(), -1, Integer::sum);
     replica.getStore().delete(replica.getLog());
   }

@@ -3,7 +3,7 @@ package io.towline.broker.directory;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.broker.partition.PartitionId;
-import io.towline.broker.partition.Replica;
+import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.Replicas;
 import io.towline.metadata.Topic;
 import io.towline.network.Caller;
@@ -45,7 +45,7 @@ public final class LogDirsHandler {
       return new DescribeLogDirsResponse(
           0, ErrorCode.CLUSTER_AUTHORIZATION_FAILED.code(), List.of());
     }
-    Set<Replica> selected =
+    Set<PartitionReplica> selected =
         new LinkedHashSet<>(request.topics() == null ? replicas.getAll() : List.of());
     for (DescribeLogDirsRequest.Topic requested :
         Objects.requireNonNullElse(request.topics(), List.<DescribeLogDirsRequest.Topic>of())) {
@@ -103,7 +103,7 @@ public final class LogDirsHandler {
       return ErrorCode.INVALID_REPLICA_ASSIGNMENT;
     }
     try {
-      Replica replica = replicas.require(topic, index);
+      PartitionReplica replica = replicas.require(topic, index);
       if (!directories.isOnline(target)
           || !directories.isOnline(directories.getDirectory(replica.getStore()))) {
         return ErrorCode.KAFKA_STORAGE_ERROR;
@@ -119,14 +119,14 @@ public final class LogDirsHandler {
   }
 
   private DescribeLogDirsResponse.Directory describe(
-      DataDirectory directory, Set<Replica> selected) {
+      DataDirectory directory, Set<PartitionReplica> selected) {
     boolean isCordoned = replicas.getBroker().getCordonedDirectoryIds().contains(directory.id());
     if (!directories.isOnline(directory)) {
       return new DescribeLogDirsResponse.Directory(
           ErrorCode.KAFKA_STORAGE_ERROR.code(), getName(directory), List.of(), -1, -1, isCordoned);
     }
     Map<String, DescribeLogDirsResponse.Topic> topics = new TreeMap<>();
-    for (Replica replica : selected) {
+    for (PartitionReplica replica : selected) {
       if (replica.getStore().equals(directory.store())) {
         addLog(topics, replica.getLog(), replica.getLog().getHighWatermark(), false);
       }

@@ -1,7 +1,7 @@
 package io.towline.broker.directory;
 
 import io.towline.broker.partition.PartitionId;
-import io.towline.broker.partition.Replica;
+import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.ReplicaLog;
 import io.towline.broker.partition.Replicas;
 import io.towline.broker.partition.Throttle;
@@ -29,7 +29,7 @@ public final class ReplicaMoves {
   private static final long RETRY_BACKOFF_MS = 10;
 
   /** A move in progress, and the log that it fills. */
-  public record Move(Replica replica, ReplicaLog source, ReplicaLog target) {}
+  public record Move(PartitionReplica replica, ReplicaLog source, ReplicaLog target) {}
 
   private final Replicas replicas;
   private final LogDirectories directories;
@@ -53,7 +53,7 @@ public final class ReplicaMoves {
   }
 
   /** Starts to move {@code replica} to {@code store}, which replaces any move in progress. */
-  public synchronized void start(Replica replica, LogStore store) {
+  public synchronized void start(PartitionReplica replica, LogStore store) {
     Move previous = moves.get(replica.getId());
     if (previous != null && previous.target.getStore().equals(store)) {
       return;

@@ -1,7 +1,7 @@
 package io.towline.broker.fetch;
 
+import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.ReadBounds;
-import io.towline.broker.partition.Replica;
 import io.towline.broker.partition.Replicas;
 import io.towline.config.resource.MemoryPool;
 import io.towline.network.Caller;
@@ -130,7 +130,7 @@ public final class FetchHandler {
 
   private ReadPlan planReadInAnyRole(SessionEntry.Key key, FetchRequest.Partition position) {
     try {
-      Replica replica =
+      PartitionReplica replica =
           replicas.require(replicas.findTopic(key.topic(), key.topicId()), key.index());
       return new ReadPlan(key, replica, position, replica.getLogBounds(position), true, true, null);
     } catch (ApiException e) {

@@ -2,7 +2,7 @@ package io.towline.broker.fetch;
 
 import io.towline.broker.partition.ConfirmedLeaders;
 import io.towline.broker.partition.LeaderView;
-import io.towline.broker.partition.Replica;
+import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.Replicas;
 import io.towline.network.Caller;
 import io.towline.protocol.ApiException;
@@ -60,7 +60,7 @@ public final class OffsetLookups {
       Caller caller,
       Executor executor,
       Consumer<ListOffsetsResponse> responder) {
-    var requested = new LinkedHashSet<Replica>();
+    var requested = new LinkedHashSet<PartitionReplica>();
     for (ListOffsetsRequest.Topic topic : request.topics()) {
       if (caller.isAllowed(AclOperation.DESCRIBE, ResourceType.TOPIC, topic.name())) {
         requested.addAll(
@@ -85,7 +85,7 @@ public final class OffsetLookups {
       Executor executor,
       Consumer<OffsetForLeaderEpochResponse> responder) {
     boolean isBroker = caller.isAllowedOnCluster(AclOperation.CLUSTER_ACTION);
-    var requested = new LinkedHashSet<Replica>();
+    var requested = new LinkedHashSet<PartitionReplica>();
     for (OffsetForLeaderEpochRequest.Topic topic : request.topics()) {
       if (isBroker || caller.isAllowed(AclOperation.DESCRIBE, ResourceType.TOPIC, topic.topic())) {
         requested.addAll(
@@ -119,7 +119,7 @@ public final class OffsetLookups {
         TimestampedOffset found = NOT_FOUND;
         try {
           checkTimestamp(lookup.timestamp(), version);
-          Replica replica =
+          PartitionReplica replica =
               replicas.require(
                   caller, AclOperation.DESCRIBE, topic.name(), lookup.partitionIndex());
           if (lookupCounts.getOrDefault(List.of(topic.name(), lookup.partitionIndex()), 0L) > 1) {
@@ -167,7 +167,7 @@ public final class OffsetLookups {
         ErrorCode error = ErrorCode.NONE;
         var end = new EpochCache.EpochEnd(-1, -1);
         try {
-          Replica replica =
+          PartitionReplica replica =
               isBroker
                   ? replicas.require(topic.topic(), lookup.partition())
                   : replicas.require(

@@ -3,8 +3,8 @@ package io.towline.broker.fetch;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.broker.partition.ConfirmedLeaders;
+import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.ReadBounds;
-import io.towline.broker.partition.Replica;
 import io.towline.broker.partition.Replicas;
 import io.towline.protocol.ErrorCode;
 import java.util.LinkedHashSet;
@@ -26,7 +26,7 @@ final class PositionRefusals {
    */
   static void confirmRefusals(
       Replicas replicas, List<ReadPlan> plans, Executor executor, Consumer<List<ReadPlan>> next) {
-    Set<Replica> refusing = null;
+    Set<PartitionReplica> refusing = null;
     for (ReadPlan plan : plans) {
       if (plan.bounds().refusesPosition()) {
         refusing = refusing == null ? new LinkedHashSet<>() : refusing;

@@ -1,7 +1,7 @@
 package io.towline.broker.fetch;
 
+import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.ReadBounds;
-import io.towline.broker.partition.Replica;
 import io.towline.broker.partition.Throttle;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.fetch.FetchRequest;
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 record ReadPlan(
     SessionEntry.Key key,
-    @Nullable Replica replica,
+    @Nullable PartitionReplica replica,
     FetchRequest.Partition position,
     ReadBounds bounds,
     boolean mustReport,

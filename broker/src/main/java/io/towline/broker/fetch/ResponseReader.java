@@ -3,8 +3,8 @@ package io.towline.broker.fetch;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.broker.partition.LeaderHint;
+import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.ReadBounds;
-import io.towline.broker.partition.Replica;
 import io.towline.broker.partition.Replicas;
 import io.towline.network.MemoryLimitException;
 import io.towline.protocol.ApiException;
@@ -146,7 +146,7 @@ public final class ResponseReader {
       if (plan.throttle() != null) {
         maxBytes = plan.throttle().limitBytes(maxBytes);
       }
-      Replica replica = requireNonNull(plan.replica());
+      PartitionReplica replica = requireNonNull(plan.replica());
       if (fetcher.version() < FIRST_ZSTD_VERSION
           && replica.getPolicy().compression() == Compression.ZSTD) {
         throw new ApiException(ErrorCode.UNSUPPORTED_COMPRESSION_TYPE);

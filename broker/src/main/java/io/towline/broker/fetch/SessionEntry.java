@@ -1,8 +1,8 @@
 package io.towline.broker.fetch;
 
 import io.towline.broker.partition.LocalBroker;
+import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.ReadBounds;
-import io.towline.broker.partition.Replica;
 import io.towline.broker.partition.ReplicaWatcher;
 import io.towline.broker.partition.Replicas;
 import io.towline.metadata.Topic;
@@ -42,7 +42,7 @@ final class SessionEntry implements ReplicaWatcher {
   private final ChangeQueue changes;
   private final int followerId;
   private FetchRequest.Partition position;
-  private @Nullable Replica replica;
+  private @Nullable PartitionReplica replica;
   private long reportedHighWatermark = -1;
   private long reportedStartOffset = -1;
   private long refusedSinceMs = NOT_REFUSED;
@@ -150,7 +150,7 @@ final class SessionEntry implements ReplicaWatcher {
           && !caller.authorize(AclOperation.READ, ResourceType.TOPIC, getTopicName(replicas))) {
         throw new ApiException(ErrorCode.TOPIC_AUTHORIZATION_FAILED);
       }
-      Replica current = attachReplica(replicas);
+      PartitionReplica current = attachReplica(replicas);
       ReadBounds bounds = current.getReadBounds(followerId, position);
       if (bounds.error() != ErrorCode.NONE) {
         // The replica may have been closed, and another one may replace it.
@@ -213,7 +213,7 @@ final class SessionEntry implements ReplicaWatcher {
     return topic;
   }
 
-  private Replica attachReplica(Replicas replicas) {
+  private PartitionReplica attachReplica(Replicas replicas) {
     if (replica == null) {
       replica = replicas.require(requireTopic(replicas), key.index);
       replica.addWatcher(this);

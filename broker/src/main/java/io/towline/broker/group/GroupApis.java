@@ -5,7 +5,7 @@ import io.towline.broker.manager.DataPlane;
 import io.towline.broker.manager.EventLoopScheduler;
 import io.towline.broker.partition.LeadershipConfirmer;
 import io.towline.broker.partition.LeadershipListener;
-import io.towline.broker.partition.Replica;
+import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.Scheduler;
 import io.towline.config.Config;
 import io.towline.config.resource.MemoryOwner;
@@ -78,7 +78,7 @@ public final class GroupApis implements LeadershipListener, AutoCloseable {
   }
 
   @Override
-  public void handleElection(Replica replica, int leaderEpoch) {
+  public void handleElection(PartitionReplica replica, int leaderEpoch) {
     if (replica.getTopic().equals(GroupCoordinator.TOPIC)) {
       listings.recordRole(replica.getId().index(), true);
       coordinator.handleElection(
@@ -94,7 +94,7 @@ public final class GroupApis implements LeadershipListener, AutoCloseable {
   }
 
   @Override
-  public void handleResignation(Replica replica) {
+  public void handleResignation(PartitionReplica replica) {
     if (replica.getTopic().equals(GroupCoordinator.TOPIC)) {
       listings.recordRole(replica.getId().index(), false);
       coordinator.handleResignation(replica.getId().index());

@@ -3,7 +3,7 @@ package io.towline.broker.group;
 import io.towline.broker.partition.AppendRequest;
 import io.towline.broker.partition.LeaderView;
 import io.towline.broker.partition.LeadershipConfirmer;
-import io.towline.broker.partition.Replica;
+import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.Scheduler;
 import io.towline.coordinator.CoordinatorLog;
 import io.towline.coordinator.record.LatestRecords;
@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 
 /** A partition of {@code __consumer_offsets} that this broker leads in {@code leaderEpoch}. */
 record ReplicaCoordinatorLog(
-    Replica replica,
+    PartitionReplica replica,
     int leaderEpoch,
     LeadershipConfirmer confirmer,
     int timeoutMs,

@@ -10,8 +10,8 @@ import io.towline.broker.fetch.ResponseReader;
 import io.towline.broker.latency.LatencyMonitor;
 import io.towline.broker.partition.LeadershipListener;
 import io.towline.broker.partition.LocalBroker;
+import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.ProducerMemory;
-import io.towline.broker.partition.Replica;
 import io.towline.broker.partition.Replicas;
 import io.towline.broker.partition.Scheduler;
 import io.towline.broker.produce.ProduceHandler;
@@ -101,7 +101,7 @@ public final class DataPlane {
     broker.setEpoch(brokerEpoch);
     Scheduler scheduler = broker.getScheduler();
     scheduler.repeat(
-        () -> replicas.getAll().forEach(Replica::reviewIsr),
+        () -> replicas.getAll().forEach(PartitionReplica::reviewIsr),
         Math.clamp(broker.getMaxLagMs() / 2, 1, MAX_REVIEW_INTERVAL_MS));
     scheduler.repeat(replicas::confirmConsumedLeaders, CONFIRMATION_INTERVAL_MS);
     if (broker.getLatencies().isEnabled()) {
@@ -161,7 +161,7 @@ public final class DataPlane {
     int underReplicatedCount = 0;
     int underMinIsrCount = 0;
     long logBytes = 0;
-    for (Replica replica : replicas.getAll()) {
+    for (PartitionReplica replica : replicas.getAll()) {
       logBytes += replica.getLog().getSizeBytes();
       Partition state =
           broker.getImage().getPartition(replica.getId().topicId(), replica.getId().index());

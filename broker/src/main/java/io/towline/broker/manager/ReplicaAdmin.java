@@ -1,7 +1,7 @@
 package io.towline.broker.manager;
 
 import io.towline.broker.partition.ConfirmedLeaders;
-import io.towline.broker.partition.Replica;
+import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.Replicas;
 import io.towline.broker.partition.Scheduler;
 import io.towline.metadata.TopicNames;
@@ -29,7 +29,8 @@ public final class ReplicaAdmin {
   private static final long POLL_INTERVAL_MS = 5;
 
   /** A partition of DeleteRecords: refused with {@code error}, or waiting for {@code offset}. */
-  private record Deletion(int index, @Nullable Replica replica, long offset, ErrorCode error) {
+  private record Deletion(
+      int index, @Nullable PartitionReplica replica, long offset, ErrorCode error) {
     /** Returns the answer if it were due now, which is a timeout while a replica is behind. */
     DeleteRecordsResponse.Partition getResult() {
       try {
@@ -59,7 +60,7 @@ public final class ReplicaAdmin {
       Scheduler scheduler,
       Consumer<DeleteRecordsResponse> responder) {
     long deadlineMs = scheduler.getNowMs() + request.timeoutMs();
-    var requested = new LinkedHashSet<Replica>();
+    var requested = new LinkedHashSet<PartitionReplica>();
     for (DeleteRecordsRequest.Topic topic : request.topics()) {
       if (caller.isAllowed(AclOperation.DELETE, ResourceType.TOPIC, topic.name())) {
         requested.addAll(
@@ -87,7 +88,7 @@ public final class ReplicaAdmin {
       Caller caller,
       Executor executor,
       Consumer<DescribeProducersResponse> responder) {
-    var requested = new LinkedHashSet<Replica>();
+    var requested = new LinkedHashSet<PartitionReplica>();
     for (DescribeProducersRequest.Topic topic : request.topics()) {
       if (caller.isAllowed(AclOperation.READ, ResourceType.TOPIC, topic.name())) {
         requested.addAll(replicas.findAll(topic.name(), Arrays.stream(topic.partitionIndexes())));
@@ -122,9 +123,10 @@ public final class ReplicaAdmin {
   }
 
   private DescribeProducersResponse readProducers(
-      DescribeProducersRequest request, Caller caller, Predicate<Replica> isUnconfirmed) {
+      DescribeProducersRequest request, Caller caller, Predicate<PartitionReplica> isUnconfirmed) {
     // A repeated partition shares one list.
-    var producersByReplica = new HashMap<Replica, List<DescribeProducersResponse.Producer>>();
+    var producersByReplica =
+        new HashMap<PartitionReplica, List<DescribeProducersResponse.Producer>>();
     return new DescribeProducersResponse(
         0,
         request.topics().stream()
@@ -143,11 +145,11 @@ public final class ReplicaAdmin {
       String topic,
       int index,
       Caller caller,
-      Predicate<Replica> isUnconfirmed,
-      Map<Replica, List<DescribeProducersResponse.Producer>> producersByReplica) {
+      Predicate<PartitionReplica> isUnconfirmed,
+      Map<PartitionReplica, List<DescribeProducersResponse.Producer>> producersByReplica) {
     try {
       TopicNames.validate(topic);
-      Replica replica = replicas.require(caller, AclOperation.READ, topic, index);
+      PartitionReplica replica = replicas.require(caller, AclOperation.READ, topic, index);
       if (isUnconfirmed.test(replica)) {
         throw new ApiException(ErrorCode.NOT_LEADER_OR_FOLLOWER);
       }
@@ -155,7 +157,7 @@ public final class ReplicaAdmin {
           index,
           ErrorCode.NONE.code(),
           null,
-          producersByReplica.computeIfAbsent(replica, Replica::describeProducers));
+          producersByReplica.computeIfAbsent(replica, PartitionReplica::describeProducers));
     } catch (ApiException e) {
       return new DescribeProducersResponse.Partition(
           index, e.error().code(), e.getMessage(), List.of());
@@ -169,11 +171,12 @@ public final class ReplicaAdmin {
       ConfirmedLeaders confirmed) {
     int index = partition.partitionIndex();
     try {
-      Replica replica = replicas.require(caller, AclOperation.DELETE, topic, index);
+      PartitionReplica replica = replicas.require(caller, AclOperation.DELETE, topic, index);
       if (TopicNames.isInternal(topic)) {
         throw new ApiException(ErrorCode.INVALID_TOPIC_EXCEPTION);
       }
-      confirmed.requireLeader(replica, replica.getLeaderView(Replica.ANY_EPOCH).leaderEpoch());
+      confirmed.requireLeader(
+          replica, replica.getLeaderView(PartitionReplica.ANY_EPOCH).leaderEpoch());
       return new Deletion(
           index, replica, replica.deleteRecords(partition.offset()), ErrorCode.NONE);
     } catch (ApiException e) {

@@ -7,7 +7,7 @@ import io.towline.broker.directory.ReplicaMoves;
 import io.towline.broker.partition.LeadershipListener;
 import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.PartitionId;
-import io.towline.broker.partition.Replica;
+import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.ReplicaLog;
 import io.towline.broker.partition.Replicas;
 import io.towline.broker.partition.TopicPolicy;
@@ -153,7 +153,7 @@ final class ReplicaRoles {
       Topic topic =
           resource.type() == ConfigResource.TOPIC ? image.getTopic(resource.name()) : null;
       for (int index = 0; topic != null && index < topic.partitionCount(); index++) {
-        Replica replica = replicas.find(new PartitionId(topic.id(), index));
+        PartitionReplica replica = replicas.find(new PartitionId(topic.id(), index));
         if (replica != null) {
           replica.setPolicy(getPolicy(topic.name()));
         }
@@ -179,7 +179,7 @@ final class ReplicaRoles {
       Topic topic, int index, @Nullable Partition previous, @Nullable Partition current) {
     if (current != null && current.hasReplica(broker.getId())) {
       var id = new PartitionId(topic.id(), index);
-      Replica replica = replicas.find(id);
+      PartitionReplica replica = replicas.find(id);
       if (replica == null) {
         replica = openReplica(id, topic.name(), current);
       }
@@ -188,7 +188,7 @@ final class ReplicaRoles {
         reportDirectory(replica, current);
       }
     } else if (previous != null && previous.hasReplica(broker.getId())) {
-      Replica replica = replicas.remove(new PartitionId(topic.id(), index));
+      PartitionReplica replica = replicas.remove(new PartitionId(topic.id(), index));
       if (replica != null) {
         close(replica, ErrorCode.NOT_LEADER_OR_FOLLOWER);
         moves.cancel(replica.getId());
@@ -197,7 +197,7 @@ final class ReplicaRoles {
     }
   }
 
-  private @Nullable Replica openReplica(PartitionId id, String topic, Partition state) {
+  private @Nullable PartitionReplica openReplica(PartitionId id, String topic, Partition state) {
 
     ReplicaLog log =
         directories.openLog(
@@ -205,12 +205,12 @@ final class ReplicaRoles {
     if (log == null) {
       return null;
     }
-    var replica = new Replica(broker, log, getPolicy(topic), proposals::submit);
+    var replica = new PartitionReplica(broker, log, getPolicy(topic), proposals::submit);
     replicas.add(replica);
     return replica;
   }
 
-  private void applyRole(Replica replica, Partition state) {
+  private void applyRole(PartitionReplica replica, Partition state) {
     boolean wasLeader = replica.isLeader();
     boolean isNewEpoch = replica.getLeaderEpoch() != state.leaderEpoch();
     replica.applyMetadata(state);
@@ -233,7 +233,7 @@ final class ReplicaRoles {
     }
   }
 
-  private void reportDirectory(Replica replica, Partition state) {
+  private void reportDirectory(PartitionReplica replica, Partition state) {
     Uuid directoryId = directories.getDirectory(replica.getStore()).id();
     Uuid assignedId = state.getDirectory(broker.getId());
     if (!image.metadataVersion().supportsDirectoryAssignment() || assignedId.equals(directoryId)) {
@@ -250,7 +250,7 @@ final class ReplicaRoles {
     }
   }
 
-  private void close(Replica replica, ErrorCode error) {
+  private void close(PartitionReplica replica, ErrorCode error) {
     boolean wasLeader = replica.isLeader();
     replica.close(error);
     fetchers.stopFollowing(replica.getId());

@@ -10,14 +10,14 @@ import java.util.Map;
  * @param epochs the leader epoch of each replica that had no active successor at the time of the
  *     call
  */
-public record ConfirmedLeaders(Map<Replica, Integer> epochs) {
-  public boolean contains(Replica replica, int leaderEpoch) {
+public record ConfirmedLeaders(Map<PartitionReplica, Integer> epochs) {
+  public boolean contains(PartitionReplica replica, int leaderEpoch) {
     Integer confirmedEpoch = epochs.get(replica);
     return confirmedEpoch != null && confirmedEpoch == leaderEpoch;
   }
 
   /** Throws a retriable {@link ApiException} unless {@code replica} is confirmed in that epoch. */
-  public void requireLeader(Replica replica, int leaderEpoch) {
+  public void requireLeader(PartitionReplica replica, int leaderEpoch) {
     if (!contains(replica, leaderEpoch)) {
       throw new ApiException(ErrorCode.NOT_LEADER_OR_FOLLOWER);
     }

@@ -7,7 +7,7 @@ import java.util.List;
  *
  * @param successorIds the other brokers, one of which is the first to act in any later epoch
  */
-record LeadershipClaim(Replica replica, int leaderEpoch, List<Integer> successorIds) {
+record LeadershipClaim(PartitionReplica replica, int leaderEpoch, List<Integer> successorIds) {
   /** What a follower or the controller says about a claim. */
   enum Verdict {
     SUPPORTED,

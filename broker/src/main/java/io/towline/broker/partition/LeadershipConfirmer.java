@@ -32,7 +32,7 @@ public final class LeadershipConfirmer {
 
   /** One call of {@link #confirm}. */
   private static final class Call {
-    final Map<Replica, Integer> confirmedEpochs = new HashMap<>();
+    final Map<PartitionReplica, Integer> confirmedEpochs = new HashMap<>();
     final Consumer<ConfirmedLeaders> callback;
     int pendingCount = 1;
 
@@ -81,10 +81,10 @@ public final class LeadershipConfirmer {
    * it.
    */
   public void confirm(
-      Set<Replica> replicas, Executor executor, Consumer<ConfirmedLeaders> callback) {
+      Set<PartitionReplica> replicas, Executor executor, Consumer<ConfirmedLeaders> callback) {
     var call = new Call(result -> executor.execute(() -> callback.accept(result)));
     scheduler.execute(() -> {
-      for (Replica replica : replicas) {
+      for (PartitionReplica replica : replicas) {
         LeadershipClaim claim = replica.createClaim();
         if (claim != null) {
           call.pendingCount++;

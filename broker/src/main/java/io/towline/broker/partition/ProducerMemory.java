@@ -25,7 +25,8 @@ public final class ProducerMemory {
   /** Releases the memory of deleted logs, and evicts entries if necessary. */
   public void reviewUsage() {
     long countedBytes = pool.getUsedBytes();
-    long[] sizes = replicas.getAll().stream().mapToLong(Replica::getProducerBytes).toArray();
+    long[] sizes =
+        replicas.getAll().stream().mapToLong(PartitionReplica::getProducerBytes).toArray();
     long usedBytes = Arrays.stream(sizes).sum();
     pool.release(countedBytes - usedBytes);
     long targetBytes = pool.getLimitBytes() / 4 * 3;

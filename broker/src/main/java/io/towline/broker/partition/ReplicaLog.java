@@ -138,7 +138,7 @@ public final class ReplicaLog {
     return producers;
   }
 
-  void attach(Replica lock, Runnable durabilityListener) {
+  void attach(PartitionReplica lock, Runnable durabilityListener) {
     log.setDurabilityListener(durabilityListener);
     log.setSequenceRunSupplier(() -> {
       synchronized (lock) {
@@ -238,7 +238,7 @@ public final class ReplicaLog {
             log.getStartOffset(),
             log.getHighWatermark(),
             -1,
-            Replica.ANY_EPOCH,
+            PartitionReplica.ANY_EPOCH,
             new FetchResponse.DivergingEpoch(end.epoch(), end.endOffset()));
       }
     }
@@ -247,7 +247,7 @@ public final class ReplicaLog {
         log.getStartOffset(),
         log.getHighWatermark(),
         log.getEndOffset(),
-        Replica.ANY_EPOCH,
+        PartitionReplica.ANY_EPOCH,
         FetchResponse.DivergingEpoch.NONE);
   }
 

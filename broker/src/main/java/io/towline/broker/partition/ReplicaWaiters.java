@@ -5,13 +5,13 @@ import java.util.concurrent.Executor;
 
 /** What waits for one replica's records to become durable or committed. Its lock guards this. */
 final class ReplicaWaiters {
-  private final Replica lock;
+  private final PartitionReplica lock;
   private final LocalBroker broker;
   private final OffsetWaiters durabilityWaiters = new OffsetWaiters();
   private final OffsetWaiters commitWaiters = new OffsetWaiters();
   private final DeadlineTimer timer = new DeadlineTimer(this::expireWaiters);
 
-  ReplicaWaiters(Replica lock, LocalBroker broker) {
+  ReplicaWaiters(PartitionReplica lock, LocalBroker broker) {
     this.lock = lock;
     this.broker = broker;
   }

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class Replicas {
   private final LocalBroker broker;
   private final LeadershipConfirmer confirmer;
-  private final Map<PartitionId, Replica> replicas = new ConcurrentHashMap<>();
+  private final Map<PartitionId, PartitionReplica> replicas = new ConcurrentHashMap<>();
 
   public Replicas(LocalBroker broker, ControllerChannel controller) {
     this.broker = broker;
@@ -44,7 +44,7 @@ public final class Replicas {
   public void confirmConsumedLeaders() {
     confirmer.confirm(
         replicas.values().stream()
-            .filter(Replica::hasServedConsumer)
+            .filter(PartitionReplica::hasServedConsumer)
             .collect(Collectors.toCollection(LinkedHashSet::new)),
         broker.getScheduler(),
         _ -> {});
@@ -53,7 +53,7 @@ public final class Replicas {
   /**
    * Returns the replicas on this broker among the partitions {@code indexes} of topic {@code name}.
    */
-  public List<Replica> findAll(String name, IntStream indexes) {
+  public List<PartitionReplica> findAll(String name, IntStream indexes) {
     Topic topic = broker.getImage().getTopic(name);
     return topic == null
         ? List.of()
@@ -68,19 +68,19 @@ public final class Replicas {
     return broker;
   }
 
-  public Collection<Replica> getAll() {
+  public Collection<PartitionReplica> getAll() {
     return replicas.values();
   }
 
-  public void add(Replica replica) {
+  public void add(PartitionReplica replica) {
     replicas.put(replica.getId(), replica);
   }
 
-  public @Nullable Replica remove(PartitionId id) {
+  public @Nullable PartitionReplica remove(PartitionId id) {
     return replicas.remove(id);
   }
 
-  public @Nullable Replica find(PartitionId id) {
+  public @Nullable PartitionReplica find(PartitionId id) {
     return replicas.get(id);
   }
 
@@ -95,7 +95,7 @@ public final class Replicas {
    *
    * @throws ApiException with the error that the caller is to get
    */
-  public Replica require(Caller caller, AclOperation operation, String name, int index) {
+  public PartitionReplica require(Caller caller, AclOperation operation, String name, int index) {
     if (!caller.authorize(operation, ResourceType.TOPIC, name)) {
       throw new ApiException(ErrorCode.TOPIC_AUTHORIZATION_FAILED);
     }
@@ -103,18 +103,18 @@ public final class Replicas {
   }
 
   /** Returns a replica of the topic {@code name}, or throws {@link ApiException}. */
-  public Replica require(String name, int index) {
+  public PartitionReplica require(String name, int index) {
     return require(broker.getImage().getTopic(name), index);
   }
 
   /**
    * Returns a replica of {@code topic}, which is null if unknown, or throws {@link ApiException}.
    */
-  public Replica require(@Nullable Topic topic, int index) {
+  public PartitionReplica require(@Nullable Topic topic, int index) {
     if (topic == null || index < 0 || index >= topic.partitionCount()) {
       throw new ApiException(ErrorCode.UNKNOWN_TOPIC_OR_PARTITION);
     }
-    Replica replica = replicas.get(new PartitionId(topic.id(), index));
+    PartitionReplica replica = replicas.get(new PartitionId(topic.id(), index));
     if (replica == null) {
       throw new ApiException(ErrorCode.NOT_LEADER_OR_FOLLOWER);
     }
@@ -132,7 +132,7 @@ public final class Replicas {
     if (partition == null || !partition.hasLeader()) {
       return null;
     }
-    Replica local = replicas.get(new PartitionId(topicId, index));
+    PartitionReplica local = replicas.get(new PartitionId(topicId, index));
     if (local != null && local.isUnconfirmedLeader()) {
       // A hint would send the client back to this broker without a metadata refresh.
       return null;

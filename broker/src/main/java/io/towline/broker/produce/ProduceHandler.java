@@ -6,7 +6,7 @@ import io.towline.broker.partition.AppendRequest;
 import io.towline.broker.partition.AppendResult;
 import io.towline.broker.partition.LeaderHint;
 import io.towline.broker.partition.PartitionId;
-import io.towline.broker.partition.Replica;
+import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.Replicas;
 import io.towline.broker.partition.Scheduler;
 import io.towline.broker.partition.TopicPolicy;
@@ -65,7 +65,7 @@ public final class ProduceHandler {
     for (ProduceRequest.Topic data : request.topicData()) {
       Topic topic = replicas.findTopic(data.name(), data.topicId());
       for (ProduceRequest.Partition partition : data.partitionData()) {
-        Replica replica =
+        PartitionReplica replica =
             topic == null ? null : replicas.find(new PartitionId(topic.id(), partition.index()));
         if (replica != null && replica.mayBeElected()) {
           return true;
@@ -197,7 +197,7 @@ public final class ProduceHandler {
       private final ErrorCode topicError;
       private final @Nullable Records records;
       private long logStartOffset = -1;
-      private @Nullable Replica target;
+      private @Nullable PartitionReplica target;
       private int targetEpoch = -1;
       private @Nullable RecordBatch validBatch;
       private @Nullable ApiException validationFailure;
@@ -253,7 +253,8 @@ public final class ProduceHandler {
        * A producer gives a batch up or raises its epoch on {@code refusal}, which a successor may
        * not give.
        */
-      private void failOnceConfirmed(Replica replica, int leaderEpoch, ApiException refusal) {
+      private void failOnceConfirmed(
+          PartitionReplica replica, int leaderEpoch, ApiException refusal) {
         replicas
             .getConfirmer()
             .confirm(
@@ -266,7 +267,7 @@ public final class ProduceHandler {
                             : new ApiException(ErrorCode.NOT_LEADER_OR_FOLLOWER)));
       }
 
-      private void append(Replica replica, RecordBatch batch) {
+      private void append(PartitionReplica replica, RecordBatch batch) {
         checkBacklog(replica.getStore(), producer);
         int batchRecordCount = batch.recordCount();
         int batchBytes = batch.sizeBytes();
@@ -276,7 +277,7 @@ public final class ProduceHandler {
             replica.append(
                 batch,
                 new AppendRequest(
-                    Replica.ANY_EPOCH,
+                    PartitionReplica.ANY_EPOCH,
                     request.acks() == -1,
                     // Without a response the client's timeout means nothing.
                     request.acks() == 0 ? Integer.MAX_VALUE : request.timeoutMs(),

@@ -3,7 +3,7 @@ package io.towline.broker.replication;
 import io.towline.broker.partition.IsrProposal;
 import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.PartitionId;
-import io.towline.broker.partition.Replica;
+import io.towline.broker.partition.PartitionReplica;
 import io.towline.metadata.Partition;
 import io.towline.network.Futures;
 import io.towline.node.ControllerChannel;
@@ -31,7 +31,7 @@ public final class IsrProposals {
   /** Keeps one request's records within one metadata batch. */
   private static final int MAX_PROPOSALS_PER_REQUEST = 2_000;
 
-  private record Pending(Replica replica, IsrProposal proposal) {}
+  private record Pending(PartitionReplica replica, IsrProposal proposal) {}
 
   private final LocalBroker broker;
   private final ControllerChannel controller;
@@ -44,7 +44,7 @@ public final class IsrProposals {
   }
 
   /** Queues a proposal. It may be called from any thread, and under the replica's lock. */
-  public void submit(Replica replica, IsrProposal proposal) {
+  public void submit(PartitionReplica replica, IsrProposal proposal) {
     broker
         .getScheduler()
         .execute(() -> {

@@ -3,7 +3,7 @@ package io.towline.broker.replication;
 import io.towline.broker.partition.DeadlineTimer;
 import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.PartitionId;
-import io.towline.broker.partition.Replica;
+import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.Scheduler;
 import io.towline.metadata.Broker;
 import io.towline.network.Futures;
@@ -53,7 +53,7 @@ final class LeaderFetcher {
    * One followed partition. It is in the session, waits to be listed in a request, or is delayed.
    */
   private static final class Entry {
-    final Replica replica;
+    final PartitionReplica replica;
     final int leaderEpoch;
 
     /** The position that the leader's session holds, or null if it does not hold the partition. */
@@ -61,7 +61,7 @@ final class LeaderFetcher {
 
     final Backoff backoff = new Backoff();
 
-    Entry(Replica replica, int leaderEpoch) {
+    Entry(PartitionReplica replica, int leaderEpoch) {
       this.replica = replica;
       this.leaderEpoch = leaderEpoch;
     }
@@ -120,7 +120,7 @@ final class LeaderFetcher {
     });
   }
 
-  void add(Replica replica, int leaderEpoch) {
+  void add(PartitionReplica replica, int leaderEpoch) {
     var entry = new Entry(replica, leaderEpoch);
     entries.put(replica.getId(), entry);
     changed.add(entry);

@@ -2,7 +2,7 @@ package io.towline.broker.replication;
 
 import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.PartitionId;
-import io.towline.broker.partition.Replica;
+import io.towline.broker.partition.PartitionReplica;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -15,7 +15,7 @@ public final class ReplicaFetchers {
   /** The bytes that all responses together may hold, which bounds a catch-up from many leaders. */
   private static final int TOTAL_RESPONSE_BYTES = 128 << 20;
 
-  private record Route(LeaderFetcher fetcher, Replica replica, int leaderEpoch) {}
+  private record Route(LeaderFetcher fetcher, PartitionReplica replica, int leaderEpoch) {}
 
   private final LocalBroker broker;
   private final Peers peers;
@@ -31,7 +31,7 @@ public final class ReplicaFetchers {
   }
 
   /** Makes {@code replica} follow {@code leaderId} from the next {@link #commitChanges}. */
-  public void addReplica(Replica replica, int leaderId, int leaderEpoch) {
+  public void addReplica(PartitionReplica replica, int leaderId, int leaderEpoch) {
     LeaderFetcher fetcher =
         fetchers.computeIfAbsent(
             leaderId,

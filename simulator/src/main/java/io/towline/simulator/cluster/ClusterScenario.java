@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.towline.broker.lifecycle.LifecycleSettings;
 import io.towline.broker.manager.ReplicaSettings;
-import io.towline.broker.partition.Replica;
+import io.towline.broker.partition.PartitionReplica;
 import io.towline.controller.cluster.ClusterSettings;
 import io.towline.metadata.Broker;
 import io.towline.metadata.Partition;
@@ -204,7 +204,7 @@ public final class ClusterScenario implements Scenario {
     return !partition.isReassigning()
         && Arrays.stream(partition.replicas())
             .allMatch(brokerId -> {
-              Replica replica = cluster.findReplica(brokerId, tracker.getId());
+              PartitionReplica replica = cluster.findReplica(brokerId, tracker.getId());
               return partition.isInIsr(brokerId)
                   && replica != null
                   && replica.getLog().getEndOffset() >= tracker.getEndOffset();

@@ -1,7 +1,7 @@
 package io.towline.simulator.cluster;
 
 import io.towline.broker.partition.PartitionId;
-import io.towline.broker.partition.Replica;
+import io.towline.broker.partition.PartitionReplica;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordCursor;
 import io.towline.simulator.check.SafetyViolation;
@@ -57,7 +57,7 @@ final class RecordTracker {
   }
 
   /** Checks the log of the partition's current leader, if that has taken its role. */
-  void checkLeader(int leaderEpoch, @Nullable Replica replica) {
+  void checkLeader(int leaderEpoch, @Nullable PartitionReplica replica) {
     if (replica == null || replica.getLeaderEpoch() != leaderEpoch) {
       return;
     }
@@ -76,7 +76,7 @@ final class RecordTracker {
   }
 
   /** Checks that {@code replica} holds every known record. */
-  void checkReplica(Replica replica) {
+  void checkReplica(PartitionReplica replica) {
     entries.forEach(entry -> checkEntry(replica, entry));
   }
 
@@ -91,7 +91,7 @@ final class RecordTracker {
     return cursor.requireValue().getLong();
   }
 
-  private void checkEntry(Replica replica, Entry entry) {
+  private void checkEntry(PartitionReplica replica, Entry entry) {
     try {
       List<RecordBatch> batches =
           entry.offset() < replica.getLog().getEndOffset()

@@ -15,7 +15,7 @@ import io.towline.broker.lifecycle.MetadataApplier;
 import io.towline.broker.manager.DataPlane;
 import io.towline.broker.manager.Environment;
 import io.towline.broker.partition.PartitionId;
-import io.towline.broker.partition.Replica;
+import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.Scheduler;
 import io.towline.broker.produce.Producer;
 import io.towline.broker.replication.Peers;
@@ -149,7 +149,7 @@ final class SimulatedBroker implements MetadataListener, Peers {
     return brokerEpoch;
   }
 
-  @Nullable Replica findReplica(PartitionId id) {
+  @Nullable PartitionReplica findReplica(PartitionId id) {
     return plane == null ? null : plane.getReplicas().find(id);
   }
 

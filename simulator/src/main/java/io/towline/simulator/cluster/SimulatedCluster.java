@@ -3,7 +3,7 @@ package io.towline.simulator.cluster;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.broker.partition.PartitionId;
-import io.towline.broker.partition.Replica;
+import io.towline.broker.partition.PartitionReplica;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
 import io.towline.metadata.Partition;
@@ -104,7 +104,7 @@ final class SimulatedCluster {
     return quorum.getNode(brokerId).findHost() == null ? null : brokers.get(brokerId);
   }
 
-  @Nullable Replica findReplica(int brokerId, PartitionId id) {
+  @Nullable PartitionReplica findReplica(int brokerId, PartitionId id) {
     SimulatedBroker broker = findBroker(brokerId);
     return broker == null ? null : broker.findReplica(id);
   }

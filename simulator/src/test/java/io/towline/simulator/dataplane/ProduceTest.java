@@ -5,7 +5,7 @@ import static io.towline.simulator.dataplane.Batches.createIdempotentBatch;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.towline.broker.partition.Replica;
+import io.towline.broker.partition.PartitionReplica;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.data.ProduceResponse;
 import io.towline.protocol.record.Compression;
@@ -100,7 +100,7 @@ class ProduceTest {
       }
       cluster.writeAndCommit(createKeyedBatch(sequence));
     }
-    Replica leader = cluster.getBroker(1).getReplica(0);
+    PartitionReplica leader = cluster.getBroker(1).getReplica(0);
     leader.getLog().roll();
     leader.getStore().compact(Batches.TIMESTAMP + Duration.ofDays(30).toMillis());
     cluster.getBroker(3).isIsolated = false;

@@ -8,7 +8,7 @@ import static io.towline.simulator.dataplane.ScriptedCluster.MAX_LAG_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.broker.manager.ReplicaAdmin;
-import io.towline.broker.partition.Replica;
+import io.towline.broker.partition.PartitionReplica;
 import io.towline.metadata.ConfigResource;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.data.DeleteRecordsRequest;
@@ -183,7 +183,7 @@ class ReplicationTest {
     for (int sequence = 1; sequence <= 10; sequence++) {
       cluster.writeAndCommit(Batches.createKeyedBatch("shared", sequence, "b" + sequence));
     }
-    Replica leader = cluster.getBroker(2).getReplica(0);
+    PartitionReplica leader = cluster.getBroker(2).getReplica(0);
     leader.getLog().roll();
     leader.getStore().compact(Batches.TIMESTAMP + Duration.ofHours(2).toMillis());
     leader.getStore().checkpoint();

@@ -7,7 +7,7 @@ import io.towline.broker.directory.LogDirectories;
 import io.towline.broker.fetch.Fetcher;
 import io.towline.broker.manager.DataPlane;
 import io.towline.broker.manager.Environment;
-import io.towline.broker.partition.Replica;
+import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.Scheduler;
 import io.towline.broker.produce.Producer;
 import io.towline.broker.replication.Peers;
@@ -118,7 +118,7 @@ final class ScriptedBroker {
     return new Uuid(id, index);
   }
 
-  Replica getReplica(int partition) {
+  PartitionReplica getReplica(int partition) {
     return getPlane().getReplicas().require(ScriptedCluster.TOPIC, partition);
   }
 

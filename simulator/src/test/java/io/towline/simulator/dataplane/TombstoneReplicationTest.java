@@ -2,7 +2,7 @@ package io.towline.simulator.dataplane;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.towline.broker.partition.Replica;
+import io.towline.broker.partition.PartitionReplica;
 import io.towline.metadata.ConfigResource;
 import io.towline.protocol.metadata.ConfigRecord;
 import io.towline.protocol.record.RecordBatch;
@@ -132,7 +132,7 @@ class TombstoneReplicationTest {
   }
 
   private void compactLog(int brokerId, Duration age) throws IOException {
-    Replica replica = cluster.getBroker(brokerId).getReplica(0);
+    PartitionReplica replica = cluster.getBroker(brokerId).getReplica(0);
     replica.getLog().roll();
     replica.getStore().compact(Batches.TIMESTAMP + age.toMillis());
   }

@@ -1,7 +1,8 @@
 package io.towline.simulator.mutation;
 
 import io.towline.broker.fetch.OffsetLookups;
-import io.towline.broker.partition.Replica;
+import io.towline.broker.partition.LeaderRole;
+import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.produce.ProduceHandler;
 import io.towline.controller.cluster.BrokerRegistrationHandler;
 import io.towline.controller.engine.ControllerEngine;
@@ -96,9 +97,9 @@ class PlantedClusterBugTest {
             new PlantedBug(
                 "commit below the minimum ISR",
                 "Records:",
-                new Mutation(Replica.class, "leadership.getIsrSize() >= getMinIsrSize() &&", ""),
+                new Mutation(LeaderRole.class, "!isBelowMinIsr() &&", ""),
                 new Mutation(
-                    Replica.class, "request.waitsForReplicas() && isBelowMinIsr()", "false")),
+                    LeaderRole.class, "request.waitsForReplicas() && isBelowMinIsr()", "false")),
             new PlantedBug(
                 "list offsets without confirming leadership",
                 "outdated answer gave end offset",
@@ -115,14 +116,14 @@ class PlantedClusterBugTest {
                 "fetch before the follower's fsync",
                 "Records:",
                 new Mutation(
-                    Replica.class,
+                    PartitionReplica.class,
                     "current.getDurableEndOffset() < current.getEndOffset()",
                     "false")),
             new PlantedBug(
                 "acknowledge without the followers",
                 "Records:",
                 new Mutation(
-                    Replica.class,
+                    LeaderRole.class,
                     "leadership.getReplicatedOffset(getLog().getDurableEndOffset())",
                     "getLog().getDurableEndOffset()")));
     PlantedBug.assertCaught(bugs, SeedSearch.class, directory);

@@ -22,25 +22,21 @@ import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * This broker's role for one partition, and the lock under which each operation checks that role
- * before it reaches the {@link ReplicaLog} or the {@link Leadership}. Any thread may call it. The
+ * before it reaches the {@link ReplicaLog} or the {@link LeaderRole}. Any thread may call it. The
  * lock is held for memory operations only, and callbacks run outside of it.
  */
-public final class Replica {
+public final class PartitionReplica {
   /** The value of an expected leader epoch that skips the check. */
   public static final int ANY_EPOCH = -1;
-
-  private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
 
   /** How long clients keep a former leader's address by default. */
   private static final long CLIENT_METADATA_AGE_MS = 300_000;
 
   private final LocalBroker broker;
-  private final BiConsumer<Replica, IsrProposal> proposalSender;
+  private final BiConsumer<PartitionReplica, IsrProposal> proposalSender;
   private final PartitionId id;
 
   private final ReplicaWaiters waiters;
@@ -51,17 +47,17 @@ public final class Replica {
   private volatile boolean isAtMinIsr;
   private int replicaCount;
   private boolean isLatencyReviewed;
-  private volatile @Nullable Leadership leadership;
+  private volatile @Nullable LeaderRole leader;
   private volatile long resignationMs = Long.MIN_VALUE / 2;
 
   /** NONE while the replica is open, and afterwards the answer to every request. */
   private ErrorCode closeError = ErrorCode.NONE;
 
-  public Replica(
+  public PartitionReplica(
       LocalBroker broker,
       ReplicaLog log,
       TopicPolicy policy,
-      BiConsumer<Replica, IsrProposal> proposalSender) {
+      BiConsumer<PartitionReplica, IsrProposal> proposalSender) {
     this.broker = broker;
     this.log = log;
     this.policy = policy;
@@ -107,11 +103,11 @@ public final class Replica {
 
   /** Whether this replica leads with too few in-sync replicas to advance the high watermark. */
   public synchronized boolean isBelowMinIsr() {
-    return leadership != null && leadership.getIsrSize() < getMinIsrSize();
+    return leader != null && leader.isBelowMinIsr();
   }
 
   public boolean isLeader() {
-    return leadership != null;
+    return leader != null;
   }
 
   boolean isLeaderIn(int epoch) {
@@ -149,7 +145,9 @@ public final class Replica {
   public synchronized void setPolicy(TopicPolicy newPolicy) {
     policy = newPolicy;
     getLog().setPolicy(newPolicy.logPolicy());
-    advanceHighWatermark();
+    if (leader != null) {
+      leader.advanceHighWatermark();
+    }
   }
 
   /** Takes the role that {@code state} gives this broker. */
@@ -162,16 +160,14 @@ public final class Replica {
       leaderEpoch = state.leaderEpoch();
       if (state.leader() == broker.getId()) {
         // Produce requests keep waiting across an epoch change that keeps this leader.
-        leadership = new Leadership(broker, leaderEpoch, getLog().getEndOffset());
+        leader = new LeaderRole(this, broker, waiters);
         broker.recordElection();
       } else {
         resignLeadership(ErrorCode.NOT_LEADER_OR_FOLLOWER);
       }
     }
-    if (leadership != null) {
-      leadership.applyMetadata(state);
-      notifyWatchers(ReplicaWatcher.Change.STATE);
-      advanceHighWatermark();
+    if (leader != null) {
+      leader.applyMetadata(state);
     }
   }
 
@@ -209,10 +205,7 @@ public final class Replica {
    * @throws ApiException unless this replica leads in {@code expectedEpoch}
    */
   public synchronized LeaderView getLeaderView(int expectedEpoch) {
-    Leadership leader = requireLeadership(expectedEpoch);
-    long highWatermark = getLog().getHighWatermark();
-    return new LeaderView(
-        getLog(), leaderEpoch, highWatermark, highWatermark >= leader.getEpochStartOffset());
+    return requireLeadership(expectedEpoch).getView();
   }
 
   /** Returns the largest epoch up to {@code epoch} in the leader's log and its end, if defined. */
@@ -228,63 +221,15 @@ public final class Replica {
    * @throws ApiException if the batch is refused, in which case the callback is not called
    */
   public synchronized AppendResult append(RecordBatch batch, AppendRequest request) {
-    Leadership leader = requireLeadership(request.expectedLeaderEpoch());
-    if (request.waitsForReplicas() && isBelowMinIsr()) {
-      throw new ApiException(
-          ErrorCode.NOT_ENOUGH_REPLICAS,
-          "%s has %d in-sync replicas, fewer than min.insync.replicas=%d"
-              .formatted(this, leader.getIsrSize(), getMinIsrSize()));
-    }
-    Scheduler scheduler = broker.getScheduler();
-    long nowMs = scheduler.getNowMs();
-    AppendResult result = log.getProducers().validateBatch(batch);
-    if (result == null) {
-      if (log.getProducers().lacksPredecessor(batch)) {
-        broker.getDeferredBatches().requireRetry(id, batch);
-      }
-      result = new AppendResult(getLog().getEndOffset(), batch.maxTimestamp());
-      batch.setBaseOffset(result.baseOffset());
-      batch.setLeaderEpoch(leaderEpoch);
-      log.append(batch, getLog().getHighWatermark(), scheduler.getWallClockMs());
-      leader.recordAppend(result.baseOffset(), nowMs);
-      if (!isLatencyReviewed && broker.getLatencies().isEnabled()) {
-        isLatencyReviewed = true;
-        broker.getLatencies().addReview(this::reviewLatency);
-      }
-      notifyWatchers(ReplicaWatcher.Change.APPENDED);
-    }
-    // A retry waits for the log end too, which keeps the waiters in order of offset.
-    waiters.addAppend(request, getLog().getEndOffset(), scheduler, nowMs);
-    if (request.waitsForReplicas()) {
-      waiters.completeCommitted(getAcknowledgeableOffset(leader));
-    } else {
-      completeDurableWaiters();
-    }
-    return result;
+    return requireLeadership(request.expectedLeaderEpoch()).append(batch, request);
   }
 
   /** Returns what a fetch at {@code position} by broker {@code followerId}, or -1, may read. */
   public synchronized ReadBounds getReadBounds(int followerId, FetchRequest.Partition position) {
     ErrorCode error = checkLeadership(position.currentLeaderEpoch());
-    if (error != ErrorCode.NONE) {
-      return ReadBounds.ofError(error);
-    }
-    Leadership leader = requireNonNull(leadership);
-    if (followerId >= 0) {
-      FollowerProgress follower = leader.findFollower(followerId);
-      if (follower == null) {
-        // The follower has seen a reassignment that this broker has not.
-        return ReadBounds.ofError(ErrorCode.UNKNOWN_LEADER_EPOCH);
-      }
-      follower.recordRead(position, getLog().getHighWatermark());
-    } else {
-      leader.hasServedConsumer = true;
-      if (leader.isUnconfirmed && position.fetchOffset() >= getLog().getHighWatermark()) {
-        // A successor may have further records.
-        return ReadBounds.ofError(ErrorCode.NOT_LEADER_OR_FOLLOWER);
-      }
-    }
-    return log.getReadBounds(position, leaderEpoch, followerId >= 0);
+    return error == ErrorCode.NONE
+        ? requireNonNull(leader).getReadBounds(followerId, position)
+        : ReadBounds.ofError(error);
   }
 
   /**
@@ -308,81 +253,38 @@ public final class Replica {
   public synchronized boolean recordFollowerFetch(
       int followerId, long brokerEpoch, FetchRequest.Partition position, long knownHighWatermark) {
     // A diverged offset counts other records than the leader's.
-    if (getReadBounds(followerId, position).isRefusal()) {
-      return false;
-    }
-    Leadership leader = requireNonNull(leadership);
-    FollowerProgress follower = requireNonNull(leader.findFollower(followerId));
-    if (brokerEpoch != FollowerProgress.UNKNOWN && brokerEpoch < follower.brokerEpoch) {
-      // A delayed request of an earlier incarnation, whose disk may be gone.
-      return false;
-    }
-    long nowMs = broker.getScheduler().getNowMs();
-    follower.setBrokerEpoch(brokerEpoch);
-    follower.startOffset = position.logStartOffset();
-    follower.highWatermark = knownHighWatermark;
-    follower.recordFetch(position.fetchOffset(), getLog().getEndOffset(), nowMs);
-    boolean isInIsr = leader.isInIsr(followerId);
-    if (!isInIsr) {
-      sendProposal(
-          leader.proposeExpansion(follower, getLog().getHighWatermark(), getMinIsrSize(), nowMs));
-    }
-    advanceHighWatermark();
-    return isInIsr;
+    return !getReadBounds(followerId, position).isRefusal()
+        && requireNonNull(leader)
+            .recordFollowerFetch(followerId, brokerEpoch, position, knownHighWatermark);
   }
 
   /** Proposes to remove lagging followers, and stops waiting for those that did not join. */
   public synchronized void reviewIsr() {
-    if (leadership != null) {
-      IsrProposal proposal =
-          leadership.proposeShrink(getLog().getEndOffset(), broker.getScheduler().getNowMs());
-      if (proposal != null) {
-        LOG.info(
-            "Shrinking the ISR of {} to {}: the others lag by over {} ms",
-            this,
-            proposal.members(),
-            broker.getMaxLagMs());
-      }
-      sendProposal(proposal);
-      advanceHighWatermark();
+    if (leader != null) {
+      leader.reviewIsr();
     }
   }
 
   public synchronized boolean isPending(IsrProposal proposal) {
-    return leadership != null && leadership.isPending(proposal);
+    return leader != null && leader.getLeadership().isPending(proposal);
   }
 
   /** Applies the controller's answer to {@code proposal}. */
   public synchronized void completeProposal(
       IsrProposal proposal, AlterPartitionResponse.Partition result) {
     if (isPending(proposal)) {
-      requireNonNull(leadership).completeProposal(result);
-      advanceHighWatermark();
+      requireNonNull(leader).completeProposal(result);
     }
   }
 
   /** Deletes the records before {@code offset}, or before the high watermark if it is -1. */
   public synchronized long deleteRecords(long offset) {
-    LeaderView view = getLeaderView(ANY_EPOCH);
-    long highWatermark = view.highWatermark();
-    long startOffset = offset == -1 ? highWatermark : offset;
-    if (!policy.logPolicy().deletes()) {
-      throw new ApiException(ErrorCode.POLICY_VIOLATION);
-    }
-    if ((offset == -1 || offset > highWatermark) && !view.isHighWatermarkCurrent()) {
-      throw new ApiException(ErrorCode.LEADER_NOT_AVAILABLE);
-    }
-    if (startOffset < 0 || startOffset > highWatermark) {
-      throw new ApiException(ErrorCode.OFFSET_OUT_OF_RANGE);
-    }
-    log.advanceStartOffset(startOffset);
-    notifyWatchers(ReplicaWatcher.Change.STATE);
-    return startOffset;
+    return requireLeadership(ANY_EPOCH).deleteRecords(offset);
   }
 
   /** Returns the lowest start offset among the live replicas. */
   public synchronized long getLowWatermark() {
-    return requireLeadership(ANY_EPOCH).getLowWatermark(getLog().getStartOffset());
+    return requireLeadership(ANY_EPOCH).getLeadership().getLowWatermark(getLog().getStartOffset());
   }
 
   /**
@@ -460,34 +362,55 @@ public final class Replica {
   }
 
   private synchronized FollowerOffsets getFollowerOffsets() {
-    return leadership == null ? FollowerOffsets.NONE : leadership.getFollowerOffsets();
+    return leader == null ? FollowerOffsets.NONE : leader.getLeadership().getFollowerOffsets();
   }
 
   /**
    * Returns what {@link LeadershipConfirmer} has to prove, or null if this replica does not lead.
    */
   synchronized @Nullable LeadershipClaim createClaim() {
-    // Below the minimum ISR, a comparison of logs can elect a replica that is not listed as
-    // eligible.
-    boolean isAnyElectable = policy.allowsUncleanElection() || isBelowMinIsr();
-    return leadership == null
-        ? null
-        : new LeadershipClaim(this, leaderEpoch, leadership.listPossibleSuccessors(isAnyElectable));
+    return leader == null ? null : leader.createClaim();
   }
 
   synchronized void recordConfirmation(int epoch, boolean isConfirmed) {
-    if (leadership != null && epoch == leaderEpoch && leadership.isUnconfirmed == isConfirmed) {
-      leadership.isUnconfirmed = !isConfirmed;
-      notifyWatchers(ReplicaWatcher.Change.STATE);
+    if (leader != null && epoch == leaderEpoch) {
+      leader.recordConfirmation(isConfirmed);
     }
   }
 
   synchronized boolean isUnconfirmedLeader() {
-    return leadership != null && leadership.isUnconfirmed;
+    return leader != null && leader.getLeadership().isUnconfirmed;
   }
 
   synchronized boolean hasServedConsumer() {
-    return leadership != null && leadership.hasServedConsumer;
+    return leader != null && leader.getLeadership().hasServedConsumer;
+  }
+
+  int getMinIsrSize() {
+    return Math.min(policy.minInSyncReplicas(), replicaCount);
+  }
+
+  void sendProposal(@Nullable IsrProposal proposal) {
+    if (proposal != null) {
+      proposalSender.accept(this, proposal);
+    }
+  }
+
+  void notifyWatchers(ReplicaWatcher.Change change) {
+    for (ReplicaWatcher watcher : watchers) {
+      watcher.handleChange(change);
+    }
+  }
+
+  void setAtMinIsr(boolean value) {
+    isAtMinIsr = value;
+  }
+
+  void scheduleLatencyReview() {
+    if (!isLatencyReviewed && broker.getLatencies().isEnabled()) {
+      isLatencyReviewed = true;
+      broker.getLatencies().addReview(this::reviewLatency);
+    }
   }
 
   private void attachLog() {
@@ -497,11 +420,7 @@ public final class Replica {
   }
 
   private boolean isFollowing(int epoch) {
-    return closeError == ErrorCode.NONE && leadership == null && epoch == leaderEpoch;
-  }
-
-  private int getMinIsrSize() {
-    return Math.min(policy.minInSyncReplicas(), replicaCount);
+    return closeError == ErrorCode.NONE && leader == null && epoch == leaderEpoch;
   }
 
   private ErrorCode checkLeadership(int expectedEpoch) {
@@ -513,93 +432,40 @@ public final class Replica {
           ? ErrorCode.FENCED_LEADER_EPOCH
           : ErrorCode.UNKNOWN_LEADER_EPOCH;
     }
-    return leadership == null ? ErrorCode.NOT_LEADER_OR_FOLLOWER : ErrorCode.NONE;
+    return leader == null ? ErrorCode.NOT_LEADER_OR_FOLLOWER : ErrorCode.NONE;
   }
 
-  private Leadership requireLeadership(int expectedEpoch) {
+  private LeaderRole requireLeadership(int expectedEpoch) {
     ErrorCode error = checkLeadership(expectedEpoch);
     if (error != ErrorCode.NONE) {
       throw new ApiException(error);
     }
-    return requireNonNull(leadership);
+    return requireNonNull(leader);
   }
 
   private void resignLeadership(ErrorCode error) {
-    if (leadership != null) {
+    if (leader != null) {
       resignationMs = broker.getScheduler().getNowMs();
     }
-    leadership = null;
+    leader = null;
     waiters.failAll(error);
     notifyWatchers(ReplicaWatcher.Change.STATE);
   }
 
-  private void sendProposal(@Nullable IsrProposal proposal) {
-    if (proposal != null) {
-      proposalSender.accept(this, proposal);
-    }
-  }
-
   /** Proposes to remove slow followers, and returns whether records still wait for any replica. */
   private synchronized boolean reviewLatency() {
-    isLatencyReviewed = false;
-    if (leadership != null && getLog().getHighWatermark() < getLog().getEndOffset()) {
-      isLatencyReviewed = true;
-      long nowMs = broker.getScheduler().getNowMs();
-      leadership.checkLocalDisk(nowMs);
-      sendProposal(leadership.proposeExclusion(getMinIsrSize(), nowMs));
-      advanceHighWatermark();
+    isLatencyReviewed = leader != null && getLog().getHighWatermark() < getLog().getEndOffset();
+    if (isLatencyReviewed) {
+      requireNonNull(leader).reviewLatency();
     }
     return isLatencyReviewed;
   }
 
-  /** A successor would discard uncommitted records, so {@code acks=1} then waits for the commit. */
-  private void completeDurableWaiters() {
-    boolean mayBeReplaced = leadership != null && leadership.mayBeReplaced(getMinIsrSize());
-    waiters.completeDurable(
-        Math.min(
-            getLog().getDurableEndOffset(),
-            mayBeReplaced ? getLog().getHighWatermark() : Long.MAX_VALUE));
-  }
-
   private synchronized void handleDurableOffset() {
-    if (leadership != null) {
-      leadership.recordDurableOffset(getLog().getDurableEndOffset());
-    }
-    completeDurableWaiters();
-    advanceHighWatermark();
-  }
-
-  private void advanceHighWatermark() {
-    if (leadership == null) {
-      return;
-    }
-    isAtMinIsr = leadership.getIsrSize() <= getMinIsrSize();
-    long offset = leadership.getReplicatedOffset(getLog().getDurableEndOffset());
-    // Below the minimum the controller keeps former members electable, which is safe only if they
-    // still have everything below the high watermark.
-    if (leadership.getIsrSize() >= getMinIsrSize() && offset > getLog().getHighWatermark()) {
-      getLog().setHighWatermark(offset);
-      notifyWatchers(
-          isAtMinIsr
-              ? ReplicaWatcher.Change.COMMITTED_AT_MIN_ISR
-              : ReplicaWatcher.Change.COMMITTED);
-    }
-    waiters.completeCommitted(getAcknowledgeableOffset(leadership));
-    completeDurableWaiters();
-  }
-
-  /**
-   * If this leader fails at the minimum ISR size, its successor cannot advance the high watermark.
-   * A record stays fetchable then only if the followers knew that it was committed.
-   */
-  private long getAcknowledgeableOffset(Leadership leader) {
-    long highWatermark = getLog().getHighWatermark();
-    return isAtMinIsr ? leader.getConfirmedOffset(highWatermark) : highWatermark;
-  }
-
-  private void notifyWatchers(ReplicaWatcher.Change change) {
-    for (ReplicaWatcher watcher : watchers) {
-      watcher.handleChange(change);
+    if (leader != null) {
+      leader.handleDurableOffset();
+    } else {
+      waiters.completeDurable(getLog().getDurableEndOffset());
     }
   }
 }

@@ -1,0 +1,237 @@
+package io.towline.broker.partition;
+
+import static java.util.Objects.requireNonNull;
+
+import io.towline.metadata.Partition;
+import io.towline.protocol.ApiException;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.message.cluster.AlterPartitionResponse;
+import io.towline.protocol.message.fetch.FetchRequest;
+import io.towline.protocol.record.RecordBatch;
+import io.towline.storage.log.PartitionLog;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What a {@link PartitionReplica} does during one epoch as the leader: it appends, records its
+ * followers' progress, advances the high watermark and acknowledges. The replica's lock guards it.
+ */
+public final class LeaderRole {
+  private static final Logger LOG = LoggerFactory.getLogger(LeaderRole.class);
+
+  private final PartitionReplica replica;
+  private final LocalBroker broker;
+  private final ReplicaWaiters waiters;
+  private final int leaderEpoch;
+  private final Leadership leadership;
+
+  LeaderRole(PartitionReplica replica, LocalBroker broker, ReplicaWaiters waiters) {
+    this.replica = replica;
+    this.broker = broker;
+    this.waiters = waiters;
+    leaderEpoch = replica.getLeaderEpoch();
+    leadership = new Leadership(broker, leaderEpoch, getLog().getEndOffset());
+  }
+
+  Leadership getLeadership() {
+    return leadership;
+  }
+
+  boolean isBelowMinIsr() {
+    return leadership.getIsrSize() < replica.getMinIsrSize();
+  }
+
+  void applyMetadata(Partition state) {
+    leadership.applyMetadata(state);
+    replica.notifyWatchers(ReplicaWatcher.Change.STATE);
+    advanceHighWatermark();
+  }
+
+  LeaderView getView() {
+    long highWatermark = getLog().getHighWatermark();
+    return new LeaderView(
+        getLog(), leaderEpoch, highWatermark, highWatermark >= leadership.getEpochStartOffset());
+  }
+
+  /** See {@link PartitionReplica#append}. */
+  AppendResult append(RecordBatch batch, AppendRequest request) {
+    if (request.waitsForReplicas() && isBelowMinIsr()) {
+      throw new ApiException(
+          ErrorCode.NOT_ENOUGH_REPLICAS,
+          "%s has %d in-sync replicas, fewer than min.insync.replicas=%d"
+              .formatted(replica, leadership.getIsrSize(), replica.getMinIsrSize()));
+    }
+    ReplicaLog log = replica.getReplicaLog();
+    Scheduler scheduler = broker.getScheduler();
+    long nowMs = scheduler.getNowMs();
+    AppendResult result = log.getProducers().validateBatch(batch);
+    if (result == null) {
+      if (log.getProducers().lacksPredecessor(batch)) {
+        broker.getDeferredBatches().requireRetry(replica.getId(), batch);
+      }
+      result = new AppendResult(getLog().getEndOffset(), batch.maxTimestamp());
+      batch.setBaseOffset(result.baseOffset());
+      batch.setLeaderEpoch(leaderEpoch);
+      log.append(batch, getLog().getHighWatermark(), scheduler.getWallClockMs());
+      leadership.recordAppend(result.baseOffset(), nowMs);
+      replica.scheduleLatencyReview();
+      replica.notifyWatchers(ReplicaWatcher.Change.APPENDED);
+    }
+    // A retry waits for the log end too, which keeps the waiters in order of offset.
+    waiters.addAppend(request, getLog().getEndOffset(), scheduler, nowMs);
+    if (request.waitsForReplicas()) {
+      waiters.completeCommitted(getAcknowledgeableOffset());
+    } else {
+      completeDurableWaiters();
+    }
+    return result;
+  }
+
+  /** See {@link PartitionReplica#getReadBounds}. */
+  ReadBounds getReadBounds(int followerId, FetchRequest.Partition position) {
+    if (followerId >= 0) {
+      FollowerProgress follower = leadership.findFollower(followerId);
+      if (follower == null) {
+        // The follower has seen a reassignment that this broker has not.
+        return ReadBounds.ofError(ErrorCode.UNKNOWN_LEADER_EPOCH);
+      }
+      follower.recordRead(position, getLog().getHighWatermark());
+    } else {
+      leadership.hasServedConsumer = true;
+      if (leadership.isUnconfirmed && position.fetchOffset() >= getLog().getHighWatermark()) {
+        // A successor may have further records.
+        return ReadBounds.ofError(ErrorCode.NOT_LEADER_OR_FOLLOWER);
+      }
+    }
+    return replica.getReplicaLog().getReadBounds(position, leaderEpoch, followerId >= 0);
+  }
+
+  /** Records a fetch for which {@link #getReadBounds} gives no refusal. */
+  boolean recordFollowerFetch(
+      int followerId, long brokerEpoch, FetchRequest.Partition position, long knownHighWatermark) {
+    FollowerProgress follower = requireNonNull(leadership.findFollower(followerId));
+    if (brokerEpoch != FollowerProgress.UNKNOWN && brokerEpoch < follower.brokerEpoch) {
+      // A delayed request of an earlier incarnation, whose disk may be gone.
+      return false;
+    }
+    long nowMs = broker.getScheduler().getNowMs();
+    follower.setBrokerEpoch(brokerEpoch);
+    follower.startOffset = position.logStartOffset();
+    follower.highWatermark = knownHighWatermark;
+    follower.recordFetch(position.fetchOffset(), getLog().getEndOffset(), nowMs);
+    boolean isInIsr = leadership.isInIsr(followerId);
+    if (!isInIsr) {
+      replica.sendProposal(
+          leadership.proposeExpansion(
+              follower, getLog().getHighWatermark(), replica.getMinIsrSize(), nowMs));
+    }
+    advanceHighWatermark();
+    return isInIsr;
+  }
+
+  void reviewIsr() {
+    IsrProposal proposal =
+        leadership.proposeShrink(getLog().getEndOffset(), broker.getScheduler().getNowMs());
+    if (proposal != null) {
+      LOG.info(
+          "Shrinking the ISR of {} to {}: the others lag by over {} ms",
+          replica,
+          proposal.members(),
+          broker.getMaxLagMs());
+    }
+    replica.sendProposal(proposal);
+    advanceHighWatermark();
+  }
+
+  /** Proposes to remove slow followers. */
+  void reviewLatency() {
+    long nowMs = broker.getScheduler().getNowMs();
+    leadership.checkLocalDisk(nowMs);
+    replica.sendProposal(leadership.proposeExclusion(replica.getMinIsrSize(), nowMs));
+    advanceHighWatermark();
+  }
+
+  void completeProposal(AlterPartitionResponse.Partition result) {
+    leadership.completeProposal(result);
+    advanceHighWatermark();
+  }
+
+  /** See {@link PartitionReplica#deleteRecords}. */
+  long deleteRecords(long offset) {
+    LeaderView view = getView();
+    long highWatermark = view.highWatermark();
+    long startOffset = offset == -1 ? highWatermark : offset;
+    if (!replica.getPolicy().logPolicy().deletes()) {
+      throw new ApiException(ErrorCode.POLICY_VIOLATION);
+    }
+    if ((offset == -1 || offset > highWatermark) && !view.isHighWatermarkCurrent()) {
+      throw new ApiException(ErrorCode.LEADER_NOT_AVAILABLE);
+    }
+    if (startOffset < 0 || startOffset > highWatermark) {
+      throw new ApiException(ErrorCode.OFFSET_OUT_OF_RANGE);
+    }
+    replica.getReplicaLog().advanceStartOffset(startOffset);
+    replica.notifyWatchers(ReplicaWatcher.Change.STATE);
+    return startOffset;
+  }
+
+  LeadershipClaim createClaim() {
+    // Below the minimum ISR, a log comparison can elect a replica that is not listed as eligible.
+    boolean isAnyElectable = replica.getPolicy().allowsUncleanElection() || isBelowMinIsr();
+    return new LeadershipClaim(
+        replica, leaderEpoch, leadership.listPossibleSuccessors(isAnyElectable));
+  }
+
+  void recordConfirmation(boolean isConfirmed) {
+    if (leadership.isUnconfirmed == isConfirmed) {
+      leadership.isUnconfirmed = !isConfirmed;
+      replica.notifyWatchers(ReplicaWatcher.Change.STATE);
+    }
+  }
+
+  void handleDurableOffset() {
+    leadership.recordDurableOffset(getLog().getDurableEndOffset());
+    completeDurableWaiters();
+    advanceHighWatermark();
+  }
+
+  void advanceHighWatermark() {
+    replica.setAtMinIsr(leadership.getIsrSize() <= replica.getMinIsrSize());
+    long offset = leadership.getReplicatedOffset(getLog().getDurableEndOffset());
+    // Below the minimum the controller keeps former members electable, which is safe only if they
+    // still have everything below the high watermark.
+    if (!isBelowMinIsr() && offset > getLog().getHighWatermark()) {
+      getLog().setHighWatermark(offset);
+      replica.notifyWatchers(
+          replica.isAtMinIsr()
+              ? ReplicaWatcher.Change.COMMITTED_AT_MIN_ISR
+              : ReplicaWatcher.Change.COMMITTED);
+    }
+    waiters.completeCommitted(getAcknowledgeableOffset());
+    completeDurableWaiters();
+  }
+
+  /** A successor would discard uncommitted records, so {@code acks=1} then waits for the commit. */
+  private void completeDurableWaiters() {
+    waiters.completeDurable(
+        Math.min(
+            getLog().getDurableEndOffset(),
+            leadership.mayBeReplaced(replica.getMinIsrSize())
+                ? getLog().getHighWatermark()
+                : Long.MAX_VALUE));
+  }
+
+  /**
+   * If this leader fails at the minimum ISR size, its successor cannot advance the high watermark.
+   * A record stays fetchable then only if the followers knew that it was committed.
+   */
+  private long getAcknowledgeableOffset() {
+    long highWatermark = getLog().getHighWatermark();
+    return replica.isAtMinIsr() ? leadership.getConfirmedOffset(highWatermark) : highWatermark;
+  }
+
+  /** A move to another directory replaces the log within an epoch. */
+  private PartitionLog getLog() {
+    return replica.getLog();
+  }
+}
