@@ -69,7 +69,7 @@ final class BatchValidator {
    */
   static RecordBatch validate(
       RecordBatch batch, TopicPolicy policy, long wallClockMs, ValidationBudget budget) {
-    checkSize(batch, policy);
+    checkSize(batch, policy, budget);
     if (!batch.isValid()) {
       throw new ApiException(
           ErrorCode.CORRUPT_MESSAGE, "The record batch does not match its checksum");
@@ -83,7 +83,7 @@ final class BatchValidator {
         budget.startRecompression(scan.decompressedBytes());
         stored = batch.recompress(policy.compression(), policy.maxDecompressedBytes());
         budget.releaseBuffers(stored.sizeBytes());
-        checkSize(stored, policy);
+        checkSize(stored, policy, budget);
       }
       if (policy.usesLogAppendTime()) {
         stored.setMaxTimestamp(wallClockMs, true);
@@ -129,12 +129,17 @@ final class BatchValidator {
     }
   }
 
-  private static void checkSize(RecordBatch batch, TopicPolicy policy) {
+  private static void checkSize(RecordBatch batch, TopicPolicy policy, ValidationBudget budget) {
     if (batch.sizeBytes() > policy.maxBatchBytes()) {
       throw new ApiException(
           ErrorCode.MESSAGE_TOO_LARGE,
           "The record batch has %d bytes, above max.message.bytes=%d"
               .formatted(batch.sizeBytes(), policy.maxBatchBytes()));
+    }
+    int limitBytes = budget.getBatchLimitBytes(policy.maxBatchBytes());
+    if (batch.sizeBytes() > limitBytes) {
+      throw new ApiException(ErrorCode.MESSAGE_TOO_LARGE,
+          "The record batch has %d bytes, above the %d that this broker's heap allows".formatted(batch.sizeBytes(), limitBytes));
     }
     if (batch.sizeBytes() > policy.logPolicy().segmentBytes()) {
       throw new ApiException(

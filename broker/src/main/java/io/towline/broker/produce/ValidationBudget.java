@@ -25,7 +25,7 @@ final class ValidationBudget implements MemoryMeter {
   /** Compression takes about this many times as long as decompression. */
   private static final int COMPRESSION_WORK_FACTOR = 8;
 
-  /** Compaction holds a decompressed batch several times, so the limit is a share of the memory. */
+  /** A batch must fit the memory for replication, and compaction holds it decompressed several times. */
   private static final int BATCH_SHARE_DIVISOR = 4;
 
   private static final int MIN_BATCH_LIMIT_BYTES = 16 << 20;
@@ -53,7 +53,7 @@ final class ValidationBudget implements MemoryMeter {
     isInline = false;
   }
 
-  /** Returns the decompressed size that a batch may have, given the limit of its topic. */
+  /** Returns the size that a batch may have, compressed or not, given the limit of its topic. */
   int getBatchLimitBytes(int topicLimitBytes) {
     long shareBytes = Math.max(MIN_BATCH_LIMIT_BYTES, memory.getLimitBytes() / BATCH_SHARE_DIVISOR);
     return (int) Math.min(topicLimitBytes, shareBytes);

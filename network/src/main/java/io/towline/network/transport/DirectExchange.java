@@ -1,5 +1,6 @@
 package io.towline.network.transport;
 
+import io.towline.protocol.message.fetch.FetchResponse;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import io.towline.network.Connection;
@@ -135,6 +136,10 @@ final class DirectExchange<Q extends Request<R>, R extends Response> extends Rec
   /** Queues the response, and returns the bytes that it holds until it is written. */
   long writeTo(FrameWriter output) {
     long queuedBytes = 0;
+    if (response instanceof FetchResponse fetch) {
+      // The encoded copy replaces these records. Counting both would make a large batch unreadable.
+      memory.release(fetch.countRecordBytes());
+    }
     if (response != null || encodedResponse != null) {
       queuedBytes =
           output.writeFrame(

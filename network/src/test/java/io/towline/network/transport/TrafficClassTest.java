@@ -1,5 +1,11 @@
 package io.towline.network.transport;
 
+import io.towline.protocol.message.fetch.FetchResponseBuilder;
+import io.towline.protocol.message.fetch.FetchResponse;
+import io.towline.protocol.message.fetch.FetchRequestBuilder;
+import io.towline.protocol.message.fetch.FetchRequest;
+import java.nio.ByteBuffer;
+import io.towline.protocol.Records;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.config.resource.MemoryOwner;
@@ -53,6 +59,23 @@ final class TrafficClassTest {
       assertThat(threadNames.getLast()).startsWith("cluster-");
       client.write(RawClient.encode(createMetadataRequest(100), 1, 0));
       assertThat(client.isClosedByServer()).isTrue();
+    }
+  }
+
+  @Test
+  void sendsRecordsThatFillMoreThanHalfOfTheMemory() throws Exception {
+    int sizeBytes = 6 << 20;
+    FetchResponse.Partition partition = new FetchResponseBuilder.Partition().setRecords(new Records.Memory(ByteBuffer.allocate(sizeBytes))).build();
+    var topic = new FetchResponse.Topic("orders", Uuid.ZERO, List.of(partition));
+    try (var node = new TestNode(Map.of())) {
+      node.network.resources().getPool(MemoryOwner.CLUSTER_TRAFFIC).setLimitBytes(8 << 20);
+      node.server.register(FetchRequest.class, exchange -> {
+        exchange.memory().reserve(sizeBytes);
+        exchange.sendResponse(new FetchResponseBuilder().setResponses(List.of(topic)).build());
+      });
+      try (var follower = new RawClient(node.start().port)) {
+        assertThat(follower.send(new FetchRequestBuilder().build(), 12).countRecordBytes()).isEqualTo(sizeBytes);
+      }
     }
   }
 
