@@ -138,8 +138,10 @@ final class BatchValidator {
     }
     int limitBytes = budget.getBatchLimitBytes(policy.maxBatchBytes());
     if (batch.sizeBytes() > limitBytes) {
-      throw new ApiException(ErrorCode.MESSAGE_TOO_LARGE,
-          "The record batch has %d bytes, above the %d that this broker's heap allows".formatted(batch.sizeBytes(), limitBytes));
+      throw new ApiException(
+          ErrorCode.MESSAGE_TOO_LARGE,
+          "The record batch has %d bytes, above the %d that this broker's heap allows"
+              .formatted(batch.sizeBytes(), limitBytes));
     }
     if (batch.sizeBytes() > policy.logPolicy().segmentBytes()) {
       throw new ApiException(

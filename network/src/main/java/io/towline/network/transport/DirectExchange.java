@@ -1,6 +1,5 @@
 package io.towline.network.transport;
 
-import io.towline.protocol.message.fetch.FetchResponse;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import io.towline.network.Connection;
@@ -13,6 +12,7 @@ import io.towline.protocol.Records;
 import io.towline.protocol.Request;
 import io.towline.protocol.RequestHeader;
 import io.towline.protocol.Response;
+import io.towline.protocol.message.fetch.FetchResponse;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

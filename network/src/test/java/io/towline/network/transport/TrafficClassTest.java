@@ -1,17 +1,12 @@
 package io.towline.network.transport;
 
-import io.towline.protocol.message.fetch.FetchResponseBuilder;
-import io.towline.protocol.message.fetch.FetchResponse;
-import io.towline.protocol.message.fetch.FetchRequestBuilder;
-import io.towline.protocol.message.fetch.FetchRequest;
-import java.nio.ByteBuffer;
-import io.towline.protocol.Records;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.config.resource.MemoryOwner;
 import io.towline.config.resource.MemoryPool;
 import io.towline.config.resource.ResourceBudget;
 import io.towline.network.sasl.CredentialStore;
+import io.towline.protocol.Records;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.client.MetadataRequest;
 import io.towline.protocol.message.client.MetadataRequestBuilder;
@@ -22,7 +17,12 @@ import io.towline.protocol.message.cluster.BrokerHeartbeatResponseBuilder;
 import io.towline.protocol.message.data.ProduceRequest;
 import io.towline.protocol.message.data.ProduceRequestBuilder;
 import io.towline.protocol.message.data.ProduceResponseBuilder;
+import io.towline.protocol.message.fetch.FetchRequest;
+import io.towline.protocol.message.fetch.FetchRequestBuilder;
+import io.towline.protocol.message.fetch.FetchResponse;
+import io.towline.protocol.message.fetch.FetchResponseBuilder;
 import java.net.InetAddress;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -65,16 +65,22 @@ final class TrafficClassTest {
   @Test
   void sendsRecordsThatFillMoreThanHalfOfTheMemory() throws Exception {
     int sizeBytes = 6 << 20;
-    FetchResponse.Partition partition = new FetchResponseBuilder.Partition().setRecords(new Records.Memory(ByteBuffer.allocate(sizeBytes))).build();
+    FetchResponse.Partition partition =
+        new FetchResponseBuilder.Partition()
+            .setRecords(new Records.Memory(ByteBuffer.allocate(sizeBytes)))
+            .build();
     var topic = new FetchResponse.Topic("orders", Uuid.ZERO, List.of(partition));
     try (var node = new TestNode(Map.of())) {
       node.network.resources().getPool(MemoryOwner.CLUSTER_TRAFFIC).setLimitBytes(8 << 20);
-      node.server.register(FetchRequest.class, exchange -> {
-        exchange.memory().reserve(sizeBytes);
-        exchange.sendResponse(new FetchResponseBuilder().setResponses(List.of(topic)).build());
-      });
+      node.server.register(
+          FetchRequest.class,
+          exchange -> {
+            exchange.memory().reserve(sizeBytes);
+            exchange.sendResponse(new FetchResponseBuilder().setResponses(List.of(topic)).build());
+          });
       try (var follower = new RawClient(node.start().port)) {
-        assertThat(follower.send(new FetchRequestBuilder().build(), 12).countRecordBytes()).isEqualTo(sizeBytes);
+        assertThat(follower.send(new FetchRequestBuilder().build(), 12).countRecordBytes())
+            .isEqualTo(sizeBytes);
       }
     }
   }

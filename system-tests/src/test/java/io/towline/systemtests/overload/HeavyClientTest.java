@@ -1,6 +1,5 @@
 package io.towline.systemtests.overload;
 
-import java.util.Map;
 import static io.towline.testkit.overload.HeavyRequests.TOPIC_NAME_VERSION;
 import static io.towline.testkit.overload.HeavyRequests.createBatch;
 import static io.towline.testkit.overload.HeavyRequests.encodeFrame;
@@ -22,6 +21,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.junit.jupiter.api.AfterAll;
@@ -46,7 +46,13 @@ class HeavyClientTest {
     cluster.getNodes().forEach(Node::start);
     cluster.waitUntilServing();
     broker = cluster.getBrokers().getFirst();
-    cluster.getAdmin().createTopics(List.of(new NewTopic(TOPIC, 1, (short) 1).configs(Map.of("max.message.bytes", "50000000")))).all().get();
+    cluster
+        .getAdmin()
+        .createTopics(
+            List.of(
+                new NewTopic(TOPIC, 1, (short) 1).configs(Map.of("max.message.bytes", "50000000"))))
+        .all()
+        .get();
     for (int index = 0; index < 60; index++) {
       cluster.waitUntil(
           "an append", () -> produceBatches(List.of(LARGE_BATCH)).contains(ErrorCode.NONE));
@@ -101,8 +107,9 @@ class HeavyClientTest {
           assertThat(
                   produceBatches(Collections.nCopies(3, createBatch(Compression.GZIP, 200 << 20))))
               .containsOnly(ErrorCode.MESSAGE_TOO_LARGE);
-          assertThat(produceBatches(List.of(createBatch(Compression.NONE, 17 << 20)))).containsOnly(ErrorCode.MESSAGE_TOO_LARGE);
- for (Compression compression :
+          assertThat(produceBatches(List.of(createBatch(Compression.NONE, 17 << 20))))
+              .containsOnly(ErrorCode.MESSAGE_TOO_LARGE);
+          for (Compression compression :
               List.of(Compression.GZIP, Compression.SNAPPY, Compression.LZ4, Compression.ZSTD)) {
             assertThat(produceBatches(Collections.nCopies(3, createBatch(compression, 10 << 20))))
                 .containsOnly(ErrorCode.NONE);

@@ -18,7 +18,6 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Requests of one API in which one list or array is long, derived from the schema alone.
@@ -95,7 +94,7 @@ record RequestShape(Api<?, ?> api, int version, List<RecordComponent> path, bool
   /** Compiles functions from an element's index to its value, so that reflection runs once. */
   private record Generator(int elementCount, Uuid topicId, boolean isDistinct) {
     IntFunction<Object> compileRecord(Class<?> type, List<RecordComponent> path) {
-      List<IntFunction<@Nullable Object>> fields =
+      List<IntFunction<Object>> fields =
           Arrays.stream(type.getRecordComponents())
               .map(component -> compileField(component, path))
               .toList();
@@ -115,7 +114,7 @@ record RequestShape(Api<?, ?> api, int version, List<RecordComponent> path, bool
       };
     }
 
-    private IntFunction<@Nullable Object> compileField(
+    private IntFunction<Object> compileField(
         RecordComponent component, List<RecordComponent> path) {
       boolean isOnPath = !path.isEmpty() && path.getFirst().getName().equals(component.getName());
       boolean isLong = isOnPath && path.size() == 1;
@@ -142,7 +141,7 @@ record RequestShape(Api<?, ?> api, int version, List<RecordComponent> path, bool
               defaultValue,
               isOnPath ? path.subList(1, path.size()) : List.of());
       if (component.getType() != List.class) {
-        return element::apply;
+        return element;
       } else if (!isLong) {
         return index -> List.of(element.apply(index));
       }
