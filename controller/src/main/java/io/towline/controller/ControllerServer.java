@@ -1,6 +1,6 @@
 package io.towline.controller;
 
-import io.netty.channel.EventLoopGroup;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.config.Config;
 import io.towline.config.ConfigException;
 import io.towline.config.NodeSettings;
@@ -12,7 +12,6 @@ import io.towline.controller.cluster.DescribeControllersHandler;
 import io.towline.controller.comparison.NetworkBrokerChannel;
 import io.towline.controller.engine.EngineStatistics;
 import io.towline.controller.engine.RequestOperation;
-import io.towline.controller.operation.Priority;
 import io.towline.controller.operation.RequestContext;
 import io.towline.controller.operation.RequestHandler;
 import io.towline.controller.suspicion.Suspicion;
@@ -21,7 +20,6 @@ import io.towline.network.Authorizer;
 import io.towline.network.Exchange;
 import io.towline.network.Network;
 import io.towline.network.Server;
-import io.towline.network.ThreadScheduling;
 import io.towline.node.ActiveControllerChannel;
 import io.towline.node.ApiVersionsHandler;
 import io.towline.node.ControllerChannel;
@@ -39,7 +37,6 @@ import io.towline.protocol.message.cluster.BrokerHeartbeatRequest;
 import io.towline.protocol.message.cluster.BrokerHeartbeatResponse;
 import io.towline.protocol.message.cluster.BrokerRegistrationRequest;
 import io.towline.protocol.message.cluster.BrokerRegistrationResponse;
-import io.towline.raft.QuorumSettings;
 import io.towline.raft.RaftNode;
 import io.towline.storage.MetaProperties;
 import java.security.SecureRandom;
@@ -59,13 +56,18 @@ public final class ControllerServer implements AutoCloseable {
   private final ControllerCore core;
   private final ControllerThread thread;
   private final Server server;
-  private final EventLoopGroup networkLoops;
   private final ControllerChannel registrationChannel;
   private final @Nullable BrokerExitDetector exitDetector;
   private final LongAdder leaderChangeCount = new LongAdder();
   private volatile boolean isActive;
+
+  @GuardedBy("this")
   private long histogramTimeMs;
+
+  @GuardedBy("this")
   private Histogram queueTimeMs;
+
+  @GuardedBy("this")
   private Histogram processingTimeMicros;
 
   public ControllerServer(
@@ -103,12 +105,6 @@ public final class ControllerServer implements AutoCloseable {
                     thread.execute(() -> core.handleBrokerExit(brokerId, brokerEpoch)))
             : null;
 
-    networkLoops = network.eventLoops();
-    // A broker's requests share these loops in a combined process, and are bulk work.
-    if (!config.get(NodeSettings.PROCESS_ROLES).contains(NodeSettings.Role.BROKER)) {
-      ThreadScheduling scheduling = config.get(QuorumSettings.COMMIT_SCHEDULING);
-      networkLoops.forEach(loop -> loop.execute(scheduling::applyToCurrentThread));
-    }
     server = network.createServer(NodeSettings.Role.CONTROLLER, authorizer);
     server.serveEnvelopes();
     raft.registerApis(server);
@@ -211,14 +207,7 @@ public final class ControllerServer implements AutoCloseable {
                           .execute(() -> sendResponse(handler, exchange, response, error)));
           operation.limitEpoch(exchange.peerClientId());
           operation.setCommitListener(exchange::setCommitOffset);
-          Runnable submission = () -> core.getEngine().submit(operation, nowMs);
-          // A connection that has sent a quorum request lives on the Raft thread or a fan-out one.
-          if (operation.getPriority() == Priority.NORMAL
-              && networkLoops.equals(exchange.eventLoop().parent())) {
-            thread.executeSmallRequest(submission);
-          } else {
-            thread.execute(submission);
-          }
+          thread.execute(() -> core.getEngine().submit(operation, nowMs));
         });
   }
 
@@ -272,13 +261,8 @@ public final class ControllerServer implements AutoCloseable {
     }
 
     @Override
-    public boolean canHandleInline(MetadataImage image) {
-      return true;
-    }
-
-    @Override
     public void handleBatchCommit(int epoch, long endOffset) {
-      thread.executeCommit(() ->
+      thread.execute(() ->
           core.getEngine().handleBatchCommit(epoch, endOffset, ControllerThread.getMonotonicMs()));
     }
 

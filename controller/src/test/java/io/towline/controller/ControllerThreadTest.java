@@ -71,25 +71,26 @@ class ControllerThreadTest {
   }
 
   @Test
-  void idleEngineExecutesOnTheCallersThread() {
+  void operationsExecuteOnlyOnTheControllerThread() {
     assertThat(IntStream.range(0, 200).mapToObj(this::sendAfterPause))
-        .contains(Thread.currentThread());
+        .extracting(Thread::getName)
+        .containsOnly("controller");
   }
 
   @Test
-  void exceptionInACommitIsFatalOnAnyThreadAndStopsTheEngine() {
+  void exceptionInACommitIsFatalAndStopsTheEngine() {
     var previousHandler = Thread.getDefaultUncaughtExceptionHandler();
     var fatalError = new CompletableFuture<Throwable>();
     Thread.setDefaultUncaughtExceptionHandler((_, error) -> fatalError.complete(error));
     try {
       sendAfterPause(0);
       var failure = new IllegalStateException("violated invariant");
-      thread.executeCommit(() -> {
+      thread.execute(() -> {
         throw failure;
       });
       assertThat(fatalError.join()).isSameAs(failure);
 
-      thread.executeSmallRequest(() -> executed.add(new TestOperation(true)));
+      thread.execute(() -> executed.add(new TestOperation(true)));
       thread.close();
       assertThat(executed).hasSize(1);
     } finally {
@@ -101,7 +102,7 @@ class ControllerThreadTest {
   private Thread sendAfterPause(int index) {
     LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(2_000_000));
     var operation = new TestOperation(index % 2 == 0);
-    thread.executeSmallRequest(() -> engine.submit(operation, ControllerThread.getMonotonicMs()));
+    thread.execute(() -> engine.submit(operation, ControllerThread.getMonotonicMs()));
     operation.result.join();
     return operation.executingThread.join();
   }
@@ -155,7 +156,7 @@ class ControllerThreadTest {
       endOffset += RecordBatch.wrap(batch).recordCount();
       long batchEndOffset = endOffset;
       commitThread.execute(() ->
-          thread.executeCommit(() ->
+          thread.execute(() ->
               engine.handleBatchCommit(epoch, batchEndOffset, ControllerThread.getMonotonicMs())));
     }
   }

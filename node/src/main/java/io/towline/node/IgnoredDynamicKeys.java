@@ -45,11 +45,6 @@ public final class IgnoredDynamicKeys implements MetadataListener {
   }
 
   @Override
-  public boolean canHandleInline(MetadataImage image) {
-    return true;
-  }
-
-  @Override
   public void handleUpdate(MetadataUpdate update) {
     List<Map<String, String>> overrides = getOverrides(update.image());
     if (update.isCaughtUp() && !overrides.equals(examinedOverrides)) {

@@ -36,11 +36,6 @@ public final class NetworkReconfigurer implements MetadataListener {
   }
 
   @Override
-  public boolean canHandleInline(MetadataImage image) {
-    return true;
-  }
-
-  @Override
   @SuppressWarnings("ReferenceEquality") // Images share the configs that did not change.
   public void handleUpdate(MetadataUpdate update) {
     Configs configs = update.image().configs();

@@ -1,7 +1,6 @@
 package io.towline.raft;
 
 import io.towline.config.Setting;
-import io.towline.network.ThreadScheduling;
 import java.net.InetSocketAddress;
 import java.util.Collections;
 import java.util.List;
@@ -156,25 +155,6 @@ public final class QuorumSettings {
           20_000,
           1000,
           "The sustained rate at which each fan-out thread answers observers; a reply above 2 KiB counts four times. Above it, commits share replies, which saves processor time and delays propagation by a few milliseconds.");
-
-  public static final Setting<Integer> FAN_OUT_SLICE_MS =
-      Setting.defineInt(
-          "towline.quorum.fan.out.slice.ms",
-          20,
-          0,
-          "The scheduler time slice of the threads that answer observers, which lets the commit path preempt them. 0 keeps the default policy.");
-
-  /**
-   * {@code real_time} lowers the steady commit p99 from 3.6 to 2.9 ms. It is off by default because
-   * it needs a privilege, and under saturation it can starve other processes. Turn it on when the
-   * controller has its own machine with 4 cores or more. See journal/commit-latency.md.
-   */
-  public static final Setting<ThreadScheduling> COMMIT_SCHEDULING =
-      Setting.defineString(
-              "towline.quorum.commit.scheduling",
-              "short_slice",
-              "The Linux scheduling policy of a controller's threads on the commit path: short_slice, real_time (SCHED_FIFO, which needs CAP_SYS_NICE) or inherited.")
-          .map(ThreadScheduling::parse);
 
   /**
    * Turning it off takes 0.5 ms off a commit if {@code towline.witness.dir} is on another device,

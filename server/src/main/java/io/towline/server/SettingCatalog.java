@@ -35,6 +35,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
@@ -85,6 +86,10 @@ public final class SettingCatalog {
           "zookeeper.metadata.migration.enable", "migration from ZooKeeper",
           "unstable.feature.versions.enable", "unstable feature levels");
 
+  /** Keys of earlier versions, which a file may still set. */
+  private static final Set<String> REMOVED_KEYS =
+      Set.of("towline.quorum.commit.scheduling", "towline.quorum.fan.out.slice.ms");
+
   private static final Pattern LISTENER_PREFIX =
       Pattern.compile("^listener\\.name\\.[^.]+\\.((plain|scram-sha-\\d+)\\.)?");
 
@@ -127,6 +132,10 @@ public final class SettingCatalog {
         .forEach((key, value) -> {
           if (knownKeys.contains(LISTENER_PREFIX.matcher(key).replaceFirst(""))
               || key.startsWith(ConfigProviders.PROVIDERS.name() + ".")) {
+            return;
+          }
+          if (REMOVED_KEYS.contains(key)) {
+            ignoredKeys.add(key);
             return;
           }
           if (UNSUPPORTED_KEYS.containsKey(key)

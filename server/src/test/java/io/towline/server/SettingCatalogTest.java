@@ -32,6 +32,12 @@ class SettingCatalogTest {
     assertThat(validateSetting("listener.name.controller.ssl.keystore.location", "/k")).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"towline.quorum.commit.scheduling, real_time", "towline.quorum.fan.out.slice.ms, 0"})
+  void listsRemovedKeysAsIgnored(String key, String value) {
+    assertThat(validateSetting(key, value)).containsExactly(key);
+  }
+
   @Test
   void refusesAPolicyThatItCannotEnforce() {
     assertThatThrownBy(

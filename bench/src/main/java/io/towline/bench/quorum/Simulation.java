@@ -1,6 +1,5 @@
 package io.towline.bench.quorum;
 
-import io.towline.network.ThreadScheduling;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;

@@ -1,7 +1,5 @@
 package io.towline.bench.quorum;
 
-import io.towline.network.ThreadScheduling;
-
 /** Measures the latency of small changes at a fixed rate. */
 final class SteadyPhase {
   private SteadyPhase() {}

@@ -32,11 +32,6 @@ final class RecentCommits implements MetadataListener {
   }
 
   @Override
-  public boolean canHandleInline(MetadataImage next) {
-    return true;
-  }
-
-  @Override
   public synchronized void handleReplay(List<RecordBatch> batches, MetadataImage latestImage) {
     image = latestImage;
     if (!readers.isEmpty()) {

@@ -188,11 +188,6 @@ public final class BrokerExitDetector implements MetadataListener {
   }
 
   @Override
-  public boolean canHandleInline(MetadataImage image) {
-    return image.cluster().brokers().equals(brokers);
-  }
-
-  @Override
   public void handleLeaderChange(int leaderId, int epoch, MetadataImage latestImage) {
     isLeader = leaderId == nodeId;
     if (isLeader) {

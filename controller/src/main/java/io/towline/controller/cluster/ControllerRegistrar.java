@@ -1,6 +1,5 @@
 package io.towline.controller.cluster;
 
-import io.towline.metadata.MetadataImage;
 import io.towline.metadata.feature.Feature;
 import io.towline.network.Endpoint;
 import io.towline.node.ControllerChannel;
@@ -65,11 +64,6 @@ public final class ControllerRegistrar implements MetadataListener {
                   REQUEST_TIMEOUT_MS)
               .whenComplete(this::handleResult);
     }
-  }
-
-  @Override
-  public boolean canHandleInline(MetadataImage image) {
-    return true;
   }
 
   private void handleResult(

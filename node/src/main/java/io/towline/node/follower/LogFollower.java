@@ -11,7 +11,6 @@ import io.towline.raft.LogPosition;
 import io.towline.raft.RaftListener;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
@@ -55,24 +54,6 @@ public final class LogFollower implements RaftListener {
    */
   public void addPendingImage(int epoch, @Nullable MetadataImage nextImage) {
     pendingImages.add(new PendingImage(epoch, nextImage));
-  }
-
-  /** Returns the image after {@code batches} if {@link #handleCommit} would replay none of them. */
-  @Nullable MetadataImage findPendingImage(ByteBuffer batches) {
-    Iterator<PendingImage> candidates = pendingImages.iterator();
-    MetadataImage last = null;
-    for (RecordBatch batch : RecordBatch.split(batches)) {
-      PendingImage pending = candidates.hasNext() ? candidates.next() : null;
-      if (pending == null
-          || pending.image() == null
-          || pending.epoch() != batch.leaderEpoch()
-          || pending.epoch() <= loadedSnapshotEpoch
-          || batch.isControl()) {
-        return null;
-      }
-      last = pending.image();
-    }
-    return last;
   }
 
   @Override

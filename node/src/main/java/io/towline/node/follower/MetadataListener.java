@@ -5,24 +5,13 @@ import io.towline.metadata.MetadataImage;
 import io.towline.protocol.record.RecordBatch;
 import java.util.List;
 
-/**
- * Receives committed metadata, in order, from one thread at a time. A slow call delays every
- * listener.
- */
+/** Receives committed metadata, in order, on one thread. A slow call delays every listener. */
 public interface MetadataListener {
   /**
    * Delivers newer metadata. {@link MetadataChanges} finds what differs from any earlier image.
    * Nothing is delivered before the first commit or snapshot.
    */
   void handleUpdate(MetadataUpdate update);
-
-  /**
-   * Returns whether an update to {@code image}, and the commits of its batches, would take only
-   * microseconds and never block. If all listeners say so, they may be called on the Raft thread.
-   */
-  default boolean canHandleInline(MetadataImage image) {
-    return false;
-  }
 
   /**
    * Reports that the oldest unreported batch of {@link LogFollower#addPendingImage} has committed.

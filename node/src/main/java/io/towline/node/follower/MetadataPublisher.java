@@ -2,6 +2,7 @@ package io.towline.node.follower;
 
 import io.towline.config.Config;
 import io.towline.metadata.MetadataImage;
+import io.towline.network.SerialExecutor;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.raft.LogPosition;
 import io.towline.raft.RaftListener;
@@ -11,32 +12,28 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a {@link LogFollower} on its own thread and publishes its images. A process has one, which
  * is the listener of its Raft node. Every method is thread-safe.
- *
- * <p>A leader's own small commit needs no replay. It is published on the calling thread if no work
- * is queued and every listener allows it, which costs less than waking the replay thread. See
- * journal/commit-latency.md.
  */
 public final class MetadataPublisher implements RaftListener, AutoCloseable {
-  /** Bounds the number of requests that an inline commit completes. */
-  private static final int MAX_INLINE_BYTES = 2 << 10;
+  /** The Raft node bounds the queue through {@link #getQueuedBytes}. */
+  private final SerialExecutor<Runnable> replayThread =
+      new SerialExecutor<>(
+          "metadata-replay",
+          tasks -> {
+            tasks.forEach(Runnable::run);
+            return SerialExecutor.NO_TIMEOUT;
+          });
 
-  private final ExecutorService replayThread = createThread("metadata-replay");
-  private final ExecutorService snapshotThread = createThread("metadata-snapshot");
+  private final ExecutorService snapshotThread =
+      Executors.newSingleThreadExecutor(
+          Thread.ofPlatform().name("metadata-snapshot").daemon().factory());
   private final List<MetadataListener> listeners = new ArrayList<>();
-  private final Lock followerLock = new ReentrantLock();
-  private final AtomicInteger unfinishedTaskCount = new AtomicInteger();
   private final AtomicLong queuedBytes = new AtomicLong();
   private final AtomicLong snapshotLoadCount = new AtomicLong();
   private final SnapshotScheduler snapshots;
@@ -46,6 +43,7 @@ public final class MetadataPublisher implements RaftListener, AutoCloseable {
   public MetadataPublisher(Config config, ReplicatedLog log) {
     snapshots = new SnapshotScheduler(config, log, snapshotThread);
     follower = new LogFollower(new Broadcaster(), snapshots);
+    replayThread.start();
   }
 
   /** Returns the latest committed image. It is set before the listeners are called. */
@@ -94,9 +92,7 @@ public final class MetadataPublisher implements RaftListener, AutoCloseable {
 
   @Override
   public void handleCommit(ByteBuffer batches, long highWatermark) {
-    if (batches.remaining() > MAX_INLINE_BYTES || !tryCommitInline(batches, highWatermark)) {
-      enqueue(batches.remaining(), () -> follower.handleCommit(batches, highWatermark));
-    }
+    enqueue(batches.remaining(), () -> follower.handleCommit(batches, highWatermark));
   }
 
   @Override
@@ -125,62 +121,12 @@ public final class MetadataPublisher implements RaftListener, AutoCloseable {
     snapshotThread.close();
   }
 
-  private boolean tryCommitInline(ByteBuffer batches, long highWatermark) {
-    if (!followerLock.tryLock()) {
-      return false;
-    }
-    try {
-      MetadataImage image =
-          unfinishedTaskCount.get() > 0 || replayThread.isShutdown()
-              ? null
-              : follower.findPendingImage(batches);
-      if (image == null) {
-        return false;
-      }
-      for (MetadataListener listener : listeners) {
-        if (!listener.canHandleInline(image)) {
-          return false;
-        }
-      }
-      runTask(() -> follower.handleCommit(batches, highWatermark));
-      return true;
-    } finally {
-      followerLock.unlock();
-    }
-  }
-
-  private void runTask(Runnable task) {
-    followerLock.lock();
-    try {
-      task.run();
-    } catch (RuntimeException | Error e) {
-      // Until the uncaught-exception handler halts the process, nothing more may be published.
-      replayThread.shutdownNow();
-      throw e;
-    } finally {
-      followerLock.unlock();
-    }
-  }
-
   private void enqueue(int sizeBytes, Runnable task) {
-    unfinishedTaskCount.incrementAndGet();
     queuedBytes.addAndGet(sizeBytes);
-    replayThread.execute(() -> {
-      runTask(task);
+    replayThread.submit(() -> {
+      task.run();
       queuedBytes.addAndGet(-sizeBytes);
-      unfinishedTaskCount.decrementAndGet();
     });
-  }
-
-  private static ExecutorService createThread(String name) {
-    return new ThreadPoolExecutor(
-        1,
-        1,
-        0,
-        TimeUnit.SECONDS,
-        new LinkedBlockingQueue<>(),
-        Thread.ofPlatform().name(name).daemon().factory(),
-        new ThreadPoolExecutor.DiscardPolicy());
   }
 
   private final class Broadcaster implements MetadataListener {

@@ -40,11 +40,6 @@ final class AclIndex {
     this.prefixLengths = prefixLengths;
   }
 
-  @SuppressWarnings("ReferenceEquality") // Images share the ACLs that did not change.
-  boolean isBuiltFrom(Acls candidate) {
-    return acls == candidate;
-  }
-
   /** Returns the index of {@code next}, at a cost that follows the difference. */
   AclIndex update(Acls next) {
     Set<Uuid> changedIds = next.byId().findChangedKeys(acls.byId());

@@ -45,11 +45,6 @@ public final class ClusterSecurity implements MetadataListener, CredentialStore 
   }
 
   @Override
-  public boolean canHandleInline(MetadataImage image) {
-    return authorizer == null || authorizer.hasIndexed(image.acls());
-  }
-
-  @Override
   public Optional<ScramKeys> findScramKeys(String userName, SaslMechanism mechanism) {
     return Optional.ofNullable(
             credentials.getScramCredential(

@@ -35,12 +35,6 @@ final class StandardAuthorizer implements Authorizer {
     index = Objects.requireNonNullElse(index, AclIndex.EMPTY).update(acls);
   }
 
-  /** Returns whether {@link #setAcls} would have nothing to index. */
-  boolean hasIndexed(Acls acls) {
-    AclIndex current = index;
-    return current != null && current.isBuiltFrom(acls);
-  }
-
   @Override
   public boolean isAllowed(
       Principal principal,

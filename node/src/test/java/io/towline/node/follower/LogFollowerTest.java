@@ -24,14 +24,11 @@ import io.towline.raft.ReplicatedLog;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 
 class LogFollowerTest {
@@ -173,29 +170,7 @@ class LogFollowerTest {
   }
 
   @Test
-  void publisherCommitsInlineOnlyOwnBatchesThatEveryListenerAllows() {
-    var threads = new CopyOnWriteArrayList<Thread>();
-    MetadataImage allowed = MetadataImage.EMPTY.withEndOffset(1);
-    MetadataImage refused = MetadataImage.EMPTY.withEndOffset(2);
-    for (MetadataImage pendingImage : Arrays.asList(allowed, refused, null)) {
-      try (var publisher = createPublisher(() -> threads.add(Thread.currentThread()))) {
-        // The first commits may find the addition of the listener still queued.
-        for (int count = 0; count < 200; count++) {
-          publisher.addPendingImage(1, pendingImage);
-          publisher.handleCommit(encodeNext(1, VERSION), endOffset);
-          LockSupport.parkNanos(1_000_000);
-        }
-      }
-      assertThat(threads).hasSize(200);
-      assertThat(threads.contains(Thread.currentThread()))
-          .isEqualTo(pendingImage != null && pendingImage.endOffset() == 1);
-      threads.clear();
-      endOffset = 0;
-    }
-  }
-
-  @Test
-  void inlineCommitNeverOvertakesAQueuedOne() {
+  void publisherDeliversQueuedCommitsInOrderBeforeItCloses() {
     var resumed = new CompletableFuture<Void>();
     try (var publisher = createPublisher(resumed::join)) {
       publisher.handleCommit(encodeNext(1, VERSION), endOffset);
@@ -206,7 +181,6 @@ class LogFollowerTest {
     assertThat(updates).extracting(update -> update.image().endOffset()).containsExactly(1L, 2L);
   }
 
-  /** Returns a publisher whose listener allows only images with the end offset 1 inline. */
   private MetadataPublisher createPublisher(Runnable updateAction) {
     var publisher = new MetadataPublisher(new Config("test", Map.of()), new SnapshotRecorder());
     publisher.addListener(
@@ -215,11 +189,6 @@ class LogFollowerTest {
           public void handleUpdate(MetadataUpdate update) {
             updateAction.run();
             updates.add(update);
-          }
-
-          @Override
-          public boolean canHandleInline(MetadataImage image) {
-            return image.endOffset() == 1;
           }
         });
     return publisher;

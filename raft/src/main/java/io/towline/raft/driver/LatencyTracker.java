@@ -24,12 +24,12 @@ final class LatencyTracker {
     this.listener = listener;
   }
 
-  /** Inside the monitor of {@link RaftThread} only. */
+  /** Raft thread only. */
   void recordAppend(long endOffset) {
     uncommittedAppends.add(new Append(endOffset, System.nanoTime()));
   }
 
-  /** Inside the monitor of {@link RaftThread} only. */
+  /** Raft thread only. */
   void recordView(QuorumView view) {
     if (view.highWatermark() > highWatermark) {
       highWatermark = view.highWatermark();

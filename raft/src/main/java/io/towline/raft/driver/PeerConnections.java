@@ -1,6 +1,5 @@
 package io.towline.raft.driver;
 
-import io.netty.channel.EventLoop;
 import io.towline.network.Client;
 import io.towline.network.ConnectionException;
 import io.towline.network.RequestSender;
@@ -13,7 +12,7 @@ import io.towline.raft.core.model.Endpoint;
 import java.util.HashMap;
 import java.util.Map;
 
-/** The outbound connections of a replica, which live on the loops of its {@link RaftThread}. */
+/** The outbound connections of a replica, which live on its {@link RaftThread}. */
 final class PeerConnections {
   private static final int PRE_VOTE_MIN_VERSION = 2;
   private static final int AUTO_JOIN_MIN_VERSION = 1;
@@ -36,7 +35,7 @@ final class PeerConnections {
         getSender(outbound)
             .send(outbound.request(), getRequiredVersions(outbound.request()), outbound.timeoutMs())
             .whenComplete((response, error) ->
-                raftThread.submitOutcome(replica -> {
+                raftThread.submit(replica -> {
                   if (error == null) {
                     replica.handleResponse(outbound, response);
                   } else {
@@ -57,14 +56,12 @@ final class PeerConnections {
       if (peer != null) {
         peer.sender.close();
       }
-      EventLoop eventLoop =
-          outbound.lane() == OutboundRequest.Lane.FETCH
-              ? raftThread.getFetchLoop()
-              : raftThread.eventLoop();
       // A follower always has a Fetch in flight or about to leave, so its failure is signal enough.
       peer =
           new Peer(
-              endpoint, client.createSender(endpoint.host(), endpoint.port(), eventLoop, _ -> {}));
+              endpoint,
+              client.createSender(
+                  endpoint.host(), endpoint.port(), raftThread.eventLoop(), _ -> {}));
       peers.put(key, peer);
     }
     return peer.sender;

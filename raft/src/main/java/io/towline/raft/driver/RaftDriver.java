@@ -1,24 +1,22 @@
 package io.towline.raft.driver;
 
-import io.netty.channel.EventLoop;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
 import io.towline.network.ApiRegistry;
 import io.towline.network.Network;
-import io.towline.network.ThreadScheduling;
 import io.towline.protocol.Api;
 import io.towline.protocol.message.quorum.DescribeQuorumResponse;
 import io.towline.protocol.message.quorum.Listener;
 import io.towline.raft.LatencyListener;
 import io.towline.raft.LogPosition;
 import io.towline.raft.MonotonicClock;
-import io.towline.raft.QuorumSettings;
 import io.towline.raft.RaftListener;
 import io.towline.raft.RaftNode;
 import io.towline.raft.RaftStatus;
 import io.towline.raft.core.RaftCore;
 import io.towline.raft.core.fetch.FetchPolicy;
 import io.towline.raft.core.io.DirectRequest;
+import io.towline.raft.core.io.DiskResult;
 import io.towline.raft.core.io.DiskTask;
 import io.towline.raft.core.io.DiskWorker;
 import io.towline.raft.core.io.ObserverRegistry;
@@ -98,19 +96,13 @@ public final class RaftDriver implements RaftNode {
             RecoveryPhase.VERIFYING,
             null,
             false);
-    ThreadScheduling scheduling =
-        raftConfig.canVote()
-            ? config.get(QuorumSettings.COMMIT_SCHEDULING)
-            : ThreadScheduling.INHERITED;
     diskThread =
         new DiskThread(
-            new DiskWorker(directory, stored, raftConfig.canVote()), latencies, scheduling);
-    EventLoop raftLoop = network.createEventLoops("raft", 1).next();
-    EventLoop fetchLoop =
-        raftConfig.canVote() ? network.createEventLoops("raft-fetch", 1).next() : raftLoop;
-    raftLoop.execute(scheduling::applyToCurrentThread);
-    fetchLoop.execute(scheduling::applyToCurrentThread);
-    raftThread = new RaftThread(raftLoop, fetchLoop, diskThread, this::wakeObservers);
+            new DiskWorker(directory, stored, raftConfig.canVote()),
+            latencies,
+            this::submitDiskResult);
+    raftThread =
+        new RaftThread(network.createEventLoops("raft", 1).next(), diskThread, this::wakeObservers);
     peers =
         new PeerConnections(
             network.createClient(
@@ -313,9 +305,11 @@ public final class RaftDriver implements RaftNode {
       diskThread.stop();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
     }
+  }
+
+  private void submitDiskResult(DiskResult result) {
+    raftThread.submit(replica -> replica.handleDiskResult(result));
   }
 
   private void requestSnapshot() {
@@ -328,7 +322,7 @@ public final class RaftDriver implements RaftNode {
     }
   }
 
-  /** Carries out the core's effects, inside the monitor of {@link RaftThread}. */
+  /** Carries out the core's effects, on the Raft thread. */
   private final class Effects implements RaftEffects {
     @Override
     public void sendRequest(OutboundRequest request) {

@@ -6,8 +6,6 @@ import io.towline.network.Exchange;
 import io.towline.network.Futures;
 import io.towline.raft.MonotonicClock;
 import io.towline.raft.RaftListener;
-import io.towline.raft.core.io.DiskResult;
-import io.towline.raft.core.io.DiskTask;
 import io.towline.raft.core.io.QuorumReplica;
 import io.towline.raft.fanout.FanOut;
 import java.util.ArrayList;
@@ -26,17 +24,13 @@ import org.jspecify.annotations.Nullable;
  * <p>Inputs that arrive together share one {@link QuorumReplica#poll}, which runs after the loop
  * has read its sockets. That is the only batching on the commit path: there is no linger timer.
  *
- * <p>A voter sends its own Fetch requests from a second loop, which reads the records, syncs them
- * and sends the next Fetch without waking another thread. A voter may not fetch while an append is
- * pending, so a stalled sync on that loop delays no vote, timer or acknowledgement. Both loops call
- * the core inside this object's monitor; the sync runs outside it. See journal/commit-latency.md.
+ * <p>The mutable fields are confined to the loop.
  */
 final class RaftThread implements FanOut.VoterPath {
   private static final long MAX_LISTENER_QUEUED_BYTES = 16 << 20;
   private static final long PAUSED_DELIVERY_POLL_MS = 5;
 
   private final EventLoop eventLoop;
-  private final EventLoop fetchLoop;
   private final DiskThread diskThread;
   private final Runnable pollListener;
   private final Runnable pollTask = this::poll;
@@ -48,15 +42,14 @@ final class RaftThread implements FanOut.VoterPath {
   private long timerDeadlineMs = Long.MAX_VALUE;
   private boolean isPollQueued;
 
+  /** The replica is not reentrant, so an input that one of its effects submits is queued. */
+  private boolean isCallingReplica;
+
   /**
    * Creates a thread that holds its inputs, one for each connection at most, until {@link #start}.
-   *
-   * @param fetchLoop equal to {@code eventLoop} on a node that cannot vote, and so never syncs
    */
-  RaftThread(
-      EventLoop eventLoop, EventLoop fetchLoop, DiskThread diskThread, Runnable pollListener) {
+  RaftThread(EventLoop eventLoop, DiskThread diskThread, Runnable pollListener) {
     this.eventLoop = eventLoop;
-    this.fetchLoop = fetchLoop;
     this.diskThread = diskThread;
     this.pollListener = pollListener;
   }
@@ -66,13 +59,9 @@ final class RaftThread implements FanOut.VoterPath {
     return eventLoop;
   }
 
-  EventLoop getFetchLoop() {
-    return fetchLoop;
-  }
-
   /** Creates the replica on this thread, and returns after its first poll. */
   void start(RaftListener listener, Supplier<QuorumReplica> factory) {
-    diskThread.start(result -> submit(current -> handleDiskResult(current, result)));
+    diskThread.start();
     CompletableFuture.runAsync(() -> attachReplica(listener, factory), eventLoop).join();
   }
 
@@ -83,36 +72,25 @@ final class RaftThread implements FanOut.VoterPath {
 
   /** Passes an input to the replica. Thread-safe; inputs from one other thread keep their order. */
   void submit(Consumer<QuorumReplica> input) {
-    if (eventLoop.inEventLoop() && !Thread.holdsLock(this)) {
+    if (eventLoop.inEventLoop() && !isCallingReplica) {
       applyInput(input);
     } else if (!shutdownFuture.isDone()) {
       eventLoop.execute(() -> applyInput(input));
     }
   }
 
-  /** Passes the outcome of an outbound request to the replica, on the loop that received it. */
-  void submitOutcome(Consumer<QuorumReplica> input) {
-    if (fetchLoop.inEventLoop() && !eventLoop.inEventLoop() && !Thread.holdsLock(this)) {
-      callReplica(input);
-      Futures.tryExecute(fetchLoop, this::pollAndSync);
-    } else {
-      submit(input);
-    }
-  }
-
   /** Returns once the view shows every input that the replica has received. */
   void waitUntilPolled() {
-    CompletableFuture.runAsync(() -> callReplica(this::pollAndSubmit), eventLoop).join();
+    CompletableFuture.runAsync(() -> callReplica(this::pollReplica), eventLoop).join();
   }
 
-  /** Hands over any leadership, and returns once neither loop uses the replica or the disk. */
+  /** Hands over any leadership, and returns once the loop no longer uses the replica. */
   void stop() {
     eventLoop.execute(this::beginShutdown);
     shutdownFuture.join();
-    CompletableFuture.runAsync(() -> {}, fetchLoop).join();
   }
 
-  private synchronized void attachReplica(RaftListener listener, Supplier<QuorumReplica> factory) {
+  private void attachReplica(RaftListener listener, Supplier<QuorumReplica> factory) {
     queuedBytes = listener::getQueuedBytes;
     replica = factory.get();
     earlyInputs.forEach(this::callReplica);
@@ -120,24 +98,19 @@ final class RaftThread implements FanOut.VoterPath {
     poll();
   }
 
-  private synchronized void beginShutdown() {
+  private void beginShutdown() {
     if (replica == null) {
       shutdownFuture.complete(null);
     }
     applyInput(QuorumReplica::beginShutdown);
   }
 
-  private synchronized void applyInput(Consumer<QuorumReplica> input) {
+  private void applyInput(Consumer<QuorumReplica> input) {
     if (replica == null && !shutdownFuture.isDone()) {
       earlyInputs.add(input);
     }
     callReplica(input);
     queuePoll();
-  }
-
-  private void handleDiskResult(QuorumReplica current, DiskResult result) {
-    diskThread.recordResult(result);
-    current.handleDiskResult(result);
   }
 
   private void queuePoll() {
@@ -149,36 +122,7 @@ final class RaftThread implements FanOut.VoterPath {
 
   private void poll() {
     isPollQueued = false;
-    callReplica(this::pollAndSubmit);
-  }
-
-  /** Polls on the fetch loop, and runs the resulting appends there if the disk thread is idle. */
-  private void pollAndSync() {
-    var appends = new ArrayList<DiskTask>(1);
-    callReplica(current -> {
-      pollReplica(current);
-      appends.addAll(diskThread.takePendingAppends());
-      diskThread.submitPendingTasks();
-    });
-    if (appends.isEmpty()) {
-      return;
-    }
-    try {
-      DiskResult result = diskThread.executeTasks(appends);
-      synchronized (this) {
-        diskThread.recordResult(result);
-        callReplica(current -> current.handleDiskResult(result));
-        callReplica(this::pollAndSubmit);
-      }
-    } catch (RuntimeException | Error e) {
-      // Without a result, the core acknowledges nothing more and no further disk task runs.
-      Futures.reportUncaught(e);
-    }
-  }
-
-  private void pollAndSubmit(QuorumReplica current) {
-    pollReplica(current);
-    diskThread.submitPendingTasks();
+    callReplica(this::pollReplica);
   }
 
   private void pollReplica(QuorumReplica current) {
@@ -188,6 +132,7 @@ final class RaftThread implements FanOut.VoterPath {
     if (isListenerBehind) {
       deadlineMs = Math.min(deadlineMs, MonotonicClock.getMs() + PAUSED_DELIVERY_POLL_MS);
     }
+    diskThread.submitPendingTasks();
     pollListener.run();
     if (current.isShutdownComplete()) {
       detachReplica();
@@ -200,17 +145,16 @@ final class RaftThread implements FanOut.VoterPath {
     }
   }
 
-  private synchronized void handleTimer() {
-    // The fetch loop may have replaced this timer after it began to run.
-    cancelTimer();
+  private void handleTimer() {
     timerDeadlineMs = Long.MAX_VALUE;
     queuePoll();
   }
 
-  private synchronized void callReplica(Consumer<QuorumReplica> call) {
+  private void callReplica(Consumer<QuorumReplica> call) {
     if (replica == null) {
       return;
     }
+    isCallingReplica = true;
     try {
       replica.setTime(MonotonicClock.getMs(), System.currentTimeMillis());
       call.accept(replica);
@@ -218,6 +162,8 @@ final class RaftThread implements FanOut.VoterPath {
       // An event loop would log the exception and continue with partial state.
       Futures.reportUncaught(e);
       detachReplica();
+    } finally {
+      isCallingReplica = false;
     }
   }
 

@@ -5,7 +5,6 @@ import io.netty.channel.EventLoopGroup;
 import io.towline.config.Config;
 import io.towline.network.Exchange;
 import io.towline.network.Network;
-import io.towline.network.ThreadScheduling;
 import io.towline.protocol.Records;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchResponse;
@@ -27,7 +26,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 
 /**
  * Answers observers' Fetch and FetchSnapshot requests without the Raft thread, and passes voters'
@@ -115,14 +113,6 @@ public final class FanOut {
               eventLoops.next(),
               responder,
               new SendBudget(inFlightBytes / threadCount, replyRate)));
-    }
-    int sliceMs = config.get(QuorumSettings.FAN_OUT_SLICE_MS);
-    if (sliceMs > 0) {
-      Stream.concat(
-              loops.stream().map(ObserverLoop::eventLoop),
-              catchUpLoops.stream().map(CatchUpLoop::eventLoop))
-          .forEach(eventLoop ->
-              eventLoop.execute(ThreadScheduling.createBulk(sliceMs)::applyToCurrentThread));
     }
     var _ =
         catchUpEventLoops.scheduleWithFixedDelay(

@@ -1,4 +1,4 @@
-package io.towline.network;
+package io.towline.bench.quorum;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
@@ -6,16 +6,15 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A Linux scheduling policy for one thread. From Linux 6.12, a thread that wakes may preempt one
- * with a longer time slice; their shares of the processors stay equal. Earlier kernels ignore the
- * slice. See journal/commit-latency.md.
+ * A Linux scheduling policy for one thread of the generator. From Linux 6.12, a thread that wakes
+ * may preempt one with a longer time slice; their shares of the processors stay equal. Earlier
+ * kernels ignore the slice. See journal/commit-latency.md.
  */
-public final class ThreadScheduling {
+final class ThreadScheduling {
   private static final Logger LOG = LoggerFactory.getLogger(ThreadScheduling.class);
 
   // The x86-64 numbers of two system calls that most C libraries do not wrap.
@@ -25,7 +24,6 @@ public final class ThreadScheduling {
   private static final int UNCHANGED = -1;
   private static final int SCHED_OTHER = 0;
   private static final int SCHED_FIFO = 1;
-  private static final int SCHED_BATCH = 3;
 
   /** Keeps a thread that this one starts from inheriting the slice or real-time priority. */
   private static final long SCHED_FLAG_RESET_ON_FORK = 1;
@@ -38,16 +36,16 @@ public final class ThreadScheduling {
   private static final int RUNTIME_OFFSET = 24;
 
   /** Leaves the thread as it is. */
-  public static final ThreadScheduling INHERITED = new ThreadScheduling(UNCHANGED, 0);
+  static final ThreadScheduling INHERITED = new ThreadScheduling(UNCHANGED, 0);
 
   /** The kernel's default policy and slice. */
-  public static final ThreadScheduling NORMAL = new ThreadScheduling(SCHED_OTHER, 0);
+  static final ThreadScheduling NORMAL = new ThreadScheduling(SCHED_OTHER, 0);
 
   /** A quarter of the usual slice, for a thread whose latency matters. */
-  public static final ThreadScheduling SHORT_SLICE = new ThreadScheduling(SCHED_OTHER, 700_000);
+  static final ThreadScheduling SHORT_SLICE = new ThreadScheduling(SCHED_OTHER, 700_000);
 
   /** Preempts every ordinary thread. It needs {@code CAP_SYS_NICE} or an {@code RLIMIT_RTPRIO}. */
-  public static final ThreadScheduling REAL_TIME = new ThreadScheduling(SCHED_FIFO, 0);
+  static final ThreadScheduling REAL_TIME = new ThreadScheduling(SCHED_FIFO, 0);
 
   private final int policy;
   private final long sliceNanos;
@@ -57,13 +55,8 @@ public final class ThreadScheduling {
     this.sliceNanos = sliceNanos;
   }
 
-  /** Returns the policy of a thread that does bulk work, and preempts no thread when it wakes. */
-  public static ThreadScheduling createBulk(int sliceMs) {
-    return new ThreadScheduling(SCHED_BATCH, TimeUnit.MILLISECONDS.toNanos(sliceMs));
-  }
-
-  /** Parses the value of a scheduling setting. */
-  public static ThreadScheduling parse(String name) {
+  /** Parses the value of {@code generator.scheduling}. */
+  static ThreadScheduling parse(String name) {
     return switch (name) {
       case "inherited" -> INHERITED;
       case "short_slice" -> SHORT_SLICE;
@@ -73,7 +66,7 @@ public final class ThreadScheduling {
   }
 
   /** Applies this policy and keeps the nice value. If the kernel refuses, nothing changes. */
-  public void applyToCurrentThread() {
+  void applyToCurrentThread() {
     if (policy == UNCHANGED || setAttributes()) {
       return;
     }

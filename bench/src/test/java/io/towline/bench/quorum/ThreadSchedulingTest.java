@@ -1,7 +1,8 @@
-package io.towline.network;
+package io.towline.bench.quorum;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,23 +13,27 @@ import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
 
 class ThreadSchedulingTest {
-  private static final int SCHED_BATCH = 3;
+  private static final int SCHED_FIFO = 1;
 
   /** The index of the policy among the fields of {@code stat} that follow the thread's name. */
   private static final int POLICY_FIELD_INDEX = 38;
 
   @Test
-  void policyAppliesToTheCallingThreadOnly() throws ExecutionException, InterruptedException {
+  void policyAppliesToTheCallingThreadOnly()
+      throws ExecutionException, InterruptedException, IOException {
+    assumeTrue(
+        new ProcessBuilder("chrt", "--fifo", "1", "true").start().waitFor() == 0,
+        "SCHED_FIFO needs CAP_SYS_NICE");
     int initialPolicy = callInNewThread(ThreadSchedulingTest::readPolicy);
 
-    int bulkPolicy =
+    int changedPolicy =
         callInNewThread(() -> {
-          ThreadScheduling.createBulk(20).applyToCurrentThread();
+          ThreadScheduling.REAL_TIME.applyToCurrentThread();
           ThreadScheduling.INHERITED.applyToCurrentThread();
           return readPolicy();
         });
 
-    assertThat(bulkPolicy).isEqualTo(SCHED_BATCH);
+    assertThat(changedPolicy).isEqualTo(SCHED_FIFO);
     assertThat(callInNewThread(ThreadSchedulingTest::readPolicy)).isEqualTo(initialPolicy);
   }
 
