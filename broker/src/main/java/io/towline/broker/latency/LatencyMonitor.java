@@ -111,6 +111,10 @@ public final class LatencyMonitor {
         : Math.max(0, nowMs - Math.max(startMs, resumeMs));
   }
 
+  long getMinStallMs() {
+    return minStallMs;
+  }
+
   boolean isOverdue(long latencyMs) {
     return latencyMs > overdueLatencyMs;
   }

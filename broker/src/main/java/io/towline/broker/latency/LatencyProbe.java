@@ -59,6 +59,11 @@ public final class LatencyProbe {
     return broker.isSlow() ? Responsiveness.SLOW : Responsiveness.NORMAL;
   }
 
+  /** Returns whether the current wait is short, or at most half the latency of {@code other}. */
+  public boolean canReplace(LatencyProbe other, long nowMs) {
+    return getWaitMs(nowMs) <= Math.max(monitor.getMinStallMs(), other.getLatencyMs(nowMs) / 2);
+  }
+
   /** Judges the leader's own disk, given the latency of the partition's fastest follower. */
   public void checkLocalDisk(long fastestLatencyMs, long nowMs) {
     monitor.checkLocalWait(getWaitMs(nowMs), fastestLatencyMs, nowMs);

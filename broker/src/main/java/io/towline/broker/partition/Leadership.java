@@ -245,18 +245,24 @@ final class Leadership {
   }
 
   private boolean isExcluded(int brokerId, int minIsrSize, long nowMs) {
-    // A member that has not fetched in this epoch has no probe running, and may be silent.
     return getResponsiveness(brokerId, nowMs)
         .isExcludedFrom(
             isr,
             minIsrSize,
             member ->
-                hasFetched(member) ? getResponsiveness(member, nowMs) : Responsiveness.SILENT);
+                canReplace(member, brokerId, nowMs)
+                    ? getResponsiveness(member, nowMs)
+                    : Responsiveness.SILENT);
   }
 
-  private boolean hasFetched(int brokerId) {
-    FollowerProgress follower = findFollower(brokerId);
-    return follower == null || follower.endOffset != FollowerProgress.UNKNOWN;
+  /** Returns false if {@code memberId} may be silent, although its stall is not yet detected. */
+  private boolean canReplace(int memberId, int replacedId, long nowMs) {
+    FollowerProgress member = findFollower(memberId);
+    FollowerProgress replaced = findFollower(replacedId);
+    return member == null
+        || replaced == null
+        || (member.endOffset != FollowerProgress.UNKNOWN
+            && member.probe.canReplace(replaced.probe, nowMs));
   }
 
   private Responsiveness getResponsiveness(int brokerId, long nowMs) {

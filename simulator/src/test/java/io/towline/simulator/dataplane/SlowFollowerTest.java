@@ -112,7 +112,7 @@ class SlowFollowerTest {
     if (startsNewEpoch) {
       cluster.electLeader(1, 1, 2);
     }
-    runLoad(1_500, 100, third);
+    runLoad(STALL_MS + 200, 100, third);
     assertThat(cluster.getPartition().isr()).contains(3);
   }
 
