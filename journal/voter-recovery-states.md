@@ -39,6 +39,9 @@ We first meant to take every log end from probes. But a probe is answered from t
 with a durable promise. A current voter now describes its log only when no write is pending. `disk-loss` seed 5,170 needs that report: a voter with a long
 election timeout voted for a 3.9 candidate in every epoch, and so never sent a pre-vote.
 
+`disk-loss` seed 45,184 found an older stall: a voter reported the longest log and then lost its disk, and the others kept that log floor for good.
+A later report of an empty log now replaces it.
+
 ## The search
 
 | Option | Result |

@@ -14,7 +14,6 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -98,11 +97,6 @@ public final class MemoryDisk implements Disk {
     capacityBytes = Long.MAX_VALUE;
     failsNextSync = false;
     losesNextSync = false;
-  }
-
-  /** Makes a file or directory tree durable, as the kernel's write-back does. No fault applies. */
-  public synchronized void writeBack(Path path) {
-    Objects.requireNonNull(find(path), path::toString).visitTree(MemoryNode::sync);
   }
 
   public synchronized void flipBit(Path path, long bitIndex) throws IOException {

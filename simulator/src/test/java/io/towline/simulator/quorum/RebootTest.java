@@ -2,8 +2,10 @@ package io.towline.simulator.quorum;
 
 import static io.towline.simulator.quorum.Implementation.TOWLINE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.protocol.message.quorum.AddRaftVoterResponse;
+import io.towline.protocol.message.quorum.VoteResponse;
 import io.towline.raft.core.model.RecoveryPhase;
 import io.towline.simulator.disk.MemoryDisk;
 import java.util.List;
@@ -127,6 +129,27 @@ class RebootTest {
   }
 
   @Test
+  void surveyDropsALogEndThatItsSenderHasLost() {
+    ScriptedQuorum quorum = startQuorum(3, false);
+    QuorumNode longest = quorum.getLeader();
+    List<QuorumNode> followers = quorum.getFollowers();
+    followers.forEach(QuorumNode::losePower);
+    quorum.appendRecord(longest);
+    quorum.runFor(5000);
+    quorum.network.block(message ->
+        message.destinationId() == longest.getId() && message.body() instanceof VoteResponse);
+    quorum.cluster.startAll();
+    quorum.runFor(5000);
+    assertThat(followers)
+        .allMatch(node -> node.getView().recoveryStatus().contains("whose log reaches"));
+
+    longest.reformat(true);
+    quorum.network.heal();
+    longest.start();
+    quorum.waitForConvergence();
+  }
+
+  @Test
   void partialCopyIsNoEvidenceAfterReboot() {
     var quorum = new ScriptedQuorum(ClusterSpec.create(3).withFetchMaxBytes(1), 0, true);
     QuorumNode leader = quorum.getLeader();
@@ -144,6 +167,10 @@ class RebootTest {
 
     assertThat(quorum.cluster.findLeader()).isNull();
     assertThat(partial.getView().recoveryStatus()).contains("towline quorum recover");
+    for (QuorumNode node : List.of(partial, leader)) {
+      node.kill();
+      assertThatThrownBy(node::trustDirectory).hasMessageContaining("cannot be trusted");
+    }
   }
 
   @Test

@@ -227,16 +227,16 @@ final class LogSurvey {
         _ -> preVotes.delayNextRequest(voterId, Prober.RETRY_INTERVAL_MS));
   }
 
-  /** Any bound covers the forgotten acknowledgements, so the lowest of an intact log is kept. */
+  /**
+   * Any bound covers the forgotten acknowledgements, so the lowest is kept. The origin is replaced,
+   * because a voter also reports it while its log is incomplete.
+   */
   private void recordLogEndBound(int voterId, int epoch, LogPosition bound) {
     if (epoch > epochFloor) {
       logEndBounds.merge(
           voterId,
           bound,
-          (known, _) ->
-              known.endOffset() == 0 || (bound.endOffset() > 0 && bound.compareTo(known) < 0)
-                  ? bound
-                  : known);
+          (known, _) -> known.endOffset() == 0 || bound.compareTo(known) < 0 ? bound : known);
     }
   }
 
