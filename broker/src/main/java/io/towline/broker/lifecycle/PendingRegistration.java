@@ -32,6 +32,8 @@ final class PendingRegistration {
   Uuid reserveIncarnationId(long previousEpoch, RandomGenerator random) throws IOException {
     Uuid id = IncarnationIds.generateWithLeases(random);
     if (previousEpoch < 0) {
+      // A registration from before the loss claimed complete logs, so it must not be repeated.
+      delete();
       return id;
     }
     WireReader stored = disk.exists(path) ? readBody().orElse(null) : null;

@@ -25,6 +25,19 @@ class PendingRegistrationTest {
   }
 
   @Test
+  void usesANewIdForAnOldEpochOnceRegistered() throws IOException {
+    Uuid id = reserveId(7);
+    new PendingRegistration(LocalDisk.INSTANCE, directory).delete();
+
+    assertThat(reserveId(7)).isNotEqualTo(id);
+  }
+
+  @Test
+  void usesANewIdAfterALoss() throws IOException {
+    assertThat(new Uuid[] {reserveId(7), reserveId(-1), reserveId(7)}).doesNotHaveDuplicates();
+  }
+
+  @Test
   void writesNothingWithoutAPreviousEpoch() throws IOException {
     Uuid id = reserveId(-1);
     assertThat(reserveId(-1)).isNotEqualTo(id);

@@ -70,6 +70,7 @@ final class SimulatedCluster {
     this.settings = settings;
     history = new MetadataHistory(scheduler);
     quorum = new QuorumCluster(scheduler, spec, this::createApplication);
+    quorum.setWitnessInMemory(scheduler.getRandom().nextBoolean());
     client = quorum.getNetwork().addMachine(CLIENT_MACHINE_ID).startProcess();
     brokerNodes = quorum.getNodes().stream().filter(node -> !node.isController()).toList();
   }

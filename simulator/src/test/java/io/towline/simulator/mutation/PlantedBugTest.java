@@ -128,6 +128,10 @@ class PlantedBugTest {
                   "if (epoch > epochFloor)",
                   "if (true)")),
           new PlantedBug(
+              "acknowledge before the witness is synced",
+              "Durable: .* lacks the committed",
+              new Mutation("io.towline.raft.disk.WitnessFile", "opened.sync();", "")),
+          new PlantedBug(
               "trust a restored volume",
               "Durable: .* lacks the committed",
               new Mutation(
