@@ -49,7 +49,10 @@ public final class ResponseReader {
     this.maxResponseBytes = maxResponseBytes;
   }
 
-  /** Returns the bytes that {@code plan} would read, or {@code limit} if they are at least that. */
+  /**
+   * Returns the bytes of {@code plan} that count toward {@code minBytes}, or {@code limit} if they
+   * are at least that.
+   */
   static int estimateBytes(ReadPlan plan, int limit) {
     if (limit <= RecordBatch.HEADER_BYTES) {
       return limit;
@@ -64,7 +67,22 @@ public final class ResponseReader {
                 position.partitionMaxBytes(),
                 true);
     // A fetcher that has fallen behind the cache gains nothing by waiting.
-    return cached == null ? limit : cached.sizeBytes();
+    if (cached == null) {
+      return limit;
+    }
+    // A read that stops at partitionMaxBytes or at the end of a segment cannot grow.
+    return endsBefore(cached, plan.bounds().maxOffset())
+        ? Math.max(cached.sizeBytes(), position.partitionMaxBytes())
+        : cached.sizeBytes();
+  }
+
+  private static boolean endsBefore(Records records, long offset) {
+    ByteBuffer lastBuffer =
+        records instanceof Records.Composite composite
+            ? composite.buffers().getLast().slice()
+            : records.toBuffer();
+    return lastBuffer.hasRemaining()
+        && RecordBatch.split(lastBuffer).getLast().endOffset() < offset;
   }
 
   void respond(int sessionId, List<ReadPlan> plans, FetchRequest request, Fetcher fetcher) {

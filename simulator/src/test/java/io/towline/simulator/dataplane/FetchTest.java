@@ -54,6 +54,24 @@ class FetchTest {
   }
 
   @Test
+  void longPollCountsAPartitionWithABacklogAsFull() {
+    FetchRequest.Partition position =
+        new FetchRequestBuilder.Partition().setPartitionMaxBytes(1000).build();
+    FetchRequestBuilder request = buildFetch(topicId, position).setMaxWaitMs(60_000);
+    var poll = first.fetch(request.setMinBytes(1000).build(), CALLER);
+    var unsatisfiable = first.fetch(request.setMinBytes(1001).build(), CALLER);
+    cluster.writeAndCommit("x".repeat(400));
+    cluster.writeAndCommit("x".repeat(400));
+    assertThat(poll).isNotDone();
+
+    cluster.writeAndCommit("x".repeat(400));
+
+    assertThat(poll).isDone();
+    assertThat(readValues(getPartitions(poll).getFirst())).hasSize(2);
+    assertThat(unsatisfiable).isNotDone();
+  }
+
+  @Test
   void longPollEndsWithTheNewLeadersAddress() {
     var poll =
         first.fetch(buildFetch(topicId, createPosition(0, 0)).setMaxWaitMs(1000).build(), CALLER);
