@@ -191,6 +191,8 @@ class ReplicationTest {
     cluster.getBroker(2).losePower();
     cluster.start(2);
     cluster.electLeader(2, 2, 3);
+    var epochs = cluster.getBroker(2).getReplica(0).getLog().getEpochs();
+    assertThat(epochs.getEpochAt(1)).isGreaterThan(epochs.getEpochAt(0));
     former.isIsolated = false;
     cluster.runFor(2 * ScriptedCluster.MAX_LAG_MS);
     assertThat(former.readLog()).containsExactly("a", "b10");
