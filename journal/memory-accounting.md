@@ -1,0 +1,87 @@
+# One accounting of memory, and traffic classes
+
+## Problem
+
+At 51e5617 one client could end a node. Each bound had its own constant and counted other bytes than were held: request frames but
+not their decoded form, 256 MiB of Fetch responses and a million session partitions whatever the heap, and nothing for other responses
+or for decompression. A full budget closed whoever asked next, which was the healthy client. All eight cases of `HeavyClientTest`
+fail at that commit, five of them because a node exits.
+
+## Design
+
+`ResourceBudget` gives each owner a share of the heap. Three general mechanisms replace checks in each API.
+
+- **The decoder** charges each list element for itself, its handler's state and its response element: 512 bytes. That figure is an
+  estimate from the objects of a Fetch partition, not a measurement. `EveryApiOverloadTest` checks that it suffices at `-Xmx256m`.
+- **The encoder** reserves each chunk before it allocates it. Handlers describe a repeated resource once and share the result, so
+  repetition multiplies only encoded bytes, and the response still has one entry for each entry of the request.
+- **The same meters measure work.** Past a threshold they throw, the connection moves to a bulk event loop, and the step starts again.
+
+| Question | Rejected, and why | Chosen |
+|---|---|---|
+| A full pool | Waiting, as stock's request pool does. Incomplete frames that all wait deadlock, unless each reserves its declared size, which a client can do with 4 bytes | Eviction by bytes times stall time. Evicted bytes count as free at once, up to a quarter of the limit |
+| What is a stall | Time since the last byte: one byte a second defeats it | Time since the last response |
+| Large requests | A worker pool. Every handler assumes its connection's thread | Move the connection, as the quorum already did |
+| Repeated elements | Removing them in the codec, which changes responses | Share results |
+| Small requests | 8 KiB exempt for each connection: 800 MB at `max.connections` | Round down to 2 KiB, so that they touch no shared counter, and bound connections by the heap |
+| LZ4 and Snappy | The libraries' streams, which allocate what the data declares | One block at a time into a buffer of the thread |
+| Compaction of a huge batch | Streaming it: not built | Refuse batches above 1/16 of the heap |
+
+None of the rejected options was built.
+
+## The cost of separate event loops
+
+`bench/data-load data-small`, 3 brokers on 4 processors each, CPU of all three in µs for each record, with its replication and one
+consumer. Three alternating runs. The candidates also contain other changes, such as leadership confirmation.
+
+| Event loops | 5,000 records/s | 30,000 records/s | Records/s with 200,000 offered |
+|---|---|---|---|
+| 51e5617: 2 shared | 256, 245, 248 | 96, 84, 90 | |
+| a7fcea8: 2 for clients, 1 for the cluster | 246, 285, 268 | 95, 102, 107 | |
+| Second machine, whose host was contended. 51e5617 | 369, 295, 272 | 102, 104, 104 | 163,000, 215,000, 211,000 |
+| 325c012: 2 and 1 | 301, 317, 286 | 121, 120, 106 | 215,000, 226,000, 219,000 |
+| 325c012: 1 and 1 | 307, 266, 279 | 91, 104, 86 | 151,000, 132,000, 126,000 |
+
+**The aim of no added CPU is missed:** the medians rise by 2 to 16%. With the old number of threads they do not, so the third thread's
+wake-ups are the cost, not the accounting. That variant loses a third of the highest rate, so it is not the default;
+`towline.network.threads=1` selects it. Rates above 200,000 include a backlog. Large batches are unchanged: 370, 405 and 402 MiB/s
+before; 362, 447 and 409 after.
+
+## A producer beside heavy clients
+
+`bench/overload` at 8c0f59d: 3 controllers, 3 brokers at `-Xmx2g` and the clients on one idle machine with 32 cores and one disk; 3 s
+quiet, then 8 s of load including its onset. The aim was a p99 within 2x. No record failed and no node exited.
+
+| Load | Quiet p99, ms | Loaded p99, ms | Median ratio |
+|---|---|---|---|
+| `unread-fetches` (L3) | 9.9, 7.3, 6.2 | 11.6, 8.0, 7.3 | 1.2 |
+| `expanding-batches` (L5) | 7.8, 10.1, 15.7 | 8.5, 7.3, 7.6 | 0.7 |
+| `overlapping-filters` (L6) | 9.5, 9.6, 11.5 | 7.0, 7.4, 8.0 | 0.7 |
+| `new-producers` (L9) | 4.6, 8.8, 7.7 | 8.2, 7.4, 7.4 | 1.0 |
+| `skewed-sizes` (L1) | 8.9, 7.2, 6.7 | 51.6, 16.4, 13.7 | **2.3** |
+| `repeated-configs` (L7) | 3.5, 3.8, 3.1 | 10.4, 9.6, 8.9 | **2.9** |
+| `topic-deletion` (L2) | 6.3, 10.2, 6.9 | 18.6, 21.7, 36.3 | **3.0** |
+| `partial-requests` (L8) | 6.3, 5.4, 4.9 | 14.5, 28.2, 17.1 | **3.5** |
+| `many-unread-fetches` (L4) | 6.1, 5.6, 6.6 | 115, 98, 96 | **17** |
+
+Five of nine miss it. The quiet p99 itself ranges from 3 to 16 ms, so ratios below 3 say little. L1 and L2 write three replicas of
+about 50 MB/s to the disk that the producer syncs on. In L4, cold reads wait on the heap for their event loop, and a GC log on a busy
+machine showed consecutive young collections of 20 to 100 ms. Reading into direct buffers, or `sendfile`, should remove that; neither
+was tried. The causes in L7 and L8 were not profiled.
+
+## What failed
+
+- The first encoder doubled one array. A refused DescribeConfigs copied over 100 MB at a time, and the producer's p99 was 357 ms on a busy
+  machine. With 64 KiB chunks it was 26 ms there. One run each.
+- Responses of up to 2 MiB were first encoded on the shared loops: 921 ms beside 3,000 unread fetches, and 141 ms with 512 KiB. That
+  was measured together with the chunks.
+- A batch was counted as read and again as encoded, against the cluster's share, which is half of the share that admitted it. A large
+  batch could have been accepted and never replicated. Found by arithmetic, not by a test.
+- The generated test found a forwarded response that fitted the controller's memory while its Envelope did not. The controller closed
+  the connection, and the broker waited 15 s for the outcome.
+
+## Not solved
+
+- A flood younger than 100 ms has no stalled connection, so a request as large as the flood's is refused meanwhile.
+- Followers' cold reads share four disk threads with consumers' reads and timestamp searches.
+- Nothing bounds the number of topics, partitions or ACLs by the heap.
