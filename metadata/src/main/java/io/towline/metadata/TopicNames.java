@@ -7,9 +7,11 @@ import java.util.regex.Pattern;
 
 /** The rules for topic names. */
 public final class TopicNames {
+  public static final String CONSUMER_OFFSETS = "__consumer_offsets";
+
   private static final Pattern LEGAL_NAME = Pattern.compile("[A-Za-z0-9._-]{1,249}");
   private static final Set<String> INTERNAL_TOPICS =
-      Set.of("__consumer_offsets", "__transaction_state", "__share_group_state");
+      Set.of(CONSUMER_OFFSETS, "__transaction_state", "__share_group_state");
 
   private TopicNames() {}
 

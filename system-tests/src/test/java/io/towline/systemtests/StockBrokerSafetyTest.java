@@ -93,7 +93,7 @@ class StockBrokerSafetyTest {
   }
 
   @Test
-  void towlineBrokersNeitherJoinAStockBrokerNorCopyItsTransactions() throws Exception {
+  void towlineBrokersCopyAStockBrokersTransactionsButDoNotJoinIt() throws Exception {
     try (Cluster cluster =
         new ClusterBuilder(directory)
             .addControllers(1, Distribution.TOWLINE)
@@ -134,12 +134,8 @@ class StockBrokerSafetyTest {
           .get();
       createTopic(admin, List.of(103, 101));
       commitTransaction(cluster);
-      cluster.waitUntil(
-          "an ISR without the Towline broker",
-          () ->
-              AdminOperations.describePartitions(admin, PARTITION.topic()).getFirst().isr().size()
-                  == 1);
-      cluster.waitUntil("the reason", () -> member.readLog().contains("belongs to a transaction"));
+      assertThat(AdminOperations.describePartitions(admin, PARTITION.topic()).getFirst().isr())
+          .hasSize(2);
 
       // A member must be able to restart while its partitions move to stock brokers.
       member.kill();

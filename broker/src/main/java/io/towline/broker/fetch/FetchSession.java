@@ -312,7 +312,8 @@ final class FetchSession implements FollowerSession {
       } else if (entry.isProgressStale()) {
         joining.add(entry);
       }
-      ReadPlan plan = entry.planRead(replicas, current.fetcher.caller(), canWithhold);
+      ReadPlan plan =
+          entry.planRead(replicas, current.fetcher.caller(), current.request, canWithhold);
       if (plan == null) {
         iterator.remove();
       } else {

@@ -127,8 +127,7 @@ public final class OffsetLookups {
           }
           LeaderView leader = replica.getLeaderView(lookup.currentLeaderEpoch());
           confirmed.requireLeader(replica, leader.leaderEpoch());
-          TimestampedOffset candidate =
-              findOffset(leader, lookup.timestamp(), version, request.replicaId() >= 0);
+          TimestampedOffset candidate = findOffset(leader, lookup.timestamp(), version, request);
           replica.confirmRead(leader.log(), leader.leaderEpoch());
           found = candidate;
 
@@ -188,7 +187,8 @@ public final class OffsetLookups {
   }
 
   private static TimestampedOffset findOffset(
-      LeaderView leader, long timestamp, short version, boolean isFollower) throws IOException {
+      LeaderView leader, long timestamp, short version, ListOffsetsRequest request)
+      throws IOException {
 
     PartitionLog log = leader.log();
     if (timestamp == ListOffsetsRequest.EARLIEST
@@ -202,7 +202,10 @@ public final class OffsetLookups {
         || timestamp == ListOffsetsRequest.EARLIEST_PENDING_UPLOAD) {
       return NOT_FOUND;
     }
-    long maxOffset = isFollower ? log.getEndOffset() : leader.highWatermark();
+    boolean isFollower = request.replicaId() >= 0;
+    long visibleOffset =
+        request.isolationLevel() == 0 ? leader.highWatermark() : leader.lastStableOffset();
+    long maxOffset = isFollower ? log.getEndOffset() : visibleOffset;
     Optional<TimestampedOffset> match =
         timestamp >= 0 ? log.findByTimestamp(timestamp, maxOffset) : Optional.empty();
     if (match.isPresent()) {

@@ -102,6 +102,9 @@ public final class ResponseReader {
     private int remainingBytes;
     private boolean hasRecords;
 
+    /** Those of the records that were read for the plan at {@code nextIndex}. */
+    private List<FetchResponse.AbortedTransaction> abortedTransactions = List.of();
+
     Assembly(int sessionId, List<ReadPlan> plans, FetchRequest request, Fetcher fetcher) {
       this.sessionId = sessionId;
       this.plans = plans;
@@ -115,6 +118,7 @@ public final class ResponseReader {
       remainingBytes = Math.clamp(remainingBytes, 0, fetcher.memory().getResponseAllowanceBytes());
       for (; nextIndex < plans.size(); nextIndex++) {
         ReadPlan plan = plans.get(nextIndex);
+        abortedTransactions = List.of();
         if (plan.restartsFollower()) {
           addRestart(plan);
           continue;
@@ -180,6 +184,11 @@ public final class ResponseReader {
       if (records == null) {
         return null;
       }
+      if (readsCommitted) {
+        // The two checks below also cover a truncation or deletion of the aborted ranges.
+        abortedTransactions =
+            AbortedRanges.findRanges(log.getTransactionOutcomes().aborted(), records);
+      }
       long startOffset = log.getStartOffset();
       replica.confirmRead(log, plan.bounds().leaderEpoch());
       if (offset < startOffset) {
@@ -240,11 +249,10 @@ public final class ResponseReader {
                   key.index(),
                   error.code(),
                   bounds.highWatermark(),
-                  /* lastStableOffset= */ bounds.highWatermark(),
+                  bounds.lastStableOffset(),
                   bounds.startOffset(),
-                  /* abortedTransactions= */ plan.replica() == null
-                          || (readsCommitted && error == ErrorCode.NONE)
-                      ? List.of()
+                  plan.replica() == null || (readsCommitted && error == ErrorCode.NONE)
+                      ? abortedTransactions
                       : null,
                   /* preferredReadReplica= */ -1,
                   records,

@@ -128,8 +128,9 @@ final class SessionEntry implements ReplicaWatcher {
    * @param canWithhold whether to omit an error that ends once both brokers have the same metadata.
    *     A follower that gets it needs two more round trips to leave and rejoin the session
    */
-  @Nullable ReadPlan planRead(Replicas replicas, Caller caller, boolean canWithhold) {
-    ReadPlan plan = createPlan(replicas, caller);
+  @Nullable ReadPlan planRead(
+      Replicas replicas, Caller caller, FetchRequest request, boolean canWithhold) {
+    ReadPlan plan = createPlan(replicas, caller, request);
     if (plan == null || !canWithhold || !METADATA_ERRORS.contains(plan.bounds().error())) {
       refusedSinceMs = NOT_REFUSED;
       isErrorWithheld = false;
@@ -143,7 +144,7 @@ final class SessionEntry implements ReplicaWatcher {
         : plan;
   }
 
-  private @Nullable ReadPlan createPlan(Replicas replicas, Caller caller) {
+  private @Nullable ReadPlan createPlan(Replicas replicas, Caller caller, FetchRequest request) {
     try {
       // A denial comes before any error that would show whether the topic exists.
       if (followerId < 0
@@ -152,6 +153,9 @@ final class SessionEntry implements ReplicaWatcher {
       }
       PartitionReplica current = attachReplica(replicas);
       ReadBounds bounds = current.getReadBounds(followerId, position);
+      if (followerId < 0 && request.isolationLevel() != 0) {
+        bounds = bounds.limitToStableRecords();
+      }
       if (bounds.error() != ErrorCode.NONE) {
         // The replica may have been closed, and another one may replace it.
         detachReplica();

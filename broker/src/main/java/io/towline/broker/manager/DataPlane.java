@@ -14,7 +14,9 @@ import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.ProducerMemory;
 import io.towline.broker.partition.Replicas;
 import io.towline.broker.partition.Scheduler;
+import io.towline.broker.produce.MarkerHandler;
 import io.towline.broker.produce.ProduceHandler;
+import io.towline.broker.produce.TransactionVerifier;
 import io.towline.broker.replication.FetchLimits;
 import io.towline.broker.replication.PeerCopy;
 import io.towline.broker.replication.Peers;
@@ -48,6 +50,7 @@ public final class DataPlane {
   private final LogDirectories directories;
   private final DynamicConfigs configs;
   private final ProduceHandler produceHandler;
+  private final MarkerHandler markerHandler;
   private final FetchHandler fetchHandler;
   private final ReplicaRoles roles;
   private final Peers peers;
@@ -62,10 +65,12 @@ public final class DataPlane {
         new LocalBroker(
             config.get(NodeSettings.NODE_ID),
             environment.scheduler(),
+            environment.diskExecutor(),
             config.get(ReplicaSettings.REPLICA_LAG_TIME_MAX_MS),
             config.get(ReplicaSettings.STALL_TIMEOUT_MS));
     replicas = new Replicas(broker, environment.controller());
     produceHandler = new ProduceHandler(replicas);
+    markerHandler = new MarkerHandler(replicas);
     fetchHandler =
         new FetchHandler(
             replicas,
@@ -150,6 +155,14 @@ public final class DataPlane {
 
   public ProduceHandler getProduceHandler() {
     return produceHandler;
+  }
+
+  public MarkerHandler getMarkerHandler() {
+    return markerHandler;
+  }
+
+  public void setTransactionVerifier(TransactionVerifier verifier) {
+    produceHandler.setTransactionVerifier(verifier);
   }
 
   public FetchHandler getFetchHandler() {

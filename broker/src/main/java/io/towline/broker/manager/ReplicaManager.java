@@ -30,6 +30,7 @@ import io.towline.protocol.message.data.OffsetForLeaderEpochRequest;
 import io.towline.protocol.message.data.ProduceRequest;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchResponse;
+import io.towline.protocol.message.transaction.WriteTxnMarkersRequest;
 import io.towline.storage.MetaProperties;
 import io.towline.storage.disk.LocalDisk;
 import io.towline.storage.store.LogStore;
@@ -138,6 +139,16 @@ public final class ReplicaManager implements Closeable {
     LogDirsHandler logDirs = plane.createLogDirsHandler();
     registry.register(ProduceRequest.class, new ProduceEndpoint(plane.getProduceHandler())::handle);
     registry.register(FetchRequest.class, this::handleFetch);
+    registry.register(
+        WriteTxnMarkersRequest.class,
+        exchange ->
+            plane
+                .getMarkerHandler()
+                .handle(
+                    exchange.request(),
+                    exchange.caller(),
+                    new EventLoopScheduler(exchange.eventLoop()),
+                    exchange::sendResponse));
 
     registry.register(
         ListOffsetsRequest.class,

@@ -7,8 +7,11 @@ import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.cluster.AlterPartitionResponse;
 import io.towline.protocol.message.fetch.FetchRequest;
+import io.towline.protocol.message.transaction.WriteTxnMarkersRequest;
 import io.towline.protocol.record.RecordBatch;
+import io.towline.protocol.record.TransactionMarker;
 import io.towline.storage.log.PartitionLog;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,40 +53,65 @@ public final class LeaderRole {
   LeaderView getView() {
     long highWatermark = getLog().getHighWatermark();
     return new LeaderView(
-        getLog(), leaderEpoch, highWatermark, highWatermark >= leadership.getEpochStartOffset());
+        getLog(),
+        leaderEpoch,
+        highWatermark,
+        replica.getReplicaLog().getLastStableOffset(),
+        highWatermark >= leadership.getEpochStartOffset());
+  }
+
+  /** See {@link PartitionReplica#startVerification}. */
+  @Nullable VerificationGuard startVerification(long producerId, short producerEpoch) {
+    if (getProducers().hasOpenTransaction(producerId, producerEpoch)) {
+      return null;
+    }
+    long sizeBytes = getProducers().recountTransactionBytes();
+    if (sizeBytes > broker.getMaxTransactionBytes()) {
+      // Clients retry this error with the same sequence.
+      throw new ApiException(
+          ErrorCode.NOT_ENOUGH_REPLICAS,
+          "%s accepts no new transaction: its open and aborted ones take %d bytes, above the limit of %d. Raise the heap or lower the retention"
+              .formatted(replica, sizeBytes, broker.getMaxTransactionBytes()));
+    }
+    return new VerificationGuard(leaderEpoch, getLog().getEndOffset());
   }
 
   /** See {@link PartitionReplica#append}. */
-  AppendResult append(RecordBatch batch, AppendRequest request) {
-    if (request.waitsForReplicas() && isBelowMinIsr()) {
-      throw new ApiException(
-          ErrorCode.NOT_ENOUGH_REPLICAS,
-          "%s has %d in-sync replicas, fewer than min.insync.replicas=%d"
-              .formatted(replica, leadership.getIsrSize(), replica.getMinIsrSize()));
-    }
-    ReplicaLog log = replica.getReplicaLog();
-    Scheduler scheduler = broker.getScheduler();
-    long nowMs = scheduler.getNowMs();
-    AppendResult result = log.getProducers().validateBatch(batch);
+  AppendResult append(RecordBatch batch, AppendRequest request, @Nullable VerificationGuard guard) {
+    requireMinIsr(request);
+    long nowMs = broker.getScheduler().getNowMs();
+    ProducerStates producers = getProducers();
+    AppendResult result = producers.validateBatch(batch);
     if (result == null) {
-      if (log.getProducers().lacksPredecessor(batch)) {
+      validateTransaction(batch, guard);
+      if (producers.lacksPredecessor(batch)) {
         broker.getDeferredBatches().requireRetry(replica.getId(), batch);
       }
-      result = new AppendResult(getLog().getEndOffset(), batch.maxTimestamp());
-      batch.setBaseOffset(result.baseOffset());
-      batch.setLeaderEpoch(leaderEpoch);
-      log.append(batch, getLog().getHighWatermark(), scheduler.getWallClockMs());
-      leadership.recordAppend(result.baseOffset(), nowMs);
-      replica.scheduleLatencyReview();
-      replica.notifyWatchers(ReplicaWatcher.Change.APPENDED);
+      result = writeBatch(batch, nowMs);
     }
     // A retry waits for the log end too, which keeps the waiters in order of offset.
-    waiters.addAppend(request, getLog().getEndOffset(), scheduler, nowMs);
-    if (request.waitsForReplicas()) {
-      waiters.completeCommitted(getAcknowledgeableOffset());
-    } else {
-      completeDurableWaiters();
+    acknowledgeAtLogEnd(request, nowMs);
+    return result;
+  }
+
+  /** See {@link PartitionReplica#appendMarker}. */
+  AppendResult appendMarker(WriteTxnMarkersRequest.Marker marker, AppendRequest request) {
+    requireMinIsr(request);
+    long nowMs = broker.getScheduler().getNowMs();
+    getProducers().validateMarker(marker);
+    RecordBatch batch =
+        new TransactionMarker(marker.transactionResult(), marker.coordinatorEpoch())
+            .buildBatch(
+                marker.producerId(),
+                marker.producerEpoch(),
+                broker.getScheduler().getWallClockMs());
+    boolean isFirstOfEpoch = !getProducers().mayHaveEndedSince(batch, 0);
+    AppendResult result = writeBatch(batch, nowMs);
+    if (marker.endsEarlierEpoch() && isFirstOfEpoch) {
+      // The next transaction's verification usually overlaps this marker, and need not be repeated.
+      requireNonNull(getProducers().findEntry(marker.producerId())).attributeMarkerToEarlierEpoch();
     }
+    acknowledgeAtLogEnd(request, nowMs);
     return result;
   }
 
@@ -98,7 +126,8 @@ public final class LeaderRole {
       follower.recordRead(position, getLog().getHighWatermark());
     } else {
       leadership.hasServedConsumer = true;
-      if (leadership.isUnconfirmed && position.fetchOffset() >= getLog().getHighWatermark()) {
+      if (leadership.isUnconfirmed
+          && position.fetchOffset() >= replica.getReplicaLog().getLastStableOffset()) {
         // A successor may have further records.
         return ReadBounds.ofError(ErrorCode.NOT_LEADER_OR_FOLLOWER);
       }
@@ -209,6 +238,64 @@ public final class LeaderRole {
     }
     waiters.completeCommitted(getAcknowledgeableOffset());
     completeDurableWaiters();
+  }
+
+  private void requireMinIsr(AppendRequest request) {
+    if (request.waitsForReplicas() && isBelowMinIsr()) {
+      throw new ApiException(
+          ErrorCode.NOT_ENOUGH_REPLICAS,
+          "%s has %d in-sync replicas, fewer than min.insync.replicas=%d"
+              .formatted(replica, leadership.getIsrSize(), replica.getMinIsrSize()));
+    }
+  }
+
+  /**
+   * A batch that opened a transaction after that transaction's marker would keep it open forever.
+   */
+  private void validateTransaction(RecordBatch batch, @Nullable VerificationGuard guard) {
+    ProducerStates producers = getProducers();
+    if (!batch.isTransactional()) {
+      if (producers.getTransactions().findOpen(batch.producerId()) != null) {
+        throw new ApiException(
+            ErrorCode.INVALID_TXN_STATE,
+            "Producer %d has an open transaction, but the batch is not transactional"
+                .formatted(batch.producerId()));
+      }
+    } else if (!producers.hasOpenTransaction(batch.producerId(), batch.producerEpoch())
+        && (guard == null
+            || guard.leaderEpoch() != leaderEpoch
+            || producers.mayHaveEndedSince(batch, guard.endOffset()))) {
+      throw new ApiException(
+          ErrorCode.CONCURRENT_TRANSACTIONS,
+          "The transaction of producer %d may have ended since its verification"
+              .formatted(batch.producerId()));
+    }
+  }
+
+  private AppendResult writeBatch(RecordBatch batch, long nowMs) {
+    var result = new AppendResult(getLog().getEndOffset(), batch.maxTimestamp());
+    batch.setBaseOffset(result.baseOffset());
+    batch.setLeaderEpoch(leaderEpoch);
+    replica
+        .getReplicaLog()
+        .append(batch, getLog().getHighWatermark(), broker.getScheduler().getWallClockMs());
+    leadership.recordAppend(result.baseOffset(), nowMs);
+    replica.scheduleLatencyReview();
+    replica.notifyWatchers(ReplicaWatcher.Change.APPENDED);
+    return result;
+  }
+
+  private void acknowledgeAtLogEnd(AppendRequest request, long nowMs) {
+    waiters.addAppend(request, getLog().getEndOffset(), broker.getScheduler(), nowMs);
+    if (request.waitsForReplicas()) {
+      waiters.completeCommitted(getAcknowledgeableOffset());
+    } else {
+      completeDurableWaiters();
+    }
+  }
+
+  private ProducerStates getProducers() {
+    return replica.getReplicaLog().getProducers();
   }
 
   /** A successor would discard uncommitted records, so {@code acks=1} then waits for the commit. */

@@ -9,4 +9,8 @@ import io.towline.storage.log.PartitionLog;
  *     that its predecessor showed to clients
  */
 public record LeaderView(
-    PartitionLog log, int leaderEpoch, long highWatermark, boolean isHighWatermarkCurrent) {}
+    PartitionLog log,
+    int leaderEpoch,
+    long highWatermark,
+    long lastStableOffset,
+    boolean isHighWatermarkCurrent) {}

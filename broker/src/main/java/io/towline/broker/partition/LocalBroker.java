@@ -7,12 +7,14 @@ import io.towline.metadata.Partition;
 import io.towline.node.LeadershipLease;
 import io.towline.protocol.Uuid;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** What all replicas of a broker share: its identity, its clock and the latest metadata. */
 public final class LocalBroker {
   private final int id;
   private final Scheduler scheduler;
+  private final Executor diskExecutor;
   private final long maxLagMs;
   private final LeadershipLease lease = new LeadershipLease();
   private final LatencyMonitor latencies;
@@ -22,10 +24,13 @@ public final class LocalBroker {
   private final DeferredBatches deferredBatches = new DeferredBatches();
   private final AtomicLong electionCount = new AtomicLong();
   private volatile long epoch = -1;
+  private volatile long maxTransactionBytes = Long.MAX_VALUE;
   private volatile MetadataImage image = MetadataImage.EMPTY;
 
   /** Creates a broker whose leaders remove a follower that lags by more than {@code maxLagMs}. */
-  public LocalBroker(int id, Scheduler scheduler, long maxLagMs, long minStallMs) {
+  public LocalBroker(
+      int id, Scheduler scheduler, Executor diskExecutor, long maxLagMs, long minStallMs) {
+    this.diskExecutor = diskExecutor;
     this.id = id;
     this.scheduler = scheduler;
     this.maxLagMs = maxLagMs;
@@ -99,6 +104,21 @@ public final class LocalBroker {
 
   DeferredBatches getDeferredBatches() {
     return deferredBatches;
+  }
+
+  Executor getDiskExecutor() {
+    return diskExecutor;
+  }
+
+  /**
+   * Returns the size of a partition's transaction state above which it refuses new transactions.
+   */
+  long getMaxTransactionBytes() {
+    return maxTransactionBytes;
+  }
+
+  void setMaxTransactionBytes(long sizeBytes) {
+    maxTransactionBytes = sizeBytes;
   }
 
   public long getEpoch() {

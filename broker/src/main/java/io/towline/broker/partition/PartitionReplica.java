@@ -10,6 +10,7 @@ import io.towline.protocol.message.cluster.AlterPartitionResponse;
 import io.towline.protocol.message.data.DescribeProducersResponse;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchResponse;
+import io.towline.protocol.message.transaction.WriteTxnMarkersRequest;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.EpochCache;
 import io.towline.storage.log.FollowerOffsets;
@@ -220,8 +221,41 @@ public final class PartitionReplica {
    * @return where the batch is; {@code request}'s callback later says whether it is acknowledged
    * @throws ApiException if the batch is refused, in which case the callback is not called
    */
-  public synchronized AppendResult append(RecordBatch batch, AppendRequest request) {
-    return requireLeadership(request.expectedLeaderEpoch()).append(batch, request);
+  public AppendResult append(RecordBatch batch, AppendRequest request) {
+    return append(batch, request, null);
+  }
+
+  /**
+   * Appends a transactional batch. It throws CONCURRENT_TRANSACTIONS if the verification that
+   * {@code guard} started must be repeated.
+   */
+  public synchronized AppendResult append(
+      RecordBatch batch, AppendRequest request, @Nullable VerificationGuard guard) {
+    return requireLeadership(request.expectedLeaderEpoch()).append(batch, request, guard);
+  }
+
+  /**
+   * Returns null if the producer's transaction is open in this partition. Otherwise the caller
+   * verifies it with the coordinator, and passes the result to {@code append}.
+   *
+   * @throws ApiException if this replica does not lead, or {@code producerEpoch} is fenced
+   */
+  public synchronized @Nullable VerificationGuard startVerification(
+      long producerId, short producerEpoch) {
+    return requireLeadership(ANY_EPOCH).startVerification(producerId, producerEpoch);
+  }
+
+  /**
+   * Whether {@code batch} continues the sequence of a producer that this partition does not know.
+   */
+  public synchronized boolean lacksPredecessor(RecordBatch batch) {
+    return log.getProducers().lacksPredecessor(batch);
+  }
+
+  /** Appends {@code marker} as {@code append} does a batch, whichever partitions it lists. */
+  public synchronized AppendResult appendMarker(
+      WriteTxnMarkersRequest.Marker marker, AppendRequest request) {
+    return requireLeadership(request.expectedLeaderEpoch()).appendMarker(marker, request);
   }
 
   /** Returns what a fetch at {@code position} by broker {@code followerId}, or -1, may read. */
@@ -314,7 +348,7 @@ public final class PartitionReplica {
       List<RecordBatch> batches) {
     return isFollowing(position.currentLeaderEpoch())
         && position.fetchOffset() == getLog().getEndOffset()
-        && log.applyFetch(response, batches, leaderEpoch, broker.getScheduler().getWallClockMs());
+        && log.applyFetch(response, batches, leaderEpoch, broker);
   }
 
   /**
@@ -346,6 +380,11 @@ public final class PartitionReplica {
 
   synchronized long getProducerBytes() {
     return log.getProducers().getSizeBytes();
+  }
+
+  synchronized long countTransactionBytes() {
+    log.getProducers().getTransactions().deletePrefix(getLog().getStartOffset());
+    return log.getProducers().recountTransactionBytes();
   }
 
   synchronized void evictProducers(long maxBytes) {

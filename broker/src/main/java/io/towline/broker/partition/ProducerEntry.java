@@ -29,7 +29,7 @@ final class ProducerEntry {
   private static final int TIMESTAMP = 2;
 
   /** The object, the header of its array, and its share of a hash table that may be half empty. */
-  private static final int FIXED_BYTES = 120;
+  private static final int FIXED_BYTES = 136;
 
   private final short epoch;
   private int nextSequence;
@@ -40,6 +40,14 @@ final class ProducerEntry {
   private long updateTimeMs;
   private long maxTimestamp = Long.MIN_VALUE;
   private long[] batches = EmptyArrays.LONGS;
+
+  // The latest marker, of any producer epoch. A truncation keeps its epochs, which remain valid
+  // fences.
+  private int coordinatorEpoch = -1;
+  private long markerOffset = -1;
+
+  /** Whether that marker is known to have ended a transaction of an earlier producer epoch. */
+  private boolean isMarkerOfEarlierEpoch;
 
   ProducerEntry(short epoch) {
     this.epoch = epoch;
@@ -65,6 +73,39 @@ final class ProducerEntry {
 
   short getEpoch() {
     return epoch;
+  }
+
+  int getCoordinatorEpoch() {
+    return coordinatorEpoch;
+  }
+
+  long getMarkerOffset() {
+    return markerOffset;
+  }
+
+  /**
+   * Returns the offset of the latest marker that may have ended a transaction of this epoch, or -1.
+   */
+  long getTransactionEndOffset() {
+    return isMarkerOfEarlierEpoch ? -1 : markerOffset;
+  }
+
+  void setMarker(int newCoordinatorEpoch, long offset, long wallClockMs) {
+    coordinatorEpoch = newCoordinatorEpoch;
+    markerOffset = offset;
+    updateTimeMs = wallClockMs;
+    isMarkerOfEarlierEpoch = false;
+  }
+
+  void attributeMarkerToEarlierEpoch() {
+    isMarkerOfEarlierEpoch = true;
+  }
+
+  /** Returns the entry of this producer in {@code newEpoch}, before its first batch. */
+  ProducerEntry startEpoch(short newEpoch) {
+    var entry = new ProducerEntry(newEpoch);
+    entry.setMarker(coordinatorEpoch, markerOffset, updateTimeMs);
+    return entry;
   }
 
   int getNextSequence() {
@@ -110,7 +151,11 @@ final class ProducerEntry {
   }
 
   long getLastTimestamp() {
-    return batches.length == 0 ? -1 : batches[batches.length - STRIDE + TIMESTAMP];
+    int index = batches.length - STRIDE;
+    if (markerOffset > (index < 0 ? -1 : batches[index + OFFSET])) {
+      return updateTimeMs;
+    }
+    return index < 0 ? -1 : batches[index + TIMESTAMP];
   }
 
   /** Returns the outcome of an earlier append of {@code batch}, or null if it is not a retry. */
@@ -134,7 +179,11 @@ final class ProducerEntry {
   /** Describes this entry to compaction, which keeps what another replica needs to rebuild it. */
   SequenceRun getSequenceRun() {
     return new SequenceRun(
-        epoch, nextSequence, writtenCount, batches.length == 0 ? Long.MAX_VALUE : batches[OFFSET]);
+        epoch,
+        nextSequence,
+        writtenCount,
+        batches.length == 0 ? Long.MAX_VALUE : batches[OFFSET],
+        markerOffset);
   }
 
   void add(RecordBatch batch, long highWatermark, long wallClockMs) {
@@ -173,6 +222,7 @@ final class ProducerEntry {
    *     after an unclean election, so that it no longer describes the log
    */
   boolean truncate(long endOffset) {
+    markerOffset = markerOffset < endOffset ? markerOffset : -1;
     int length = batches.length;
     while (length > 0 && batches[length - STRIDE + OFFSET] >= endOffset) {
       length -= STRIDE;

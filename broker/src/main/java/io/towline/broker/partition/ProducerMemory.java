@@ -8,6 +8,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps a quarter of the producer state's memory free, at the cost of the partitions that hold the
  * most. If the pool fills between two reviews, the partition that grows evicts its own entries.
+ *
+ * <p>Open and aborted transactions cannot be evicted. Once they take half of the pool, the
+ * partitions that hold the most refuse new transactions.
  */
 public final class ProducerMemory {
   private static final Logger LOG = LoggerFactory.getLogger(ProducerMemory.class);
@@ -24,12 +27,23 @@ public final class ProducerMemory {
 
   /** Releases the memory of deleted logs, and evicts entries if necessary. */
   public void reviewUsage() {
-    long countedBytes = pool.getUsedBytes();
+
     long[] sizes =
         replicas.getAll().stream().mapToLong(PartitionReplica::getProducerBytes).toArray();
     long usedBytes = Arrays.stream(sizes).sum();
-    pool.release(countedBytes - usedBytes);
-    long targetBytes = pool.getLimitBytes() / 4 * 3;
+    long[] transactionSizes =
+        replicas.getAll().stream().mapToLong(PartitionReplica::countTransactionBytes).toArray();
+    long transactionBytes = Arrays.stream(transactionSizes).sum();
+    pool.release(pool.getUsedBytes() - usedBytes - transactionBytes);
+    long maxTransactionBytes = pool.getLimitBytes() / 2;
+    replicas
+        .getBroker()
+        .setMaxTransactionBytes(
+            transactionBytes <= maxTransactionBytes
+                ? Long.MAX_VALUE
+                : computePartitionLimit(transactionSizes, maxTransactionBytes));
+    long targetBytes =
+        pool.getLimitBytes() / 4 * 3 - Math.min(transactionBytes, maxTransactionBytes);
     if (usedBytes <= targetBytes) {
       return;
     }

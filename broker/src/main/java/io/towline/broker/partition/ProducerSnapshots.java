@@ -1,29 +1,45 @@
 package io.towline.broker.partition;
 
-import io.towline.config.resource.MemoryPool;
 import io.towline.protocol.WireReader;
 import io.towline.protocol.WireWriter;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongIterator;
+import it.unimi.dsi.fastutil.longs.LongIterators;
 import java.nio.ByteBuffer;
 
 /**
  * The encoding of {@link ProducerStates}: rows of an int64 id and a {@link ProducerEntry}, least
- * recently used first. A row with a negative id has the same layout and carries three other values,
- * so a release that does not know it reads it as a producer that never writes.
+ * recently used first. A row with a negative id has the same layout and carries other values, so a
+ * release that does not know it reads it as a producer that never writes.
  */
 final class ProducerSnapshots {
-  /** The row of the {@link EvictedProducers}, which is the first if it exists. */
+  /** The row of the {@link EvictedProducers}. */
   private static final long EVICTED_ROW_ID = -2;
 
   /** A row with the largest timestamp of the next entry, if its cached batches do not show that. */
   private static final long TIMESTAMP_ROW_ID = -3;
+
+  /**
+   * The first row, so that decoding evicts no producer with an open transaction: the snapshot's end
+   * offset, the {@link PartitionTransactions}, and the entries' markers. Release 0.1.0 copies it
+   * into snapshots with a later end offset, where it is ignored.
+   */
+  private static final long TRANSACTIONS_ROW_ID = -4;
+
+  /** Release 0.1.0 reads a row's values in groups of this size. */
+  private static final int VALUE_GROUP_SIZE = 3;
 
   /** The epoch, the next sequence and the written count. */
   private static final int UNUSED_FIELD_BYTES = Short.BYTES + 2 * Integer.BYTES;
 
   private ProducerSnapshots() {}
 
-  static ProducerStates decode(ByteBuffer bytes, MemoryPool pool) {
-    var states = new ProducerStates(pool);
+  /**
+   * Fills {@code states}, and returns whether {@code bytes} include the transactions at {@code
+   * endOffset}.
+   */
+  static boolean decode(ByteBuffer bytes, long endOffset, ProducerStates states) {
+    LongIterator markers = null;
     long maxTimestamp = Long.MIN_VALUE;
     for (var reader = new WireReader(bytes); reader.remaining() > 0; ) {
       long id = reader.readLong();
@@ -37,15 +53,57 @@ final class ProducerSnapshots {
       long[] values = reader.readLongs(true);
       if (id == EVICTED_ROW_ID) {
         states.addEvicted(new EvictedProducers(values[0], values[1], values[2], updateTimeMs));
-      } else {
+      } else if (id == TIMESTAMP_ROW_ID) {
         maxTimestamp = values[2];
+      } else if (id == TRANSACTIONS_ROW_ID && values[0] == endOffset) {
+        markers = LongIterators.wrap(values, 1, values.length - 1);
+        states.setTransactions(PartitionTransactions.readFrom(markers));
       }
     }
-    return states;
+    if (markers != null) {
+      readMarkers(markers, states);
+    }
+    return markers != null;
   }
 
-  static byte[] encode(ProducerStates states) {
+  /** Encodes the whole state of a log that ends at {@code endOffset}. */
+  static byte[] encode(ProducerStates states, long endOffset) {
+    var values = LongArrayList.of(endOffset);
+    states.getTransactions().writeTo(values);
+    var markers = new LongArrayList();
+    states.forEachEntry((entry, producerId) -> {
+      if (entry.getMarkerOffset() >= 0) {
+        markers.add(producerId);
+        markers.add(entry.getCoordinatorEpoch());
+        markers.add(entry.getMarkerOffset());
+      }
+    });
+    values.add(markers.size() / 3);
+    values.addAll(markers);
+    // A last group of zeros keeps release 0.1.0 from shortening the row when it truncates the log.
+    values.size((Math.ceilDiv(values.size(), VALUE_GROUP_SIZE) + 1) * VALUE_GROUP_SIZE);
     var writer = new WireWriter();
+    writeRow(writer, TRANSACTIONS_ROW_ID, 0, values.toLongArray());
+    return writeProducers(writer, states);
+  }
+
+  /** Encodes the state without its transactions. */
+  static byte[] encodeProducers(ProducerStates states) {
+    return writeProducers(new WireWriter(), states);
+  }
+
+  private static void readMarkers(LongIterator values, ProducerStates states) {
+    for (long count = values.nextLong(); count > 0; count--) {
+      ProducerEntry entry = states.findEntry(values.nextLong());
+      int coordinatorEpoch = (int) values.nextLong();
+      long markerOffset = values.nextLong();
+      if (entry != null) {
+        entry.setMarker(coordinatorEpoch, markerOffset, entry.getUpdateTimeMs());
+      }
+    }
+  }
+
+  private static byte[] writeProducers(WireWriter writer, ProducerStates states) {
     EvictedProducers evicted = states.getEvicted();
     if (!evicted.equals(EvictedProducers.NONE)) {
       writeRow(
@@ -63,6 +121,7 @@ final class ProducerSnapshots {
       writer.writeLong(producerId);
       entry.write(writer);
     });
+
     var bytes = new byte[writer.sizeBytes()];
     writer.toBuffer().get(bytes);
     return bytes;

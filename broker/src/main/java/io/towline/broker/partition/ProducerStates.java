@@ -4,14 +4,13 @@ import io.towline.config.resource.MemoryPool;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.data.DescribeProducersResponse;
+import io.towline.protocol.message.transaction.WriteTxnMarkersRequest;
 import io.towline.protocol.record.RecordBatch;
+import io.towline.protocol.record.TransactionMarker;
 import io.towline.storage.batch.SequenceRun;
-import io.towline.storage.log.PartitionLog;
-import io.towline.storage.log.StateSnapshot;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import java.io.IOException;
-import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ObjLongConsumer;
@@ -19,8 +18,8 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The idempotent producers of one partition, as its log implies them, within the limit of a pool.
- * {@link ProducerMemory} releases the bytes of an instance that is dropped. Not thread-safe.
+ * The producers and transactions of one partition, as its log implies them, within the limit of a
+ * pool. {@link ProducerMemory} releases the bytes of an instance that is dropped. Not thread-safe.
  */
 final class ProducerStates {
   /** In the order of their last writes. */
@@ -29,22 +28,16 @@ final class ProducerStates {
 
   private final MemoryPool pool;
   private EvictedProducers evicted = EvictedProducers.NONE;
+  private PartitionTransactions transactions = new PartitionTransactions();
+
+  /** The largest marker offset among the entries that were evicted or have expired. */
+  private long forgottenMarkerOffset = -1;
+
   private long sizeBytes;
+  private long transactionBytes;
 
   ProducerStates(MemoryPool pool) {
     this.pool = pool;
-  }
-
-  /** Rebuilds the state of {@code log} from its latest snapshot and the batches after that. */
-  static ProducerStates recover(PartitionLog log, long wallClockMs, MemoryPool pool)
-      throws IOException {
-    StateSnapshot snapshot = log.getRecoveredState().orElse(new StateSnapshot(0, new byte[0]));
-    ProducerStates states = ProducerSnapshots.decode(ByteBuffer.wrap(snapshot.bytes()), pool);
-    long replayOffset = Math.max(log.getStartOffset(), snapshot.endOffset());
-    log.forEachBatch(
-        replayOffset,
-        batch -> states.add(RecordBatch.wrap(batch), log.getHighWatermark(), wallClockMs));
-    return states;
   }
 
   /**
@@ -67,6 +60,29 @@ final class ProducerStates {
     return sizeBytes;
   }
 
+  PartitionTransactions getTransactions() {
+    return transactions;
+  }
+
+  void setTransactions(PartitionTransactions newTransactions) {
+    transactions = newTransactions;
+    recountTransactionBytes();
+  }
+
+  /** Returns the bytes that no eviction frees, which {@link #getSizeBytes} excludes. */
+  long recountTransactionBytes() {
+    long addedBytes = transactions.estimateBytes() - transactionBytes;
+    if (addedBytes != 0) {
+      transactionBytes += addedBytes;
+      pool.forceReserve(addedBytes);
+    }
+    return transactionBytes;
+  }
+
+  @Nullable ProducerEntry findEntry(long producerId) {
+    return entries.get(producerId);
+  }
+
   EvictedProducers getEvicted() {
     return evicted;
   }
@@ -87,11 +103,20 @@ final class ProducerStates {
     reserveBytes(entry.estimateBytes());
   }
 
-  /** Evicts the least recent producers until the others take at most {@code maxBytes}. */
+  /**
+   * Evicts the least recent producers without an open transaction, until the others take at most
+   * {@code maxBytes}.
+   */
   void evictDownTo(long maxBytes) {
-    while (sizeBytes > maxBytes && entries.size() > 1) {
-      long producerId = entries.firstLongKey();
-      ProducerEntry entry = entries.removeFirst();
+    var iterator = entries.long2ObjectEntrySet().iterator();
+    for (int count = entries.size(); count > 1 && sizeBytes > maxBytes; count--) {
+      var candidate = iterator.next();
+      long producerId = candidate.getLongKey();
+      ProducerEntry entry = candidate.getValue();
+      if (!prepareRemoval(producerId, entry)) {
+        continue;
+      }
+      iterator.remove();
       addEvicted(
           new EvictedProducers(
               producerId, producerId, entry.getMaxTimestamp(), entry.getUpdateTimeMs()));
@@ -101,7 +126,7 @@ final class ProducerStates {
   }
 
   /**
-   * Checks the epoch and the sequence of a client's batch.
+   * Checks the epoch and the sequence of a data batch.
    *
    * @return the earlier outcome if the batch is a retry, or null if it is to be appended
    * @throws ApiException if the batch is fenced, out of order, or may be an evicted producer's
@@ -112,17 +137,17 @@ final class ProducerStates {
       return null;
     }
     ProducerEntry entry = entries.get(batch.producerId());
+    requireCurrentEpoch(entry, batch.producerId(), batch.producerEpoch());
+    if (batch.baseSequence() == RecordBatch.NO_SEQUENCE) {
+      // A coordinator's batch, which is never resent.
+      return null;
+    }
     if (entry == null) {
       evicted.requireNewBatch(batch);
       return null;
     }
     int expectedSequence;
-    if (batch.producerEpoch() < entry.getEpoch()) {
-      throw new ApiException(
-          ErrorCode.INVALID_PRODUCER_EPOCH,
-          "Producer %d has epoch %d, below its latest epoch %d"
-              .formatted(batch.producerId(), batch.producerEpoch(), entry.getEpoch()));
-    } else if (batch.producerEpoch() > entry.getEpoch()) {
+    if (batch.producerEpoch() > entry.getEpoch()) {
       expectedSequence = 0;
     } else {
       expectedSequence = entry.getNextSequence();
@@ -140,36 +165,100 @@ final class ProducerStates {
     return null;
   }
 
+  /**
+   * Returns whether the producer has an open transaction in {@code epoch}, or throws if that is
+   * fenced.
+   */
+  boolean hasOpenTransaction(long producerId, short epoch) {
+    requireCurrentEpoch(entries.get(producerId), producerId, epoch);
+    PartitionTransactions.Open open = transactions.findOpen(producerId);
+    return open != null && open.epoch() == epoch;
+  }
+
+  /** Whether a marker from {@code offset} on may have ended the transaction of {@code batch}. */
+  boolean mayHaveEndedSince(RecordBatch batch, long offset) {
+    ProducerEntry entry = entries.get(batch.producerId());
+    return entry == null
+        ? forgottenMarkerOffset >= offset
+        : entry.getEpoch() >= batch.producerEpoch() && entry.getTransactionEndOffset() >= offset;
+  }
+
+  /** Throws {@link ApiException} if a later producer or coordinator has fenced {@code marker}. */
+  void validateMarker(WriteTxnMarkersRequest.Marker marker) {
+    ProducerEntry entry = entries.get(marker.producerId());
+    PartitionTransactions.Open open = transactions.findOpen(marker.producerId());
+    // An entry can have the epoch of a truncated batch, which must not keep a transaction open.
+    if (open == null) {
+      requireCurrentEpoch(entry, marker.producerId(), marker.producerEpoch());
+    } else if (marker.producerEpoch() < open.epoch()
+        || (marker.producerEpoch() == open.epoch() && marker.endsEarlierEpoch())) {
+      throw new ApiException(
+          ErrorCode.INVALID_PRODUCER_EPOCH,
+          "The marker with producerEpoch=%d precedes the open transaction of producer %d in epoch %d"
+              .formatted(marker.producerEpoch(), marker.producerId(), open.epoch()));
+    }
+    if (entry != null && marker.coordinatorEpoch() < entry.getCoordinatorEpoch()) {
+      throw new ApiException(
+          ErrorCode.TRANSACTION_COORDINATOR_FENCED,
+          "The marker has coordinatorEpoch=%d, below the latest epoch %d"
+              .formatted(marker.coordinatorEpoch(), entry.getCoordinatorEpoch()));
+    }
+  }
+
   /** Whether {@code batch} continues the sequence of a producer that has no entry. */
   boolean lacksPredecessor(RecordBatch batch) {
     return batch.producerId() >= 0
-        && batch.baseSequence() != 0
+        && batch.baseSequence() > 0
         && !entries.containsKey(batch.producerId());
   }
 
   /** Records a batch that has its offset. */
   void add(RecordBatch batch, long highWatermark, long wallClockMs) {
-    if (batch.producerId() < 0 || batch.isControl()) {
+    if (batch.producerId() < 0) {
       return;
+    }
+    TransactionMarker marker = TransactionMarker.parse(batch);
+    if (batch.isControl() && marker == null) {
+      return;
+    }
+    if (batch.isTransactional()) {
+      transactions.add(batch, highWatermark);
+      recountTransactionBytes();
     }
     ProducerEntry entry = entries.getAndMoveToLast(batch.producerId());
     int previousBytes = entry == null ? 0 : entry.estimateBytes();
     if (entry == null || entry.getEpoch() != batch.producerEpoch()) {
-      entry = new ProducerEntry(batch.producerEpoch());
+      entry =
+          entry == null
+              ? new ProducerEntry(batch.producerEpoch())
+              : entry.startEpoch(batch.producerEpoch());
       entries.put(batch.producerId(), entry);
     }
-    entry.add(batch, highWatermark, wallClockMs);
+    if (marker == null) {
+      entry.add(batch, highWatermark, wallClockMs);
+    } else {
+      entry.setMarker(marker.coordinatorEpoch(), batch.baseOffset(), wallClockMs);
+    }
     reserveBytes(entry.estimateBytes() - previousBytes);
   }
 
   void truncate(long endOffset) {
+    transactions.truncate(endOffset);
+    forgottenMarkerOffset = Math.min(forgottenMarkerOffset, endOffset - 1);
     entries.values().removeIf(entry -> !entry.truncate(endOffset));
     recountBytes();
   }
 
-  /** Forgets the producers whose last write was before {@code wallClockMs}. */
+  /**
+   * Forgets the producers without an open transaction whose last write was before {@code
+   * wallClockMs}.
+   */
   void expireBefore(long wallClockMs) {
-    if (entries.values().removeIf(entry -> entry.getUpdateTimeMs() < wallClockMs)) {
+    if (entries
+        .long2ObjectEntrySet()
+        .removeIf(entry ->
+            entry.getValue().getUpdateTimeMs() < wallClockMs
+                && prepareRemoval(entry.getLongKey(), entry.getValue()))) {
       entries.trim();
       recountBytes();
     }
@@ -183,16 +272,46 @@ final class ProducerStates {
   }
 
   List<DescribeProducersResponse.Producer> describe() {
-    return entries.long2ObjectEntrySet().stream()
-        .map(entry ->
+    var producers = new ArrayList<DescribeProducersResponse.Producer>();
+    forEachEntry((entry, producerId) -> {
+      PartitionTransactions.Open open = transactions.findOpen(producerId);
+      producers.add(
+          new DescribeProducersResponse.Producer(
+              producerId,
+              entry.getEpoch(),
+              entry.getNextSequence() - 1,
+              entry.getLastTimestamp(),
+              entry.getCoordinatorEpoch(),
+              open == null ? -1 : open.firstOffset()));
+    });
+    for (PartitionTransactions.Open open : transactions.listOpen()) {
+      // An unclean election can reopen the transaction of a producer that has no entry.
+      if (!entries.containsKey(open.producerId())) {
+        producers.add(
             new DescribeProducersResponse.Producer(
-                entry.getLongKey(),
-                entry.getValue().getEpoch(),
-                entry.getValue().getNextSequence() - 1,
-                entry.getValue().getLastTimestamp(),
-                /* coordinatorEpoch= */ -1,
-                /* currentTxnStartOffset= */ -1))
-        .toList();
+                open.producerId(), open.epoch(), -1, -1, -1, open.firstOffset()));
+      }
+    }
+    return producers;
+  }
+
+  private static void requireCurrentEpoch(
+      @Nullable ProducerEntry entry, long producerId, short epoch) {
+    if (entry != null && epoch < entry.getEpoch()) {
+      throw new ApiException(
+          ErrorCode.INVALID_PRODUCER_EPOCH,
+          "Producer %d has epoch %d, below its latest epoch %d"
+              .formatted(producerId, epoch, entry.getEpoch()));
+    }
+  }
+
+  /** Returns false if the producer has an open transaction, so that its entry must stay. */
+  private boolean prepareRemoval(long producerId, ProducerEntry entry) {
+    if (transactions.findOpen(producerId) != null) {
+      return false;
+    }
+    forgottenMarkerOffset = Math.max(forgottenMarkerOffset, entry.getMarkerOffset());
+    return true;
   }
 
   private void recountBytes() {

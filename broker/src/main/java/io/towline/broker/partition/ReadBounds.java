@@ -13,11 +13,26 @@ public record ReadBounds(
     ErrorCode error,
     long startOffset,
     long highWatermark,
+    long lastStableOffset,
     long maxOffset,
     int leaderEpoch,
     FetchResponse.DivergingEpoch divergingEpoch) {
   public static ReadBounds ofError(ErrorCode error) {
-    return new ReadBounds(error, -1, -1, -1, -1, FetchResponse.DivergingEpoch.NONE);
+    return new ReadBounds(error, -1, -1, -1, -1, -1, FetchResponse.DivergingEpoch.NONE);
+  }
+
+  /** Returns the bounds of a consumer with {@code isolation.level=read_committed}. */
+  public ReadBounds limitToStableRecords() {
+    return maxOffset <= lastStableOffset
+        ? this
+        : new ReadBounds(
+            error,
+            startOffset,
+            highWatermark,
+            lastStableOffset,
+            lastStableOffset,
+            leaderEpoch,
+            divergingEpoch);
   }
 
   /** Whether the fetcher must change its request before it can read. */

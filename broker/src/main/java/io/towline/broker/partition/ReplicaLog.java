@@ -12,12 +12,15 @@ import io.towline.protocol.record.RecordCursor;
 import io.towline.storage.EpochCache;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.StateSnapshot;
+import io.towline.storage.log.TransactionOutcomes;
 import io.towline.storage.store.LogStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,6 +38,7 @@ public final class ReplicaLog {
   private final PartitionLog log;
   private final MemoryPool producerPool;
   private ProducerStates producers;
+  private @Nullable TransactionRebuild rebuild;
 
   /** The leader epoch in which this log was empty, until it reaches the leader's high watermark. */
   private int copyEpoch = EpochCache.NO_EPOCH;
@@ -71,7 +75,7 @@ public final class ReplicaLog {
       LogStore store, PartitionLog log, long wallClockMs, MemoryPool producerPool)
       throws IOException {
     return new ReplicaLog(
-        store, log, producerPool, ProducerStates.recover(log, wallClockMs, producerPool));
+        store, log, producerPool, ProducerRecovery.recoverStates(log, wallClockMs, producerPool));
   }
 
   public PartitionLog get() {
@@ -130,12 +134,22 @@ public final class ReplicaLog {
     // The source keeps a state that matches its own end, in case a crash leaves it as the longer
     // copy.
     producers = source.producers;
-    source.producers = producers.copyBefore(endOffset, new MemoryPool(Long.MAX_VALUE));
+    source.producers = new ProducerStates(new MemoryPool(Long.MAX_VALUE));
+    ProducerSnapshots.decode(
+        ByteBuffer.wrap(ProducerSnapshots.encode(producers, endOffset)),
+        endOffset,
+        source.producers);
     return true;
   }
 
   ProducerStates getProducers() {
     return producers;
+  }
+
+  long getLastStableOffset() {
+    return Math.max(
+        log.getStartOffset(),
+        producers.getTransactions().getFirstUnstableOffset(log.getHighWatermark()));
   }
 
   void attach(PartitionReplica lock, Runnable durabilityListener) {
@@ -145,9 +159,16 @@ public final class ReplicaLog {
         return producers.getSequenceRuns();
       }
     });
+    log.setTransactionOutcomesSupplier(() -> {
+      synchronized (lock) {
+        return new TransactionOutcomes(
+            getLastStableOffset(), producers.getTransactions().getAborted());
+      }
+    });
     log.setStateSupplier(() -> {
       synchronized (lock) {
-        return new StateSnapshot(log.getEndOffset(), ProducerSnapshots.encode(producers));
+        return new StateSnapshot(
+            log.getEndOffset(), ProducerSnapshots.encode(producers, log.getEndOffset()));
       }
     });
   }
@@ -164,7 +185,7 @@ public final class ReplicaLog {
    */
   Records encodeDeletedProducers(long startOffset) {
     byte[] state =
-        ProducerSnapshots.encode(
+        ProducerSnapshots.encodeProducers(
             producers.copyBefore(startOffset, new MemoryPool(MAX_TRANSFER_BYTES)));
     return state.length == 0
         ? Records.EMPTY
@@ -203,7 +224,13 @@ public final class ReplicaLog {
       if (end.epoch() < lastEpoch || end.endOffset() < fetchOffset) {
         var divergence = new FetchResponse.DivergingEpoch(end.epoch(), end.endOffset());
         return new ReadBounds(
-            ErrorCode.NONE, startOffset, highWatermark, -1, leaderEpoch, divergence);
+            ErrorCode.NONE,
+            startOffset,
+            highWatermark,
+            getLastStableOffset(),
+            -1,
+            leaderEpoch,
+            divergence);
       }
     }
     if (!isInRange || fetchOffset > endOffset) {
@@ -213,6 +240,7 @@ public final class ReplicaLog {
           isFollower ? startOffset : -1,
           -1,
           -1,
+          -1,
           leaderEpoch,
           FetchResponse.DivergingEpoch.NONE);
     }
@@ -220,6 +248,7 @@ public final class ReplicaLog {
         ErrorCode.NONE,
         startOffset,
         highWatermark,
+        getLastStableOffset(),
         isFollower ? endOffset : highWatermark,
         leaderEpoch,
         FetchResponse.DivergingEpoch.NONE);
@@ -237,6 +266,7 @@ public final class ReplicaLog {
             ErrorCode.NONE,
             log.getStartOffset(),
             log.getHighWatermark(),
+            getLastStableOffset(),
             -1,
             PartitionReplica.ANY_EPOCH,
             new FetchResponse.DivergingEpoch(end.epoch(), end.endOffset()));
@@ -246,6 +276,7 @@ public final class ReplicaLog {
         ErrorCode.NONE,
         log.getStartOffset(),
         log.getHighWatermark(),
+        getLastStableOffset(),
         log.getEndOffset(),
         PartitionReplica.ANY_EPOCH,
         FetchResponse.DivergingEpoch.NONE);
@@ -269,7 +300,7 @@ public final class ReplicaLog {
       FetchResponse.Partition response,
       List<RecordBatch> batches,
       int leaderEpoch,
-      long wallClockMs) {
+      LocalBroker broker) {
     if (response.errorCode() == ErrorCode.OFFSET_OUT_OF_RANGE.code()) {
       long leaderStartOffset = response.logStartOffset();
       boolean isEmpty = log.getStartOffset() == log.getEndOffset();
@@ -280,7 +311,7 @@ public final class ReplicaLog {
         for (RecordBatch batch : batches) {
           RecordCursor cursor = batch.openCursor();
           cursor.next();
-          producers = ProducerSnapshots.decode(cursor.requireValue(), producerPool);
+          ProducerSnapshots.decode(cursor.requireValue(), leaderStartOffset, producers);
         }
       }
       return canRestart;
@@ -290,11 +321,12 @@ public final class ReplicaLog {
     }
     if (response.divergingEpoch().endOffset() >= 0) {
       // The response's high watermark describes the leader's records, not the diverged ones here.
-      return truncate(response.divergingEpoch());
+      return truncate(response.divergingEpoch(), broker.getDiskExecutor());
     }
     if (log.getStartOffset() == log.getEndOffset()) {
       copyEpoch = leaderEpoch;
     }
+    long wallClockMs = broker.getScheduler().getWallClockMs();
     for (RecordBatch batch : batches) {
       if (batch.leaderEpoch() > leaderEpoch) {
         // The leader read these after a later election; the log before them may have changed.
@@ -341,8 +373,8 @@ public final class ReplicaLog {
     return copyEpoch != leaderEpoch && batch.endOffset() - log.getEndOffset() > batch.recordCount();
   }
 
-  /** Returns false if the store must first read the segment, so that the fetch is repeated. */
-  private boolean truncate(FetchResponse.DivergingEpoch leaderEnd) {
+  /** Returns false if segments must first be read, so that the fetch is repeated. */
+  private boolean truncate(FetchResponse.DivergingEpoch leaderEnd, Executor diskExecutor) {
     long previousEndOffset = log.getEndOffset();
     long offset =
         log.getEpochs()
@@ -353,7 +385,7 @@ public final class ReplicaLog {
                     : end.endOffset())
             .orElse(leaderEnd.endOffset());
     boolean keepsRecords = offset > log.getStartOffset();
-    if (keepsRecords && !log.tryTruncate(offset)) {
+    if (keepsRecords && !tryTruncate(offset, diskExecutor)) {
       return false;
     }
     if (offset < log.getHighWatermark()) {
@@ -380,6 +412,23 @@ public final class ReplicaLog {
     return true;
   }
 
+  private boolean tryTruncate(long offset, Executor diskExecutor) {
+    PartitionTransactions transactions = producers.getTransactions();
+    if (!transactions.canTruncate(offset)) {
+      if (rebuild == null || !rebuild.isValidFor(offset)) {
+        rebuild = new TransactionRebuild(log, offset);
+        rebuild.start(diskExecutor);
+      }
+      transactions = rebuild.getResult();
+    }
+    if (transactions == null || !log.tryTruncate(offset)) {
+      return false;
+    }
+    rebuild = null;
+    producers.setTransactions(transactions);
+    return true;
+  }
+
   /** Restarts at an {@code offset} up to which this log has matched the leader's. */
   private void restartWithProducers(long offset) {
     ProducerStates previous = producers;
@@ -396,7 +445,8 @@ public final class ReplicaLog {
         log.getEndOffset());
     log.restartAt(offset);
     log.setHighWatermark(offset);
-    producerPool.release(producers.getSizeBytes());
+    rebuild = null;
+    producerPool.release(producers.getSizeBytes() + producers.recountTransactionBytes());
     producers = new ProducerStates(producerPool);
   }
 }

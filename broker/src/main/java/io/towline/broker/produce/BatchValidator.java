@@ -168,9 +168,9 @@ final class BatchValidator {
           "Producer %d has a negative sequence %d or epoch %d"
               .formatted(batch.producerId(), batch.baseSequence(), batch.producerEpoch()));
     }
-    if (batch.isTransactional()) {
-      throw new ApiException(
-          ErrorCode.INVALID_TXN_STATE, "This broker does not support transactions");
+    if (batch.isTransactional() && batch.producerId() < 0) {
+      throw createInvalidRecord(
+          "A transactional batch needs a producer id, found " + batch.producerId());
     }
     if (batch.isLogAppendTime()) {
       throw new ApiException(

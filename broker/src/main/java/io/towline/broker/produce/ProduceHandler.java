@@ -10,6 +10,7 @@ import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.Replicas;
 import io.towline.broker.partition.Scheduler;
 import io.towline.broker.partition.TopicPolicy;
+import io.towline.broker.partition.VerificationGuard;
 import io.towline.metadata.Topic;
 import io.towline.metadata.TopicNames;
 import io.towline.protocol.ApiException;
@@ -47,6 +48,7 @@ public final class ProduceHandler {
 
   private final Replicas replicas;
   private final Scheduler clock;
+  private final TransactionalAppends transactionalAppends;
 
   private final Map<LogStore, Long> overloadStartsMs = new ConcurrentHashMap<>();
   private final LongAdder recordCount = new LongAdder();
@@ -56,6 +58,11 @@ public final class ProduceHandler {
   public ProduceHandler(Replicas replicas) {
     this.replicas = replicas;
     clock = replicas.getBroker().getScheduler();
+    transactionalAppends = new TransactionalAppends(clock);
+  }
+
+  public void setTransactionVerifier(TransactionVerifier verifier) {
+    transactionalAppends.setVerifier(verifier);
   }
 
   /**
@@ -182,6 +189,12 @@ public final class ProduceHandler {
       return TopicNames.isInternal(name) ? ErrorCode.INVALID_TOPIC_EXCEPTION : ErrorCode.NONE;
     }
 
+    private boolean isTransactionAuthorized() {
+      String id = request.transactionalId();
+      return id != null
+          && producer.caller().authorize(AclOperation.WRITE, ResourceType.TRANSACTIONAL_ID, id);
+    }
+
     private void countDown() {
       if (--pendingCount == 0) {
         producer.responder().accept(new ProduceResponse(topics, 0, endpoints));
@@ -220,6 +233,9 @@ public final class ProduceHandler {
       void validate() {
         try {
           RecordBatch received = BatchValidator.parse(records, producer.version());
+          if (received.isTransactional() && !isTransactionAuthorized()) {
+            throw new ApiException(ErrorCode.TRANSACTIONAL_ID_AUTHORIZATION_FAILED);
+          }
           if (topicError != ErrorCode.NONE) {
             throw new ApiException(topicError);
           }
@@ -239,13 +255,32 @@ public final class ProduceHandler {
           if (validationFailure != null) {
             throw validationFailure;
           }
-          append(requireNonNull(target), requireNonNull(validBatch));
-        } catch (ApiException e) {
-          if (target == null || e.error().isRetriable()) {
-            fail(e);
+          PartitionReplica replica = requireNonNull(target);
+          RecordBatch batch = requireNonNull(validBatch);
+          checkBacklog(replica.getStore(), producer);
+          if (batch.isTransactional()) {
+            transactionalAppends.submit(
+                new TransactionalAppends.Submission(
+                    replica,
+                    batch,
+                    requireNonNull(request.transactionalId()),
+                    producer.version(),
+                    executor,
+                    guard -> append(replica, batch, guard),
+                    this::refuse));
           } else {
-            failOnceConfirmed(target, targetEpoch, e);
+            append(replica, batch, null);
           }
+        } catch (ApiException e) {
+          refuse(e);
+        }
+      }
+
+      private void refuse(ApiException refusal) {
+        if (target == null || refusal.error().isRetriable()) {
+          fail(refusal);
+        } else {
+          failOnceConfirmed(target, targetEpoch, refusal);
         }
       }
 
@@ -267,8 +302,8 @@ public final class ProduceHandler {
                             : new ApiException(ErrorCode.NOT_LEADER_OR_FOLLOWER)));
       }
 
-      private void append(PartitionReplica replica, RecordBatch batch) {
-        checkBacklog(replica.getStore(), producer);
+      private void append(
+          PartitionReplica replica, RecordBatch batch, @Nullable VerificationGuard guard) {
         int batchRecordCount = batch.recordCount();
         int batchBytes = batch.sizeBytes();
         // The callback is queued behind this request's handler, so the result is set before it
@@ -282,7 +317,8 @@ public final class ProduceHandler {
                     // Without a response the client's timeout means nothing.
                     request.acks() == 0 ? Integer.MAX_VALUE : request.timeoutMs(),
                     executor,
-                    error -> complete(error, batchRecordCount, batchBytes)));
+                    error -> complete(error, batchRecordCount, batchBytes)),
+                guard);
         results[slot] =
             new ProduceResponse.Partition(
                 index,

@@ -341,11 +341,7 @@ final class LeaderFetcher {
     try {
       List<RecordBatch> batches = RecordBatch.split(records);
       batches.forEach(RecordBatch::ensureValid);
-      // Without those batches the replica leaves the ISR, so it never serves aborted records.
-      if (batches.stream().anyMatch(RecordBatch::isTransactional)) {
-        problem =
-            "a batch belongs to a transaction, which only stock brokers support; reassign the partition";
-      } else if (entry.replica.applyFetch(entry.position, response, batches)) {
+      if (entry.replica.applyFetch(entry.position, response, batches)) {
         recordProgress(entry, entry.position, records.remaining());
         return;
       } else {

@@ -49,6 +49,7 @@ public final class RecordBatch {
   static final int LOG_APPEND_TIME_FLAG = 0x08;
   static final int TRANSACTIONAL_FLAG = 0x10;
   static final int CONTROL_FLAG = 0x20;
+  static final int DELETE_HORIZON_FLAG = 0x40;
 
   private static final ThreadLocal<ByteBuffer> SCAN_WINDOW =
       ThreadLocal.withInitial(() -> ByteBuffer.allocate(64 << 10));
@@ -166,6 +167,14 @@ public final class RecordBatch {
 
   public boolean isControl() {
     return (attributes() & CONTROL_FLAG) != 0;
+  }
+
+  /**
+   * Whether {@link #baseTimestamp} is the time at which compaction may remove markers and
+   * tombstones.
+   */
+  public boolean hasDeleteHorizon() {
+    return (attributes() & DELETE_HORIZON_FLAG) != 0;
   }
 
   public long baseTimestamp() {

@@ -28,8 +28,17 @@ public final class RecordBatchBuilder {
   }
 
   public RecordBatchBuilder setControl(boolean control) {
-    flags = control ? RecordBatch.CONTROL_FLAG : 0;
-    return this;
+    return setFlag(RecordBatch.CONTROL_FLAG, control);
+  }
+
+  public RecordBatchBuilder setTransactional(boolean transactional) {
+    return setFlag(RecordBatch.TRANSACTIONAL_FLAG, transactional);
+  }
+
+  /** Must precede the first record. See {@link RecordBatch#hasDeleteHorizon}. */
+  RecordBatchBuilder setDeleteHorizon(long deleteHorizonMs) {
+    baseTimestamp = deleteHorizonMs;
+    return setFlag(RecordBatch.DELETE_HORIZON_FLAG, true);
   }
 
   public RecordBatchBuilder setProducer(long producerId, short producerEpoch, int baseSequence) {
@@ -106,11 +115,16 @@ public final class RecordBatchBuilder {
     recordCount = 0;
   }
 
+  private RecordBatchBuilder setFlag(int flag, boolean isSet) {
+    flags = isSet ? flags | flag : flags & ~flag;
+    return this;
+  }
+
   /** Writes the fields before the key; {@code contentSize} is the size of all that follows them. */
   private void beginRecord(long timestamp, int contentSize) {
     int offsetDelta = recordCount++;
     if (offsetDelta == 0) {
-      baseTimestamp = timestamp;
+      baseTimestamp = (flags & RecordBatch.DELETE_HORIZON_FLAG) == 0 ? timestamp : baseTimestamp;
       maxTimestamp = timestamp;
     }
     maxTimestamp = Math.max(maxTimestamp, timestamp);

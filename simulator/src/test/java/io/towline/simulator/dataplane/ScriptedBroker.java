@@ -180,6 +180,11 @@ final class ScriptedBroker {
   }
 
   CompletableFuture<ProduceResponse.Partition> produce(int partition, int acks, ByteBuffer batch) {
+    return produce(partition, acks, batch, 12);
+  }
+
+  CompletableFuture<ProduceResponse.Partition> produce(
+      int partition, int acks, ByteBuffer batch, int version) {
     var topic =
         new ProduceRequest.Topic(
             ScriptedCluster.TOPIC,
@@ -190,10 +195,10 @@ final class ScriptedBroker {
         .getProduceHandler()
         .handle(
             new ProduceRequest(
-                null, (short) acks, ScriptedCluster.PRODUCE_TIMEOUT_MS, List.of(topic)),
+                "billing", (short) acks, ScriptedCluster.PRODUCE_TIMEOUT_MS, List.of(topic)),
             new Producer(
                 CALLER,
-                (short) 12,
+                (short) version,
                 LISTENER,
                 scheduler,
                 () -> {},

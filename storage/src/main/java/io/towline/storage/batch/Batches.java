@@ -1,7 +1,9 @@
 package io.towline.storage.batch;
 
+import io.towline.protocol.Records;
 import io.towline.protocol.record.RecordBatch;
 import java.nio.ByteBuffer;
+import java.util.List;
 
 /** Walks a buffer of consecutive record batches by byte index, without allocation. */
 public final class Batches {
@@ -10,6 +12,13 @@ public final class Batches {
   public static final ByteBuffer NONE = ByteBuffer.allocate(0);
 
   private Batches() {}
+
+  /** Returns the buffers of {@code records} without copying them. Each holds whole batches. */
+  public static List<ByteBuffer> listBuffers(Records records) {
+    return records instanceof Records.Composite composite
+        ? composite.buffers()
+        : List.of(records.toBuffer());
+  }
 
   public static long getBaseOffset(ByteBuffer bytes, int index) {
     return bytes.getLong(index);

@@ -27,10 +27,7 @@ public final class EmptyBatches {
    * a row. The last batch stays in any case, so that the consumer's position advances.
    */
   public static Records omitAllButLast(Records records) {
-    List<ByteBuffer> buffers =
-        records instanceof Records.Composite composite
-            ? composite.buffers()
-            : List.of(records.toBuffer());
+    List<ByteBuffer> buffers = Batches.listBuffers(records);
     var kept = new ArrayList<ByteBuffer>(buffers.size());
     int remainingBytes = records.sizeBytes();
     for (ByteBuffer bytes : buffers) {

@@ -7,14 +7,20 @@ import io.towline.protocol.record.RecordBatch;
  *
  * @param writtenCount the number of sequences in the run, which ends before {@code nextSequence}
  * @param firstCachedOffset from here on, a retry of a batch is answered with its offset
+ * @param lastMarkerOffset the offset of its latest transaction marker, or -1
  */
-public record SequenceRun(short epoch, int nextSequence, int writtenCount, long firstCachedOffset) {
+public record SequenceRun(
+    short epoch,
+    int nextSequence,
+    int writtenCount,
+    long firstCachedOffset,
+    long lastMarkerOffset) {
   /**
    * Returns how many sequences of this run precede {@code batch}, or a negative number if it is not
    * in the run.
    */
   public int countSequencesBefore(RecordBatch batch) {
-    return batch.producerEpoch() == epoch
+    return batch.producerEpoch() == epoch && batch.baseSequence() != RecordBatch.NO_SEQUENCE
         ? writtenCount - ((nextSequence - batch.baseSequence()) & Integer.MAX_VALUE)
         : -1;
   }

@@ -2,17 +2,20 @@ package io.towline.storage.compaction;
 
 import io.towline.protocol.MalformedInputException;
 import io.towline.protocol.record.RecordBatch;
+import io.towline.storage.batch.SequenceRun;
 import io.towline.storage.log.BatchCursor;
 import io.towline.storage.log.CompactionProgress;
 import io.towline.storage.log.FollowerOffsets;
 import io.towline.storage.log.LogPolicy;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.SegmentRewrite;
+import io.towline.storage.log.TransactionOutcomes;
 import io.towline.storage.segment.Segment;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +35,8 @@ public final class Compactor {
   private final PartitionLog log;
   private final FollowerOffsets followers;
   private final LogPolicy policy;
+  private final TransactionOutcomes transactions;
+  private final long truncationCount;
 
   private final long nowMs;
   private final long bufferBytes;
@@ -39,7 +44,6 @@ public final class Compactor {
 
   private final List<Segment> cleanable = new ArrayList<>();
   private CompactionProgress progress = CompactionProgress.NONE;
-  private long truncationCount;
 
   public Compactor(PartitionLog log, long nowMs, long bufferBytes, BooleanSupplier isCanceled) {
     this.log = log;
@@ -48,6 +52,11 @@ public final class Compactor {
     this.isCanceled = isCanceled;
     policy = log.getPolicy();
     followers = log.getFollowerOffsets();
+    // The count is read first, because a truncation can reopen a transaction.
+    synchronized (log) {
+      truncationCount = log.getSegments().getTruncationCount();
+    }
+    transactions = log.getTransactionOutcomes();
   }
 
   /** Runs the pass if one is due, and returns whether it completed. */
@@ -58,17 +67,30 @@ public final class Compactor {
     // This moves the recovery point past the cleanable range, so no replay starts inside it.
     log.flushSegments();
     boolean removesTombstones = haveTombstonesExpired();
+    Map<Long, SequenceRun> sequenceRuns = log.getSequenceRuns();
     var filter =
-        new RecordFilter(removesTombstones ? progress.tombstoneOffset() : 0, log.getSequenceRuns());
+        new RecordFilter(
+            removesTombstones ? progress.tombstoneOffset() : 0,
+            sequenceRuns,
+            transactions.aborted());
+    var markers =
+        new MarkerFilter(
+            sequenceRuns,
+            transactions.aborted(),
+            followers.copiedOffset(),
+            nowMs,
+            policy.deleteRetentionMs());
     try {
       long cleanOffset = readKeys(filter);
       cleanable.removeIf(segment -> segment.getBaseOffset() >= cleanOffset);
       for (List<Segment> run : splitIntoRuns()) {
-        if (!rewriteRun(run, filter)) {
+        if (!rewriteRun(run, filter, markers)) {
           return false;
         }
       }
-      return saveProgress(cleanOffset, removesTombstones, filter.hasKeptTombstone());
+      markers.removeAbortedRanges();
+      return saveProgress(
+          cleanOffset, removesTombstones, filter.hasKeptTombstone() || markers.hasExpiringMarker());
     } catch (MalformedInputException e) {
       LOG.warn("Cannot compact {}: {}", log.getDirectory(), e.getMessage());
       return false;
@@ -83,13 +105,13 @@ public final class Compactor {
         log.roll();
       }
       progress = log.getCompaction();
-      truncationCount = log.getSegments().getTruncationCount();
       long totalBytes = 0;
       long dirtyBytes = 0;
       boolean isOverdue = false;
       for (Segment segment : log.getSegments().copySegments()) {
         if (segment == log.getSegments().getLast()
-            || segment.getEndOffset() > log.getHighWatermark()
+            || segment.getEndOffset()
+                > Math.min(transactions.lastStableOffset(), log.getHighWatermark())
             || waitsForFollower(segment)
             || (policy.minCompactionLagMs() > 0
                 && nowMs - segment.getMaxTimestamp() < policy.minCompactionLagMs())) {
@@ -173,17 +195,19 @@ public final class Compactor {
             || next.getMaxTimestamp() - firstTimestamp > policy.segmentMs());
   }
 
-  private boolean rewriteRun(List<Segment> run, RecordFilter filter) throws IOException {
+  private boolean rewriteRun(List<Segment> run, RecordFilter filter, MarkerFilter markers)
+      throws IOException {
     long baseOffset = run.getFirst().getBaseOffset();
     long endOffset = run.getLast().getEndOffset();
     filter.findLastEmptyBatches(new BatchCursor(log, baseOffset, endOffset), isCanceled);
     var batches = new BatchCursor(log, baseOffset, endOffset);
     return new SegmentRewrite(log, run, truncationCount)
-        .replaceSegments(() -> readKeptBatch(batches, endOffset, filter));
+        .replaceSegments(() -> readKeptBatch(batches, endOffset, filter, markers));
   }
 
   private @Nullable ByteBuffer readKeptBatch(
-      BatchCursor batches, long endOffset, RecordFilter filter) throws IOException {
+      BatchCursor batches, long endOffset, RecordFilter filter, MarkerFilter markers)
+      throws IOException {
     for (ByteBuffer bytes = batches.next();
         bytes != null && !isCanceled.getAsBoolean();
         bytes = batches.next()) {
@@ -193,8 +217,13 @@ public final class Compactor {
       // follower's divergence.
       boolean startsEpoch =
           log.getEpochs().getEpochAt(batch.baseOffset() - 1) != batch.leaderEpoch();
-      ByteBuffer kept = filter.filterBatch(batch, startsEpoch || batch.endOffset() == endOffset);
+      boolean keepsHeader = startsEpoch || batch.endOffset() == endOffset;
+      ByteBuffer kept =
+          batch.isControl()
+              ? markers.filterBatch(batch, keepsHeader)
+              : filter.filterBatch(batch, keepsHeader);
       if (kept != null) {
+        markers.recordKeptBatch(batch);
         return kept;
       }
     }

@@ -4,6 +4,7 @@ import io.towline.protocol.WireReader;
 import io.towline.protocol.record.Compression;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordCursor;
+import io.towline.storage.batch.AbortedTransactions;
 import io.towline.storage.batch.Batches;
 import io.towline.storage.batch.EmptyBatches;
 import io.towline.storage.batch.SequenceRun;
@@ -28,11 +29,16 @@ public final class RecordFilter {
 
   private final long expiredTombstoneOffset;
   private final Map<Long, SequenceRun> sequenceRuns;
+  private final AbortedTransactions aborted;
   private long sizeBytes;
   private boolean hasKeptTombstone;
 
   /** Creates a filter that also removes the tombstones below {@code expiredTombstoneOffset}. */
-  public RecordFilter(long expiredTombstoneOffset, Map<Long, SequenceRun> sequenceRuns) {
+  public RecordFilter(
+      long expiredTombstoneOffset,
+      Map<Long, SequenceRun> sequenceRuns,
+      AbortedTransactions aborted) {
+    this.aborted = aborted;
     this.expiredTombstoneOffset = expiredTombstoneOffset;
     this.sequenceRuns = sequenceRuns;
   }
@@ -56,8 +62,7 @@ public final class RecordFilter {
   }
 
   private void readKeys(RecordBatch batch, boolean addsKeys) {
-    // An earlier release may have copied a transaction from a stock broker, and it may be aborted.
-    if (batch.isControl() || batch.isTransactional()) {
+    if (batch.isControl() || aborted.contains(batch)) {
       return;
     }
     for (RecordCursor record = batch.openCursor(); record.next(); ) {
@@ -84,7 +89,9 @@ public final class RecordFilter {
         bytes != null && !isCanceled.getAsBoolean();
         bytes = batches.next()) {
       RecordBatch batch = RecordBatch.wrap(bytes);
-      if (sequenceRuns.containsKey(batch.producerId()) && !keepsAnyRecord(batch)) {
+      if (!batch.isControl()
+          && sequenceRuns.containsKey(batch.producerId())
+          && (aborted.contains(batch) || !keepsAnyRecord(batch))) {
         lastEmptyOffsets.put(batch.producerId(), batch.baseOffset());
       }
     }
@@ -99,6 +106,9 @@ public final class RecordFilter {
   public @Nullable ByteBuffer filterBatch(RecordBatch batch, boolean keepsHeader) {
     if (batch.isControl()) {
       return batch.toBuffer();
+    }
+    if (aborted.contains(batch)) {
+      return filterHeader(batch, keepsHeader);
     }
     RecordBatch plain =
         batch.compression() == Compression.NONE
@@ -149,8 +159,7 @@ public final class RecordFilter {
     if (key == null || latestOffsets.getOrDefault(key, -1L) > record.offset()) {
       return false;
     }
-    // A transaction's tombstone has removed no earlier record, so it cannot expire.
-    if (record.valueSize() >= 0 || batch.isTransactional()) {
+    if (record.valueSize() >= 0) {
       return true;
     }
     boolean isKept = record.offset() >= expiredTombstoneOffset;

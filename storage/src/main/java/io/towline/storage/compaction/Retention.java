@@ -10,7 +10,9 @@ import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Applies a log's time and size limits, which remove whole segments below the high watermark. */
+/**
+ * Applies a log's time and size limits, which remove whole segments below the last stable offset.
+ */
 public final class Retention {
   private static final Logger LOG = LoggerFactory.getLogger(Retention.class);
 
@@ -26,11 +28,13 @@ public final class Retention {
       return false;
     }
     Map<Segment, FileAge> fileAges = policy.retentionMs() < 0 ? Map.of() : readFileAges(log, nowMs);
+    long lastStableOffset = log.getTransactionOutcomes().lastStableOffset();
     synchronized (log) {
       long startOffset = log.getStartOffset();
       long remainingBytes = log.getSizeBytes();
       for (Segment segment : log.getSegments().copySegments()) {
-        if (segment.getSizeBytes() == 0 || segment.getEndOffset() > log.getHighWatermark()) {
+        if (segment.getSizeBytes() == 0
+            || segment.getEndOffset() > Math.min(lastStableOffset, log.getHighWatermark())) {
           break;
         }
         remainingBytes -= segment.getSizeBytes();

@@ -1,6 +1,7 @@
 package io.towline.storage.log;
 
 import io.towline.protocol.Uuid;
+import io.towline.storage.batch.AbortedTransactions;
 import io.towline.storage.batch.SequenceRun;
 import io.towline.storage.cache.FileCache;
 import io.towline.storage.disk.Disk;
@@ -46,6 +47,8 @@ public final class PartitionLog extends Log {
   private volatile Runnable durabilityListener = () -> {};
   private volatile Supplier<Map<Long, SequenceRun>> sequenceRunSupplier = Map::of;
   private volatile Supplier<FollowerOffsets> followerOffsetsSupplier = () -> FollowerOffsets.NONE;
+  private volatile Supplier<TransactionOutcomes> transactionOutcomesSupplier =
+      () -> new TransactionOutcomes(Long.MAX_VALUE, new AbortedTransactions());
 
   /** Null during recovery and after deletion, when changes are not recorded. */
   private volatile @Nullable LogOwner store;
@@ -169,6 +172,15 @@ public final class PartitionLog extends Log {
 
   public FollowerOffsets getFollowerOffsets() {
     return followerOffsetsSupplier.get();
+  }
+
+  /** Sets the source of the transactions' outcomes, which the store calls without its locks. */
+  public void setTransactionOutcomesSupplier(Supplier<TransactionOutcomes> supplier) {
+    transactionOutcomesSupplier = supplier;
+  }
+
+  public TransactionOutcomes getTransactionOutcomes() {
+    return transactionOutcomesSupplier.get();
   }
 
   /** Returns the saved snapshot that matches the recovered log, until a supplier is set. */

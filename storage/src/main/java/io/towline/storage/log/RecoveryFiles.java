@@ -75,6 +75,13 @@ public final class RecoveryFiles {
     }
   }
 
+  /** Makes the next checkpoint save the state, even if the log is idle. */
+  public void markStateOutdated() {
+    synchronized (log) {
+      nextStateBytes = 0;
+    }
+  }
+
   /** Returns whether the write that is being collected also saves the index of {@code segment}. */
   boolean isIndexDue(Segment segment, boolean syncs) {
     return (syncs || isCheckpointing)

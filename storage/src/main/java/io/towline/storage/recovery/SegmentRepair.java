@@ -158,26 +158,39 @@ final class SegmentRepair {
       return List.of();
     }
     long cleanOffset = log.getCompaction().cleanOffset();
-    if (range.batches.getFirst().baseOffset() < cleanOffset) {
+    long baseOffset = range.batches.getFirst().baseOffset();
+    long endOffset = range.batches.getLast().endOffset();
+    if (baseOffset < cleanOffset) {
       return removeSupersededRecords(range, cleanOffset);
     }
     long recordCount = range.batches.stream().mapToLong(RecordBatch::recordCount).sum();
-    if (recordCount < range.batches.getLast().endOffset() - Math.max(offset, cleanOffset)) {
+    if (recordCount < endOffset - Math.max(offset, cleanOffset)) {
       compactedCopy = range.source;
       return List.of();
     }
-    return range.batches;
+    if (range.batches.stream().noneMatch(RecordBatch::isTransactional)) {
+      return range.batches;
+    }
+    var transactions = new CopiedTransactions(log, endOffset);
+    return transactions.readOutcomes(from -> readBatches(range.source, from), offset, endOffset)
+        ? range.batches.stream().map(transactions::filterBatch).toList()
+        : List.of();
   }
 
   /** Compacts the part of {@code range} below {@code cleanOffset}, as the local log had. */
   private List<RecordBatch> removeSupersededRecords(CopiedRange range, long cleanOffset) {
     List<RecordBatch> clean =
         range.batches.stream().filter(batch -> batch.baseOffset() < cleanOffset).toList();
-    var filter = new RecordFilter(0, log.getSequenceRuns());
+    var transactions = new CopiedTransactions(log, clean.getLast().endOffset());
+    if (!transactions.readOutcomes(
+        from -> readBatches(range.source, from), damagedOffset, cleanOffset)) {
+      return List.of();
+    }
+    var filter = new RecordFilter(0, log.getSequenceRuns(), transactions.getAborted());
     clean.forEach(filter::addBatch);
     for (long offset = clean.getLast().endOffset(); offset < cleanOffset; ) {
       List<RecordBatch> later = readBatches(range.source, offset);
-      if (later.isEmpty() || isCanceled.getAsBoolean()) {
+      if (later.isEmpty()) {
         return List.of();
       }
       later.stream()
@@ -186,13 +199,14 @@ final class SegmentRepair {
       offset = later.getLast().endOffset();
     }
     return clean.stream()
+        .map(transactions::filterBatch)
         .map(batch ->
             RecordBatch.wrap(requireNonNull(filter.filterBatch(batch, /* keepsHeader= */ true))))
         .toList();
   }
 
   private List<RecordBatch> readBatches(RemoteCopy source, long offset) {
-    CopiedRange range = readCopy(List.of(source), offset);
+    CopiedRange range = isCanceled.getAsBoolean() ? null : readCopy(List.of(source), offset);
     return range == null ? List.of() : range.batches;
   }
 

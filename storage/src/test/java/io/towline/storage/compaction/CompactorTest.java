@@ -6,15 +6,16 @@ import static org.assertj.core.api.Assertions.tuple;
 import io.towline.protocol.record.Compression;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordBatchBuilder;
+import io.towline.storage.batch.AbortedTransactions;
 import io.towline.storage.batch.EmptyBatches;
 import io.towline.storage.batch.SequenceRun;
 import io.towline.storage.disk.LocalDisk;
 import io.towline.storage.log.LogPolicy;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.TestLogs;
+import io.towline.storage.log.TransactionOutcomes;
 import io.towline.storage.store.LogStore;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CompactorTest {
   private static final long TOMBSTONE_MS = 1000;
@@ -71,23 +73,25 @@ class CompactorTest {
     assertThat(TestLogs.readRecords(log)).containsExactly("0:a=1", "1:a=2");
   }
 
-  @Test
-  void removesNoRecordBecauseOfATransaction() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void removesNoRecordBecauseOfAnOpenOrAbortedTransaction(boolean isOpen) throws IOException {
     createLog(1 << 20, 0, Long.MAX_VALUE);
     TestLogs.append(log, 0, "a=1");
-    ByteBuffer tombstone =
-        new RecordBatchBuilder().append(0, ByteBuffer.wrap(new byte[] {'a'}), null).build(1, 0);
-    short transactionalFlag = 0x10;
-    RecordBatch batch =
-        RecordBatch.wrap(tombstone.putShort(RecordBatch.ATTRIBUTES_INDEX, transactionalFlag));
-    batch.setMaxTimestamp(0, false); // Updates the checksum.
-    log.append(batch.toBuffer());
+    TestLogs.append(
+        log, new RecordBatchBuilder().setTransactional(true).setProducer(7, (short) 0, 0), 0, "a");
+    var aborted = new AbortedTransactions();
+    if (!isOpen) {
+      aborted.addRange(7, 1, 2);
+    }
+    log.setTransactionOutcomesSupplier(() -> new TransactionOutcomes(isOpen ? 1 : 2, aborted));
     sealSegments();
 
     store.compact(5000);
     store.compact(5000 + TOMBSTONE_MS);
 
-    assertThat(TestLogs.readRecords(log)).containsExactly("0:a=1", "1:a");
+    assertThat(TestLogs.readRecords(log))
+        .isEqualTo(isOpen ? List.of("0:a=1", "1:a") : List.of("0:a=1"));
   }
 
   @Test
@@ -140,7 +144,11 @@ class CompactorTest {
     TestLogs.append(log, new RecordBatchBuilder().setProducer(10, (short) 0, 0), 0, "a=1");
     TestLogs.append(log, 0, "a=2");
     log.setSequenceRunSupplier(() ->
-        Map.of(8L, new SequenceRun((short) 0, 6, 6, 4), 9L, new SequenceRun((short) 0, 4, 4, 9)));
+        Map.of(
+            8L,
+            new SequenceRun((short) 0, 6, 6, 4, -1),
+            9L,
+            new SequenceRun((short) 0, 4, 4, 9, -1)));
     sealSegments();
     store.compact(Duration.ofDays(30).toMillis());
 

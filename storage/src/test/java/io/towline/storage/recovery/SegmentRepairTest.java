@@ -3,9 +3,14 @@ package io.towline.storage.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.towline.protocol.record.RecordBatch;
+import io.towline.protocol.record.RecordBatchBuilder;
+import io.towline.protocol.record.TransactionMarker;
+import io.towline.storage.batch.AbortedTransactions;
 import io.towline.storage.log.LogPolicy;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.TestLogs;
+import io.towline.storage.log.TransactionOutcomes;
 import io.towline.storage.segment.CorruptLogException;
 import io.towline.storage.store.LogStore;
 import java.io.IOException;
@@ -157,6 +162,41 @@ class SegmentRepairTest {
     assertThat(TestLogs.readRecords(log))
         .map(record -> record.split("=", 2)[0])
         .containsExactly("1:first", "3:second");
+  }
+
+  @Test
+  void restoresNoBatchOfAnAbortedTransactionWhoseMarkerIsGone() throws IOException {
+    var aborted = new AbortedTransactions();
+    aborted.addRange(7, 1, 3);
+    log.setTransactionOutcomesSupplier(() -> new TransactionOutcomes(5, aborted));
+    for (PartitionLog replica : List.of(log, peer)) {
+      replica.restartAt(0);
+      TestLogs.append(replica, 0, "a=committed");
+      TestLogs.append(
+          replica,
+          new RecordBatchBuilder().setTransactional(true).setProducer(7, (short) 0, 0),
+          0,
+          "a=aborted");
+      TestLogs.append(replica, 0, "b=" + "v".repeat(200_000));
+      RecordBatch marker = new TransactionMarker(false, 0).buildBatch(7, (short) 0, 0);
+      marker.setBaseOffset(3);
+      marker.setLeaderEpoch(replica.getEpochs().getLastEpoch());
+      replica.append(marker.toBuffer());
+      TestLogs.append(replica, 0, "c=1");
+    }
+    log.roll();
+    log.setHighWatermark(5);
+    log.setPolicy(
+        new LogPolicy(1 << 20, Long.MAX_VALUE, false, -1, -1, true, 0, 0, Long.MAX_VALUE, 0));
+    store.compact(0);
+    store.compact(0);
+    List<String> compacted = TestLogs.readRecords(log);
+    reopenWithDamage(70);
+    assertReadFails(0);
+    store.setCopyFinder(_ -> List.of(createCopy(peer)));
+    store.repairSegments();
+    assertThat(TestLogs.readRecords(log)).isEqualTo(compacted).hasSize(3).contains("0:a=committed");
+    assertThat(TestLogs.readBatches(log)).noneMatch(RecordBatch::isTransactional);
   }
 
   private static PartitionLog writeLog(LogStore owner, String topic, int epoch) {

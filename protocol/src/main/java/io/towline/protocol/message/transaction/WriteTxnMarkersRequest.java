@@ -17,7 +17,15 @@ public record WriteTxnMarkersRequest(List<Marker> markers)
       boolean transactionResult,
       List<Topic> topics,
       int coordinatorEpoch,
-      @Field(since = 2) byte transactionVersion) {}
+      @Field(since = 2) byte transactionVersion) {
+    /**
+     * Whether the coordinator has raised {@code producerEpoch} above that of the transaction's
+     * batches.
+     */
+    public boolean endsEarlierEpoch() {
+      return transactionVersion >= 2 && producerEpoch != Short.MAX_VALUE;
+    }
+  }
 
   /** Partitions of one topic. */
   public record Topic(String name, int[] partitionIndexes) {}

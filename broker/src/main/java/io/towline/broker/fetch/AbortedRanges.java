@@ -1,0 +1,36 @@
+package io.towline.broker.fetch;
+
+import io.towline.protocol.Records;
+import io.towline.protocol.message.fetch.FetchResponse.AbortedTransaction;
+import io.towline.protocol.record.RecordBatch;
+import io.towline.storage.batch.AbortedTransactions;
+import io.towline.storage.batch.Batches;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.TreeMap;
+
+/**
+ * Lists the aborted transactions of a fetch response from its batches. A consumer discards a listed
+ * producer's records up to its next abort marker, so a range whose marker compaction has removed
+ * must not be listed.
+ */
+final class AbortedRanges {
+  private AbortedRanges() {}
+
+  /** Returns those of {@code aborted} that have a batch in {@code records}, by first offset. */
+  static List<AbortedTransaction> findRanges(AbortedTransactions aborted, Records records) {
+    if (aborted.isEmpty()) {
+      return List.of();
+    }
+    var ranges = new TreeMap<Long, AbortedTransaction>();
+    for (ByteBuffer bytes : Batches.listBuffers(records)) {
+      for (RecordBatch batch : RecordBatch.split(bytes)) {
+        long firstOffset = aborted.findFirstOffset(batch);
+        if (firstOffset != AbortedTransactions.NOT_ABORTED) {
+          ranges.put(firstOffset, new AbortedTransaction(batch.producerId(), firstOffset));
+        }
+      }
+    }
+    return List.copyOf(ranges.values());
+  }
+}

@@ -1,0 +1,180 @@
+package io.towline.broker.partition;
+
+import io.towline.protocol.record.RecordBatch;
+import io.towline.protocol.record.TransactionMarker;
+import io.towline.storage.batch.AbortedTransactions;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongIterator;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The open and the aborted transactions of one partition, as its log implies them. Not thread-safe.
+ */
+final class PartitionTransactions {
+  /** Bounds {@code ending} while the high watermark does not advance. */
+  private static final int MAX_ENDING_COUNT = 10_000;
+
+  /** A record and its share of a collection. */
+  private static final int TRANSACTION_BYTES = 80;
+
+  /** A transaction without a marker. {@code epoch} is that of its latest batch. */
+  record Open(long producerId, short epoch, long firstOffset) {
+    void writeTo(LongList values) {
+      values.add(producerId);
+      values.add(epoch);
+      values.add(firstOffset);
+    }
+
+    static Open readFrom(LongIterator values) {
+      return new Open(values.nextLong(), (short) values.nextLong(), values.nextLong());
+    }
+  }
+
+  private record Ending(Open transaction, long markerOffset) {}
+
+  /** By producer id, in the order of their first offsets. */
+  private final Long2ObjectLinkedOpenHashMap<Open> open = new Long2ObjectLinkedOpenHashMap<>(0);
+
+  /** The transactions whose markers a truncation may still remove, in the order of those. */
+  private final ArrayDeque<Ending> ending = new ArrayDeque<>(0);
+
+  private final AbortedTransactions aborted = new AbortedTransactions();
+
+  /** The offset after the last marker that has left {@code ending}. */
+  private long minTruncationOffset;
+
+  /** No aborted range ends below this offset. */
+  private long startOffset;
+
+  AbortedTransactions getAborted() {
+    return aborted;
+  }
+
+  @Nullable Open findOpen(long producerId) {
+    return open.isEmpty() ? null : open.get(producerId);
+  }
+
+  List<Open> listOpen() {
+    return List.copyOf(open.values());
+  }
+
+  void removeOpen(long producerId) {
+    open.remove(producerId);
+  }
+
+  long estimateBytes() {
+    return (long) TRANSACTION_BYTES * (open.size() + ending.size()) + aborted.estimateBytes();
+  }
+
+  /**
+   * Returns the first offset of a transaction without a committed marker, at most {@code
+   * highWatermark}.
+   */
+  long getFirstUnstableOffset(long highWatermark) {
+    trimEnding(highWatermark, MAX_ENDING_COUNT);
+    long offset =
+        open.isEmpty()
+            ? highWatermark
+            : Math.min(highWatermark, open.get(open.firstLongKey()).firstOffset);
+    if (!ending.isEmpty()) {
+      for (Ending entry : ending) {
+        offset = Math.min(offset, entry.transaction.firstOffset);
+      }
+    }
+    return offset;
+  }
+
+  /** Records a transactional data batch or a marker, which has its offset. */
+  void add(RecordBatch batch, long highWatermark) {
+    long producerId = batch.producerId();
+    Open current = open.get(producerId);
+    if (!batch.isControl()) {
+      if (current == null || current.epoch != batch.producerEpoch()) {
+        open.put(
+            producerId,
+            new Open(
+                producerId,
+                batch.producerEpoch(),
+                current == null ? batch.baseOffset() : current.firstOffset));
+      }
+      return;
+    }
+    TransactionMarker marker = TransactionMarker.parse(batch);
+    if (marker != null && current != null) {
+      open.remove(producerId);
+      if (!marker.isCommit()) {
+        aborted.addRange(producerId, current.firstOffset, batch.baseOffset());
+      }
+      ending.add(new Ending(current, batch.baseOffset()));
+      trimEnding(highWatermark, MAX_ENDING_COUNT);
+    }
+  }
+
+  /**
+   * Forgets the markers below {@code highWatermark}, and the oldest of more than {@code maxCount}.
+   * Consumers may read the transactions of the latter: a coordinator stores the outcome before it
+   * sends a marker, so a marker that replaces a truncated one has the same type.
+   */
+  void trimEnding(long highWatermark, int maxCount) {
+    while (!ending.isEmpty()
+        && (ending.getFirst().markerOffset < highWatermark || ending.size() > maxCount)) {
+      minTruncationOffset = ending.removeFirst().markerOffset + 1;
+    }
+  }
+
+  /** Whether {@link #truncate} knows every transaction that {@code endOffset} reopens. */
+  boolean canTruncate(long endOffset) {
+    return endOffset >= minTruncationOffset;
+  }
+
+  void truncate(long endOffset) {
+    var candidates = new ArrayList<>(open.values());
+    while (!ending.isEmpty() && ending.getLast().markerOffset >= endOffset) {
+      candidates.add(ending.removeLast().transaction);
+    }
+    candidates.removeIf(transaction -> transaction.firstOffset >= endOffset);
+    candidates.sort(Comparator.comparingLong(Open::firstOffset));
+    open.clear();
+    candidates.forEach(transaction -> open.put(transaction.producerId, transaction));
+    aborted.removeByMarkerOffset(offset -> offset >= endOffset);
+  }
+
+  /** Frees the aborted ranges that end below {@code logStartOffset}. */
+  void deletePrefix(long logStartOffset) {
+    if (logStartOffset > startOffset) {
+      startOffset = logStartOffset;
+      aborted.removeByMarkerOffset(offset -> offset < logStartOffset);
+    }
+  }
+
+  void writeTo(LongList values) {
+    values.add(minTruncationOffset);
+    values.add(open.size());
+    open.values().forEach(transaction -> transaction.writeTo(values));
+    values.add(ending.size());
+    for (Ending entry : ending) {
+      entry.transaction.writeTo(values);
+      values.add(entry.markerOffset);
+    }
+    aborted.writeTo(values);
+  }
+
+  static PartitionTransactions readFrom(LongIterator values) {
+    var transactions = new PartitionTransactions();
+    transactions.minTruncationOffset = values.nextLong();
+    for (long count = values.nextLong(); count > 0; count--) {
+      Open transaction = Open.readFrom(values);
+      transactions.open.put(transaction.producerId, transaction);
+    }
+    for (long count = values.nextLong(); count > 0; count--) {
+      transactions.ending.add(new Ending(Open.readFrom(values), values.nextLong()));
+    }
+    transactions.aborted.readFrom(values);
+    return transactions;
+  }
+}

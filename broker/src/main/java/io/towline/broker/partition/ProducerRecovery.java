@@ -1,0 +1,84 @@
+package io.towline.broker.partition;
+
+import io.towline.config.resource.MemoryPool;
+import io.towline.protocol.record.RecordBatch;
+import io.towline.storage.log.BatchCursor;
+import io.towline.storage.log.PartitionLog;
+import io.towline.storage.log.StateSnapshot;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
+import java.util.Optional;
+
+/** Reads the state of a partition's producers and transactions from its files. */
+final class ProducerRecovery {
+  /** A log without a saved high watermark would otherwise keep all of its markers in memory. */
+  private static final int MAX_ENDING_COUNT = 100;
+
+  private ProducerRecovery() {}
+
+  /** Rebuilds the state of {@code log} from its latest snapshot and the batches after that. */
+  static ProducerStates recoverStates(PartitionLog log, long wallClockMs, MemoryPool pool)
+      throws IOException {
+    Optional<StateSnapshot> saved = log.getRecoveredState();
+    StateSnapshot snapshot = saved.orElse(new StateSnapshot(0, new byte[0]));
+    var states = new ProducerStates(pool);
+    if (ProducerSnapshots.decode(ByteBuffer.wrap(snapshot.bytes()), snapshot.endOffset(), states)) {
+      removeTransactionsWithoutBatches(log, snapshot.endOffset(), states.getTransactions());
+    } else {
+      states.setTransactions(readTransactions(log, snapshot.endOffset()));
+      if (saved.isPresent()) {
+        log.getRecoveryFiles().markStateOutdated();
+      }
+    }
+    log.forEachBatch(
+        Math.max(log.getStartOffset(), snapshot.endOffset()),
+        batch -> {
+          states.add(RecordBatch.wrap(batch), log.getHighWatermark(), wallClockMs);
+          states.getTransactions().trimEnding(log.getHighWatermark(), MAX_ENDING_COUNT);
+        });
+    return states;
+  }
+
+  /**
+   * Reads all of {@code log} below {@code endOffset}, and returns its transactions at that offset.
+   */
+  static PartitionTransactions readTransactions(PartitionLog log, long endOffset)
+      throws IOException {
+    var transactions = new PartitionTransactions();
+    var batches = new BatchCursor(log, log.getStartOffset(), endOffset);
+    for (ByteBuffer bytes = batches.next(); bytes != null; bytes = batches.next()) {
+      RecordBatch batch = RecordBatch.wrap(bytes);
+      if (batch.isTransactional()) {
+        transactions.add(batch, log.getHighWatermark());
+        transactions.trimEnding(log.getHighWatermark(), MAX_ENDING_COUNT);
+      }
+    }
+    return transactions;
+  }
+
+  /**
+   * Compaction or retention may have removed a whole transaction since the snapshot, so that the
+   * replay finds no marker for it. A marker outlasts the batches of its transaction.
+   */
+  private static void removeTransactionsWithoutBatches(
+      PartitionLog log, long endOffset, PartitionTransactions transactions) throws IOException {
+    var firstOffsets = new LinkedHashMap<Long, Long>();
+    transactions
+        .listOpen()
+        .forEach(open -> firstOffsets.put(open.producerId(), open.firstOffset()));
+    if (firstOffsets.isEmpty()) {
+      return;
+    }
+    var batches = new BatchCursor(log, firstOffsets.values().iterator().next(), endOffset);
+    for (ByteBuffer bytes = batches.next();
+        bytes != null && !firstOffsets.isEmpty();
+        bytes = batches.next()) {
+      RecordBatch batch = RecordBatch.wrap(bytes);
+      if (batch.baseOffset() >= firstOffsets.getOrDefault(batch.producerId(), Long.MAX_VALUE)) {
+        firstOffsets.remove(batch.producerId());
+      }
+    }
+    firstOffsets.keySet().forEach(transactions::removeOpen);
+  }
+}

@@ -1,0 +1,250 @@
+package io.towline.simulator.dataplane;
+
+import static io.towline.simulator.dataplane.ScriptedTransactions.COORDINATOR_EPOCH;
+import static io.towline.simulator.dataplane.ScriptedTransactions.createBatch;
+import static io.towline.simulator.dataplane.ScriptedTransactions.createMarker;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.broker.partition.PartitionReplica;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.message.data.AlterReplicaLogDirsRequest;
+import io.towline.protocol.message.data.DescribeProducersResponse;
+import io.towline.protocol.record.RecordBatch;
+import io.towline.storage.compaction.Retention;
+import io.towline.storage.log.PartitionLog;
+import io.towline.storage.log.StateSnapshot;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * A partition's transactions through restarts, truncation, moves, eviction, retention and
+ * compaction.
+ */
+class TransactionStateTest {
+  private final ScriptedCluster cluster = new ScriptedCluster(2);
+  private final ScriptedTransactions transactions = new ScriptedTransactions(cluster);
+  private final ScriptedBroker first = cluster.getBroker(1);
+  private final ScriptedBroker second = cluster.getBroker(2);
+
+  TransactionStateTest() throws IOException {
+    cluster.createTopic(1, 1, 2, 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"follower", "replay", "snapshot", "new replica", "move"})
+  void servesTheSameTransactionsFromEachReplica(String stateSource) throws IOException {
+    writeUntilStateIsDue();
+    transactions.writeRecord(1, 0, 0, "aborted");
+    transactions.writeRecord(2, 0, 0, "committed");
+    transactions.abortTransaction(1, 1);
+    transactions.commitTransaction(2, 0);
+    long openOffset = transactions.writeRecord(3, 0, 0, "open");
+    electSecond(stateSource);
+
+    assertThat(transactions.readCommitted(1)).containsExactly("committed");
+    assertThat(transactions.fetchCommitted(1).lastStableOffset()).isEqualTo(openOffset);
+    assertThat(cluster.awaitError(second.produce(-1, createBatch(1, 0, 1, "fenced"))))
+        .isEqualTo(ErrorCode.INVALID_PRODUCER_EPOCH);
+    assertThat(transactions.writeMarker(createMarker(2, 0, false, COORDINATOR_EPOCH - 1, 0)))
+        .isEqualTo(ErrorCode.TRANSACTION_COORDINATOR_FENCED);
+    assertThat(transactions.writeRecord(3, 0, 0, "open")).isEqualTo(openOffset);
+    transactions.commitTransaction(3, 0);
+    assertThat(transactions.readCommitted(1)).containsExactly("committed", "open");
+  }
+
+  @Test
+  void rebuildsTheTransactionsThatAReleasedSnapshotLacks() throws IOException {
+    writeUntilStateIsDue();
+    transactions.writeRecord(1, 0, 0, "aborted");
+    transactions.abortTransaction(1, 0);
+    cluster.writeAndCommit("plain");
+    transactions.writeRecord(2, 0, 0, "open");
+    PartitionLog log = second.getReplica(0).getLog();
+    // This is what release 0.1.0 saves once the producers have expired.
+    log.setStateSupplier(() -> new StateSnapshot(log.getEndOffset(), new byte[0]));
+    electSecond("snapshot");
+    assertThat(transactions.readCommitted(1)).containsExactly("plain");
+    assertThat(second.getReplica(0).describeProducers())
+        .map(DescribeProducersResponse.Producer::currentTxnStartOffset)
+        .containsExactly(4L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void reopensATransactionWhoseMarkerIsTruncated(boolean isElectionUnclean, boolean restarts)
+      throws IOException {
+    writeUntilStateIsDue();
+    transactions.writeRecord(2, 0, 0, "aborted");
+    transactions.abortTransaction(2, 0);
+    long openOffset = transactions.writeRecord(1, 0, 0, "a");
+    second.isIsolated = true;
+    if (isElectionUnclean) {
+      cluster.electLeader(1, 1, 3);
+    }
+    var marker = transactions.sendMarker(createMarker(1, 1, false, COORDINATOR_EPOCH, 2));
+    var next = first.produce(-1, createBatch(1, 1, 0, "truncated"));
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    assertThat(marker.isDone() && next.isDone()).isEqualTo(isElectionUnclean);
+    if (restarts) {
+      first.getReplica(0).getStore().checkpoint();
+      first.disk.killProcess();
+    }
+    second.isIsolated = false;
+    cluster.electLeader(2, 2);
+    if (restarts) {
+      cluster.start(1);
+    }
+    electOnceInSync(1);
+
+    assertThat(first.getReplica(0).getLog().getEndOffset()).isEqualTo(openOffset + 1);
+    assertThat(transactions.fetchCommitted(1).lastStableOffset()).isEqualTo(openOffset);
+    assertThat(transactions.writeMarker(createMarker(1, 1, true, COORDINATOR_EPOCH, 2)))
+        .isEqualTo(ErrorCode.NONE);
+    assertThat(transactions.readCommitted(1)).containsExactly("a");
+  }
+
+  @Test
+  void neitherEvictsNorExpiresAnOpenTransaction() {
+    transactions.writeRecord(0, 0, 0, "open");
+    for (int producerId = 1; producerId < 200; producerId++) {
+      transactions.writeRecord(producerId, 0, 0, "other");
+      transactions.commitTransaction(producerId, 0);
+    }
+    assertThat(first.getReplica(0).describeProducers()).hasSizeLessThan(150);
+    first.getReplica(0).expireProducers(Long.MAX_VALUE);
+    assertThat(transactions.writeRecord(0, 0, 0, "open")).isZero();
+    assertThat(transactions.readCommitted(0)).isEmpty();
+  }
+
+  @Test
+  void refusesNewTransactionsWhileAbortedOnesFillTheMemory() {
+    transactions.setVerificationResult(ErrorCode.NONE);
+    int sequence = 0;
+    while (cluster.awaitError(first.produce(0, -1, createBatch(1, 0, sequence, "a"), 11))
+        == ErrorCode.NONE) {
+      transactions.abortTransaction(1, 0);
+      sequence++;
+      assertThat(sequence).isLessThan(ScriptedBroker.PRODUCER_POOL_BYTES / 24);
+    }
+    assertThat(first.getDirectories().getProducerPool().getUsedBytes())
+        .isGreaterThan(ScriptedBroker.PRODUCER_POOL_BYTES / 2);
+    assertThat(transactions.readCommitted(0)).isEmpty();
+    first.getReplica(0).deleteRecords(-1);
+    cluster.runFor(1_000);
+    transactions.writeRecord(1, 0, sequence, "a");
+  }
+
+  @Test
+  void retainsAndCompactsNothingFromTheLastStableOffsetOn() throws IOException {
+    cluster.setTopicConfig("cleanup.policy", "compact,delete");
+    transactions.writeRecord(1, 0, 0, "a1");
+    transactions.commitTransaction(1, 0);
+    first.getReplica(0).getLog().roll();
+    long openOffset = transactions.writeRecord(2, 0, 0, "a2");
+    compactLog(first, 2);
+    assertThat(transactions.readCommitted(0)).containsExactly("a1");
+    Retention.apply(first.getReplica(0).getLog(), Long.MAX_VALUE);
+    assertThat(first.getReplica(0).getLog().getStartOffset()).isEqualTo(openOffset);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"follower", "replay", "outdated snapshot", "new replica"})
+  void compactsAbortedRecordsAndLaterTheirMarkers(String stateSource) throws IOException {
+    writeUntilStateIsDue();
+    cluster.setTopicConfig("cleanup.policy", "compact");
+    transactions.writeRecord(1, 0, 0, "a1");
+    transactions.commitTransaction(1, 1);
+    transactions.writeRecord(1, 1, 0, "a2");
+    transactions.abortTransaction(1, 2);
+    transactions.writeRecord(1, 2, 0, "b1");
+    if (stateSource.equals("outdated snapshot")) {
+      second.getReplica(0).getStore().checkpoint();
+    }
+    transactions.commitTransaction(1, 3);
+    transactions.writeRecord(2, 0, 0, "b2");
+    transactions.commitTransaction(2, 1);
+    cluster.runFor(ScriptedCluster.FETCH_TIMEOUT_MS);
+    for (ScriptedBroker broker : List.of(first, second)) {
+      broker.getReplica(0).expireProducers(Long.MAX_VALUE);
+      compactLog(broker, 2);
+      assertThat(listMarkerOffsets(broker)).containsExactly(2L, 4L, 6L, 8L);
+      assertThat(broker.readLog()).contains("a1", "b2").doesNotContain("a2", "b1");
+      compactLog(broker, 4);
+      assertThat(listMarkerOffsets(broker)).containsExactly(2L, 8L);
+      assertThat(broker.getReplica(0).getLog().getTransactionOutcomes().aborted().isEmpty())
+          .isTrue();
+    }
+    electSecond(stateSource);
+    assertThat(transactions.readCommitted(0)).containsExactly("a1", "b2");
+    transactions.writeRecord(1, 3, 0, "c1");
+    transactions.commitTransaction(1, 4);
+    assertThat(transactions.readCommitted(0)).containsExactly("a1", "b2", "c1");
+  }
+
+  private void writeUntilStateIsDue() {
+    var result = first.produce(-1, Batches.createBatch("x".repeat(130 << 10)));
+    assertThat(cluster.awaitError(result)).isEqualTo(ErrorCode.NONE);
+  }
+
+  private void electSecond(String stateSource) throws IOException {
+    if (stateSource.equals("move")) {
+      var topics =
+          List.of(new AlterReplicaLogDirsRequest.Topic(ScriptedCluster.TOPIC, new int[] {0}));
+      second
+          .getPlane()
+          .createLogDirsHandler()
+          .alterReplicaLogDirs(
+              new AlterReplicaLogDirsRequest(
+                  List.of(
+                      new AlterReplicaLogDirsRequest.Directory(
+                          second.paths.get(1).toString(), topics))),
+              ScriptedBroker.CALLER);
+      cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+      assertThat(second.getReplica(0).getStore().getDirectory()).isEqualTo(second.paths.get(1));
+    } else if (!stateSource.equals("follower")) {
+      if (stateSource.equals("snapshot")) {
+        second.getReplica(0).getStore().checkpoint();
+      }
+      if (stateSource.endsWith("snapshot")) {
+        assertThat(
+                second.disk.exists(
+                    second.getReplica(0).getLog().getDirectory().resolve("towline-state")))
+            .isTrue();
+        second.disk.killProcess();
+      } else {
+        second.losePower();
+      }
+      if (stateSource.equals("new replica")) {
+        second.disk.erase(second.paths.getFirst());
+      }
+      cluster.electLeader(1, 1, 3);
+      cluster.start(2);
+    }
+    electOnceInSync(2);
+  }
+
+  private void electOnceInSync(int brokerId) {
+    cluster.runFor(5 * ScriptedCluster.MAX_LAG_MS);
+    assertThat(cluster.getPartition().isr()).hasSize(3);
+    cluster.electLeader(brokerId, 1, 2, 3);
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+  }
+
+  private static void compactLog(ScriptedBroker broker, int ageDays) throws IOException {
+    PartitionReplica replica = broker.getReplica(0);
+    replica.getLog().roll();
+    replica.getStore().compact(Batches.TIMESTAMP + Duration.ofDays(ageDays).toMillis());
+  }
+
+  private static List<Long> listMarkerOffsets(ScriptedBroker broker) throws IOException {
+    var batches = new ArrayList<RecordBatch>();
+    broker.getReplica(0).getLog().forEachBatch(0, bytes -> batches.add(RecordBatch.wrap(bytes)));
+    return batches.stream().filter(RecordBatch::isControl).map(RecordBatch::baseOffset).toList();
+  }
+}

@@ -1,0 +1,191 @@
+package io.towline.simulator.dataplane;
+
+import static io.towline.simulator.dataplane.ScriptedTransactions.COORDINATOR_EPOCH;
+import static io.towline.simulator.dataplane.ScriptedTransactions.createBatch;
+import static io.towline.simulator.dataplane.ScriptedTransactions.createMarker;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.broker.fetch.OffsetLookups;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.message.data.DescribeProducersResponse;
+import io.towline.protocol.message.data.ListOffsetsRequest;
+import io.towline.protocol.message.data.ListOffsetsResponse;
+import io.towline.protocol.message.fetch.FetchResponse.AbortedTransaction;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a leader accepts from transactional producers and coordinators, and shows to consumers. */
+class TransactionalAppendTest {
+  private final ScriptedCluster cluster = ScriptedCluster.createWithTopic(1);
+  private final ScriptedTransactions transactions = new ScriptedTransactions(cluster);
+  private final ScriptedBroker leader = cluster.getBroker(1);
+  private final ArrayDeque<Consumer<ErrorCode>> verifications = new ArrayDeque<>();
+
+  TransactionalAppendTest() throws IOException {}
+
+  @Test
+  void hidesOpenAndAbortedTransactions() {
+    transactions.writeRecord(1, 0, 0, "aborted");
+    transactions.writeRecord(2, 0, 0, "committed");
+    cluster.writeAndCommit("plain");
+    transactions.writeRecord(1, 0, 1, "aborted too");
+    transactions.commitTransaction(2, 0);
+    assertThat(transactions.readCommitted(0)).isEmpty();
+    assertThat(listOffset(ListOffsetsRequest.LATEST, 1)).isZero();
+    assertThat(listOffset(Batches.TIMESTAMP, 1)).isEqualTo(-1);
+    assertThat(listOffset(ListOffsetsRequest.LATEST, 0)).isEqualTo(5);
+    assertThat(cluster.fetchAsConsumer(1, 0).lastStableOffset()).isZero();
+    assertThat(Batches.readValues(cluster.fetchAsConsumer(1, 0))).contains("aborted");
+
+    transactions.abortTransaction(1, 0);
+    transactions.writeRecord(1, 0, 2, "next");
+    transactions.commitTransaction(1, 0);
+    assertThat(transactions.readCommitted(0)).containsExactly("committed", "plain", "next");
+    assertThat(transactions.fetchCommitted(3).abortedTransactions())
+        .containsExactly(new AbortedTransaction(1, 0));
+    assertThat(transactions.fetchCommitted(6).abortedTransactions()).isEmpty();
+    assertThat(listOffset(ListOffsetsRequest.LATEST, 1)).isEqualTo(8);
+  }
+
+  @Test
+  void endsAPollOnceTheMarkerIsCommitted() {
+    transactions.writeRecord(1, 0, 0, "a");
+    var poll =
+        leader.fetch(
+            Batches.buildFetch(cluster.getTopicId(), Batches.createPosition(0, 0))
+                .setIsolationLevel((byte) 1)
+                .setMaxWaitMs(10_000)
+                .build(),
+            ScriptedBroker.CALLER);
+    cluster.getBroker(2).isDiskStalled = true;
+    var marker = transactions.sendMarker(createMarker(1, 0, true, COORDINATOR_EPOCH, 0));
+    assertThat(transactions.readCommitted(0)).isEmpty();
+    assertThat(marker).isNotDone();
+    assertThat(poll).isNotDone();
+    cluster.getBroker(2).isDiskStalled = false;
+    assertThat(
+            ScriptedTransactions.listCommittedValues(
+                cluster.awaitResponse(poll).responses().getFirst().partitions().getFirst()))
+        .containsExactly("a");
+    assertThat(marker).isCompletedWithValue(ErrorCode.NONE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "10, TRANSACTION_ABORTABLE, INVALID_TXN_STATE",
+    "11, TRANSACTION_ABORTABLE, TRANSACTION_ABORTABLE",
+    "11, CONCURRENT_TRANSACTIONS, NOT_ENOUGH_REPLICAS",
+    "12, CONCURRENT_TRANSACTIONS, CONCURRENT_TRANSACTIONS",
+    "12, NOT_COORDINATOR, NOT_ENOUGH_REPLICAS",
+    "12, INVALID_PRODUCER_EPOCH, INVALID_PRODUCER_EPOCH"
+  })
+  void appendsNothingWithoutAVerification(
+      int version, ErrorCode coordinatorError, ErrorCode expectedError) throws IOException {
+    transactions.setVerificationResult(coordinatorError);
+    var first = leader.produce(0, -1, createBatch(1, 0, 0, "a"), version);
+    var second = leader.produce(0, -1, createBatch(1, 0, 1, "b"), version);
+    cluster.runFor(200);
+    assertThat(cluster.awaitError(first)).isEqualTo(expectedError);
+    assertThat(cluster.awaitError(second)).isEqualTo(expectedError);
+    assertThat(leader.readLog()).isEmpty();
+  }
+
+  @Test
+  void keepsBatchesInOrderBehindOneVerification() throws IOException {
+    delayVerifications();
+    var first = leader.produce(-1, createBatch(1, 0, 0, "a"));
+    var second = leader.produce(-1, createBatch(1, 0, 1, "b"));
+    verifications.remove().accept(ErrorCode.NONE);
+    var third = leader.produce(-1, createBatch(1, 0, 2, "c"));
+    assertThat(List.of(first, second, third)).map(cluster::awaitError).containsOnly(ErrorCode.NONE);
+    assertThat(leader.readLog()).containsExactly("a", "b", "c");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repeatsAVerificationThatAMarkerOvertakes(boolean expiresProducer) {
+    delayVerifications();
+    var late = leader.produce(0, -1, createBatch(1, 0, 0, "late"), 11);
+    transactions.abortTransaction(1, 0);
+    if (expiresProducer) {
+      leader.getReplica(0).expireProducers(Long.MAX_VALUE);
+    }
+    transactions.setVerificationResult(ErrorCode.TRANSACTION_ABORTABLE);
+    verifications.remove().accept(ErrorCode.NONE);
+    assertThat(cluster.awaitError(late)).isEqualTo(ErrorCode.TRANSACTION_ABORTABLE);
+    assertThat(listOffset(ListOffsetsRequest.LATEST, 0)).isOne();
+  }
+
+  @Test
+  void keepsAVerificationAcrossTheMarkerOfThePreviousEpoch() {
+    transactions.writeRecord(1, 0, 0, "a");
+    delayVerifications();
+    var next = leader.produce(-1, createBatch(1, 1, 0, "b"));
+    assertThat(transactions.writeMarker(createMarker(1, 1, true, COORDINATOR_EPOCH, 2)))
+        .isEqualTo(ErrorCode.NONE);
+    verifications.remove().accept(ErrorCode.NONE);
+    assertThat(cluster.awaitError(next)).isEqualTo(ErrorCode.NONE);
+  }
+
+  @Test
+  void fencesEarlierProducersCoordinatorsAndMarkers() {
+    transactions.writeRecord(7, 0, 0, "a");
+    var commit = createMarker(7, 1, true, COORDINATOR_EPOCH, 2);
+    assertThat(transactions.writeMarker(commit)).isEqualTo(ErrorCode.NONE);
+    assertThat(transactions.writeMarker(commit)).isEqualTo(ErrorCode.NONE);
+    assertThat(cluster.awaitError(leader.produce(-1, createBatch(7, 0, 1, "late"))))
+        .isEqualTo(ErrorCode.INVALID_PRODUCER_EPOCH);
+
+    transactions.writeRecord(7, 1, 0, "b");
+    assertThat(transactions.writeMarker(commit)).isEqualTo(ErrorCode.INVALID_PRODUCER_EPOCH);
+    assertThat(transactions.writeMarker(createMarker(7, 0, true, COORDINATOR_EPOCH, 0)))
+        .isEqualTo(ErrorCode.INVALID_PRODUCER_EPOCH);
+    assertThat(transactions.writeMarker(createMarker(7, 2, true, COORDINATOR_EPOCH - 1, 2)))
+        .isEqualTo(ErrorCode.TRANSACTION_COORDINATOR_FENCED);
+    assertThat(transactions.writeMarker(createMarker(-1, 0, true, COORDINATOR_EPOCH, 0)))
+        .isEqualTo(ErrorCode.INVALID_REQUEST);
+    assertThat(cluster.awaitError(leader.produce(-1, Batches.createIdempotentBatch(1, 1, "c"))))
+        .isEqualTo(ErrorCode.INVALID_TXN_STATE);
+    assertThat(transactions.readCommitted(0)).containsExactly("a");
+    assertThat(leader.getReplica(0).describeProducers())
+        .containsExactly(
+            new DescribeProducersResponse.Producer(
+                7, 1, 0, Batches.TIMESTAMP, COORDINATOR_EPOCH, 3));
+  }
+
+  @Test
+  void requiresSequenceZeroOfAnUnknownProducerWithImplicitAdditions() {
+    transactions.setVerificationResult(ErrorCode.NONE);
+    assertThat(cluster.awaitError(leader.produce(-1, createBatch(1, 0, 1, "b"))))
+        .isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
+  }
+
+  private void delayVerifications() {
+    leader.getPlane().setTransactionVerifier((_, _, callback) -> verifications.add(callback));
+  }
+
+  private long listOffset(long timestamp, int isolationLevel) {
+    var topic =
+        new ListOffsetsRequest.Topic(
+            ScriptedCluster.TOPIC, List.of(new ListOffsetsRequest.Partition(0, -1, timestamp)));
+    var result = new CompletableFuture<ListOffsetsResponse>();
+    new OffsetLookups(leader.getPlane().getReplicas())
+        .listOffsets(
+            new ListOffsetsRequest(-1, (byte) isolationLevel, List.of(topic), 0),
+            (short) 9,
+            ScriptedBroker.CALLER,
+            leader.getScheduler(),
+            result::complete);
+    ListOffsetsResponse.Partition partition =
+        cluster.awaitResponse(result).topics().getFirst().partitions().getFirst();
+    assertThat(partition.errorCode()).isZero();
+    return partition.offset();
+  }
+}
