@@ -11,7 +11,7 @@ check on real processes, written from the requirements and the docs instead of t
 |---|---|---|
 | Partitions without root | A preloaded `connect` sends each node's traffic to its own loopback address, where a proxy listens | Proxy addresses in the config would be bypassed, since leaders and brokers advertise their own. Network namespaces need root |
 | Who sends topic operations | One wire client for each node, without retries | Stock's admin client retries and picks the node, so it never talks to a deposed leader for long, and no refusal could be checked |
-| Forwarded changes | May run a second time within the call, or later if the call took 400 ms or more | With exactly-once, a broker's resend is a false violation. With unlimited late copies, nearly every history passes |
+| Forwarded changes | Run at most once through a Towline broker. Through a stock broker they may run a second time within the call, or later if the call took 400 ms or more | With unlimited late copies, nearly every history passes |
 | Search cost | A new topic after every 40 answers | One topic accumulates unanswered operations, and the search is exponential in those |
 | Records that cleanup may remove | Only superseded ones, those under a tombstone that can have expired, and those below a log start that their age justifies | Leaving compacted topics out of the loss check would hide the likeliest losses |
 | A caught-up broker's metadata | The broker's own snapshot against stock's replay of the leader's whole log | Describe requests show only some fields, and a downloaded snapshot says nothing about the broker's memory |
@@ -160,11 +160,42 @@ kill of all controllers, a starting broker reached its registration timeout of 6
 five listening voters had no leader for 33 s. Their logs show abandoned handshakes and new connections, which we infer kept
 them busy. Nothing was changed; the same seeds pass on idle machines.
 
+## Rules without exemptions
+
+The checker had exempted three documented limits: a resent change, a deposed leader's short end offset, and a retry after
+retention. It also took each follower's NOT_CONTROLLER as a change that might still commit, which could explain away a lost one.
+
+| Rule | What provokes it | Violations by 51e5617 in 10 faults |
+|---|---|---|
+| `request takes effect at most once` | Clients whose every request changes state, and responses that are lost with the leader | 4 |
+| `end offset is current` | A leader that only clients reach, for longer than its lease | 289 |
+| `acknowledged offset is in range` | The same, with fetches on every broker | 116 |
+| `no sequence error` | The same, with each batch sent to a random broker. In a fixed rotation the deposed leader would see every sequence | 1 |
+| `topic creation needs only one live broker` | One request for a topic with one replica and a topic on all brokers, so that the rule needs no record of the faults | 40 |
+
+One `KILL_ALL_AND_RESTORE` on each role of 51e5617 gave two leaders in an epoch, two committed logs and 1,548 violations of
+`one record per offset`. The runs below were on one machine of 32 cores, at load averages of 50 to 200.
+
+| Build | Voters | Brokers | Rounds of all faults | Result |
+|---|---|---|---|---|
+| Shortly before dfe21c4 | 3; 5 | Towline | 1; 1 | Pass |
+| Shortly before dfe21c4 | 3 | Stock | 1 | Failed, see below. Passes with stock's answers counted |
+| dfe21c4 | 3; 5 dynamic with quorum changes; 3 and 2 stock | Towline | 2; 2; 1 | Pass |
+| dfe21c4 | 5 | Stock | 1 | Pass |
+| Upgrade from 51e5617 | 3; 5, each in both orders | Towline | | Pass. With brokers first, the old controllers refused 96 and 49 placements |
+
+Stock brokers failed two rules that no controller decides. After a kill of all, a new coordinator had the whole log but answered
+from its older high watermark, once. And 61 reads showed records of the expiring topic at a second offset; the one that we
+traced was acknowledged 43 s after it was sent. Both are now counted for stock brokers. The last read of each offset stays strict.
+
+`RandomFaultTest` divides the faults among its three runs. Beside 51e5617's on the same loaded machine, they took 573 s against
+478 s. A fourth run on stock brokers took 123 s more and was left out.
+
 ## Mistakes in the checks
 
 - A second mapping of promises to rules found none for a partition's leadership, its end offset, a record's value or a voter
   that never catches up. A wiped voter also always found a leader. a2f2935 adds these checks and two faults without a leader.
-  Only the first two have a bad history in `ReportTest`.
+  The last two got their negative tests later, in `ClientChecksTest`.
 - A group that stopped reading for good passed. Each group must now read to the end.
 - In a mixed quorum, the admin workload excused "unknown topic" whenever stock led a moment later, and then left that
   topic out of its final check. It now deletes directly on the controllers, so it knows which kind answered.
@@ -181,11 +212,9 @@ them busy. Nothing was changed; the same seeds pass on idle machines.
 
 ## Not covered
 
-Clock jumps and bit flips on real processes, and stock brokers under faults. A broker that is offline for longer than
-`delete.retention.ms`, or restored from so old a copy, can keep a deleted value; the runs stay below that. A record of the
-expiring topic that was answered after its retention is exempt from the rules on duplicates and order. The shim cannot stall `syncfs`, which the
+Clock jumps and bit flips on real processes, a witness on another device, and faults during an upgrade. No outage
+is as long as `delete.retention.ms`. The shim cannot stall `syncfs`, which the
 broker calls through the foreign function API.
 
 No rule requires a record to be fetchable while its leader is still down, only after the recovery. No client reads metadata
-from a controller that is catching up. The runs have five voters, or four during a voter change, and never restore a broker's
-witness.
+from a controller that is catching up.

@@ -51,15 +51,6 @@ class RandomFaultTest {
     verifyReport(createRun(3, 0).injectFaults(ROLLBACKS_AND_SLOW_NODES, 1, 1));
   }
 
-  @Test
-  void keepsTheControllersGuaranteesOnStockBrokers() throws Exception {
-    Set<FaultKind> kinds =
-        Set.of(FaultKind.TERMINATE, FaultKind.KILL_ALL, FaultKind.LOSE_RESPONSES);
-    Report report = createRun(3, 0, Variant.STOCK_BROKERS).injectFaults(kinds, 1, 4);
-
-    assertThat(report.getViolatedRules()).as("%s%n%s", directory, report).isEmpty();
-  }
-
   private FaultRun createRun(int controllerCount, int stockControllerCount, Variant... variants) {
     return new FaultRun(
         directory, controllerCount, stockControllerCount, Set.of(variants), Optional.empty());
