@@ -20,6 +20,7 @@ import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.TimeoutException;
 
 /**
  * Small changes that are timed until every broker shows them. A probe sets a topic's {@code
@@ -29,6 +30,7 @@ final class ConfigProbes {
   private static final String TOPIC_PREFIX = "probe-";
   private static final String KEY = "retention.ms";
   private static final int TOPIC_COUNT = 8;
+  private static final int MAX_RETRY_COUNT = 2;
 
   final Samples acknowledged = new Samples();
   final Samples medianBroker = new Samples();
@@ -91,8 +93,24 @@ final class ConfigProbes {
         }
         var entry = new ConfigEntry(KEY, intendedTimesMs.getLast().toString());
         var operation = new AlterConfigOp(entry, AlterConfigOp.OpType.SET);
-        admin.incrementalAlterConfigs(Map.of(resource, List.of(operation))).all().get();
+        alterConfig(admin, resource, operation);
         intendedTimesMs.forEach(acknowledged::addCompletion);
+      }
+    }
+  }
+
+  /** Repeats a change whose outcome a failover of the controller has left unknown. */
+  private static void alterConfig(Admin admin, ConfigResource resource, AlterConfigOp operation)
+      throws ExecutionException, InterruptedException {
+    int failureCount = 0;
+    while (true) {
+      try {
+        admin.incrementalAlterConfigs(Map.of(resource, List.of(operation))).all().get();
+        return;
+      } catch (ExecutionException e) {
+        if (!(e.getCause() instanceof TimeoutException) || ++failureCount > MAX_RETRY_COUNT) {
+          throw e;
+        }
       }
     }
   }
