@@ -56,8 +56,8 @@ class PlantedBugTest {
               "One leader",
               new Mutation(
                   "io.towline.raft.core.state.ElectionWriter",
-                  ".outbox().persist(new DiskTask.WriteElection(",
-                  ".disk().submit(new DiskTask.WriteElection(")),
+                  ".outbox().persist(task)",
+                  ".disk().submit(task)")),
           new PlantedBug(
               "vote for a shorter log",
               "Durable: .* lacks the committed",

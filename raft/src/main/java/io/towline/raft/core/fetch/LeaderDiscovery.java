@@ -29,6 +29,10 @@ public final class LeaderDiscovery {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderDiscovery.class);
   private static final int INTERVAL_MS = 100;
   private static final int FIRST_RETRY_MS = 2;
+
+  /** The voters that share a rack with a silent leader are silent too. */
+  private static final int FIRST_RESPONSE_WAIT_MS = 10;
+
   private static final int FIRST_BOOTSTRAP_ID = -2;
 
   private record Target(int nodeId, Endpoint endpoint) {}
@@ -62,7 +66,7 @@ public final class LeaderDiscovery {
       Target target = targets.get(targetIndex);
       if (requests.isReady(target.nodeId)) {
         sendFetch(target);
-        nextRequestMs = context.clock().getNowMs() + INTERVAL_MS;
+        nextRequestMs = context.clock().getNowMs() + Math.max(retryMs, FIRST_RESPONSE_WAIT_MS);
         context.clock().schedulePoll(nextRequestMs);
         return;
       }

@@ -60,9 +60,14 @@ final class ElectionWriter {
     if (!state.equals(writtenState)) {
       writtenState = state;
       VoterHistory history = context.log().getVoterHistory();
-      context
-          .outbox()
-          .persist(new DiskTask.WriteElection(state, history.kraftVersion(), history.voterSet()));
+      var task = new DiskTask.WriteElection(state, history.kraftVersion(), history.voterSet());
+      if (context.config().canVote()) {
+        context.outbox().persist(task);
+      } else {
+        // A broker promises nothing, so its first Fetch from a new leader does not wait for its
+        // disk.
+        context.disk().submit(task);
+      }
     }
   }
 }
