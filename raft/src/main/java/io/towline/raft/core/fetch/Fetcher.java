@@ -236,8 +236,10 @@ public final class Fetcher {
       return true;
     }
     follower.getFetches().backOff(follower.getLeaderId());
-    if (errorCode == ErrorCode.NOT_LEADER_OR_FOLLOWER.code()) {
+    if (errorCode == ErrorCode.NOT_LEADER_OR_FOLLOWER.code() && !follower.isLeaderSuspected()) {
       replica.suspectLeader(follower, "it no longer leads");
+      // The EndQuorumEpoch that names a successor uses another connection, and may arrive later.
+      replica.getTimer().startDeferred(replica.getRank());
     }
     return false;
   }
