@@ -37,6 +37,8 @@ import io.towline.protocol.message.cluster.BrokerHeartbeatRequest;
 import io.towline.protocol.message.cluster.BrokerHeartbeatResponse;
 import io.towline.protocol.message.cluster.BrokerRegistrationRequest;
 import io.towline.protocol.message.cluster.BrokerRegistrationResponse;
+import io.towline.raft.Handovers;
+import io.towline.raft.MonotonicClock;
 import io.towline.raft.RaftNode;
 import io.towline.storage.MetaProperties;
 import java.security.SecureRandom;
@@ -118,6 +120,12 @@ public final class ControllerServer implements AutoCloseable {
             identity.nodeId(),
             Suspicion.STATUS_KEY,
             () -> Suspicion.formatReasons(core.getFailureDetector().getSuspicions()));
+    localAdmin
+        .getStatusValues()
+        .addValue(
+            identity.nodeId(),
+            Handovers.STATUS_KEY,
+            () -> raft.getStatus().handovers().describeRecent(MonotonicClock.getMs()));
     var describeHandler =
         new DescribeControllersHandler(
             identity.clusterId(), publisher::getImage, () -> raft.getStatus().leaderId());

@@ -19,6 +19,7 @@ import io.towline.protocol.message.cluster.BrokerHeartbeatResponseBuilder;
 import io.towline.protocol.message.common.ApiVersionsRequest;
 import io.towline.protocol.message.common.ApiVersionsResponse;
 import io.towline.protocol.message.common.ApiVersionsResponseBuilder;
+import io.towline.raft.Handovers;
 import io.towline.raft.LogPosition;
 import io.towline.raft.RaftNode;
 import io.towline.raft.RaftStatus;
@@ -45,7 +46,20 @@ final class ActiveControllerChannelTest {
   private static final LogPosition LOG_START = new LogPosition(0, 0);
   private static final RaftStatus STATUS =
       new RaftStatus(
-          "observer", 1, 1, 1, -1, 0, 0, LOG_START, LOG_START, (short) 0, Map.of(), true, null);
+          "observer",
+          1,
+          1,
+          1,
+          -1,
+          0,
+          0,
+          LOG_START,
+          LOG_START,
+          (short) 0,
+          Map.of(),
+          true,
+          null,
+          Handovers.NONE);
   private static final BrokerHeartbeatRequest HEARTBEAT =
       new BrokerHeartbeatRequestBuilder().build();
   private static final BrokerHeartbeatResponse ACCEPTED =

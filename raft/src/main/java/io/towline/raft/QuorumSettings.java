@@ -128,6 +128,13 @@ public final class QuorumSettings {
           1,
           "The duration of one disk write after which a leader hands over.");
 
+  public static final Setting<Integer> SLOW_LEADER_THRESHOLD_MS =
+      Setting.defineInt(
+          "towline.quorum.slow.leader.threshold.ms",
+          50,
+          10,
+          "A leader hands over if for 2 s its round trips to a majority take this much longer than another voter's, and twice as long. Raise it to let a distant voter lead.");
+
   public static final Setting<Long> TAIL_BYTES =
       Setting.defineLong(
           "towline.quorum.tail.bytes",

@@ -32,4 +32,5 @@ public record RaftStatus(
     short kraftVersion,
     Map<Integer, List<Listener>> voters,
     boolean isCaughtUp,
-    @Nullable String recoveryReason) {}
+    @Nullable String recoveryReason,
+    Handovers handovers) {}

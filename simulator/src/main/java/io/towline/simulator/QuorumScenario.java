@@ -3,11 +3,13 @@ package io.towline.simulator;
 import io.towline.simulator.engine.Scheduler;
 import io.towline.simulator.fault.FaultInjector;
 import io.towline.simulator.fault.FaultKind;
+import io.towline.simulator.fault.SlowMachines;
 import io.towline.simulator.quorum.QuorumCluster;
 import io.towline.simulator.quorum.Workload;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * A random quorum under a random subset of the faults, with safety checked after every step. Once
@@ -29,6 +31,13 @@ public final class QuorumScenario implements Scenario {
         FaultInjector.start(
             cluster, kinds, (int) scheduler.drawLogUniform(100, 800), random.nextDouble(0.3));
     scheduler.runFor(random.nextInt(2000, 12_000));
+    if (random.nextInt(8) == 0) {
+      var slowMachines =
+          new SlowMachines(cluster, () -> Stream.ofNullable(cluster.findLeader()).toList());
+      slowMachines.start((int) scheduler.drawLogUniform(2000, 10_000));
+      scheduler.runFor(random.nextInt(3000, 10_000));
+      slowMachines.stop();
+    }
     RandomQuorum.checkProgress(cluster, faults);
   }
 }

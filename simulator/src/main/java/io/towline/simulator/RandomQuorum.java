@@ -78,7 +78,8 @@ final class RandomQuorum {
         defaults.retryBackoffMs(),
         defaults.idleResponseMs(),
         defaults.suspicionMs(),
-        defaults.diskStallMs());
+        defaults.diskStallMs(),
+        defaults.slowLeaderMs());
   }
 
   private static ClusterSpec drawSpec(Scheduler scheduler, List<Integer> voterCounts) {

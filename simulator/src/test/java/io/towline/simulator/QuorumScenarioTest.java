@@ -30,6 +30,10 @@ class QuorumScenarioTest {
             "voter removed",
             "kraft.version upgraded",
             "mixed quorum",
+            "flapping machine",
+            "handover for SLOW_LINK",
+            "handover for UNREACHABLE_FOR_BROKERS",
+            "handover for DISK_STALL",
             "recovered from a wiped majority");
   }
 

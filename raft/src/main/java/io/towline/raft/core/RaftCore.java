@@ -19,6 +19,7 @@ import io.towline.raft.core.fetch.FetchServer;
 import io.towline.raft.core.fetch.Fetcher;
 import io.towline.raft.core.fetch.LeaderConfirmation;
 import io.towline.raft.core.fetch.LeaderDiscovery;
+import io.towline.raft.core.handover.LeaderHealth;
 import io.towline.raft.core.io.InboundRequest;
 import io.towline.raft.core.io.ObserverRegistry;
 import io.towline.raft.core.io.RaftEffects;
@@ -54,6 +55,7 @@ public final class RaftCore extends AbstractReplica {
   private final Recovery recovery;
   private final Leadership leadership;
   private final Resignation resignation;
+  private final LeaderHealth health;
   private final Campaign campaign;
   private final VoteHandler voteHandler;
   private final EpochHandler epochHandler;
@@ -89,8 +91,9 @@ public final class RaftCore extends AbstractReplica {
     campaign = new Campaign(context, replica, leadership);
     voteHandler = new VoteHandler(context, replica, recovery);
     epochHandler = new EpochHandler(context, replica, leadership);
-    fetchServer = new FetchServer(context, replica, observers);
     confirmation = new LeaderConfirmation(replica);
+    health = new LeaderHealth(context, replica, leadership, observers.getContacts(), effects);
+    fetchServer = new FetchServer(context, replica, observers, health::handleReport);
     fetcher = new Fetcher(context, replica, delivery);
     discovery = new LeaderDiscovery(context, replica);
     describer = new QuorumDescriber(context, replica, observers);
@@ -117,6 +120,7 @@ public final class RaftCore extends AbstractReplica {
       leadership.updateHighWatermark();
       confirmation.poll(this::dispatchRequest);
       voterChanges.poll();
+      health.poll();
       leadership.poll();
       resignation.poll();
     } while (!role.equals(replica.getRole()));

@@ -66,7 +66,8 @@ public final class RaftConfigs {
             config.get(QuorumSettings.RETRY_BACKOFF_MS),
             RaftConfig.Timeouts.DEFAULTS.idleResponseMs(),
             config.get(QuorumSettings.SUSPICION_TIMEOUT_MS),
-            config.get(QuorumSettings.DISK_STALL_TIMEOUT_MS)));
+            config.get(QuorumSettings.DISK_STALL_TIMEOUT_MS),
+            config.get(QuorumSettings.SLOW_LEADER_THRESHOLD_MS)));
   }
 
   private static Endpoint toEndpoint(String listenerName, InetSocketAddress address) {

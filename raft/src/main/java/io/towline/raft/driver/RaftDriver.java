@@ -7,6 +7,7 @@ import io.towline.network.Network;
 import io.towline.protocol.Api;
 import io.towline.protocol.message.quorum.DescribeQuorumResponse;
 import io.towline.protocol.message.quorum.Listener;
+import io.towline.raft.Handovers;
 import io.towline.raft.LatencyListener;
 import io.towline.raft.LogPosition;
 import io.towline.raft.MonotonicClock;
@@ -55,6 +56,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link RaftNode} of a process: the consensus core with its threads, sockets and files. */
@@ -70,6 +72,7 @@ public final class RaftDriver implements RaftNode {
   private final PeerConnections peers;
   private final @Nullable FanOut fanOut;
   private volatile QuorumView view;
+  private final AtomicReference<Handovers> handovers = new AtomicReference<>(Handovers.NONE);
   private volatile @Nullable RaftListener stateMachine;
 
   private RaftDriver(
@@ -243,7 +246,8 @@ public final class RaftDriver implements RaftNode {
         current.voterHistory().kraftVersion(),
         voters,
         current.isCaughtUp(),
-        current.recoveryStatus());
+        current.recoveryStatus(),
+        Objects.requireNonNull(handovers.get()));
   }
 
   @Override
@@ -335,6 +339,12 @@ public final class RaftDriver implements RaftNode {
       if (task instanceof DiskTask.Append append) {
         latencies.recordAppend(append.logEnd().endOffset());
       }
+    }
+
+    @Override
+    public void reportHandover(Handovers.Cause cause, String reason) {
+      handovers.updateAndGet(
+          previous -> previous.withHandover(cause, reason, MonotonicClock.getMs()));
     }
 
     @Override

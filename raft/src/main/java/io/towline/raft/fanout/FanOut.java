@@ -171,6 +171,11 @@ public final class FanOut {
       return;
     }
     ObserverSession session = sessions.recordRequest(exchange);
+    if (fetchPolicy.isAddressed(call)) {
+      registry
+          .getContacts()
+          .recordRequest(call.replicaKey().nodeId(), call.epoch(), MonotonicClock.getMs());
+    }
     FetchDecision decision =
         fetchPolicy.decideResponse(current, call, session.lastSentHighWatermark, true);
     boolean needsCatchUp =
@@ -206,6 +211,9 @@ public final class FanOut {
     ObserverSession session = sessions.recordRequest(exchange);
     session.isLive = false;
     session.isRestoring = true;
+    registry
+        .getContacts()
+        .recordRequest(exchange.request().replicaId(), view.epoch(), MonotonicClock.getMs());
     CatchUpLoop loop = catchUpLoops.get(session.loopIndex);
     exchange.connection().moveTo(loop.eventLoop());
     loop.submit(exchange, session, maxBytes -> sendSnapshotChunk(exchange, maxBytes));

@@ -13,6 +13,7 @@ import io.towline.protocol.message.quorum.DescribeQuorumRequest;
 import io.towline.protocol.message.quorum.VoteRequest;
 import io.towline.protocol.message.quorum.VoteResponse;
 import io.towline.protocol.record.RecordBatch;
+import io.towline.raft.Handovers;
 import io.towline.raft.LogPosition;
 import io.towline.raft.RaftListener;
 import io.towline.raft.core.fetch.FetchCall;
@@ -229,6 +230,9 @@ public final class ScriptedReplica implements RaftEffects, RaftListener {
   public void submitDiskTask(DiskTask task) {
     diskTasks.add(task);
   }
+
+  @Override
+  public void reportHandover(Handovers.Cause cause, String reason) {}
 
   @Override
   public void publishView(QuorumView published) {

@@ -1,11 +1,12 @@
 package io.towline.server.inspect;
 
 import io.towline.controller.suspicion.Suspicion;
-import io.towline.node.admin.StatusValues;
+import io.towline.raft.Handovers;
 import io.towline.server.client.QuorumClient;
 import io.towline.server.client.RemoteLogReader;
 import io.towline.server.client.RequestException;
 import io.towline.server.client.Retry;
+import io.towline.server.client.StatusValueReader;
 import io.towline.server.status.ClusterStatus;
 import io.towline.server.status.ClusterStatus.BrokerStatus;
 import io.towline.server.status.ClusterStatus.Lag;
@@ -13,9 +14,11 @@ import io.towline.server.status.Json;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.StringJoiner;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -35,6 +38,7 @@ import picocli.CommandLine.Option;
 public final class StatusCommand implements Callable<Integer> {
   private static final Duration WATCH_INTERVAL = Duration.ofSeconds(1);
   private static final int MAX_LISTED_BROKERS = 10;
+  private static final int VOTER_TIMEOUT_MS = 700;
   private static final String CLEAR_SCREEN = "\033[H\033[2J";
 
   @Mixin private QuorumOptions quorumOptions = new QuorumOptions();
@@ -86,18 +90,37 @@ public final class StatusCommand implements Callable<Integer> {
           "Found no working quorum leader. Node %d, which led epoch %d, has no contact with a majority of the voters"
               .formatted(leader.id(), leader.epoch()));
     }
-    var request = StatusValues.buildRequest(leader.id(), Suspicion.STATUS_KEY);
-    // A stock leader answers without the value, or before metadata.version 3.7 not at all.
-    String reasons =
-        quorum
-            .getClient()
-            .sendAsync(leader.address(), request)
-            .thenApply(StatusValues::readValue)
-            .exceptionally(_ -> Optional.empty())
-            .join()
-            .orElse("");
+    var reader = new StatusValueReader(quorum.getClient());
+    String reasons = reader.readValue(leader.address(), leader.id(), Suspicion.STATUS_KEY).join();
     return ClusterStatus.create(
-        description.partition(), images.getImage(), Suspicion.parseReasons(reasons)::get);
+        description.partition(),
+        images.getImage(),
+        Suspicion.parseReasons(reasons)::get,
+        readHandovers(reader, description)::get);
+  }
+
+  /** Asks every voter, because only a former leader knows why it handed over. */
+  private static Map<Integer, String> readHandovers(
+      StatusValueReader reader, QuorumClient.Description description) {
+    var handovers = new ConcurrentHashMap<Integer, String>();
+    var answers =
+        description.partition().currentVoters().stream()
+            .map(voter ->
+                CompletableFuture.completedFuture(voter.replicaId())
+                    .thenCompose(id ->
+                        reader.readValue(description.getAddress(id), id, Handovers.STATUS_KEY))
+                    .thenAccept(value -> {
+                      if (!value.isEmpty()) {
+                        handovers.put(voter.replicaId(), value);
+                      }
+                    }))
+            .toArray(CompletableFuture<?>[]::new);
+    // A voter that is silent, or lacks the leader's listener, is left out.
+    CompletableFuture.allOf(answers)
+        .orTimeout(VOTER_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+        .exceptionally(_ -> null)
+        .join();
+    return handovers;
   }
 
   private synchronized void printProblem(String message) {
@@ -135,7 +158,8 @@ public final class StatusCommand implements Callable<Integer> {
                         voter.id(),
                         voter.kind(),
                         voter.id() == status.leaderId() ? "leader" : "follower",
-                        formatLag(voter.lag()))));
+                        formatLag(voter.lag())
+                            + (voter.handover() == null ? "" : "; " + voter.handover()))));
     List<BrokerStatus> unhealthy =
         status.brokers().stream().filter(BrokerStatus::hasProblem).toList();
     lines

@@ -6,6 +6,7 @@ import io.towline.node.follower.MetadataPublisher;
 import io.towline.node.follower.MetadataUpdate;
 import io.towline.node.follower.SnapshotScheduler;
 import io.towline.protocol.message.quorum.DescribeQuorumResponse;
+import io.towline.raft.Handovers;
 import io.towline.raft.RaftStatus;
 import io.towline.server.status.ClusterStatus;
 import io.towline.server.status.QuorumObservation;
@@ -62,6 +63,14 @@ final class QuorumMetrics {
         "quorum_recovering",
         "1 while the node may have lost data and does not vote.",
         status.recoveryReason() == null ? 0 : 1);
+    for (Handovers.Cause cause : Handovers.Cause.values()) {
+      samples.addCounter(
+          "quorum_handovers",
+          "Times that this node gave up the leadership because it delayed the cluster.",
+          status.handovers().getCount(cause),
+          "reason",
+          cause.name().toLowerCase(Locale.ROOT));
+    }
     samples.addAttribute(RAFT, "current-vote", (double) status.votedId());
     samples.addAttribute(RAFT, "log-end-epoch", (double) status.logEnd().epoch());
     samples.addAttribute(LOADER + "CurrentControllerId", "Value", quorum.getLeaderId());

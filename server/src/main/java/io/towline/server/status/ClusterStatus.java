@@ -48,8 +48,9 @@ public record ClusterStatus(
    * A voter of the quorum.
    *
    * @param kind {@code towline}, {@code stock}, or {@code unknown} if it has not registered
+   * @param handover when and why it gave up the leadership within the last hour, or null
    */
-  public record Voter(int id, String kind, Lag lag) {}
+  public record Voter(int id, String kind, Lag lag, @Nullable String handover) {}
 
   /**
    * A registered broker.
@@ -92,14 +93,17 @@ public record ClusterStatus(
   }
 
   public static ClusterStatus create(DescribeQuorumResponse.Partition quorum, MetadataImage image) {
-    return create(quorum, image, _ -> null);
+    return create(quorum, image, _ -> null, _ -> null);
   }
 
-  /** Creates the status with the reason that {@code suspicions} returns for each broker id. */
+  /**
+   * Creates the status with the {@code suspicions} by broker id and {@code handovers} by voter id.
+   */
   public static ClusterStatus create(
       DescribeQuorumResponse.Partition quorum,
       MetadataImage image,
-      IntFunction<@Nullable String> suspicions) {
+      IntFunction<@Nullable String> suspicions,
+      IntFunction<@Nullable String> handovers) {
     // A node with a replaced disk appears twice; its latest fetch describes it.
     var replicas = new HashMap<Integer, ReplicaState>();
     Stream.concat(quorum.currentVoters().stream(), quorum.observers().stream())
@@ -117,7 +121,8 @@ public record ClusterStatus(
                 new Voter(
                     voter.replicaId(),
                     getKind(image, voter.replicaId()),
-                    computeLag(voter, quorum.highWatermark(), nowMs)))
+                    computeLag(voter, quorum.highWatermark(), nowMs),
+                    handovers.apply(voter.replicaId())))
             .toList(),
         image.getBrokers().stream()
             .map(broker ->

@@ -16,6 +16,7 @@ import io.towline.simulator.Scenario;
 import io.towline.simulator.engine.Scheduler;
 import io.towline.simulator.fault.FaultInjector;
 import io.towline.simulator.fault.FaultKind;
+import io.towline.simulator.fault.SlowMachines;
 import io.towline.simulator.quorum.ClusterSpec;
 import io.towline.simulator.quorum.Implementation;
 import io.towline.simulator.quorum.QuorumCluster;
@@ -134,7 +135,7 @@ public final class ClusterScenario implements Scenario {
     forwarding.start((int) scheduler.drawLogUniform(50, 500));
     var brokerFaults = new BrokerFaults(cluster, losesDisks);
     brokerFaults.start((int) scheduler.drawLogUniform(400, 4_000));
-    var slowMachines = new SlowMachines(cluster);
+    var slowMachines = new SlowMachines(cluster.getQuorum(), cluster::getBrokerNodes);
     if (random.nextBoolean()) {
       slowMachines.start((int) scheduler.drawLogUniform(2_000, 20_000));
     }

@@ -2,6 +2,7 @@ package io.towline.simulator.quorum;
 
 import static java.util.Objects.requireNonNull;
 
+import io.towline.raft.Handovers;
 import io.towline.raft.LogPosition;
 import io.towline.raft.RaftListener;
 import io.towline.raft.ReplicatedLog;
@@ -169,6 +170,12 @@ public final class ReplicaHost implements RaftEffects, ReplicatedLog {
 
   public void addLeaderListener(Runnable listener) {
     leaderListeners.add(listener);
+  }
+
+  @Override
+  public void reportHandover(Handovers.Cause cause, String reason) {
+    scheduler.countEvent("handover for " + cause);
+    scheduler.trace(() -> node.getId() + ": handover: " + reason);
   }
 
   @Override

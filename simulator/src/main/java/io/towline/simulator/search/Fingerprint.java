@@ -18,7 +18,10 @@ import org.jspecify.annotations.Nullable;
  * without a change here. A time counts only as expired, due within a short timer, or later.
  */
 final class Fingerprint {
-  /** Constants, request numbers, logging state, and counters that only scale a short delay. */
+  /**
+   * Constants, request numbers, logging state, counters that only scale a short delay, and
+   * measurements that only start a handover.
+   */
   private static final Set<String> IGNORED_FIELDS =
       Set.of(
           "config",
@@ -28,6 +31,10 @@ final class Fingerprint {
           "nextWarningMs",
           "nextRetentionMs",
           "Outbox.nextRequestId",
+          "RaftCore.health",
+          "FetchServer.reportListener",
+          "ObserverRegistry.contacts",
+          "VoterProgress.nextFetchDueMs",
           "OutboundRequest.id",
           "Campaign.failures",
           "Peer.failureCount",

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.towline.protocol.Api;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.record.RecordBatchBuilder;
+import io.towline.raft.Handovers;
 import io.towline.raft.LogPosition;
 import io.towline.raft.RaftListener;
 import io.towline.raft.core.RaftCore;
@@ -161,6 +162,9 @@ final class VoterProcess implements RaftEffects, RaftListener {
   }
 
   @Override
+  public void reportHandover(Handovers.Cause cause, String reason) {}
+
+  @Override
   public void publishView(QuorumView published) {
     view = published;
   }
@@ -193,7 +197,15 @@ final class VoterProcess implements RaftEffects, RaftListener {
         1 << 20,
         1 << 20,
         new RaftConfig.Timeouts(
-            TIMEOUT_MS, TIMEOUT_MS, SHORT_TIMER_MS, TIMEOUT_MS, 20, 100, TIMEOUT_MS, TIMEOUT_MS));
+            TIMEOUT_MS,
+            TIMEOUT_MS,
+            SHORT_TIMER_MS,
+            TIMEOUT_MS,
+            20,
+            100,
+            TIMEOUT_MS,
+            TIMEOUT_MS,
+            /* slowLeaderMs= */ Integer.MAX_VALUE));
   }
 
   private static Endpoint createEndpoint(int nodeId) {

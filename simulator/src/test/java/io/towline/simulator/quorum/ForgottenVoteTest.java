@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 /** A candidacy outlives the recovery of a voter that has forgotten its vote for it. */
 class ForgottenVoteTest {
   private static final RaftConfig.Timeouts LONG_TIMEOUTS =
-      new RaftConfig.Timeouts(60_000, 2000, 1000, 60_000, 20, 100, 500, 2000);
+      new RaftConfig.Timeouts(60_000, 2000, 1000, 60_000, 20, 100, 500, 2000, 50);
 
   @Test
   void candidateWithLongerTimeoutsDoesNotWinOnForgottenVote() {

@@ -76,7 +76,12 @@ public final class Leadership {
 
   /** Stops appending, and resigns once {@code successorId}, or any voter if -1, has caught up. */
   public void beginHandover(Leader leader, int successorId, String reason) {
-    long deadlineMs = context.clock().getNowMs() + HANDOVER_TIMEOUT_MS;
+    beginHandover(leader, successorId, HANDOVER_TIMEOUT_MS, reason);
+  }
+
+  /** The same, but waits for the successor for up to {@code timeoutMs}. */
+  public void beginHandover(Leader leader, int successorId, int timeoutMs, String reason) {
+    long deadlineMs = context.clock().getNowMs() + timeoutMs;
     leader.beginHandover(new Leader.Handover(successorId, deadlineMs, reason));
   }
 
@@ -117,10 +122,6 @@ public final class Leadership {
     }
     if (!context.isVoter() && log.isVoterSetCommitted()) {
       beginHandover(leader, -1, "removed from the voter set");
-    } else if (context.disk().getStallMs() >= timeouts.diskStallMs()
-        && leader.getHighWatermark() > log.getDurableOffset()) {
-      // The others have committed past this disk, so theirs are not stalled as well.
-      beginHandover(leader, -1, "disk stalled for " + context.disk().getStallMs() + " ms");
     }
     Leader.Handover handover = leader.getHandover();
     int checkQuorumMs = timeouts.fetchMs() * 3 / 2;

@@ -58,6 +58,11 @@ public record FetchCall(
     return replicaKey.nodeId() < 0 && epoch == 0 && maxWaitMs == 0;
   }
 
+  /** Returns whether this is the request with which a voter measures its round trip. */
+  boolean isHealthProbe() {
+    return replicaKey.nodeId() >= 0 && epoch == 0 && maxWaitMs == 0;
+  }
+
   /** Returns whether the sender states that it knows no high watermark. Earlier versions cannot. */
   boolean reportsNoHighWatermark() {
     return version >= HIGH_WATERMARK_VERSION && highWatermark < 0;

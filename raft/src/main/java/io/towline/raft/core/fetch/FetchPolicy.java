@@ -50,9 +50,14 @@ public final class FetchPolicy {
         && view.recoveryPhase() == RecoveryPhase.CURRENT
         && call.replicaKey().nodeId() >= 0
         && !isVoter(view, call.replicaKey())
-        && RequestChecks.checkAddress(config, call.clusterId(), call.isMetadataPartition())
-            == ErrorCode.NONE
+        && isAddressed(call)
         && findDivergence(view.log(), call.position()) == null;
+  }
+
+  /** Returns whether {@code call} is for the metadata log of this cluster. */
+  public boolean isAddressed(FetchCall call) {
+    return RequestChecks.checkAddress(config, call.clusterId(), call.isMetadataPartition())
+        == ErrorCode.NONE;
   }
 
   /** Returns whether a snapshot can be cheaper than the next {@code recordCount} records. */

@@ -14,23 +14,28 @@ import io.towline.raft.core.state.Leader;
 import io.towline.raft.core.state.Replica;
 import io.towline.raft.core.state.ReplicaContext;
 import io.towline.raft.core.state.VoterProgress;
+import io.towline.raft.core.wire.HealthReport;
 import io.towline.raft.core.wire.MetadataPartition;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the Fetch and FetchSnapshot requests that reach the core, and records their progress. */
 public final class FetchServer {
 
   private static final int MAX_TRACKED_SENDER_COUNT = 10_000;
+  private static final int IDLE_RESPONSE_INTERVAL_MS = 1000;
 
-  private record ParkedFetch(InboundRequest inbound, FetchCall call, long deadlineMs) {}
+  private record ParkedFetch(
+      InboundRequest inbound, FetchCall call, long deadlineMs, @Nullable VoterProgress voter) {}
 
   private final ReplicaContext context;
   private final Replica replica;
   private final ObserverRegistry observers;
+  private final BiConsumer<ReplicaKey, HealthReport> reportListener;
   private final FetchPolicy fetchPolicy;
   private final ResponseReader reader;
   private final ObserverEpochMonitor epochMonitor;
@@ -39,10 +44,15 @@ public final class FetchServer {
   /** By node id, for senders whose Fetch version does not carry their high watermark. */
   private final Map<Integer, Long> sentHighWatermarks = new HashMap<>();
 
-  public FetchServer(ReplicaContext context, Replica replica, ObserverRegistry observers) {
+  public FetchServer(
+      ReplicaContext context,
+      Replica replica,
+      ObserverRegistry observers,
+      BiConsumer<ReplicaKey, HealthReport> reportListener) {
     this.context = context;
     this.replica = replica;
     this.observers = observers;
+    this.reportListener = reportListener;
     fetchPolicy = new FetchPolicy(context.config());
     reader = new ResponseReader(context);
     epochMonitor = new ObserverEpochMonitor(context, replica);
@@ -72,11 +82,12 @@ public final class FetchServer {
     if (decision instanceof FetchDecision.Reply reply && !reply.isValid()) {
       context.outbox().respond(inbound, reply.response());
     } else {
-      parked.add(new ParkedFetch(inbound, call, context.clock().getNowMs() + waitMs));
+      parked.add(new ParkedFetch(inbound, call, context.clock().getNowMs() + waitMs, voter));
     }
     if (fetchPolicy.isObserverInLaterEpoch(view, call)) {
       epochMonitor.recordRequest(call);
     }
+    recordSender(view, call, request);
   }
 
   public void handleFetchSnapshot(InboundRequest inbound, FetchSnapshotRequest request) {
@@ -94,19 +105,43 @@ public final class FetchServer {
     }
   }
 
+  private void recordSender(QuorumView view, FetchCall call, FetchRequest request) {
+    if (!fetchPolicy.isAddressed(call)) {
+      return;
+    }
+    ReplicaKey sender = call.replicaKey();
+    if (!FetchPolicy.isVoter(view, sender)) {
+      observers
+          .getContacts()
+          .recordRequest(sender.nodeId(), call.epoch(), context.clock().getMonotonicMs());
+    } else if (call.isHealthProbe()) {
+      reportListener.accept(sender, HealthReport.read(request));
+    }
+  }
+
   private boolean tryAnswer(QuorumView view, ParkedFetch fetch) {
     FetchCall call = fetch.call;
     int senderId = call.replicaKey().nodeId();
     boolean canWait =
         !tryUseForConfirmation(fetch) && !context.clock().hasExpired(fetch.deadlineMs);
     long sentHighWatermark = sentHighWatermarks.getOrDefault(senderId, -1L);
-    switch (fetchPolicy.decideResponse(view, call, sentHighWatermark, canWait)) {
+    FetchDecision decision = fetchPolicy.decideResponse(view, call, sentHighWatermark, canWait);
+    switch (decision) {
       case FetchDecision.Park _ -> {
         return false;
       }
       case FetchDecision.Reply reply -> context.outbox().respond(fetch.inbound, reply.response());
       case FetchDecision.Serve(long toOffset) ->
           reader.serveRecords(view, fetch.inbound, call, toOffset);
+    }
+    if (fetch.voter != null) {
+      long nowMs = context.clock().getNowMs();
+      fetch.voter.setNextFetchDueMs(nowMs + context.config().timeouts().slowLeaderMs());
+      if (decision instanceof FetchDecision.Reply
+          && call.highWatermark() >= 0
+          && call.highWatermark() == view.highWatermark()) {
+        fetch.voter.setNextIdleResponseMs(nowMs + IDLE_RESPONSE_INTERVAL_MS);
+      }
     }
     if (call.version() < FetchCall.HIGH_WATERMARK_VERSION) {
       if (sentHighWatermarks.size() >= MAX_TRACKED_SENDER_COUNT) {
@@ -133,16 +168,16 @@ public final class FetchServer {
 
   /**
    * Returns how long a voter's Fetch may wait. An idle response that comes early tells the voter
-   * that it may suspect silence early, so each voter gets one at the first opportunity.
+   * that it may suspect silence early, so each voter gets one at the first opportunity. A busy
+   * leader repeats it, because the voter may not have read it.
    */
   private int getVoterWaitMs(
       VoterProgress voter, FetchCall call, QuorumView view, FetchDecision decision) {
     if (call.highWatermark() < 0) {
-      voter.setShownIdleCadence(false);
-    } else if (!voter.hasShownIdleCadence()
+      voter.setNextIdleResponseMs(0);
+    } else if (context.clock().getNowMs() >= voter.getNextIdleResponseMs()
         && decision instanceof FetchDecision.Park
         && call.highWatermark() == view.highWatermark()) {
-      voter.setShownIdleCadence(true);
       return 0;
     }
     return context.config().timeouts().idleResponseMs();

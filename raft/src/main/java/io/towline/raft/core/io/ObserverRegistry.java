@@ -15,6 +15,11 @@ public final class ObserverRegistry {
   private record Entry(int epoch, ReplicaProgress progress) {}
 
   private final Map<ReplicaKey, Entry> entries = new ConcurrentHashMap<>();
+  private final ObserverContacts contacts = new ObserverContacts();
+
+  public ObserverContacts getContacts() {
+    return contacts;
+  }
 
   /** Records a valid Fetch. A negative node id is not tracked. */
   public void recordFetch(

@@ -15,7 +15,9 @@ public record OutboundRequest(
   /** A held Fetch blocks its connection, so elections use another one. */
   public enum Lane {
     FETCH,
-    CONTROL
+    CONTROL,
+    /** Probes, whose lost packets must not delay a vote. */
+    HEALTH
   }
 
   /** Why a request has no response. */

@@ -1,5 +1,6 @@
 package io.towline.raft.core.io;
 
+import io.towline.raft.Handovers;
 import io.towline.raft.core.model.QuorumView;
 
 /**
@@ -16,4 +17,7 @@ public interface RaftEffects {
 
   /** Publishes a changed state, at most once in each {@link QuorumReplica#poll}. */
   void publishView(QuorumView view);
+
+  /** Reports that the leader begins a handover because it delays the cluster. */
+  void reportHandover(Handovers.Cause cause, String reason);
 }

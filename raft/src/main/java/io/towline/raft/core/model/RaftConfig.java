@@ -33,6 +33,7 @@ public record RaftConfig(
    * @param idleResponseMs the longest time for which a leader holds a voter's Fetch
    * @param suspicionMs replaces {@code fetchMs} once the leader has shown that cadence
    * @param diskStallMs how long a leader's write may take before it hands over
+   * @param slowLeaderMs by how much a leader's round trip may exceed another voter's
    */
   public record Timeouts(
       int electionMs,
@@ -42,9 +43,10 @@ public record RaftConfig(
       int retryBackoffMs,
       int idleResponseMs,
       int suspicionMs,
-      int diskStallMs) {
+      int diskStallMs,
+      int slowLeaderMs) {
     public static final Timeouts DEFAULTS =
-        new Timeouts(1000, 2000, 1000, 2000, 20, 100, 500, 2000);
+        new Timeouts(1000, 2000, 1000, 2000, 20, 100, 500, 2000, 50);
   }
 
   public int localId() {

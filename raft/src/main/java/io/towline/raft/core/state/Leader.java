@@ -122,6 +122,11 @@ public final class Leader implements Role {
         confirmationRound, voter -> voter.getFetchSequence().getConfirmedRound());
   }
 
+  /** Returns the time after which a majority has had no late Fetch; negative if it never had. */
+  public long getLastMajorityDelayMs() {
+    return -getMajorityValue(Long.MAX_VALUE, voter -> -voter.getLastLateFetchMs());
+  }
+
   /** Returns the other voters: {@code firstId}, then by descending match offset. */
   public List<ReplicaKey> rankSuccessors(int firstId) {
     return otherVoters.stream()

@@ -11,8 +11,10 @@ public final class VoterProgress {
   private long matchOffset = -1;
   private long lastContactMs;
   private long nextAnnouncementMs;
+  private long nextFetchDueMs = Long.MAX_VALUE;
+  private long lastLateFetchMs = -Long.MAX_VALUE;
   private @Nullable ReplicaKey senderKey;
-  private boolean hasShownIdleCadence;
+  private long nextIdleResponseMs;
 
   VoterProgress(ReplicaKey key, long nowMs) {
     progress = ReplicaProgress.createUnknown(key);
@@ -53,6 +55,19 @@ public final class VoterProgress {
     this.senderKey = senderKey;
     lastContactMs = nowMs;
     this.nextAnnouncementMs = nextAnnouncementMs;
+    if (nowMs >= nextFetchDueMs) {
+      lastLateFetchMs = nowMs;
+    }
+    nextFetchDueMs = Long.MAX_VALUE;
+  }
+
+  /** Sets the time from which the Fetch that follows a response counts as late. */
+  public void setNextFetchDueMs(long nextFetchDueMs) {
+    this.nextFetchDueMs = nextFetchDueMs;
+  }
+
+  long getLastLateFetchMs() {
+    return lastLateFetchMs;
   }
 
   public void recordValidFetch(long fetchOffset, long leaderEndOffset, long wallClockMs) {
@@ -74,11 +89,12 @@ public final class VoterProgress {
     this.nextAnnouncementMs = nextAnnouncementMs;
   }
 
-  public boolean hasShownIdleCadence() {
-    return hasShownIdleCadence;
+  /** Returns when the voter must next get a response that moves nothing. */
+  public long getNextIdleResponseMs() {
+    return nextIdleResponseMs;
   }
 
-  public void setShownIdleCadence(boolean hasShownIdleCadence) {
-    this.hasShownIdleCadence = hasShownIdleCadence;
+  public void setNextIdleResponseMs(long nextIdleResponseMs) {
+    this.nextIdleResponseMs = nextIdleResponseMs;
   }
 }

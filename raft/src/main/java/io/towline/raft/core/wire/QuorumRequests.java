@@ -102,12 +102,17 @@ public final class QuorumRequests {
   public FetchRequest buildFetch(
       ReplicaKey sender, int epoch, LogPosition logEnd, long highWatermark) {
     int maxWaitMs = sender.equals(ANONYMOUS) ? ANONYMOUS_MAX_WAIT_MS : FETCH_MAX_WAIT_MS;
-    return buildFetch(sender, epoch, logEnd, highWatermark, maxWaitMs);
+    return buildFetch(sender, epoch, logEnd, highWatermark, maxWaitMs, HealthReport.NONE);
   }
 
   /** Returns a Fetch that every role answers at once with its epoch and leader. */
   public FetchRequest buildProbe() {
-    return buildFetch(ANONYMOUS, 0, LogPosition.ORIGIN, -1, 0);
+    return buildFetch(ANONYMOUS, 0, LogPosition.ORIGIN, -1, 0, HealthReport.NONE);
+  }
+
+  /** Returns a probe that names its sender. Epoch 0 has no leader, so it acknowledges nothing. */
+  public FetchRequest buildHealthProbe(HealthReport report) {
+    return buildFetch(config.localKey(), 0, LogPosition.ORIGIN, -1, 0, report);
   }
 
   public FetchSnapshotRequest buildFetchSnapshot(
@@ -127,15 +132,20 @@ public final class QuorumRequests {
   }
 
   private FetchRequest buildFetch(
-      ReplicaKey sender, int epoch, LogPosition logEnd, long highWatermark, int maxWaitMs) {
+      ReplicaKey sender,
+      int epoch,
+      LogPosition logEnd,
+      long highWatermark,
+      int maxWaitMs,
+      HealthReport report) {
     var partition =
         new FetchRequest.Partition(
             MetadataPartition.INDEX,
             epoch,
             logEnd.endOffset(),
             logEnd.epoch(),
-            /* logStartOffset= */ -1,
-            /* partitionMaxBytes= */ 0,
+            /* logStartOffset= */ report.delayMs(),
+            /* partitionMaxBytes= */ report.observerCount(),
             sender.directoryId(),
             highWatermark);
     // Both id fields are set, and the negotiated version encodes one of them.

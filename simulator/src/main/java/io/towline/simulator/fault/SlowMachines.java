@@ -1,35 +1,43 @@
-package io.towline.simulator.cluster;
+package io.towline.simulator.fault;
 
 import io.towline.simulator.engine.Machine;
 import io.towline.simulator.engine.Scheduler;
 import io.towline.simulator.engine.SimulatedNetwork;
+import io.towline.simulator.quorum.QuorumCluster;
+import io.towline.simulator.quorum.QuorumNode;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /** Slows a machine's disk or link or cuts it off, once or in repeated periods. */
-final class SlowMachines {
+public final class SlowMachines {
   private static final int MAX_PERIOD_COUNT = 6;
 
   private enum Kind {
     SLOW_DISK,
     SLOW_LINK,
-    SILENT_MACHINE
+    SILENT_MACHINE,
+    /** Cuts the links between the machine and the nodes of the other role. */
+    SILENT_FOR_OTHER_ROLE
   }
 
-  private final SimulatedCluster cluster;
+  private final QuorumCluster cluster;
+  private final Supplier<List<QuorumNode>> preferredNodes;
   private final Scheduler scheduler;
   private boolean isStopped;
 
-  SlowMachines(SimulatedCluster cluster) {
+  /** Four of five faults hit one of the {@code preferredNodes}, if there is one. */
+  public SlowMachines(QuorumCluster cluster, Supplier<List<QuorumNode>> preferredNodes) {
+    this.preferredNodes = preferredNodes;
     this.cluster = cluster;
     scheduler = cluster.getScheduler();
   }
 
-  void start(int meanIntervalMs) {
-    var nodes =
-        scheduler.getRandom().nextInt(5) == 0
-            ? cluster.getQuorum().getNodes()
-            : cluster.getBrokerNodes();
+  public void start(int meanIntervalMs) {
+    List<QuorumNode> nodes = preferredNodes.get();
+    if (scheduler.getRandom().nextInt(5) == 0 || nodes.isEmpty()) {
+      nodes = cluster.getNodes();
+    }
     boolean isFlapping = scheduler.getRandom().nextInt(3) == 0;
     if (isFlapping) {
       scheduler.countEvent("flapping machine");
@@ -44,7 +52,7 @@ final class SlowMachines {
   }
 
   /** Starts no further fault. The current ones end by themselves. */
-  void stop() {
+  public void stop() {
     isStopped = true;
   }
 
@@ -62,7 +70,7 @@ final class SlowMachines {
 
   /** Returns the action that ends the fault. */
   private Runnable injectFault(Kind kind, Machine machine) {
-    SimulatedNetwork network = cluster.getQuorum().getNetwork();
+    SimulatedNetwork network = cluster.getNetwork();
     long delayUs = scheduler.drawLogUniform(30_000, 600_000);
     return switch (kind) {
       case SLOW_DISK -> {
@@ -72,6 +80,16 @@ final class SlowMachines {
       case SLOW_LINK -> {
         machine.addLinkDelayUs(delayUs);
         yield () -> machine.addLinkDelayUs(-delayUs);
+      }
+      case SILENT_FOR_OTHER_ROLE -> {
+        int controllerCount = cluster.getSpec().getControllerCount();
+        SimulatedNetwork.BlockRule blockRule =
+            network.block(message ->
+                (message.sourceId() == machine.getId()
+                        || message.destinationId() == machine.getId())
+                    && (message.sourceId() > controllerCount)
+                        != (message.destinationId() > controllerCount));
+        yield () -> network.unblock(blockRule);
       }
       case SILENT_MACHINE -> {
         SimulatedNetwork.BlockRule blockRule = network.partition(Set.of(machine.getId()));

@@ -1,0 +1,86 @@
+package io.towline.raft.core.handover;
+
+import io.towline.protocol.message.fetch.FetchResponse;
+import io.towline.raft.core.model.Endpoint;
+import io.towline.raft.core.model.Voter;
+import io.towline.raft.core.model.VoterSet;
+import io.towline.raft.core.runtime.RequestTracker;
+import io.towline.raft.core.state.ReplicaContext;
+import io.towline.raft.core.wire.HealthReport;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+
+/** One uninterrupted measurement of this node's round trips to the voters, and of its disk. */
+final class DelaySurvey {
+  private final ReplicaContext context;
+  private final RequestTracker requests;
+  private final Map<Integer, DelayWindow> roundTrips = new HashMap<>();
+  private final DelayWindow diskWrites = new DelayWindow();
+
+  /** By voter id. A failed probe keeps its entry, so the delay of a stopped voter grows. */
+  private final Map<Integer, Long> waitStartTimesMs = new HashMap<>();
+
+  private long intervalStartMs;
+  private long lowerBoundMs;
+  private long upperBoundMs = Long.MAX_VALUE;
+
+  DelaySurvey(ReplicaContext context, RequestTracker requests) {
+    this.context = context;
+    this.requests = requests;
+    intervalStartMs = context.clock().getNowMs();
+  }
+
+  /** Returns a low estimate of the round trip to the nearest majority. */
+  long getLowerBoundMs() {
+    return lowerBoundMs;
+  }
+
+  /** Returns a high estimate of that round trip and of a disk write, or -1 if there is none yet. */
+  long getUpperBoundMs() {
+    return upperBoundMs == Long.MAX_VALUE ? -1 : upperBoundMs;
+  }
+
+  /** Records the pending delays, and sends {@code report} to each voter that has answered. */
+  void probeVoters(HealthReport report) {
+    long nowMs = context.clock().getNowMs();
+    diskWrites.recordDelay(context.disk().getStallMs());
+    for (Voter voter : context.getVoterSet().voters()) {
+      int voterId = voter.nodeId();
+      DelayWindow window = roundTrips.computeIfAbsent(voterId, _ -> new DelayWindow());
+      if (voterId == context.config().localId()) {
+        continue;
+      }
+      long startMs = waitStartTimesMs.computeIfAbsent(voterId, _ -> nowMs);
+      window.recordDelay(nowMs - startMs);
+      Endpoint endpoint = context.findPeerEndpoint(voter);
+      if (endpoint != null && requests.isReady(voterId)) {
+        requests.send(
+            voterId,
+            endpoint,
+            context.requests().buildHealthProbe(report),
+            FetchResponse.class,
+            _ -> {
+              window.recordDelay(context.clock().getNowMs() - startMs);
+              waitStartTimesMs.remove(voterId);
+            },
+            _ -> {});
+      }
+    }
+    if (nowMs - intervalStartMs >= DelayWindow.INTERVAL_MS) {
+      intervalStartMs = nowMs;
+      roundTrips.values().forEach(DelayWindow::endInterval);
+      diskWrites.endInterval();
+      lowerBoundMs = getMajorityDelayMs(DelayWindow::getLowerBoundMs);
+      upperBoundMs =
+          Math.max(getMajorityDelayMs(DelayWindow::getUpperBoundMs), diskWrites.getUpperBoundMs());
+    }
+  }
+
+  private long getMajorityDelayMs(ToLongFunction<DelayWindow> getDelayMs) {
+    VoterSet voterSet = context.getVoterSet();
+    roundTrips.keySet().removeIf(voterId -> voterSet.find(voterId) == null);
+    long[] delaysMs = roundTrips.values().stream().mapToLong(getDelayMs).sorted().toArray();
+    return delaysMs[voterSet.getMajoritySize() - 1];
+  }
+}
