@@ -47,7 +47,7 @@ final class Leadership {
   private @Nullable IsrProposal proposal;
   private long nextProposalMs = Long.MIN_VALUE;
   private long proposalBackoffMs;
-  private boolean isReassigning;
+  private int[] addingReplicas = BrokerIds.NONE;
 
   Leadership(LocalBroker broker, int epoch, long epochStartOffset) {
     this.broker = broker;
@@ -84,7 +84,7 @@ final class Leadership {
                     findFollower(id),
                     () -> new FollowerProgress(id, broker.getLatencies().createProbe(id))))
             .toArray(FollowerProgress[]::new);
-    isReassigning = state.isReassigning();
+    addingReplicas = state.addingReplicas();
     commitIsr(state.isr(), state.partitionEpoch());
     if (state.partitionEpoch() == partitionEpoch) {
       electable = mergeIds(state.isr(), state.elr());
@@ -267,9 +267,14 @@ final class Leadership {
 
   private Responsiveness getResponsiveness(int brokerId, long nowMs) {
     FollowerProgress follower = findFollower(brokerId);
-    return follower == null
+    if (follower == null) {
+      return Responsiveness.NORMAL;
+    }
+    Responsiveness state = follower.probe.getResponsiveness(getFastestLatencyMs(nowMs), nowMs);
+    // A rebalance slows its own targets, and cannot end until they have joined.
+    return state == Responsiveness.SLOW && BrokerIds.contains(addingReplicas, brokerId)
         ? Responsiveness.NORMAL
-        : follower.probe.getResponsiveness(getFastestLatencyMs(nowMs), nowMs);
+        : state;
   }
 
   private long getFastestLatencyMs(long nowMs) {
@@ -287,7 +292,7 @@ final class Leadership {
   private boolean isReplicatingTail(FollowerProgress follower, long leaderEndOffset, long nowMs) {
     return isInIsr(follower.brokerId)
         ? follower.endOffset != FollowerProgress.UNKNOWN
-        : !isReassigning
+        : addingReplicas.length == 0
             && (follower.endOffset == leaderEndOffset
                 || nowMs - follower.caughtUpMs <= JOIN_WINDOW_MS);
   }

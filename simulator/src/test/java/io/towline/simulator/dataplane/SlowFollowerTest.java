@@ -117,6 +117,18 @@ class SlowFollowerTest {
   }
 
   @Test
+  void addsASlowFollowerForWhichAReassignmentWaits() {
+    runLoad(3_000, 100, third);
+    assertThat(cluster.getPartition().isr()).containsExactly(1, 2);
+    cluster.applyRecord(cluster.buildChange().setAddingReplicas(new int[] {3}).build());
+    int partitionEpoch = cluster.getPartition().partitionEpoch();
+    // No wait reaches the stall timeout, which also applies to an adding replica.
+    runLoad(3_000, 70, third);
+    assertThat(cluster.getPartition().isr()).containsExactly(1, 2, 3);
+    assertThat(cluster.getPartition().partitionEpoch()).isEqualTo(partitionEpoch + 1);
+  }
+
+  @Test
   void changesNothingIfAllDisksAreEquallySlow() {
     int partitionEpoch = cluster.getPartition().partitionEpoch();
     runLoad(1_000, 1);
