@@ -2,6 +2,7 @@ package io.towline.bench.fleet;
 
 import io.towline.protocol.ErrorCode;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -17,6 +18,9 @@ import org.apache.kafka.common.TopicPartition;
  */
 final class FaultProbes {
   private static final int PROBED_PARTITIONS_PER_BROKER = 3;
+
+  /** A machine that has lost power never closes its connections. */
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(15);
 
   private final Target target;
   private final Threads threads = new Threads();
@@ -66,7 +70,7 @@ final class FaultProbes {
       throws InterruptedException {
     int intervalMs = target.workload.getInt("poll.interval.ms");
     while (!threads.isStopping()) {
-      try (var connection = target.openConnection(replica)) {
+      try (var connection = target.openConnection(replica, REQUEST_TIMEOUT)) {
         while (!threads.isStopping()) {
           if (LeaderProbes.sendRecord(connection, partition).errorCode() == ErrorCode.NONE.code()) {
             gaps.addCompletion(lastWriteMs.getAndSet(System.currentTimeMillis()));
@@ -74,7 +78,7 @@ final class FaultProbes {
           Thread.sleep(intervalMs);
         }
       } catch (IOException _) {
-        // The fault has killed this broker.
+        // The fault has hit this broker.
         Thread.sleep(intervalMs);
       }
     }

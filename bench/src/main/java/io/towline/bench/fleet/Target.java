@@ -6,6 +6,7 @@ import io.towline.testkit.WireConnection;
 import io.towline.testkit.WireCredentials;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -64,8 +65,12 @@ final class Target implements AutoCloseable {
   }
 
   WireConnection openConnection(Node broker) throws IOException {
+    return openConnection(broker, Waits.TIMEOUT);
+  }
+
+  WireConnection openConnection(Node broker, Duration timeout) throws IOException {
     return new WireConnection(
-        new InetSocketAddress(broker.host(), broker.port()), Waits.TIMEOUT, credentials);
+        new InetSocketAddress(broker.host(), broker.port()), timeout, credentials);
   }
 
   /** Returns the unfenced brokers. */
