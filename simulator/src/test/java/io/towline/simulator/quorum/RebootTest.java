@@ -130,10 +130,13 @@ class RebootTest {
 
   @Test
   void surveyDropsALogEndThatItsSenderHasLost() {
-    ScriptedQuorum quorum = startQuorum(3, false);
+    ScriptedQuorum quorum = startQuorum(5, false);
     QuorumNode longest = quorum.getLeader();
     List<QuorumNode> followers = quorum.getFollowers();
-    followers.forEach(QuorumNode::losePower);
+    followers.subList(1, 4).forEach(QuorumNode::losePower);
+    quorum.appendRecord(longest);
+    quorum.runFor(50);
+    followers.getFirst().losePower();
     quorum.appendRecord(longest);
     quorum.runFor(5000);
     quorum.network.block(message ->
