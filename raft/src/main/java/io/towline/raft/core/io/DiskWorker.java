@@ -12,6 +12,7 @@ import java.util.List;
 public final class DiskWorker {
   private final RaftStore store;
   private final boolean canVote;
+  private final boolean wasLogEmpty;
   private Witness witness;
   private LogPosition writtenEnd;
   private boolean isLogDirty;
@@ -21,6 +22,7 @@ public final class DiskWorker {
     this.store = store;
     this.canVote = canVote;
     writtenEnd = stored.log().end();
+    wasLogEmpty = writtenEnd.endOffset() == 0;
     // Until the core sets the status, no write may erase what the stored witness proves.
     witness =
         new Witness(
@@ -122,7 +124,7 @@ public final class DiskWorker {
 
   /** The first records of a recovery that began with an empty log do not make that log intact. */
   private void markPartialCopy() throws IOException {
-    if (witness.status() == Witness.Status.UNVERIFIED && writtenEnd.endOffset() == 0) {
+    if (witness.status() == Witness.Status.UNVERIFIED && wasLogEmpty) {
       setStatus(Witness.Status.INCOMPLETE);
     }
   }
