@@ -42,6 +42,9 @@ election timeout voted for a 3.9 candidate in every epoch, and so never sent a p
 `disk-loss` seed 45,184 found an older stall: a voter reported the longest log and then lost its disk, and the others kept that log floor for good.
 A later report of an empty log now replaces it.
 
+After these changes, `quorum` seeds 0 to 49,999 pass. Of `disk-loss` seeds 40,000 to 69,999, seed 66,783 misses the deadline for progress: a forced recovery leaves one
+voter, which commits faster than observers can fetch at 106 bytes a request. The scenario's limit on uncommitted records does not bound that load. We left it as it is.
+
 ## The search
 
 | Option | Result |
