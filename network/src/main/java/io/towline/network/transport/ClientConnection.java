@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.DecoderException;
@@ -124,6 +125,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       LOG.warn("{}", failure.getMessage());
     }
     if (channel != null) {
+      if (failure.getReason() == Reason.TIMED_OUT && channel.isOpen()) {
+        // Discards unsent bytes. The kernel would otherwise deliver a request after its retry.
+        channel.config().setOption(ChannelOption.SO_LINGER, 0);
+      }
       channel.close();
     }
     failureListener.accept(failure);
