@@ -1,4 +1,5 @@
-// Usage: produce SERVERS TOPIC CODEC < values, or consume SERVERS TOPIC GROUP > values.
+// Usage: produce SERVERS TOPIC CODEC < values, or consume SERVERS TOPIC GROUP > values,
+// or transact SERVERS TOPIC GROUP.
 const { readFileSync } = require("node:fs");
 const { CompressionTypes, Kafka, logLevel } = require("kafkajs");
 
@@ -29,4 +30,19 @@ async function consumeValues() {
   await consumer.run({ eachMessage: async ({ message }) => console.log(message.value.toString()) });
 }
 
-command === "produce" ? produceValues() : consumeValues();
+async function runTransactions() {
+  const producer = kafka.producer({ transactionalId: topic, idempotent: true, maxInFlightRequests: 1 });
+  await producer.connect();
+  for (let number = 1; number <= 4; number++) {
+    const transaction = await producer.transaction();
+    await transaction.send({ topic, messages: [{ value: `${number}` }] });
+    await transaction.sendOffsets({
+      consumerGroupId: option,
+      topics: [{ topic, partitions: [{ partition: 0, offset: `${number}` }] }],
+    });
+    await (number % 2 ? transaction.commit() : transaction.abort());
+  }
+  await producer.disconnect();
+}
+
+({ produce: produceValues, consume: consumeValues, transact: runTransactions })[command]();

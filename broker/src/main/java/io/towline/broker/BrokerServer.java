@@ -1,15 +1,23 @@
 package io.towline.broker;
 
 import io.towline.broker.admin.AdminApis;
+import io.towline.broker.coordinator.CoordinatorLookup;
+import io.towline.broker.coordinator.CoordinatorThread;
 import io.towline.broker.forward.Forwarder;
 import io.towline.broker.group.GroupApis;
 import io.towline.broker.lifecycle.BrokerLifecycle;
 import io.towline.broker.lifecycle.LifecycleEnvironment;
 import io.towline.broker.lifecycle.MetadataApplier;
+import io.towline.broker.manager.DataPlane;
+import io.towline.broker.manager.EventLoopScheduler;
 import io.towline.broker.manager.ReplicaManager;
+import io.towline.broker.produce.ProducerIdAllocator;
 import io.towline.broker.quota.ClientQuotas;
+import io.towline.broker.transaction.BrokerClusterAccess;
+import io.towline.broker.transaction.TransactionApis;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings.Role;
+import io.towline.config.resource.MemoryOwner;
 import io.towline.metadata.MetadataImage;
 import io.towline.network.ApiRegistry;
 import io.towline.network.Authorizer;
@@ -22,6 +30,7 @@ import io.towline.node.NetworkQuorumLink;
 import io.towline.node.admin.LocalAdminApis;
 import io.towline.node.follower.MetadataPublisher;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.message.group.FindCoordinatorRequest;
 import io.towline.raft.RaftNode;
 import io.towline.storage.MetaProperties;
 import io.towline.storage.disk.LocalDisk;
@@ -32,13 +41,17 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** The broker role of a process: its partitions, its listeners and its cluster membership. */
 public final class BrokerServer implements Closeable {
   /** After a controlled shutdown, clients get this long to learn their new leaders from here. */
   private static final int REDIRECTION_PERIOD_MS = 200;
+
+  private static final int LOADER_THREAD_COUNT = 2;
 
   private final Map<Path, MetaProperties> identities;
   private final ControllerChannel dataPlaneChannel;
@@ -47,6 +60,12 @@ public final class BrokerServer implements Closeable {
   private final AdminApis admin;
   private final GroupApis groups;
   private final BrokerLifecycle lifecycle;
+
+  /** Reads coordinators' partitions after an election. Its queue holds about one task for each. */
+  private final ExecutorService loaderThreads =
+      Executors.newFixedThreadPool(
+          LOADER_THREAD_COUNT,
+          Thread.ofPlatform().name("coordinator-loader-", 0).daemon().factory());
 
   /**
    * Recovers the log directories, and accepts no connection yet.
@@ -105,16 +124,57 @@ public final class BrokerServer implements Closeable {
     ApiRegistry registry = new ClientQuotas(config, server, publisher::getImage);
     replicas.registerApis(registry);
     admin.registerApis(registry, server::getApiVersions);
-    groups =
+    groups = startCoordinators(config, network, registry, publisher::getImage, forwarder);
+    publisher.addListener(applier);
+  }
+
+  private GroupApis startCoordinators(
+      Config config,
+      Network network,
+      ApiRegistry registry,
+      Supplier<MetadataImage> images,
+      Forwarder forwarder) {
+    DataPlane plane = replicas.getDataPlane();
+    var lookup = new CoordinatorLookup(config, images, admin.getTopicCreator()::createInternal);
+    registry.register(FindCoordinatorRequest.class, lookup::handle);
+
+    CoordinatorThread transactionThread =
+        createCoordinatorThread("transaction-coordinator", network, images);
+    var producerIds = new ProducerIdAllocator(plane.getReplicas().getBroker(), dataPlaneChannel);
+    var transactions =
+        new TransactionApis(
+            config,
+            transactionThread,
+            network.resources().getPool(MemoryOwner.TRANSACTION_STATE),
+            plane,
+            new BrokerClusterAccess(
+                plane, transactionThread, producerIds, forwarder::queryHighWatermark));
+    transactions.registerApis(registry, producerIds, lookup);
+
+    var groupApis =
         new GroupApis(
             config,
-            network,
-            publisher::getImage,
-            replicas.getDataPlane(),
+            createCoordinatorThread("group-coordinator", network, images),
+            network.resources().getPool(MemoryOwner.GROUP_STATE),
+            plane,
+            transactions.getVerifier(),
             forwarder::waitForCommitted);
-    groups.registerApis(registry, admin.getTopicCreator());
-    replicas.getDataPlane().addLeadershipListener(groups);
-    publisher.addListener(applier);
+    groupApis.registerApis(registry);
+    plane.addLeadershipListener(groupApis);
+    return groupApis;
+  }
+
+  private CoordinatorThread createCoordinatorThread(
+      String name, Network network, Supplier<MetadataImage> images) {
+    return new CoordinatorThread(
+        new EventLoopScheduler(network.createEventLoops(name, 1).next()),
+        task -> {
+          if (!loaderThreads.isShutdown()) {
+            loaderThreads.execute(task);
+          }
+        },
+        new SecureRandom(),
+        images);
   }
 
   /** Registers, catches up and blocks until the broker is unfenced. {@link #close} aborts it. */
@@ -149,7 +209,8 @@ public final class BrokerServer implements Closeable {
     }
     server.close();
     admin.close();
-    groups.close();
+    // An interrupt would close the segment file that a loader is reading.
+    loaderThreads.shutdown();
     dataPlaneChannel.close();
     replicas.close();
   }

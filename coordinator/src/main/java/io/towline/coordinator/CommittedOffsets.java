@@ -2,6 +2,7 @@ package io.towline.coordinator;
 
 import io.towline.coordinator.record.OffsetKey;
 import io.towline.coordinator.record.OffsetValue;
+import io.towline.coordinator.record.PendingWrites;
 import io.towline.coordinator.record.RecordType;
 import io.towline.coordinator.shard.Group;
 import io.towline.coordinator.shard.GroupMemory;
@@ -12,9 +13,12 @@ import io.towline.protocol.Uuid;
 import io.towline.protocol.message.group.OffsetCommitRequest;
 import io.towline.protocol.message.group.OffsetFetchRequest;
 import io.towline.protocol.message.group.OffsetFetchResponse;
+import io.towline.protocol.record.RecordBatch;
+import io.towline.protocol.record.RecordBatchBuilder;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,19 +26,26 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
 
 /**
- * The committed offsets of the groups in one partition. Topics are resolved and authorized already.
+ * The offsets of the groups in one partition, including those of open transactions. Topics are
+ * resolved and authorized already.
  */
 final class CommittedOffsets {
   /** Fits an int16 byte count in any encoding, whatever the setting says. */
   private static final int MAX_METADATA_LENGTH = 10_000;
+
+  /** A pending offset also has entries in two indexes. */
+  private static final int PENDING_COST_FACTOR = 2;
 
   private static final Comparator<OffsetKey> KEY_ORDER =
       Comparator.comparing(OffsetKey::topic).thenComparingInt(OffsetKey::partition);
 
   private final ShardContext context;
   private final Map<String, Map<OffsetKey, OffsetValue>> offsetsByGroup = new HashMap<>();
+  private final PendingWrites<OffsetKey, OffsetValue> pending = new PendingWrites<>();
   private long sizeBytes;
 
   CommittedOffsets(ShardContext context) {
@@ -51,14 +62,26 @@ final class CommittedOffsets {
             - (previous == null ? 0 : estimateBytes(key, previous.metadata()));
   }
 
+  void putPending(long producerId, OffsetKey key, OffsetValue value) {
+    pending.addWrite(producerId, key, value);
+  }
+
+  void endTransaction(long producerId, boolean isCommit) {
+    pending.endTransaction(producerId, isCommit, this::put);
+  }
+
   /** Returns the estimated heap use of all offsets. */
   long getSizeBytes() {
-    return sizeBytes;
+    var pendingBytes = new LongAdder();
+    pending.forEach((_, key, value) ->
+        pendingBytes.add(PENDING_COST_FACTOR * estimateBytes(key, value.metadata())));
+    return sizeBytes + pendingBytes.sum();
   }
 
   /** Returns at least the amount by which {@code request} would raise {@link #getSizeBytes}. */
-  long estimateAddedBytes(OffsetCommitRequest request) {
-    Map<OffsetKey, OffsetValue> offsets = getOffsets(request.groupId());
+  long estimateAddedBytes(OffsetCommitRequest request, boolean isTransactional) {
+    Map<OffsetKey, OffsetValue> offsets =
+        isTransactional ? Map.of() : getOffsets(request.groupId());
     long addedBytes = 0;
     for (OffsetCommitRequest.Topic topic : request.topics()) {
       for (OffsetCommitRequest.Partition partition : topic.partitions()) {
@@ -71,30 +94,76 @@ final class CommittedOffsets {
                     - (previous == null ? 0 : estimateBytes(key, previous.metadata())));
       }
     }
-    return addedBytes;
+    return isTransactional ? PENDING_COST_FACTOR * addedBytes : addedBytes;
   }
 
   boolean hasOffsets(String groupId) {
-    return !getOffsets(groupId).isEmpty();
+    return !getOffsets(groupId).isEmpty() || !listPendingKeys(groupId).isEmpty();
   }
 
   List<ErrorCode> commit(OffsetCommitRequest request) {
-    var outcomes = new ArrayList<ErrorCode>();
-    for (OffsetCommitRequest.Topic topic : request.topics()) {
-      topic
-          .partitions()
-          .forEach(partition -> outcomes.add(commitPartition(request, topic, partition)));
+    return createRecords(
+        request,
+        (key, value) -> {
+          context.write(
+              value.expireTimestamp() < 0 ? RecordType.OFFSET : RecordType.EXPIRING_OFFSET,
+              key,
+              value);
+          pending.removeKey(key);
+          put(key, value);
+        });
+  }
+
+  /** Writes offsets that take effect with the commit marker of {@code writer}'s producer. */
+  List<ErrorCode> commitInTransaction(OffsetCommitRequest request, TransactionalWriter writer) {
+    var values = new LinkedHashMap<OffsetKey, OffsetValue>();
+    List<ErrorCode> outcomes = createRecords(request, values::put);
+    if (!values.isEmpty()) {
+      RecordBatchBuilder builder =
+          new RecordBatchBuilder()
+              .setTransactional(true)
+              .setProducer(writer.producerId(), writer.producerEpoch(), RecordBatch.NO_SEQUENCE);
+      values.forEach((key, value) ->
+          builder.append(
+              value.commitTimestamp(),
+              RecordType.OFFSET.encodeKey(key),
+              RecordType.OFFSET.encodeValue(value)));
+      RecordBatch batch = RecordBatch.wrap(builder.build(0, 0));
+      context
+          .getHost()
+          .appendForProducer(
+              batch.sizeBytes(),
+              (leaderEpoch, callback) -> writer.appendBatch(batch, leaderEpoch, callback));
+      values.forEach((key, value) -> putPending(writer.producerId(), key, value));
     }
     return outcomes;
   }
 
-  List<OffsetFetchResponse.Topic> fetch(String groupId, List<OffsetFetchRequest.Topic> topics) {
+  /** Passes each valid offset of {@code request} to {@code sink}, and returns all outcomes. */
+  private List<ErrorCode> createRecords(
+      OffsetCommitRequest request, BiConsumer<OffsetKey, OffsetValue> sink) {
+    var outcomes = new ArrayList<ErrorCode>();
+    for (OffsetCommitRequest.Topic topic : request.topics()) {
+      topic
+          .partitions()
+          .forEach(partition -> outcomes.add(createRecord(request, topic, partition, sink)));
+    }
+    return outcomes;
+  }
+
+  List<OffsetFetchResponse.Topic> fetch(
+      String groupId, List<OffsetFetchRequest.Topic> topics, boolean requiresStable) {
     Map<OffsetKey, OffsetValue> offsets = getOffsets(groupId);
     var results = new ArrayList<OffsetFetchResponse.Topic>();
     for (OffsetFetchRequest.Topic topic : topics) {
       var partitions = new ArrayList<OffsetFetchResponse.Partition>();
       for (int index : topic.partitionIndexes()) {
         var key = new OffsetKey(groupId, topic.name(), index);
+        if (requiresStable && pending.getKeys().contains(key)) {
+          partitions.add(
+              OffsetFetchResponse.Partition.ofNoOffset(index, ErrorCode.UNSTABLE_OFFSET_COMMIT));
+          continue;
+        }
         OffsetValue value = offsets.get(key);
         partitions.add(
             value == null || isTopicDeleted(key, value)
@@ -136,9 +205,12 @@ final class CommittedOffsets {
 
   void delete(OffsetKey key) {
     Map<OffsetKey, OffsetValue> offsets = offsetsByGroup.get(key.groupId());
+    if (pending.getKeys().contains(key) || (offsets != null && offsets.containsKey(key))) {
+      context.write(RecordType.OFFSET, key, null);
+      pending.removeKey(key);
+    }
     if (offsets != null && offsets.containsKey(key)) {
       sizeBytes -= estimateBytes(key, offsets.remove(key).metadata());
-      context.write(RecordType.OFFSET, key, null);
       if (offsets.isEmpty()) {
         offsetsByGroup.remove(key.groupId());
       }
@@ -147,6 +219,7 @@ final class CommittedOffsets {
 
   void deleteAll(String groupId) {
     List.copyOf(getOffsets(groupId).keySet()).forEach(this::delete);
+    listPendingKeys(groupId).forEach(this::delete);
   }
 
   /**
@@ -168,13 +241,19 @@ final class CommittedOffsets {
             expired.add(key);
           }
         });
-    expired.forEach(this::delete);
+    // A tombstone would also cancel the value of an open transaction.
+    expired.stream().filter(key -> !pending.getKeys().contains(key)).forEach(this::delete);
   }
 
-  private ErrorCode commitPartition(
+  private List<OffsetKey> listPendingKeys(String groupId) {
+    return pending.getKeys().stream().filter(key -> key.groupId().equals(groupId)).toList();
+  }
+
+  private ErrorCode createRecord(
       OffsetCommitRequest request,
       OffsetCommitRequest.Topic topic,
-      OffsetCommitRequest.Partition partition) {
+      OffsetCommitRequest.Partition partition,
+      BiConsumer<OffsetKey, OffsetValue> sink) {
     String metadata = Objects.requireNonNullElse(partition.committedMetadata(), "");
     if (metadata.length()
         > Math.min(
@@ -196,8 +275,7 @@ final class CommittedOffsets {
             nowMs,
             expiryMs,
             topic.topicId());
-    context.write(expiryMs < 0 ? RecordType.OFFSET : RecordType.EXPIRING_OFFSET, key, value);
-    put(key, value);
+    sink.accept(key, value);
     return ErrorCode.NONE;
   }
 

@@ -11,7 +11,9 @@ import io.towline.coordinator.record.RecordType;
 import io.towline.coordinator.shard.Client;
 import io.towline.coordinator.shard.Group;
 import io.towline.coordinator.shard.GroupMemory;
+import io.towline.coordinator.shard.Shard;
 import io.towline.coordinator.shard.ShardContext;
+import io.towline.coordinator.shard.ShardHost;
 import io.towline.coordinator.shard.Timers;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
@@ -30,6 +32,7 @@ import io.towline.protocol.message.group.OffsetFetchRequest;
 import io.towline.protocol.message.group.OffsetFetchResponse;
 import io.towline.protocol.message.group.SyncGroupRequest;
 import io.towline.protocol.message.group.SyncGroupResponse;
+import io.towline.protocol.record.RecordBatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +47,7 @@ import org.jspecify.annotations.Nullable;
  * machine without I/O. Each operation changes the state at once and writes its records to the
  * {@link ShardContext}. It refuses by throwing {@link ApiException}.
  */
-public final class GroupShard {
+public final class GroupShard implements Shard {
   private static final int GROUP_NOT_FOUND_COMMIT_VERSION = 9;
 
   private final ShardContext context;
@@ -64,6 +67,12 @@ public final class GroupShard {
         (key, value) -> {
           offsets.put(key, value);
           // Consumers that assign their own partitions have offsets but no group record.
+          groups.computeIfAbsent(key.groupId(), groupId -> new ClassicGroup(context, groupId));
+        });
+    records.forEachPending(
+        RecordType.OFFSET,
+        (producerId, key, value) -> {
+          offsets.putPending(producerId, key, value);
           groups.computeIfAbsent(key.groupId(), groupId -> new ClassicGroup(context, groupId));
         });
     expiryTimer = context.getTimers().create(this::expireOffsets);
@@ -165,6 +174,30 @@ public final class GroupShard {
 
   /** Commits offsets and returns the outcome for each, in order. Topics need name and id. */
   public List<ErrorCode> commitOffsets(OffsetCommitRequest request, short version) {
+    admitCommit(request, version, false);
+    return offsets.commit(request);
+  }
+
+  /**
+   * Like {@link #commitOffsets}, for offsets that stay pending until their transaction's marker.
+   */
+  public List<ErrorCode> commitInTransaction(
+      OffsetCommitRequest request, TransactionalWriter writer) {
+    admitCommit(request, (short) GROUP_NOT_FOUND_COMMIT_VERSION, true);
+    return offsets.commitInTransaction(request, writer);
+  }
+
+  /**
+   * Writes a marker with {@code append}, and applies or drops the pending offsets of {@code
+   * producerId}.
+   */
+  public void endTransaction(long producerId, boolean isCommit, ShardHost.ProducerAppend append) {
+    context.getHost().appendForProducer(RecordBatch.HEADER_BYTES, append);
+    offsets.endTransaction(producerId, isCommit);
+  }
+
+  /** Checks the sender of {@code request}, reserves its memory, and creates a missing group. */
+  private void admitCommit(OffsetCommitRequest request, short version, boolean isTransactional) {
     ShardContext.checkLengths(request.groupId());
     if (request.generationIdOrMemberEpoch() >= 0 && !groups.containsKey(request.groupId())) {
       throw new ApiException(
@@ -172,9 +205,11 @@ public final class GroupShard {
               ? ErrorCode.GROUP_ID_NOT_FOUND
               : ErrorCode.ILLEGAL_GENERATION);
     }
-    long addedBytes = offsets.estimateAddedBytes(request);
+    long addedBytes = offsets.estimateAddedBytes(request, isTransactional);
     boolean isFromMember = request.generationIdOrMemberEpoch() >= 0;
-    if (!isFromMember) {
+    // A pending offset needs memory even if it only replaces an existing one.
+    boolean isGrowth = isFromMember || (isTransactional && groups.containsKey(request.groupId()));
+    if (!isGrowth) {
       context
           .getMemory()
           .reserve(
@@ -184,32 +219,38 @@ public final class GroupShard {
                       ? 0
                       : estimateGroupBytes(request.groupId())));
     }
+    Group group =
+        groups.computeIfAbsent(request.groupId(), groupId -> new ClassicGroup(context, groupId));
+    // A producer that names no member is fenced by its epoch alone.
+    boolean isAnonymous =
+        !isFromMember && request.memberId().isEmpty() && request.groupInstanceId() == null;
     Group.PartitionCheck check =
-        groups
-            .computeIfAbsent(request.groupId(), groupId -> new ClassicGroup(context, groupId))
-            .validateCommit(request, version);
+        isTransactional && isAnonymous
+            ? Group.PartitionCheck.ANY
+            : group.validateCommit(request, version, isTransactional);
     for (OffsetCommitRequest.Topic topic : request.topics()) {
       topic
           .partitions()
           .forEach(
               partition -> check.validatePartition(topic.topicId(), partition.partitionIndex()));
     }
-    if (isFromMember) {
+    if (isGrowth) {
       // Only after the checks above, so that a former member learns that it must join again.
       context.getMemory().reserveGrowth(addedBytes);
     }
-    return offsets.commit(request);
   }
 
   /** Returns offsets. Each requested topic must have its name. */
-  public List<OffsetFetchResponse.Topic> fetchOffsets(OffsetFetchRequest.Group request) {
+  public List<OffsetFetchResponse.Topic> fetchOffsets(
+      OffsetFetchRequest.Group request, boolean requiresStable) {
     Group group = groups.get(request.groupId());
     if (group != null) {
       group.validateFetch(request);
     }
     return offsets.fetch(
         request.groupId(),
-        request.topics() != null ? request.topics() : offsets.listPartitions(request.groupId()));
+        request.topics() != null ? request.topics() : offsets.listPartitions(request.groupId()),
+        requiresStable);
   }
 
   /**
@@ -261,8 +302,8 @@ public final class GroupShard {
         ErrorCode.GROUP_ID_NOT_FOUND, "Group %s is not a consumer group.".formatted(groupId));
   }
 
-  /** Returns the estimated heap use of all groups and offsets. */
-  long estimateBytes() {
+  @Override
+  public long estimateBytes() {
     return offsets.getSizeBytes()
         + groups.entrySet().stream()
             .mapToLong(

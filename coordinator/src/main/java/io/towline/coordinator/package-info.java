@@ -1,4 +1,4 @@
-/** Consumer group coordinator. */
+/** The group coordinator. The transaction coordinator is in {@code transaction}. */
 @NullMarked
 package io.towline.coordinator;
 

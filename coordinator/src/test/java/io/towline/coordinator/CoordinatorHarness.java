@@ -4,7 +4,9 @@ import io.towline.config.Config;
 import io.towline.config.resource.MemoryPool;
 import io.towline.coordinator.record.LatestRecords;
 import io.towline.coordinator.shard.Client;
+import io.towline.coordinator.shard.Coordinator;
 import io.towline.coordinator.shard.CoordinatorEnvironment;
+import io.towline.coordinator.shard.CoordinatorLog;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.MetadataImageBuilder;
 import io.towline.metadata.MetadataView;
@@ -107,11 +109,11 @@ final class CoordinatorHarness implements CoordinatorEnvironment, CoordinatorLog
   }
 
   <T> CompletableFuture<T> runDeferred(Function<GroupShard, CompletableFuture<T>> operation) {
-    return submitOperation(GroupCoordinator.Access.WRITE, operation);
+    return submitOperation(Coordinator.Access.WRITE, operation);
   }
 
   private <T> CompletableFuture<T> submitOperation(
-      GroupCoordinator.Access access, Function<GroupShard, CompletableFuture<T>> operation) {
+      Coordinator.Access access, Function<GroupShard, CompletableFuture<T>> operation) {
     CompletableFuture<T> response = coordinator.runDeferred(GROUP, access, operation);
     advance(0);
     return response;
@@ -137,10 +139,15 @@ final class CoordinatorHarness implements CoordinatorEnvironment, CoordinatorLog
             -1,
             List.of(new OffsetFetchRequest.Topic(TOPIC, Uuid.ZERO, new int[] {0})));
     return submitOperation(
-        GroupCoordinator.Access.READ,
+        Coordinator.Access.READ,
         shard ->
             CompletableFuture.completedFuture(
-                shard.fetchOffsets(request).getFirst().partitions().getFirst().committedOffset()));
+                shard
+                    .fetchOffsets(request, false)
+                    .getFirst()
+                    .partitions()
+                    .getFirst()
+                    .committedOffset()));
   }
 
   void holdAppends() {
@@ -161,6 +168,11 @@ final class CoordinatorHarness implements CoordinatorEnvironment, CoordinatorLog
       tasks.remove().action.run();
     }
     nowMs = endMs;
+  }
+
+  @Override
+  public int leaderEpoch() {
+    return loadCount;
   }
 
   @Override

@@ -15,6 +15,7 @@ import io.towline.controller.engine.EngineSettings;
 import io.towline.controller.partition.PartitionSettings;
 import io.towline.controller.topic.TopicSettings;
 import io.towline.coordinator.GroupSettings;
+import io.towline.coordinator.transaction.TransactionSettings;
 import io.towline.metadata.config.BrokerConfigs;
 import io.towline.metadata.config.ConfigValidator;
 import io.towline.metadata.config.GroupConfigs;
@@ -71,6 +72,7 @@ public final class SettingCatalog {
                   ReplicaSettings.class,
                   StorageSettings.class,
                   GroupSettings.class,
+                  TransactionSettings.class,
                   QuotaSettings.class)));
 
   /**

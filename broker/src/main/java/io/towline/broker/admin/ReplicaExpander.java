@@ -7,6 +7,8 @@ import io.towline.config.Config;
 import io.towline.config.NodeSettings;
 import io.towline.coordinator.GroupCoordinator;
 import io.towline.coordinator.GroupSettings;
+import io.towline.coordinator.transaction.TransactionCoordinator;
+import io.towline.coordinator.transaction.TransactionSettings;
 import io.towline.metadata.Broker;
 import io.towline.metadata.Cluster;
 import io.towline.metadata.MetadataImage;
@@ -43,7 +45,7 @@ final class ReplicaExpander implements AutoCloseable {
   private static final int MAX_PARTITIONS_PER_REQUEST = 1_000;
 
   private final int brokerId;
-  private final boolean expandsOffsetsTopic;
+  private final List<String> coordinatorTopics = new ArrayList<>();
   private final Supplier<MetadataImage> images;
   private final Forwarder forwarder;
   private final UnderReplicatedTopics createdTopics = new UnderReplicatedTopics();
@@ -56,7 +58,12 @@ final class ReplicaExpander implements AutoCloseable {
     this.images = images;
     this.forwarder = forwarder;
     brokerId = config.get(NodeSettings.NODE_ID);
-    expandsOffsetsTopic = !config.isSet(GroupSettings.TOPIC_REPLICATION_FACTOR);
+    if (!config.isSet(GroupSettings.TOPIC_REPLICATION_FACTOR)) {
+      coordinatorTopics.add(GroupCoordinator.TOPIC);
+    }
+    if (!config.isSet(TransactionSettings.TOPIC_REPLICATION_FACTOR)) {
+      coordinatorTopics.add(TransactionCoordinator.TOPIC);
+    }
     scheduleCheck(CHECK_INTERVAL_SECONDS);
   }
 
@@ -119,12 +126,12 @@ final class ReplicaExpander implements AutoCloseable {
 
   private List<Topic> listWatchedTopics(MetadataImage image) {
     var topics = new ArrayList<Topic>();
-    Topic offsets = image.getTopic(GroupCoordinator.TOPIC);
-    // One broker decides for the whole topic, whichever broker created it.
-    if (expandsOffsetsTopic
-        && offsets != null
-        && offsets.requirePartition(0).leader() == brokerId) {
-      topics.add(offsets);
+    for (String name : coordinatorTopics) {
+      Topic topic = image.getTopic(name);
+      // One broker decides for the whole topic, whichever broker created it.
+      if (topic != null && topic.requirePartition(0).leader() == brokerId) {
+        topics.add(topic);
+      }
     }
     topics.addAll(createdTopics.pollTopics(image));
     return topics;

@@ -203,6 +203,11 @@ public final class Forwarder implements AutoCloseable {
     return barrier.waitForCommitted();
   }
 
+  /** Returns the current high watermark of the metadata log, or -1 if the query fails. */
+  public CompletableFuture<Long> queryHighWatermark() {
+    return barrier.queryHighWatermark();
+  }
+
   private CompletableFuture<Void> waitUntilVisible(Request<?> request, OptionalLong endOffset) {
     if (request instanceof DescribeQuorumRequest
         || request instanceof ListPartitionReassignmentsRequest) {

@@ -71,7 +71,7 @@ final class ReadBarrier {
   }
 
   /** Returns -1 if the query fails. */
-  private synchronized CompletableFuture<Long> queryHighWatermark() {
+  synchronized CompletableFuture<Long> queryHighWatermark() {
     CompletableFuture<Long> round = nextRound == null ? new CompletableFuture<>() : nextRound;
     nextRound = round;
     if (!isQueryInFlight) {

@@ -1,9 +1,11 @@
 package io.towline.broker.group;
 
-import static io.towline.broker.group.GroupRequests.mapAll;
-import static io.towline.broker.group.GroupRequests.respond;
+import static io.towline.broker.coordinator.Responses.mapAll;
+import static io.towline.broker.coordinator.Responses.respond;
 import static io.towline.protocol.acl.AclOperation.DESCRIBE;
 
+import io.towline.broker.coordinator.Responses;
+import io.towline.coordinator.GroupShard;
 import io.towline.network.ApiRegistry;
 import io.towline.network.Caller;
 import io.towline.network.Exchange;
@@ -73,7 +75,8 @@ record GroupAdminHandlers(GroupRequests requests, GroupListings listings) {
             ? GroupListings.parsePartitions(request)
             : List.of();
     if (!partitionIndexes.isEmpty()) {
-      sendListing(exchange, requests.coordinator().listGroups(partitionIndexes));
+      sendListing(
+          exchange, requests.coordinator().collectAll(partitionIndexes, GroupShard::listGroups));
       return;
     }
 
@@ -109,7 +112,7 @@ record GroupAdminHandlers(GroupRequests requests, GroupListings listings) {
     respond(
         exchange,
         // A listing has no coordinator to find again, so clients do not retry NOT_COORDINATOR.
-        GroupRequests.recover(
+        Responses.recover(
             response,
             _ ->
                 new ListGroupsResponse(

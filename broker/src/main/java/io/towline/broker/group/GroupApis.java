@@ -1,74 +1,56 @@
 package io.towline.broker.group;
 
-import io.towline.broker.admin.TopicCreator;
+import io.towline.broker.coordinator.CoordinatorThread;
 import io.towline.broker.manager.DataPlane;
-import io.towline.broker.manager.EventLoopScheduler;
-import io.towline.broker.partition.LeadershipConfirmer;
 import io.towline.broker.partition.LeadershipListener;
 import io.towline.broker.partition.PartitionReplica;
-import io.towline.broker.partition.Scheduler;
+import io.towline.broker.produce.TransactionVerifier;
 import io.towline.config.Config;
-import io.towline.config.resource.MemoryOwner;
+import io.towline.config.resource.MemoryPool;
 import io.towline.coordinator.GroupCoordinator;
 import io.towline.coordinator.GroupSettings;
-import io.towline.coordinator.shard.CoordinatorEnvironment;
 import io.towline.metadata.MetadataImage;
-import io.towline.metadata.MetadataView;
 import io.towline.network.ApiRegistry;
-import io.towline.network.Network;
-import io.towline.protocol.message.group.FindCoordinatorRequest;
-import java.security.SecureRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.function.Supplier;
-import java.util.random.RandomGenerator;
 
-/** Runs a broker's group coordinator, on a thread of its own, and serves its APIs. */
-public final class GroupApis implements LeadershipListener, AutoCloseable {
-  private static final int LOADER_THREAD_COUNT = 2;
-
-  private final Config config;
+/** Runs a broker's group coordinator and serves its APIs. */
+public final class GroupApis implements LeadershipListener {
   private final Supplier<MetadataImage> images;
-  private final Scheduler scheduler;
-  private final LeadershipConfirmer confirmer;
   private final GroupCoordinator coordinator;
   private final GroupListings listings;
-
-  /** Reads partitions after an election. Its queue holds about one task for each. */
-  private final ExecutorService loader =
-      Executors.newFixedThreadPool(
-          LOADER_THREAD_COUNT, Thread.ofPlatform().name("group-loader-", 0).daemon().factory());
+  private final OffsetTransactions transactions;
 
   /** {@code metadataBarrier} waits until {@code plane} has applied all that is committed. */
   public GroupApis(
       Config config,
-      Network network,
-      Supplier<MetadataImage> images,
+      CoordinatorThread thread,
+      MemoryPool pool,
       DataPlane plane,
+      TransactionVerifier verifier,
       Supplier<CompletableFuture<Void>> metadataBarrier) {
-    confirmer = plane.getReplicas().getConfirmer();
-    this.config = config;
-    this.images = images;
-    scheduler = new EventLoopScheduler(network.createEventLoops("group-coordinator", 1).next());
-    coordinator =
-        new GroupCoordinator(
-            config, new ServerEnvironment(), network.resources().getPool(MemoryOwner.GROUP_STATE));
+    images = thread.images();
+    int timeoutMs = config.get(GroupSettings.COMMIT_TIMEOUT_MS);
+    coordinator = new GroupCoordinator(config, thread, pool);
+    thread.attachCoordinator(coordinator, plane, timeoutMs);
     listings =
         new GroupListings(
             coordinator,
             plane.getReplicas().getBroker(),
             plane.getPeers(),
-            scheduler,
+            thread.scheduler(),
             metadataBarrier);
+    transactions =
+        new OffsetTransactions(
+            coordinator, plane.getReplicas(), verifier, thread.scheduler(), timeoutMs);
+    plane.getMarkerHandler().setOffsetsWriter(transactions::writeMarker);
   }
 
-  public void registerApis(ApiRegistry registry, TopicCreator topicCreator) {
-    registry.register(
-        FindCoordinatorRequest.class, new CoordinatorLookup(config, images, topicCreator)::handle);
+  public void registerApis(ApiRegistry registry) {
     var requests = new GroupRequests(coordinator);
     new MemberHandlers(requests, images).registerApis(registry);
     new OffsetHandlers(requests, images).registerApis(registry);
+    new CommitHandlers(requests, transactions, images).registerApis(registry);
     new GroupAdminHandlers(requests, listings).registerApis(registry);
   }
 
@@ -81,15 +63,6 @@ public final class GroupApis implements LeadershipListener, AutoCloseable {
   public void handleElection(PartitionReplica replica, int leaderEpoch) {
     if (replica.getTopic().equals(GroupCoordinator.TOPIC)) {
       listings.recordRole(replica.getId().index(), true);
-      coordinator.handleElection(
-          replica.getId().index(),
-          new ReplicaCoordinatorLog(
-              replica,
-              leaderEpoch,
-              confirmer,
-              config.get(GroupSettings.COMMIT_TIMEOUT_MS),
-              scheduler,
-              loader));
     }
   }
 
@@ -97,47 +70,6 @@ public final class GroupApis implements LeadershipListener, AutoCloseable {
   public void handleResignation(PartitionReplica replica) {
     if (replica.getTopic().equals(GroupCoordinator.TOPIC)) {
       listings.recordRole(replica.getId().index(), false);
-      coordinator.handleResignation(replica.getId().index());
-    }
-  }
-
-  @Override
-  public void close() {
-    // An interrupt would close the segment file that a loader is reading.
-    loader.shutdown();
-  }
-
-  private final class ServerEnvironment implements CoordinatorEnvironment {
-    private final RandomGenerator random = new SecureRandom();
-
-    @Override
-    public void execute(Runnable task) {
-      scheduler.execute(task);
-    }
-
-    @Override
-    public void schedule(long delayMs, Runnable task) {
-      scheduler.schedule(task, delayMs);
-    }
-
-    @Override
-    public long getNowMs() {
-      return scheduler.getNowMs();
-    }
-
-    @Override
-    public long getWallClockMs() {
-      return scheduler.getWallClockMs();
-    }
-
-    @Override
-    public RandomGenerator getRandom() {
-      return random;
-    }
-
-    @Override
-    public MetadataView getMetadata() {
-      return images.get();
     }
   }
 }

@@ -2,11 +2,13 @@ package io.towline.broker.group;
 
 import static java.util.Objects.requireNonNull;
 
+import io.towline.broker.coordinator.Responses;
 import io.towline.broker.partition.LeadershipConfirmer;
 import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.Scheduler;
 import io.towline.broker.replication.Peers;
 import io.towline.coordinator.GroupCoordinator;
+import io.towline.coordinator.GroupShard;
 import io.towline.metadata.Broker;
 import io.towline.metadata.Partition;
 import io.towline.metadata.Topic;
@@ -105,7 +107,7 @@ final class GroupListings {
     scheduler.schedule(() -> barrier.complete(false), BARRIER_TIMEOUT_MS);
     return barrier.thenComposeAsync(
         _ ->
-            GroupRequests.mapAll(
+            Responses.mapAll(
                     List.copyOf(groupPartitionsByLeader(overlapMs).entrySet()),
                     entry -> listPartitions(entry.getKey(), entry.getValue()))
                 .thenApply(shares -> shares.stream().flatMap(List::stream).toList()),
@@ -130,7 +132,7 @@ final class GroupListings {
 
   private CompletableFuture<List<Group>> listPartitions(int leaderId, List<Integer> indexes) {
     if (leaderId == broker.getId()) {
-      return coordinator.listGroups(indexes);
+      return coordinator.collectAll(indexes, GroupShard::listGroups);
     }
     RequestSender sender = findSender(leaderId);
     if (sender == null) {

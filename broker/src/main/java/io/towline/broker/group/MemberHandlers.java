@@ -1,7 +1,7 @@
 package io.towline.broker.group;
 
+import static io.towline.broker.coordinator.Responses.respond;
 import static io.towline.broker.group.GroupRequests.describeClient;
-import static io.towline.broker.group.GroupRequests.respond;
 import static io.towline.protocol.acl.AclOperation.READ;
 
 import io.towline.coordinator.GroupShard;

@@ -8,7 +8,6 @@ import io.towline.broker.directory.LogDirsHandler;
 import io.towline.broker.fetch.FetchHandler;
 import io.towline.broker.fetch.Fetcher;
 import io.towline.broker.fetch.OffsetLookups;
-import io.towline.broker.produce.ProducerIdAllocator;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
 import io.towline.config.resource.MemoryOwner;
@@ -24,7 +23,6 @@ import io.towline.protocol.message.data.DeleteRecordsRequest;
 import io.towline.protocol.message.data.DeleteRecordsResponse;
 import io.towline.protocol.message.data.DescribeLogDirsRequest;
 import io.towline.protocol.message.data.DescribeProducersRequest;
-import io.towline.protocol.message.data.InitProducerIdRequest;
 import io.towline.protocol.message.data.ListOffsetsRequest;
 import io.towline.protocol.message.data.OffsetForLeaderEpochRequest;
 import io.towline.protocol.message.data.ProduceRequest;
@@ -58,7 +56,7 @@ public final class ReplicaManager implements Closeable {
 
   private final LogDirectories directories;
   private final DataPlane plane;
-  private final ProducerIdAllocator producerIds;
+
   private final Executor diskExecutor;
 
   /** Its queue is bounded by the connections, each of which has one read in progress at most. */
@@ -84,7 +82,6 @@ public final class ReplicaManager implements Closeable {
             new SecureRandom(),
             network.resources());
     plane = new DataPlane(config, directories, environment);
-    producerIds = new ProducerIdAllocator(plane.getReplicas().getBroker(), controller);
   }
 
   /**
@@ -170,10 +167,7 @@ public final class ReplicaManager implements Closeable {
                 exchange.caller(),
                 exchange.eventLoop(),
                 exchange::sendResponse));
-    registry.register(
-        InitProducerIdRequest.class,
-        exchange ->
-            producerIds.handle(exchange.request(), exchange.caller(), exchange::sendResponse));
+
     registry.register(
         DeleteRecordsRequest.class,
         exchange ->

@@ -32,28 +32,29 @@ public final class ProducerIdAllocator {
     this.controller = controller;
   }
 
-  public synchronized void handle(
+  /** Serves a {@code request} that has no transactional id. */
+  public void handle(
       InitProducerIdRequest request, Caller caller, Consumer<InitProducerIdResponse> responder) {
-    ErrorCode error =
-        waiting.size() < MAX_WAITING_COUNT
-            ? checkRequest(request, caller)
-            : ErrorCode.COORDINATOR_LOAD_IN_PROGRESS;
+    ErrorCode error = checkRequest(request, caller);
     if (error == ErrorCode.NONE) {
-      waiting.add(responder);
-      serveWaiting();
+      allocateId(responder);
     } else {
       sendResponse(responder, createError(error));
     }
   }
 
-  private static ErrorCode checkRequest(InitProducerIdRequest request, Caller caller) {
-    if (request.transactionalId() != null) {
-      // Clients treat this error as final, so a transactional producer fails instead of retrying.
-      return caller.authorize(
-              AclOperation.WRITE, ResourceType.TRANSACTIONAL_ID, request.transactionalId())
-          ? ErrorCode.UNSUPPORTED_VERSION
-          : ErrorCode.TRANSACTIONAL_ID_AUTHORIZATION_FAILED;
+  /** Responds with an unused id, or with -1 and a retriable error. */
+  public synchronized void allocateId(Consumer<InitProducerIdResponse> responder) {
+    if (waiting.size() < MAX_WAITING_COUNT) {
+      waiting.add(responder);
+      serveWaiting();
+    } else {
+      sendResponse(responder, createError(ErrorCode.COORDINATOR_LOAD_IN_PROGRESS));
     }
+  }
+
+  private static ErrorCode checkRequest(InitProducerIdRequest request, Caller caller) {
+
     if (!caller.isAllowedOnAny(AclOperation.WRITE, ResourceType.TOPIC)
         && !caller.authorizeCluster(AclOperation.IDEMPOTENT_WRITE)) {
       return ErrorCode.CLUSTER_AUTHORIZATION_FAILED;

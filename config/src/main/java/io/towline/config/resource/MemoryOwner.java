@@ -12,11 +12,13 @@ public enum MemoryOwner {
   /** Recent record batches of all data directories. */
   BATCH_CACHE(8, false),
   /** The sequence numbers of idempotent producers in all partitions. */
-  PRODUCER_STATE(8, false),
+  PRODUCER_STATE(10, false),
   /** The partitions of fetch sessions. */
   FETCH_SESSIONS(16, false),
   /** Consumer groups and their offsets. */
-  GROUP_STATE(8, false);
+  GROUP_STATE(8, false),
+  /** Transactional ids and the partitions of their open transactions. */
+  TRANSACTION_STATE(40, false);
 
   private final int shareDivisor;
   private final boolean usesDirectMemory;

@@ -235,12 +235,14 @@ public final class ClassicGroup implements Group {
   }
 
   @Override
-  public PartitionCheck validateCommit(OffsetCommitRequest request, short version) {
+  public PartitionCheck validateCommit(
+      OffsetCommitRequest request, short version, boolean isTransactional) {
     if (request.generationIdOrMemberEpoch() >= 0 || state != State.EMPTY) {
       ClassicMember member =
           requireMember(
               request.memberId(), request.groupInstanceId(), request.generationIdOrMemberEpoch());
-      if (state == State.SYNCING) {
+      // A producer treats REBALANCE_IN_PROGRESS as fatal.
+      if (state == State.SYNCING && !isTransactional) {
         throw new ApiException(ErrorCode.REBALANCE_IN_PROGRESS);
       }
       member.renewSession();

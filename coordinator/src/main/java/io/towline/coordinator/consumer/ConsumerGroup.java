@@ -112,13 +112,14 @@ public final class ConsumerGroup implements Group {
   }
 
   @Override
-  public PartitionCheck validateCommit(OffsetCommitRequest request, short version) {
+  public PartitionCheck validateCommit(
+      OffsetCommitRequest request, short version, boolean isTransactional) {
     int claimedEpoch = request.generationIdOrMemberEpoch();
     if (claimedEpoch < 0 && isEmpty()) {
       return PartitionCheck.ANY;
     }
     ConsumerMember member = members.require(request.memberId(), null);
-    if (!member.isClassic() && version < MEMBER_EPOCH_COMMIT_VERSION) {
+    if (!isTransactional && !member.isClassic() && version < MEMBER_EPOCH_COMMIT_VERSION) {
       throw new ApiException(ErrorCode.UNSUPPORTED_VERSION);
     }
     if (claimedEpoch == member.assignment.getEpoch()) {

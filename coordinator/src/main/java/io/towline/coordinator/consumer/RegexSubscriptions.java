@@ -19,7 +19,7 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /** The topics that each regular expression of one group matches. RE2 runs in linear time. */
-final class RegexSubscriptions {
+public final class RegexSubscriptions {
   /** Matching reads every topic name, so it is repeated no more often than this. */
   private static final long REFRESH_INTERVAL_MS = 5_000;
 
@@ -41,7 +41,7 @@ final class RegexSubscriptions {
   }
 
   /** Compiles {@code regex}, or throws INVALID_REGULAR_EXPRESSION. */
-  static Pattern compile(String regex) {
+  public static Pattern compile(String regex) {
     long expandedLength = regex.length();
     for (var bounds = REPETITION_BOUND.matcher(regex); bounds.find(); ) {
       expandedLength *= Math.max(1, Integer.parseInt(bounds.group(1)));

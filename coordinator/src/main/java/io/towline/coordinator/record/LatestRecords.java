@@ -2,6 +2,7 @@ package io.towline.coordinator.record;
 
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordCursor;
+import io.towline.protocol.record.TransactionMarker;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -10,14 +11,22 @@ import java.util.function.BiConsumer;
 
 /**
  * The latest value of each key in a partition. Records are decoded only at the end, so loading does
- * not decode the many that were overwritten. Types that Towline does not know are ignored.
+ * not decode the many that were overwritten. Types that Towline does not know are ignored. A
+ * transaction's records count from its commit marker.
  */
 public final class LatestRecords {
   private final Map<Integer, Map<ByteBuffer, ByteBuffer>> valuesByType = new HashMap<>();
 
+  private final PendingWrites<ByteBuffer, ByteBuffer> pending = new PendingWrites<>();
+
   /** Applies the next batch of the partition. */
   public void addBatch(RecordBatch batch) {
     if (batch.isControl()) {
+      TransactionMarker marker = TransactionMarker.parse(batch);
+      if (marker != null) {
+        pending.endTransaction(
+            batch.producerId(), marker.isCommit(), (key, value) -> getValues(key).put(key, value));
+      }
       return;
     }
     for (RecordCursor record = batch.openCursor(); record.next(); ) {
@@ -26,14 +35,15 @@ public final class LatestRecords {
       if (key == null || key.remaining() < Short.BYTES) {
         continue;
       }
-      var values =
-          valuesByType.computeIfAbsent(
-              (int) key.getShort(key.position()), _ -> new LinkedHashMap<>());
+      // Keys and values are copied, because a slice would keep its whole read buffer in memory.
       if (value == null) {
-        values.remove(key);
+        pending.removeKey(key);
+        getValues(key).remove(key);
+      } else if (batch.isTransactional()) {
+        pending.addWrite(batch.producerId(), copyBuffer(key), copyBuffer(value));
       } else {
-        // A slice would keep its whole read buffer in memory.
-        values.put(copyBuffer(key), copyBuffer(value));
+        pending.removeKey(key);
+        getValues(key).put(copyBuffer(key), copyBuffer(value));
       }
     }
   }
@@ -43,6 +53,23 @@ public final class LatestRecords {
     valuesByType
         .getOrDefault(type.code(), Map.of())
         .forEach((key, value) -> action.accept(type.decodeKey(key), type.decodeValue(value)));
+  }
+
+  /** Passes each record of {@code type} whose transaction is open. */
+  public <K, V> void forEachPending(RecordType<K, V> type, PendingWrites.Visitor<K, V> visitor) {
+    pending.forEach((producerId, key, value) -> {
+      if (getTypeCode(key) == type.code()) {
+        visitor.visitWrite(producerId, type.decodeKey(key), type.decodeValue(value));
+      }
+    });
+  }
+
+  private Map<ByteBuffer, ByteBuffer> getValues(ByteBuffer key) {
+    return valuesByType.computeIfAbsent(getTypeCode(key), _ -> new LinkedHashMap<>());
+  }
+
+  private static int getTypeCode(ByteBuffer key) {
+    return key.getShort(key.position());
   }
 
   private static ByteBuffer copyBuffer(ByteBuffer bytes) {

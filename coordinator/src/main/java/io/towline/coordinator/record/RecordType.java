@@ -36,6 +36,17 @@ public record RecordType<K, V>(int code, Codec<K> keyCodec, Codec<V> valueCodec,
   public static final RecordType<MemberKey, RegexValue> REGEX =
       new RecordType<>(16, MemberKeyCodec.INSTANCE, RegexValueCodec.INSTANCE, 0);
 
+  /**
+   * The only record of {@code __transaction_state}, as {@code transaction.version} 1 and 2 write
+   * it.
+   */
+  public static final RecordType<TransactionKey, TransactionValue> TRANSACTION =
+      new RecordType<>(0, TransactionKeyCodec.INSTANCE, TransactionValueCodec.INSTANCE, 1);
+
+  /** The same record without tagged fields, as {@code transaction.version} 0 writes it. */
+  public static final RecordType<TransactionKey, TransactionValue> UNTAGGED_TRANSACTION =
+      new RecordType<>(0, TransactionKeyCodec.INSTANCE, TransactionValueCodec.INSTANCE, 0);
+
   public ByteBuffer encodeKey(K key) {
     return encode(keyCodec, (short) code, key, (short) 0);
   }

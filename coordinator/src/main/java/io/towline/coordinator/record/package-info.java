@@ -1,4 +1,7 @@
-/** The records of {@code __consumer_offsets}, in stock Kafka's formats. */
+/**
+ * The records of {@code __consumer_offsets} and {@code __transaction_state}, in stock Kafka's
+ * formats.
+ */
 @NullMarked
 package io.towline.coordinator.record;
 

@@ -39,7 +39,8 @@ public interface Group {
   long getRetentionStartMs(long commitMs);
 
   /** Checks the sender of a commit, and returns what is left to check for each partition. */
-  PartitionCheck validateCommit(OffsetCommitRequest request, short version);
+  PartitionCheck validateCommit(
+      OffsetCommitRequest request, short version, boolean isTransactional);
 
   void validateFetch(OffsetFetchRequest.Group request);
 

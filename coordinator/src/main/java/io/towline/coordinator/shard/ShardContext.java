@@ -17,10 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The inputs of one partition's groups, and the records that they have written since the last
- * batch.
- */
+/** The inputs of one shard, and the records that it has written since the last batch. */
 public final class ShardContext {
   /** Two strings of this length, as in an error message, fit an int16 byte count in UTF-8. */
   private static final int MAX_STRING_LENGTH = 5_000;
@@ -28,12 +25,15 @@ public final class ShardContext {
   private final Config config;
   private final EffectiveConfigs groupConfigs;
   private final CoordinatorEnvironment environment;
-  private final GroupMemory memory;
+  private final StateMemory memory;
+  private final ShardHost host;
   private final Timers timers;
   private final RecordBatchBuilder batch = new RecordBatchBuilder();
   private final IdentityHashMap<Setting<?>, Long> numbers = new IdentityHashMap<>();
 
-  public ShardContext(Config config, CoordinatorEnvironment environment, GroupMemory memory) {
+  ShardContext(
+      Config config, CoordinatorEnvironment environment, StateMemory memory, ShardHost host) {
+    this.host = host;
     this.memory = memory;
     this.config = config;
     this.environment = environment;
@@ -84,7 +84,11 @@ public final class ShardContext {
     return environment.getWallClockMs();
   }
 
-  public GroupMemory getMemory() {
+  public ShardHost getHost() {
+    return host;
+  }
+
+  public StateMemory getMemory() {
     return memory;
   }
 
@@ -102,12 +106,16 @@ public final class ShardContext {
         getWallClockMs(), type.encodeKey(key), value == null ? null : type.encodeValue(value));
   }
 
-  public int getBatchBytes() {
+  boolean hasRecords() {
+    return batch.recordCount() > 0;
+  }
+
+  int getBatchBytes() {
     return batch.sizeBytes();
   }
 
   /** Returns the records written since the last call, or null if there are none. */
-  public @Nullable RecordBatch takeBatch() {
-    return batch.recordCount() == 0 ? null : RecordBatch.wrap(batch.build(0, 0));
+  @Nullable RecordBatch takeBatch() {
+    return hasRecords() ? RecordBatch.wrap(batch.build(0, 0)) : null;
   }
 }

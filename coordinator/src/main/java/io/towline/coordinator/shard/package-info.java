@@ -1,5 +1,6 @@
 /**
- * What the groups of one partition share: time, timers, metadata and the records that they write.
+ * The runtime that the group and transaction coordinators share: routing, loading, timers, memory
+ * and the log.
  */
 @NullMarked
 package io.towline.coordinator.shard;

@@ -103,6 +103,14 @@ public enum ClientProgram {
     };
   }
 
+  /**
+   * Runs transactions 1 to 4, and commits the odd ones. Transaction N sends the value N and the
+   * group's offset N.
+   */
+  ProcessBuilder createTransactions(String servers, String topic, String groupId) {
+    return createScript("transact", servers, topic, groupId);
+  }
+
   private Distribution getDistribution() {
     return this == JAVA_3_9 ? Distribution.STOCK_3_9 : Distribution.STOCK_4_4;
   }

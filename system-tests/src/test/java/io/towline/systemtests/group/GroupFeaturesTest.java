@@ -9,7 +9,6 @@ import io.towline.testkit.Distribution;
 import io.towline.testkit.WireConnection;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,10 +20,8 @@ import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.KafkaShareConsumer;
 import org.apache.kafka.clients.consumer.SubscriptionPattern;
-import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.GroupType;
 import org.apache.kafka.common.serialization.StringDeserializer;
-import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -131,39 +128,6 @@ class GroupFeaturesTest {
                       .size()
                   == 9);
     }
-  }
-
-  @Test
-  void refusesATransactionalProducerWithAReason() {
-    Map<String, Object> properties =
-        new GroupFixture(cluster, "").buildProperties("transactional.id=payments");
-    try (var producer =
-        new KafkaProducer<>(properties, new StringSerializer(), new StringSerializer())) {
-      assertThatThrownBy(producer::initTransactions)
-          .hasStackTraceContaining("Towline does not support transactions");
-    }
-  }
-
-  @Test
-  void refusesATransactionalLibrdkafkaProducerWithAReason() throws IOException {
-    ClientProgram.KCAT.requireInstalled();
-    var command =
-        new ProcessBuilder(
-            "kcat",
-            "-P",
-            "-b",
-            cluster.getBootstrapServers(),
-            "-t",
-            "payments",
-            "-X",
-            "transactional.id=payments");
-    ChildProcess.Result result =
-        ChildProcess.run(
-            command.redirectInput(
-                Files.writeString(directory.resolve("payments.txt"), "payment").toFile()),
-            directory);
-    assertThat(result.exitStatus()).isNotZero();
-    assertThat(result.output()).contains("Towline does not support transactions");
   }
 
   @Test

@@ -8,6 +8,8 @@ import io.towline.testkit.Node;
 import io.towline.testkit.Security;
 import io.towline.testkit.Waits;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -18,6 +20,7 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.ConsumerGroupDescription;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -67,6 +70,45 @@ record GroupFixture(Cluster cluster, String name) {
     properties.putIfAbsent("auto.offset.reset", "earliest");
     properties.putIfAbsent("auto.commit.interval.ms", "200");
     return new KafkaConsumer<>(properties, new StringDeserializer(), new StringDeserializer());
+  }
+
+  /** Returns an initialized producer whose transactional id is {@code name}. */
+  KafkaProducer<String, String> createTransactionalProducer(String... overrides) {
+    Map<String, Object> properties = buildProperties(overrides);
+    properties.put("transactional.id", name);
+    var producer = new KafkaProducer<>(properties, new StringSerializer(), new StringSerializer());
+    try {
+      producer.initTransactions();
+      return producer;
+    } catch (RuntimeException e) {
+      producer.close(Duration.ZERO);
+      throw e;
+    }
+  }
+
+  /** Returns the committed records, once all transactions that are open now have ended. */
+  List<ConsumerRecord<String, String>> readCommittedRecords() {
+    Map<Integer, Long> endOffsets =
+        Waits.retryUntilSuccess("end offsets of " + name, this::readEndOffsets);
+    var records = new ArrayList<ConsumerRecord<String, String>>();
+    try (var consumer =
+        createConsumer(
+            "isolation.level=read_committed", "enable.auto.commit=false", "group.id=verifier")) {
+      consumer.assign(
+          IntStream.range(0, PARTITION_COUNT)
+              .mapToObj(index -> new TopicPartition(name, index))
+              .toList());
+      cluster.waitUntil(
+          "the last stable offsets of " + name,
+          () -> {
+            consumer.poll(Duration.ofMillis(200)).forEach(records::add);
+            return consumer.assignment().stream()
+                .allMatch(partition ->
+                    consumer.position(partition)
+                        >= endOffsets.getOrDefault(partition.partition(), 0L));
+          });
+    }
+    return records;
   }
 
   /** Sends a few values that start with {@code prefix} to every partition, and returns them. */
@@ -121,7 +163,7 @@ record GroupFixture(Cluster cluster, String name) {
         "offsets at the end of " + name, () -> readCommittedOffsets().equals(readEndOffsets()));
   }
 
-  /** Returns the committed offsets above 0. */
+  /** Returns the committed offsets above 0, except in the internal topics of Kafka Streams. */
   Map<Integer, Long> readCommittedOffsets() throws Exception {
     return cluster
         .getAdmin()
@@ -130,6 +172,7 @@ record GroupFixture(Cluster cluster, String name) {
         .get()
         .entrySet()
         .stream()
+        .filter(entry -> !entry.getKey().topic().endsWith("-repartition"))
         .filter(entry -> entry.getValue() != null && entry.getValue().offset() > 0)
         .collect(
             Collectors.toMap(

@@ -70,7 +70,7 @@ class GroupReadTest {
       assertThat(group.describeGroup().members()).isEmpty();
       assertThat(listGroupIds(cluster.getAdmin())).containsExactlyInAnyOrderElementsOf(groupIds);
       for (Node broker : cluster.getBrokers().stream().filter(Node::isStarted).toList()) {
-        assertThat(broker.readLog()).doesNotContain("Reloading the groups");
+        assertThat(broker.readLog()).doesNotContain("Reloading the coordinator");
       }
     }
   }

@@ -1,9 +1,7 @@
-package io.towline.coordinator;
+package io.towline.coordinator.shard;
 
 import io.towline.config.Config;
-import io.towline.coordinator.shard.CoordinatorEnvironment;
-import io.towline.coordinator.shard.GroupMemory;
-import io.towline.coordinator.shard.ShardContext;
+import io.towline.coordinator.record.LatestRecords;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.record.RecordBatch;
@@ -17,24 +15,29 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Connects a {@link GroupShard} to its log for one load. The shard runs ahead of the log, so every
+ * Connects a {@link Shard} to its log for one load. The shard runs ahead of the log, so every
  * response is held until all records written before it are committed. If an append fails, the state
  * is discarded, not rolled back.
  *
  * <p>A response also needs proof that this broker still led when it was computed: the commit of a
  * batch that was appended afterwards, or else a leadership confirmation.
  */
-final class ShardRuntime {
+final class ShardRuntime<S extends Shard> implements ShardHost {
   /** Operations that arrive together share a batch up to about this size. */
   private static final int TARGET_BATCH_BYTES = 256 << 10;
 
   private static final int MAX_UNCOMMITTED_BYTES = 64 << 20;
 
   private static final long READ_ONLY_POLL_MS = 500;
+
+  private static final long NO_REQUEST = -1;
 
   private record HeldResponse(long requestId, Runnable completion) {}
 
@@ -54,7 +57,7 @@ final class ShardRuntime {
   private final CoordinatorLog log;
   private final Consumer<String> reloadHandler;
   private final ShardContext context;
-  private final GroupShard shard;
+  private final S shard;
   private final Map<Long, CompletableFuture<?>> unanswered = new LinkedHashMap<>();
   private long requestCount;
 
@@ -63,15 +66,19 @@ final class ShardRuntime {
   private long uncommittedBytes;
   private long armedDeadlineMs = Long.MAX_VALUE;
   private boolean isFlushScheduled;
-  private boolean isClosed;
+  private volatile boolean isClosed;
+
+  /** The producer's batch that the running operation has appended. */
+  private @Nullable Flush producerFlush;
 
   /** Set below the minimum ISR. Writes are refused and timers stop until the next load. */
   private boolean isReadOnly;
 
   ShardRuntime(
+      BiFunction<ShardContext, LatestRecords, S> shardFactory,
       Config config,
       CoordinatorEnvironment environment,
-      GroupMemory memory,
+      StateMemory memory,
       CoordinatorLog log,
       CoordinatorLog.Contents contents,
       Consumer<String> reloadHandler) {
@@ -79,22 +86,22 @@ final class ShardRuntime {
     this.log = log;
     this.reloadHandler = reloadHandler;
     isReadOnly = !contents.isComplete();
-    context = new ShardContext(config, environment, memory);
-    shard = new GroupShard(context, contents.records());
+    context = new ShardContext(config, environment, memory, this);
+    shard = shardFactory.apply(context, contents.records());
     armTimer();
   }
 
   /** Runs {@code operation}, and completes {@code response} once its outcome is committed. */
   <T> void run(
-      GroupCoordinator.Access access,
-      Function<GroupShard, CompletableFuture<T>> operation,
+      Coordinator.Access access,
+      Function<S, CompletableFuture<T>> operation,
       CompletableFuture<T> response) {
     updateMode();
-    if (isClosed || (isReadOnly && access == GroupCoordinator.Access.WRITE)) {
+    if (isClosed || (isReadOnly && access == Coordinator.Access.WRITE)) {
       response.completeExceptionally(
           new ApiException(
               ErrorCode.COORDINATOR_NOT_AVAILABLE,
-              "The group's partition has had fewer in-sync replicas than min.insync.replicas"));
+              "The coordinator's partition has had fewer in-sync replicas than min.insync.replicas"));
       return;
     }
     if (uncommittedBytes > MAX_UNCOMMITTED_BYTES) {
@@ -109,10 +116,75 @@ final class ShardRuntime {
       var _ =
           operation
               .apply(shard)
-              .thenAccept(value -> deferResponse(requestId, () -> response.complete(value)));
+              .whenComplete((value, failure) -> {
+                if (failure == null) {
+                  deferResponse(requestId, () -> response.complete(value));
+                } else {
+                  deferFailure(requestId, response, failure);
+                }
+              });
     } catch (ApiException e) {
-      deferResponse(requestId, () -> response.completeExceptionally(e));
+      deferFailure(requestId, response, e);
     }
+    if (producerFlush != null && !context.hasRecords()) {
+      producerFlush.responses.addAll(awaitingBatch);
+      awaitingBatch.clear();
+    }
+    producerFlush = null;
+    scheduleFlush();
+  }
+
+  @Override
+  public int getLeaderEpoch() {
+    return log.leaderEpoch();
+  }
+
+  @Override
+  public void appendForProducer(int sizeBytes, ProducerAppend append) {
+    flushBatch();
+    if (isClosed) {
+      throw new ApiException(ErrorCode.COORDINATOR_NOT_AVAILABLE);
+    }
+    var flush = new Flush(new ArrayList<>());
+    append.append(log.leaderEpoch(), error -> completeAppend(flush, error, sizeBytes));
+    uncommittedBytes += sizeBytes;
+    flushes.add(flush);
+    producerFlush = flush;
+  }
+
+  @Override
+  public void runAfterCommit(Runnable task) {
+    deferResponse(NO_REQUEST, () -> submitTask(task));
+  }
+
+  @Override
+  public void submitTask(Runnable task) {
+    environment.execute(() -> {
+      if (!isClosed) {
+        task.run();
+        scheduleFlush();
+      }
+    });
+  }
+
+  @Override
+  public boolean isClosed() {
+    return isClosed;
+  }
+
+  private void deferFailure(long requestId, CompletableFuture<?> response, Throwable failure) {
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    if (cause instanceof ApiException refusal) {
+      deferResponse(requestId, () -> response.completeExceptionally(refusal));
+    } else {
+      // Thrown from a task of its own, because a future would hide it.
+      environment.execute(() -> {
+        throw new IllegalStateException("A coordinator operation failed", failure);
+      });
+    }
+  }
+
+  private void scheduleFlush() {
     if (context.getBatchBytes() >= TARGET_BATCH_BYTES) {
       flushBatch();
     } else if (!isFlushScheduled) {
@@ -235,7 +307,7 @@ final class ShardRuntime {
       environment.schedule(
           Math.max(0, deadlineMs - environment.getNowMs()),
           () -> {
-            ShardRuntime runtime = reference.get();
+            ShardRuntime<S> runtime = reference.get();
             if (runtime != null) {
               runtime.runTimers(deadlineMs);
             }

@@ -1,4 +1,4 @@
-package io.towline.coordinator;
+package io.towline.coordinator.shard;
 
 import io.towline.coordinator.record.LatestRecords;
 import io.towline.protocol.ErrorCode;
@@ -6,8 +6,8 @@ import io.towline.protocol.record.RecordBatch;
 import java.util.function.Consumer;
 
 /**
- * One partition of {@code __consumer_offsets} in one leader epoch. Callbacks run on the
- * coordinator's thread.
+ * One partition of a coordinator's topic in one leader epoch. Callbacks run on the coordinator's
+ * thread.
  */
 public interface CoordinatorLog {
   /**
@@ -22,6 +22,9 @@ public interface CoordinatorLog {
    * Never calls back if the leadership ends first.
    */
   void load(Consumer<Contents> callback);
+
+  /** The epoch with which partition leaders tell this coordinator from its predecessors. */
+  int leaderEpoch();
 
   /** Whether the partition has too few in-sync replicas for an append. */
   boolean isBelowMinIsr();

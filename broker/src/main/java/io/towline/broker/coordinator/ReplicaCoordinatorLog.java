@@ -1,12 +1,12 @@
-package io.towline.broker.group;
+package io.towline.broker.coordinator;
 
 import io.towline.broker.partition.AppendRequest;
 import io.towline.broker.partition.LeaderView;
 import io.towline.broker.partition.LeadershipConfirmer;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.Scheduler;
-import io.towline.coordinator.CoordinatorLog;
 import io.towline.coordinator.record.LatestRecords;
+import io.towline.coordinator.shard.CoordinatorLog;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.MalformedInputException;
@@ -14,20 +14,20 @@ import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.log.PartitionLog;
 import java.io.IOException;
 import java.util.Set;
-import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A partition of {@code __consumer_offsets} that this broker leads in {@code leaderEpoch}. */
+/** A partition of a coordinator's topic that this broker leads in {@code leaderEpoch}. */
 record ReplicaCoordinatorLog(
     PartitionReplica replica,
     int leaderEpoch,
     LeadershipConfirmer confirmer,
     int timeoutMs,
     Scheduler scheduler,
-    ExecutorService loader)
+    Executor loader)
     implements CoordinatorLog {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaCoordinatorLog.class);
   private static final long POLL_INTERVAL_MS = 10;
@@ -36,7 +36,7 @@ record ReplicaCoordinatorLog(
   @Override
   public void load(Consumer<Contents> callback) {
     LeaderView view = findView();
-    if (view == null || loader.isShutdown()) {
+    if (view == null) {
       return;
     }
     if (!isBelowMinIsr()) {
@@ -81,7 +81,7 @@ record ReplicaCoordinatorLog(
             }
           });
     } catch (IOException | MalformedInputException e) {
-      LOG.error("Cannot load the groups of {}: {}", replica, e.toString());
+      LOG.error("Cannot load the coordinator of {}: {}", replica, e.toString());
 
       scheduler.schedule(() -> load(callback), RETRY_DELAY_MS);
       return;

@@ -1,0 +1,171 @@
+package io.towline.broker.coordinator;
+
+import io.towline.config.Config;
+import io.towline.coordinator.GroupCoordinator;
+import io.towline.coordinator.GroupSettings;
+import io.towline.coordinator.transaction.TransactionCoordinator;
+import io.towline.coordinator.transaction.TransactionSettings;
+import io.towline.metadata.Broker;
+import io.towline.metadata.Cluster;
+import io.towline.metadata.MetadataImage;
+import io.towline.metadata.Topic;
+import io.towline.network.Exchange;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.acl.AclOperation;
+import io.towline.protocol.acl.ResourceType;
+import io.towline.protocol.message.group.FindCoordinatorRequest;
+import io.towline.protocol.message.group.FindCoordinatorResponse;
+import io.towline.protocol.message.group.FindCoordinatorResponse.Coordinator;
+import io.towline.protocol.message.group.FindCoordinatorResponseBuilder;
+import io.towline.protocol.message.topic.CreateTopicsRequest;
+import io.towline.protocol.message.topic.CreateTopicsRequest.ConfigEntry;
+import io.towline.protocol.metadata.RegisteredEndpoint;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Serves FindCoordinator, and creates a coordinator's topic when a client first needs it. */
+public final class CoordinatorLookup {
+
+  private static final byte GROUP = 0;
+  private static final byte TRANSACTION = 1;
+  private static final int BATCHED_VERSION = 4;
+
+  private final Config config;
+  private final Supplier<MetadataImage> images;
+  private final Consumer<CreateTopicsRequest.Topic> topicCreator;
+
+  public CoordinatorLookup(
+      Config config,
+      Supplier<MetadataImage> images,
+      Consumer<CreateTopicsRequest.Topic> topicCreator) {
+    this.config = config;
+    this.images = images;
+    this.topicCreator = topicCreator;
+  }
+
+  /**
+   * Returns the topic of the group or transaction coordinators, or starts its creation and returns
+   * null.
+   */
+  public @Nullable Topic findOrCreateTopic(boolean isGroup) {
+    MetadataImage image = images.get();
+    Topic topic = image.getTopic(isGroup ? GroupCoordinator.TOPIC : TransactionCoordinator.TOPIC);
+    if (topic == null) {
+      int safeReplicaCount = image.cluster().getSafeReplicationFactor();
+      topicCreator.accept(
+          isGroup
+              ? describeOffsetsTopic(safeReplicaCount)
+              : describeTransactionTopic(safeReplicaCount));
+    }
+    return topic;
+  }
+
+  public void handle(Exchange<FindCoordinatorRequest, FindCoordinatorResponse> exchange) {
+    if (exchange.version() >= BATCHED_VERSION) {
+      List<Coordinator> found =
+          exchange.request().coordinatorKeys().stream()
+              .map(key -> findCoordinator(exchange, key))
+              .toList();
+      exchange.sendResponse(new FindCoordinatorResponseBuilder().setCoordinators(found).build());
+    } else {
+      Coordinator found = findCoordinator(exchange, exchange.request().key());
+      exchange.sendResponse(
+          new FindCoordinatorResponse(
+              0,
+              found.errorCode(),
+              found.errorMessage(),
+              found.nodeId(),
+              found.host(),
+              found.port(),
+              List.of()));
+    }
+  }
+
+  private Coordinator findCoordinator(Exchange<FindCoordinatorRequest, ?> exchange, String key) {
+    byte keyType = exchange.request().keyType();
+    boolean isGroup = keyType == GROUP;
+    if (!isGroup && keyType != TRANSACTION) {
+      return createRefusal(
+          key, ErrorCode.INVALID_REQUEST, "Towline has no coordinator for keyType=" + keyType);
+    }
+    if (!exchange
+        .caller()
+        .authorize(
+            AclOperation.DESCRIBE,
+            isGroup ? ResourceType.GROUP : ResourceType.TRANSACTIONAL_ID,
+            key)) {
+      return createRefusal(
+          key,
+          isGroup
+              ? ErrorCode.GROUP_AUTHORIZATION_FAILED
+              : ErrorCode.TRANSACTIONAL_ID_AUTHORIZATION_FAILED,
+          null);
+    }
+    Topic topic = findOrCreateTopic(isGroup);
+    if (topic == null) {
+      return createRefusal(key, ErrorCode.COORDINATOR_NOT_AVAILABLE, null);
+    }
+    Broker leader =
+        images
+            .get()
+            .getBroker(
+                topic
+                    .requirePartition(
+                        GroupCoordinator.getPartitionIndex(key, topic.partitionCount()))
+                    .leader());
+    RegisteredEndpoint endpoint =
+        leader == null || leader.isFenced() ? null : leader.getEndpoint(exchange.listenerName());
+    return leader == null || endpoint == null
+        ? createRefusal(key, ErrorCode.COORDINATOR_NOT_AVAILABLE, null)
+        : new Coordinator(
+            key, leader.id(), endpoint.host(), endpoint.port(), ErrorCode.NONE.code(), null);
+  }
+
+  private CreateTopicsRequest.Topic describeOffsetsTopic(int safeReplicaCount) {
+    int replicaCount = config.find(GroupSettings.TOPIC_REPLICATION_FACTOR).orElse(safeReplicaCount);
+    return new CreateTopicsRequest.Topic(
+        GroupCoordinator.TOPIC,
+        config.get(GroupSettings.TOPIC_PARTITION_COUNT),
+        (short) replicaCount,
+        List.of(),
+        List.of(
+            new ConfigEntry("cleanup.policy", "compact"),
+            new ConfigEntry("compression.type", "producer"),
+            new ConfigEntry(
+                "segment.bytes", config.get(GroupSettings.TOPIC_SEGMENT_BYTES).toString())));
+  }
+
+  private CreateTopicsRequest.Topic describeTransactionTopic(int safeReplicaCount) {
+    int replicaCount =
+        config.find(TransactionSettings.TOPIC_REPLICATION_FACTOR).orElse(safeReplicaCount);
+    var configs =
+        new ArrayList<>(
+            List.of(
+                new ConfigEntry("cleanup.policy", "compact"),
+                new ConfigEntry("compression.type", "uncompressed"),
+                new ConfigEntry("unclean.leader.election.enable", "false"),
+                new ConfigEntry(
+                    "segment.bytes",
+                    config.get(TransactionSettings.TOPIC_SEGMENT_BYTES).toString())));
+    // With 2 replicas, the default of 2 would stop transactions during every restart.
+    if (config.isSet(TransactionSettings.TOPIC_MIN_ISR)
+        || replicaCount >= Cluster.SAFE_REPLICATION_FACTOR) {
+      configs.add(
+          new ConfigEntry(
+              "min.insync.replicas", config.get(TransactionSettings.TOPIC_MIN_ISR).toString()));
+    }
+    return new CreateTopicsRequest.Topic(
+        TransactionCoordinator.TOPIC,
+        config.get(TransactionSettings.TOPIC_PARTITION_COUNT),
+        (short) replicaCount,
+        List.of(),
+        configs);
+  }
+
+  private static Coordinator createRefusal(String key, ErrorCode error, @Nullable String message) {
+    return new Coordinator(key, -1, "", -1, error.code(), message);
+  }
+}

@@ -1,0 +1,82 @@
+package io.towline.broker.coordinator;
+
+import io.towline.broker.manager.DataPlane;
+import io.towline.broker.partition.LeadershipListener;
+import io.towline.broker.partition.PartitionReplica;
+import io.towline.broker.partition.Scheduler;
+import io.towline.coordinator.shard.Coordinator;
+import io.towline.coordinator.shard.CoordinatorEnvironment;
+import io.towline.metadata.MetadataImage;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * Runs a coordinator on {@code scheduler}, over this broker's replicas of its topic.
+ *
+ * @param loader reads a partition after an election
+ */
+public record CoordinatorThread(
+    Scheduler scheduler, Executor loader, RandomGenerator random, Supplier<MetadataImage> images)
+    implements CoordinatorEnvironment {
+  /**
+   * Makes {@code coordinator} load the partitions that {@code plane} leads. Call it before any
+   * metadata is applied.
+   */
+  public void attachCoordinator(Coordinator<?> coordinator, DataPlane plane, int appendTimeoutMs) {
+    plane.addLeadershipListener(
+        new LeadershipListener() {
+          @Override
+          public void handleElection(PartitionReplica replica, int leaderEpoch) {
+            if (replica.getTopic().equals(coordinator.getTopicName())) {
+              coordinator.handleElection(
+                  replica.getId().index(),
+                  new ReplicaCoordinatorLog(
+                      replica,
+                      leaderEpoch,
+                      plane.getReplicas().getConfirmer(),
+                      appendTimeoutMs,
+                      scheduler,
+                      loader));
+            }
+          }
+
+          @Override
+          public void handleResignation(PartitionReplica replica) {
+            if (replica.getTopic().equals(coordinator.getTopicName())) {
+              coordinator.handleResignation(replica.getId().index());
+            }
+          }
+        });
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    scheduler.execute(task);
+  }
+
+  @Override
+  public void schedule(long delayMs, Runnable task) {
+    scheduler.schedule(task, delayMs);
+  }
+
+  @Override
+  public long getNowMs() {
+    return scheduler.getNowMs();
+  }
+
+  @Override
+  public long getWallClockMs() {
+    return scheduler.getWallClockMs();
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  @Override
+  public MetadataImage getMetadata() {
+    return images.get();
+  }
+}

@@ -1,0 +1,50 @@
+package io.towline.broker.coordinator;
+
+import io.towline.network.Exchange;
+import io.towline.network.Futures;
+import io.towline.protocol.ApiException;
+import io.towline.protocol.Response;
+import java.util.HashMap;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+
+/** Turns the futures of coordinator operations into responses. */
+public final class Responses {
+  private Responses() {}
+
+  /** Sends {@code response} when it is ready. An exception at that point is a bug and halts. */
+  public static <R extends Response> void respond(
+      Exchange<?, R> exchange, CompletableFuture<R> response) {
+    Futures.handleResult(
+        response,
+        (value, failure) -> {
+          if (value == null) {
+            throw new IllegalStateException("Cannot answer " + exchange.api(), failure);
+          }
+          exchange.sendResponse(value);
+        });
+  }
+
+  /** Replaces an {@link ApiException} with the response that reports it. */
+  public static <T> CompletableFuture<T> recover(
+      CompletableFuture<T> result, Function<ApiException, T> refusal) {
+    return result.exceptionally(failure -> {
+      if (Futures.unwrapFailure(failure) instanceof ApiException refused) {
+        return refusal.apply(refused);
+      }
+      throw new CompletionException(failure);
+    });
+  }
+
+  /** Returns the result of {@code action} for each item. Repeated items share one result. */
+  public static <T, R> CompletableFuture<List<R>> mapAll(
+      List<T> items, Function<T, CompletableFuture<R>> action) {
+    var resultsByItem = new HashMap<T, CompletableFuture<R>>();
+    List<CompletableFuture<R>> results =
+        items.stream().map(item -> resultsByItem.computeIfAbsent(item, action)).toList();
+    return CompletableFuture.allOf(resultsByItem.values().toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> results.stream().map(CompletableFuture::join).toList());
+  }
+}

@@ -1,0 +1,147 @@
+package io.towline.broker.group;
+
+import io.towline.broker.coordinator.Responses;
+import io.towline.broker.partition.AppendRequest;
+import io.towline.broker.partition.PartitionId;
+import io.towline.broker.partition.PartitionReplica;
+import io.towline.broker.partition.Replicas;
+import io.towline.broker.partition.Scheduler;
+import io.towline.broker.partition.VerificationGuard;
+import io.towline.broker.produce.TransactionVerifier;
+import io.towline.coordinator.GroupCoordinator;
+import io.towline.coordinator.TransactionalWriter;
+import io.towline.metadata.Topic;
+import io.towline.protocol.ApiException;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.message.transaction.TxnOffsetCommitRequest;
+import io.towline.protocol.message.transaction.WriteTxnMarkersRequest;
+import io.towline.protocol.record.RecordBatch;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * Makes the partitions of {@code __consumer_offsets} take part in transactions, through their
+ * coordinator.
+ */
+final class OffsetTransactions {
+  private final GroupCoordinator coordinator;
+  private final Replicas replicas;
+  private final TransactionVerifier verifier;
+  private final Scheduler scheduler;
+  private final int timeoutMs;
+
+  OffsetTransactions(
+      GroupCoordinator coordinator,
+      Replicas replicas,
+      TransactionVerifier verifier,
+      Scheduler scheduler,
+      int timeoutMs) {
+    this.coordinator = coordinator;
+    this.replicas = replicas;
+    this.verifier = verifier;
+    this.scheduler = scheduler;
+    this.timeoutMs = timeoutMs;
+  }
+
+  /**
+   * Makes sure that the transaction of {@code request} includes its group's partition. The future
+   * fails only with {@link ApiException}.
+   */
+  CompletableFuture<TransactionalWriter> verifyProducer(
+      TxnOffsetCommitRequest request, boolean verifyOnly) {
+    PartitionReplica replica;
+    VerificationGuard guard;
+    try {
+      replica =
+          requireReplica(
+              GroupCoordinator.getPartitionIndex(
+                  request.groupId(), requireTopic().partitionCount()));
+      guard = replica.startVerification(request.producerId(), request.producerEpoch());
+    } catch (ApiException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+    var writer =
+        new TransactionalWriter() {
+          @Override
+          public long producerId() {
+            return request.producerId();
+          }
+
+          @Override
+          public short producerEpoch() {
+            return request.producerEpoch();
+          }
+
+          @Override
+          public void appendBatch(
+              RecordBatch batch, int leaderEpoch, Consumer<ErrorCode> callback) {
+            replica.append(batch, createAppendRequest(leaderEpoch, callback), guard);
+          }
+        };
+    if (guard == null) {
+      return CompletableFuture.completedFuture(writer);
+    }
+    var verified = new CompletableFuture<TransactionalWriter>();
+    verifier.verifyPartition(
+        new TransactionVerifier.Query(
+            request.transactionalId(),
+            request.producerId(),
+            request.producerEpoch(),
+            verifyOnly,
+            GroupCoordinator.TOPIC,
+            replica.getId().index()),
+        scheduler,
+        error -> {
+          if (error == ErrorCode.NONE) {
+            verified.complete(writer);
+          } else {
+            // The client must not mistake an error of its transaction coordinator for one of this
+            // broker.
+            verified.completeExceptionally(
+                new ApiException(
+                    error.isRetriable() ? ErrorCode.COORDINATOR_LOAD_IN_PROGRESS : error));
+          }
+        });
+    return verified;
+  }
+
+  /** Appends {@code marker} and applies it to the offsets. Returns an error of WriteTxnMarkers. */
+  CompletableFuture<ErrorCode> writeMarker(
+      int partitionIndex, WriteTxnMarkersRequest.Marker marker) {
+    return Responses.recover(
+        coordinator.runOnPartition(
+            partitionIndex,
+            shard -> {
+              shard.endTransaction(
+                  marker.producerId(),
+                  marker.transactionResult(),
+                  (leaderEpoch, callback) ->
+                      requireReplica(partitionIndex)
+                          .appendMarker(marker, createAppendRequest(leaderEpoch, callback)));
+              return ErrorCode.NONE;
+            }),
+        // A stock coordinator stops retrying after an error that it does not expect from a leader.
+        refused ->
+            refused.error().isRetriable() ? ErrorCode.NOT_LEADER_OR_FOLLOWER : refused.error());
+  }
+
+  private AppendRequest createAppendRequest(int leaderEpoch, Consumer<ErrorCode> callback) {
+    return new AppendRequest(leaderEpoch, true, timeoutMs, scheduler, callback);
+  }
+
+  private Topic requireTopic() {
+    Topic topic = replicas.getBroker().getImage().getTopic(GroupCoordinator.TOPIC);
+    if (topic == null) {
+      throw new ApiException(ErrorCode.NOT_COORDINATOR);
+    }
+    return topic;
+  }
+
+  private PartitionReplica requireReplica(int partitionIndex) {
+    PartitionReplica replica = replicas.find(new PartitionId(requireTopic().id(), partitionIndex));
+    if (replica == null) {
+      throw new ApiException(ErrorCode.NOT_COORDINATOR);
+    }
+    return replica;
+  }
+}

@@ -1,0 +1,101 @@
+package io.towline.broker.transaction;
+
+import static java.util.Objects.requireNonNull;
+
+import io.towline.broker.coordinator.CoordinatorThread;
+import io.towline.broker.manager.DataPlane;
+import io.towline.broker.partition.Scheduler;
+import io.towline.broker.produce.ProducerIdAllocator;
+import io.towline.coordinator.transaction.ClusterAccess;
+import io.towline.network.Futures;
+import io.towline.network.VersionRange;
+import io.towline.protocol.message.transaction.WriteTxnMarkersRequest;
+import io.towline.protocol.message.transaction.WriteTxnMarkersResponse;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+
+/**
+ * Sends a transaction coordinator's requests. Markers for this broker's own partitions use no
+ * connection.
+ */
+public final class BrokerClusterAccess implements ClusterAccess {
+  /**
+   * Long, because a repeated marker that overtakes the first lets that one arrive in the next
+   * transaction.
+   */
+  private static final int MARKER_TIMEOUT_MS = 30_000;
+
+  private final DataPlane plane;
+  private final Scheduler scheduler;
+  private final ProducerIdAllocator producerIds;
+  private final Supplier<CompletableFuture<Long>> metadataOffsetQuery;
+  private final BatchingChannel<WriteTxnMarkersRequest.Marker, WriteTxnMarkersResponse> channel;
+
+  /** {@code metadataOffsetQuery} returns the high watermark of the metadata log, or -1. */
+  public BrokerClusterAccess(
+      DataPlane plane,
+      CoordinatorThread thread,
+      ProducerIdAllocator producerIds,
+      Supplier<CompletableFuture<Long>> metadataOffsetQuery) {
+    this.plane = plane;
+    this.producerIds = producerIds;
+    this.metadataOffsetQuery = metadataOffsetQuery;
+    scheduler = thread.scheduler();
+    channel =
+        new BatchingChannel<>(
+            plane.getPeers(),
+            thread.images(),
+            WriteTxnMarkersRequest::new,
+            VersionRange.ALL,
+            MARKER_TIMEOUT_MS);
+  }
+
+  @Override
+  public void allocateProducerId(LongConsumer callback) {
+    producerIds.allocateId(response -> callback.accept(response.producerId()));
+  }
+
+  @Override
+  public void queryMetadataOffset(LongConsumer callback) {
+    Futures.handleResult(
+        metadataOffsetQuery.get(), (offset, _) -> callback.accept(requireNonNull(offset)));
+  }
+
+  @Override
+  public void sendMarker(
+      int brokerId,
+      WriteTxnMarkersRequest.Marker marker,
+      BooleanSupplier isCancelled,
+      Consumer<List<WriteTxnMarkersResponse.Topic>> callback) {
+    if (brokerId == plane.getReplicas().getBroker().getId()) {
+      plane
+          .getMarkerHandler()
+          .writeMarkers(
+              new WriteTxnMarkersRequest(List.of(marker)),
+              scheduler,
+              response -> callback.accept(findResults(response, marker.producerId())));
+    } else {
+      channel.sendCall(
+          brokerId,
+          new BatchingChannel.Call<>(
+              marker.producerId(),
+              marker,
+              isCancelled,
+              response ->
+                  callback.accept(
+                      response == null ? List.of() : findResults(response, marker.producerId()))));
+    }
+  }
+
+  private static List<WriteTxnMarkersResponse.Topic> findResults(
+      WriteTxnMarkersResponse response, long producerId) {
+    return response.markers().stream()
+        .filter(result -> result.producerId() == producerId)
+        .flatMap(result -> result.topics().stream())
+        .toList();
+  }
+}

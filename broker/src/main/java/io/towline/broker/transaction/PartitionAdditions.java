@@ -1,0 +1,96 @@
+package io.towline.broker.transaction;
+
+import io.towline.broker.coordinator.Responses;
+import io.towline.coordinator.shard.Coordinator;
+import io.towline.coordinator.transaction.NamedPartition;
+import io.towline.coordinator.transaction.ProducerIdentity;
+import io.towline.coordinator.transaction.TransactionCoordinator;
+import io.towline.metadata.MetadataImage;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.message.transaction.AddPartitionsToTxnRequest.Transaction;
+import io.towline.protocol.message.transaction.AddPartitionsToTxnResponse;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Adds or verifies the partitions of a transaction that this broker coordinates. */
+record PartitionAdditions(TransactionCoordinator coordinator, Supplier<MetadataImage> images) {
+  /** The first version of AddPartitionsToTxn that brokers send instead of clients. */
+  static final int BROKER_VERSION = 4;
+
+  /** Returns {@code errors}'s result for each partition of {@code transaction}. */
+  static List<AddPartitionsToTxnResponse.Topic> createResults(
+      Transaction transaction, Function<NamedPartition, ErrorCode> errors) {
+    return transaction.topics().stream()
+        .map(topic ->
+            new AddPartitionsToTxnResponse.Topic(
+                topic.name(),
+                NamedPartition.streamPartitions(topic.name(), topic.partitions())
+                    .map(partition ->
+                        new AddPartitionsToTxnResponse.Partition(
+                            partition.index(), errors.apply(partition).code()))
+                    .toList()))
+        .toList();
+  }
+
+  /** Serves a partition's leader, which has authorized the producer. */
+  CompletableFuture<Function<NamedPartition, ErrorCode>> serveLeader(Transaction transaction) {
+    return serveRequest(transaction, Set.of(), true);
+  }
+
+  /** Returns the outcome by partition. A denied or unknown partition fails all of them. */
+  CompletableFuture<Function<NamedPartition, ErrorCode>> serveRequest(
+      Transaction transaction, Set<String> deniedTopics, boolean isFromBroker) {
+    MetadataImage image = images.get();
+    List<NamedPartition> partitions = listPartitions(transaction);
+    Function<NamedPartition, ErrorCode> refusals =
+        partition -> {
+          if (deniedTopics.contains(partition.topic())) {
+            return ErrorCode.TOPIC_AUTHORIZATION_FAILED;
+          }
+          return partition.findState(image) == null
+              ? ErrorCode.UNKNOWN_TOPIC_OR_PARTITION
+              : ErrorCode.OPERATION_NOT_ATTEMPTED;
+        };
+    if (partitions.stream()
+        .map(refusals)
+        .anyMatch(error -> error != ErrorCode.OPERATION_NOT_ATTEMPTED)) {
+      return CompletableFuture.completedFuture(refusals);
+    }
+    String name = transaction.transactionalId();
+    var sender = new ProducerIdentity(transaction.producerId(), transaction.producerEpoch());
+    CompletableFuture<Function<NamedPartition, ErrorCode>> result;
+    if (transaction.verifyOnly()) {
+      result =
+          coordinator
+              .runDeferred(
+                  name,
+                  Coordinator.Access.READ,
+                  shard ->
+                      CompletableFuture.completedFuture(
+                          shard.verifyPartitions(name, sender, partitions)))
+              .thenApply(verified ->
+                  partition ->
+                      verified.contains(partition)
+                          ? ErrorCode.NONE
+                          : ErrorCode.TRANSACTION_ABORTABLE);
+    } else {
+      result =
+          coordinator
+              .runDeferred(
+                  name,
+                  Coordinator.Access.WRITE,
+                  shard -> shard.addPartitions(name, sender, partitions, isFromBroker))
+              .thenApply(error -> _ -> error);
+    }
+    return Responses.recover(result, refused -> _ -> refused.error());
+  }
+
+  private static List<NamedPartition> listPartitions(Transaction transaction) {
+    return transaction.topics().stream()
+        .flatMap(topic -> NamedPartition.streamPartitions(topic.name(), topic.partitions()))
+        .toList();
+  }
+}

@@ -1,0 +1,217 @@
+package io.towline.coordinator.shard;
+
+import io.towline.config.Config;
+import io.towline.config.Setting;
+import io.towline.config.resource.MemoryPool;
+import io.towline.coordinator.record.LatestRecords;
+import io.towline.metadata.Topic;
+import io.towline.protocol.ApiException;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.MalformedInputException;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Routes the operations on a key, such as a group id, to the partition that holds it, among those
+ * that this broker leads. Any thread may call it; all state lives on the environment's thread.
+ * Futures fail only with {@link ApiException}.
+ *
+ * @param <S> the state machine of a partition
+ */
+public class Coordinator<S extends Shard> {
+
+  private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
+  private static final long RELOAD_DELAY_MS = 500;
+
+  /** Whether an operation may write records. Only reads are served below the minimum ISR. */
+  public enum Access {
+    READ,
+    WRITE
+  }
+
+  /** A partition that this broker leads. It has no runtime while it loads. */
+  private final class LedPartition {
+    final CoordinatorLog log;
+    @Nullable ShardRuntime<S> runtime;
+
+    LedPartition(CoordinatorLog log) {
+      this.log = log;
+    }
+  }
+
+  private final String topicName;
+  private final BiFunction<ShardContext, LatestRecords, S> shardFactory;
+  private final Config config;
+  private final CoordinatorEnvironment environment;
+  private final Map<Integer, LedPartition> partitions = new TreeMap<>();
+  private final StateMemory memory;
+
+  protected Coordinator(
+      String topicName,
+      BiFunction<ShardContext, LatestRecords, S> shardFactory,
+      Config config,
+      CoordinatorEnvironment environment,
+      Setting<Long> memoryLimit,
+      MemoryPool pool) {
+    this.topicName = topicName;
+    this.shardFactory = shardFactory;
+    this.config = config;
+    this.environment = environment;
+    memory = new StateMemory(config, memoryLimit, pool, environment::getNowMs, this::estimateBytes);
+  }
+
+  /** Returns the partition of {@code key}, as stock brokers and clients compute it. */
+  public static int getPartitionIndex(String key, int partitionCount) {
+    int hash = key.hashCode();
+    return (hash == Integer.MIN_VALUE ? 0 : Math.abs(hash)) % partitionCount;
+  }
+
+  public String getTopicName() {
+    return topicName;
+  }
+
+  /** Starts loading a partition for a new leader epoch. */
+  public void handleElection(int partitionIndex, CoordinatorLog log) {
+    environment.execute(() -> {
+      unloadPartition(partitionIndex);
+      var partition = new LedPartition(log);
+      partitions.put(partitionIndex, partition);
+      loadPartition(partitionIndex, partition);
+    });
+  }
+
+  public void handleResignation(int partitionIndex) {
+    environment.execute(() -> unloadPartition(partitionIndex));
+  }
+
+  /**
+   * Runs an operation on the partition of {@code key}. Its result may wait for later operations.
+   */
+  public <T> CompletableFuture<T> runDeferred(
+      String key, Access access, Function<S, CompletableFuture<T>> operation) {
+    var response = new CompletableFuture<T>();
+    environment.execute(() -> {
+      Topic topic = environment.getMetadata().getTopic(topicName);
+      runOn(
+          topic == null ? null : partitions.get(getPartitionIndex(key, topic.partitionCount())),
+          access,
+          operation,
+          response);
+    });
+    return response;
+  }
+
+  /** Runs an operation that may write on the partition {@code partitionIndex}. */
+  public <T> CompletableFuture<T> runOnPartition(int partitionIndex, Function<S, T> operation) {
+    var response = new CompletableFuture<T>();
+    environment.execute(() ->
+        runOn(
+            partitions.get(partitionIndex),
+            Access.WRITE,
+            operation.andThen(CompletableFuture::completedFuture),
+            response));
+    return response;
+  }
+
+  /**
+   * Concatenates what {@code query} returns for the partitions {@code indexes}, and fails unless
+   * all are led and loaded.
+   */
+  public <T> CompletableFuture<List<T>> collectAll(
+      List<Integer> indexes, Function<S, List<T>> query) {
+    return CompletableFuture.completedFuture(partitions)
+        .thenComposeAsync(
+            led -> {
+              CompletableFuture<List<T>> all = CompletableFuture.completedFuture(List.of());
+              if (!led.keySet().containsAll(indexes)) {
+                throw new ApiException(ErrorCode.NOT_COORDINATOR);
+              }
+              for (int index : indexes) {
+                var results = new CompletableFuture<List<T>>();
+                runOn(
+                    led.get(index),
+                    Access.READ,
+                    shard -> CompletableFuture.completedFuture(query.apply(shard)),
+                    results);
+                all =
+                    all.thenCombine(
+                        results,
+                        (first, second) -> Stream.concat(first.stream(), second.stream()).toList());
+              }
+              return all;
+            },
+            environment);
+  }
+
+  private <T> void runOn(
+      @Nullable LedPartition partition,
+      Access access,
+      Function<S, CompletableFuture<T>> operation,
+      CompletableFuture<T> response) {
+    if (partition != null && partition.runtime != null) {
+      partition.runtime.run(access, operation, response);
+    } else {
+      response.completeExceptionally(
+          new ApiException(
+              partition == null
+                  ? ErrorCode.NOT_COORDINATOR
+                  : ErrorCode.COORDINATOR_LOAD_IN_PROGRESS));
+    }
+  }
+
+  private long estimateBytes() {
+    return partitions.values().stream()
+        .mapToLong(partition -> partition.runtime == null ? 0 : partition.runtime.estimateBytes())
+        .sum();
+  }
+
+  private void loadPartition(int partitionIndex, LedPartition partition) {
+    if (partitions.get(partitionIndex) != partition) {
+      return;
+    }
+    partition.log.load(contents -> {
+      if (partitions.get(partitionIndex) != partition) {
+        return;
+      }
+      try {
+        partition.runtime =
+            new ShardRuntime<>(
+                shardFactory,
+                config,
+                environment,
+                memory,
+                partition.log,
+                contents,
+                reason -> reloadPartition(partitionIndex, partition, reason));
+      } catch (MalformedInputException e) {
+        // Serving without a record could return an older offset, or revive a fenced producer.
+        LOG.error(
+            "The coordinator of {}-{} is unavailable: a record is malformed: {}",
+            topicName,
+            partitionIndex,
+            e.getMessage());
+      }
+    });
+  }
+
+  private void reloadPartition(int partitionIndex, LedPartition partition, String reason) {
+    LOG.info("Reloading the coordinator of {}-{}: {}", topicName, partitionIndex, reason);
+    partition.runtime = null;
+    environment.schedule(RELOAD_DELAY_MS, () -> loadPartition(partitionIndex, partition));
+  }
+
+  private void unloadPartition(int partitionIndex) {
+    LedPartition partition = partitions.remove(partitionIndex);
+    if (partition != null && partition.runtime != null) {
+      partition.runtime.close(ErrorCode.NOT_COORDINATOR);
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package io.towline.coordinator.shard;
+
+import io.towline.protocol.ErrorCode;
+import java.util.function.Consumer;
+
+/** What a shard needs from its runtime besides writing records. */
+public interface ShardHost {
+  /** An append of a batch that belongs to a producer, and so cannot hold other records. */
+  interface ProducerAppend {
+    /**
+     * Behaves like {@link CoordinatorLog#append}.
+     *
+     * @throws ApiException if the append is refused
+     */
+    void append(int leaderEpoch, Consumer<ErrorCode> callback);
+  }
+
+  int getLeaderEpoch();
+
+  /**
+   * Appends the records written so far, and then runs {@code append}. A refusal leaves the shard
+   * loaded, so the caller changes its state only after this call.
+   *
+   * @throws ApiException if the append is refused
+   */
+  void appendForProducer(int sizeBytes, ProducerAppend append);
+
+  /** Runs {@code task} once the record that was just written is committed, if it ever is. */
+  void runAfterCommit(Runnable task);
+
+  /**
+   * Queues {@code task}, which may write records, unless the shard is closed by then. Any thread
+   * may call it.
+   */
+  void submitTask(Runnable task);
+
+  /** Whether the shard's state is discarded. Any thread may call it. */
+  boolean isClosed();
+}

@@ -1,0 +1,154 @@
+package io.towline.coordinator.transaction;
+
+import io.towline.coordinator.record.TransactionValue;
+import io.towline.coordinator.shard.Timers;
+import io.towline.protocol.ApiException;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.message.transaction.DescribeTransactionsResponse;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The producer of one transactional id, and its current or last transaction. */
+final class TransactionalId {
+  /** The {@code transaction.version} from which the end of a transaction increments the epoch. */
+  static final short EPOCH_BUMP_VERSION = 2;
+
+  private static final int FIXED_BYTES = 512;
+  private static final int PARTITION_BYTES = 128;
+
+  final String name;
+
+  /** Once the transaction is prepared, the partitions that lack its marker. */
+  final Set<NamedPartition> partitions = new LinkedHashSet<>();
+
+  /** Fires when the transaction times out, its markers are overdue, or the id expires. */
+  final Timers.Timer timer;
+
+  /** The operations that wait for the markers, in order of arrival. */
+  final List<CompletableFuture<Boolean>> waiters = new ArrayList<>(0);
+
+  ProducerIdentity producer;
+
+  /**
+   * The identity with which {@link #producer}'s own client may repeat InitProducerId. Not stored.
+   */
+  @Nullable ProducerIdentity retryIdentity;
+
+  TransactionState state = TransactionState.EMPTY;
+  long previousProducerId = -1;
+  long nextProducerId = -1;
+  int timeoutMs;
+  long startTimestamp = -1;
+  long updateTimestamp;
+  short transactionVersion;
+
+  /** Whether operations are refused instead of waiting for the markers. */
+  boolean areMarkersOverdue;
+
+  TransactionalId(
+      String name,
+      ProducerIdentity producer,
+      Timers timers,
+      Consumer<TransactionalId> timerHandler) {
+    this.name = name;
+    this.producer = producer;
+    timer = timers.create(() -> timerHandler.accept(this));
+  }
+
+  static long estimateBytes(String name) {
+    return FIXED_BYTES + 2L * name.length();
+  }
+
+  static long estimateBytes(Collection<NamedPartition> partitions) {
+    return partitions.stream()
+        .mapToLong(partition -> PARTITION_BYTES + 2L * partition.topic().length())
+        .sum();
+  }
+
+  long estimateBytes() {
+    return estimateBytes(name) + estimateBytes(partitions);
+  }
+
+  void restoreValue(TransactionValue value) {
+    state = TransactionState.forCode(value.state());
+    previousProducerId = value.previousProducerId();
+    nextProducerId = value.nextProducerId();
+    timeoutMs = value.timeoutMs();
+    startTimestamp = value.startTimestamp();
+    updateTimestamp = value.updateTimestamp();
+    transactionVersion = value.clientTransactionVersion();
+    if (value.topics() != null && (state == TransactionState.ONGOING || state.isPrepared())) {
+      value.topics().stream()
+          .flatMap(topic -> NamedPartition.streamPartitions(topic.name(), topic.partitions()))
+          .forEach(partitions::add);
+    }
+  }
+
+  TransactionValue toValue() {
+    return new TransactionValue(
+        producer.id(),
+        producer.epoch(),
+        timeoutMs,
+        state.code,
+        state == TransactionState.EMPTY
+            ? null
+            : NamedPartition.groupByTopic(partitions, TransactionValue.Topic::new),
+        updateTimestamp,
+        startTimestamp,
+        previousProducerId,
+        nextProducerId,
+        transactionVersion);
+  }
+
+  /** Returns the identity with which the client starts its next transaction. */
+  ProducerIdentity getClientIdentity() {
+    return state.isPrepared() && nextProducerId >= 0
+        ? new ProducerIdentity(nextProducerId, (short) 0)
+        : producer;
+  }
+
+  /** Throws unless {@code sender} is the current producer. */
+  void requireProducer(ProducerIdentity sender) {
+    if (!sender.equals(getClientIdentity()) || sender.epoch() == Short.MAX_VALUE) {
+      throw new ApiException(
+          sender.id() == producer.id()
+              ? ErrorCode.PRODUCER_FENCED
+              : ErrorCode.INVALID_PRODUCER_ID_MAPPING);
+    }
+  }
+
+  /**
+   * Whether the last transaction is decided, and {@code sender} was the identity before its epoch
+   * increment.
+   */
+  boolean hasEndedTransactionOf(ProducerIdentity sender) {
+    boolean isPreviousEpoch =
+        sender.id() == producer.id() && sender.epoch() + 1 == producer.epoch();
+    boolean isPreviousId =
+        sender.id() == previousProducerId
+            && sender.id() != producer.id()
+            && sender.epoch() == Short.MAX_VALUE - 1;
+    // Below this version, the epoch came from another producer's InitProducerId.
+    return transactionVersion >= EPOCH_BUMP_VERSION
+        && (state.isCommitted() || state.isAborted())
+        && (isPreviousEpoch || isPreviousId);
+  }
+
+  DescribeTransactionsResponse.Transaction describe() {
+    return new DescribeTransactionsResponse.Transaction(
+        ErrorCode.NONE.code(),
+        name,
+        state.displayName,
+        timeoutMs,
+        startTimestamp,
+        producer.id(),
+        producer.epoch(),
+        NamedPartition.groupByTopic(partitions, DescribeTransactionsResponse.Topic::new));
+  }
+}

@@ -1,0 +1,304 @@
+package io.towline.coordinator;
+
+import static io.towline.coordinator.CoordinatorHarness.TOPIC;
+import static io.towline.coordinator.CoordinatorHarness.getError;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.config.Config;
+import io.towline.config.resource.MemoryPool;
+import io.towline.coordinator.shard.Coordinator;
+import io.towline.coordinator.transaction.ClusterAccess;
+import io.towline.coordinator.transaction.NamedPartition;
+import io.towline.coordinator.transaction.ProducerIdentity;
+import io.towline.coordinator.transaction.TransactionCoordinator;
+import io.towline.coordinator.transaction.TransactionShard;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Uuid;
+import io.towline.protocol.message.transaction.WriteTxnMarkersRequest;
+import io.towline.protocol.message.transaction.WriteTxnMarkersResponse;
+import io.towline.protocol.metadata.FeatureLevelRecord;
+import io.towline.protocol.metadata.NoOpRecord;
+import io.towline.protocol.metadata.PartitionChangeRecordBuilder;
+import io.towline.protocol.metadata.RemoveTopicRecord;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TransactionCoordinatorTest implements ClusterAccess {
+  private static final String NAME = "payments";
+  private static final int TIMEOUT_MS = 60_000;
+
+  private record SentMarker(
+      int brokerId,
+      WriteTxnMarkersRequest.Marker marker,
+      BooleanSupplier isCancelled,
+      Consumer<List<WriteTxnMarkersResponse.Topic>> callback) {}
+
+  private final CoordinatorHarness harness = new CoordinatorHarness();
+  private final Deque<SentMarker> markers = new ArrayDeque<>();
+  private final MemoryPool pool = new MemoryPool(1 << 20);
+  private final TransactionCoordinator coordinator =
+      new TransactionCoordinator(new Config("test", Map.of("node.id", "1")), harness, this, pool);
+  private long nextProducerId = 100;
+  private long metadataOffset = -1;
+
+  @BeforeEach
+  void electCoordinator() {
+    harness.coordinator.handleResignation(0);
+    harness.createTopic(TransactionCoordinator.TOPIC, new Uuid(7, 7), 1);
+    harness.apply(new FeatureLevelRecord("transaction.version", (short) 2));
+    failOver();
+  }
+
+  @Test
+  void sendsMarkersOnlyAfterTheDecisionIsCommitted() {
+    ProducerIdentity producer = beginTransaction();
+    harness.holdAppends();
+    var lostCommit = endTransaction(producer, true);
+    harness.releaseAppends(ErrorCode.NOT_LEADER_OR_FOLLOWER);
+    assertThat(getError(lostCommit)).isEqualTo(ErrorCode.NOT_COORDINATOR);
+    assertThat(markers).isEmpty();
+
+    failOver();
+    assertThat(endTransaction(producer, false)).isCompletedWithValue(createIdentity(100, 1));
+    assertThat(markers.getFirst().marker.transactionResult()).isFalse();
+  }
+
+  @Test
+  void holdsTheNextTransactionUntilTheMarkersAreWritten() {
+    ProducerIdentity next = endTransaction(beginTransaction(), true).resultNow();
+    var addition = addPartition(next);
+    assertThat(addition).isNotDone();
+    answerMarker(ErrorCode.NONE);
+    assertThat(addition).isCompletedWithValue(ErrorCode.NONE);
+    assertThat(describeState()).isEqualTo("Ongoing");
+  }
+
+  @Test
+  void refusesTheNextTransactionOnceTheMarkersAreOverdue() {
+    ProducerIdentity next = endTransaction(beginTransaction(), true).resultNow();
+    var addition = addPartition(next);
+    harness.advance(500);
+    assertThat(getError(addition)).isEqualTo(ErrorCode.CONCURRENT_TRANSACTIONS);
+    assertThat(getError(addPartition(next))).isEqualTo(ErrorCode.CONCURRENT_TRANSACTIONS);
+  }
+
+  @Test
+  void completesAPreparedTransactionAfterAFailover() {
+    ProducerIdentity producer = beginTransaction();
+    ProducerIdentity next = endTransaction(producer, true).resultNow();
+    SentMarker lost = markers.removeFirst();
+    failOver();
+    assertThat(lost.isCancelled.getAsBoolean()).isTrue();
+    assertThat(markers.getFirst().marker.coordinatorEpoch())
+        .isGreaterThan(lost.marker.coordinatorEpoch());
+    assertThat(getError(endTransaction(producer, false))).isEqualTo(ErrorCode.INVALID_TXN_STATE);
+    answerMarker(ErrorCode.NOT_ENOUGH_REPLICAS);
+    harness.advance(100);
+    assertThat(markers.getFirst().marker.transactionResult()).isTrue();
+    answerMarker(ErrorCode.NONE);
+    assertThat(describeState()).isEqualTo("CompleteCommit");
+    assertThat(endTransaction(producer, true)).isCompletedWithValue(next);
+  }
+
+  @Test
+  void waitsForTheNewLeaderAfterRedirectingAMarker() {
+    assertThat(endTransaction(beginTransaction(), true)).isCompleted();
+    harness.apply(
+        new PartitionChangeRecordBuilder()
+            .setTopicId(CoordinatorHarness.TOPIC_ID)
+            .setPartitionId(0)
+            .setReplicas(new int[] {2})
+            .setIsr(new int[] {2})
+            .setLeader(2)
+            .build());
+    harness.advance(100);
+    assertThat(markers).map(SentMarker::brokerId).containsExactly(1, 2);
+    answerMarker(ErrorCode.NONE);
+    assertThat(describeState()).isEqualTo("PrepareCommit");
+    answerMarker(ErrorCode.NONE);
+    assertThat(describeState()).isEqualTo("CompleteCommit");
+  }
+
+  @Test
+  void skipsAnUnknownTopicOnlyWithCurrentMetadata() {
+    ProducerIdentity producer = beginTransaction();
+    harness.apply(new RemoveTopicRecord(CoordinatorHarness.TOPIC_ID));
+    assertThat(endTransaction(producer, true)).isCompleted();
+    harness.advance(1_000);
+    metadataOffset = harness.getMetadata().endOffset() + 1;
+    harness.advance(1_000);
+    assertThat(describeState()).isEqualTo("PrepareCommit");
+    harness.apply(new NoOpRecord());
+    harness.advance(1_000);
+    assertThat(describeState()).isEqualTo("CompleteCommit");
+  }
+
+  @Test
+  void fencesThePreviousProducerWithoutLettingItAbortItsSuccessor() {
+    ProducerIdentity fenced = beginTransaction();
+    var successor = initProducer(null);
+    assertThat(markers.getFirst().marker.transactionResult()).isFalse();
+    assertThat(getError(initProducer(fenced))).isEqualTo(ErrorCode.PRODUCER_FENCED);
+    answerMarker(ErrorCode.NONE);
+    assertThat(addPartition(successor.resultNow())).isCompleted();
+    assertThat(
+            List.of(
+                addPartition(fenced),
+                endTransaction(fenced, true),
+                endTransaction(fenced, false),
+                initProducer(fenced)))
+        .allMatch(result -> getError(result) == ErrorCode.PRODUCER_FENCED);
+    assertThat(describeState()).isEqualTo("Ongoing");
+  }
+
+  @Test
+  void keepsAProducerFencedAfterASuccessorOfTheOldProtocolAborts() {
+    ProducerIdentity fenced = initProducer(null).resultNow();
+    ProducerIdentity successor = beginTransaction();
+    assertThat(runOperation(shard -> shard.endTransaction(NAME, successor, false, false)))
+        .isCompleted();
+    answerMarker(ErrorCode.NONE);
+    assertThat(getError(endTransaction(fenced, false))).isEqualTo(ErrorCode.PRODUCER_FENCED);
+  }
+
+  @Test
+  void abortsAtTheTimeoutAndExpiresTheIdAcrossFailovers() {
+    ProducerIdentity producer = beginTransaction();
+    harness.advance(TIMEOUT_MS - 1);
+    failOver();
+    assertThat(markers).isEmpty();
+    harness.advance(1);
+    answerMarker(ErrorCode.NONE);
+    assertThat(describeState()).isEqualTo("CompleteAbort");
+    assertThat(getError(endTransaction(producer, true))).isEqualTo(ErrorCode.INVALID_TXN_STATE);
+    harness.advance(Duration.ofDays(7).toMillis());
+    failOver();
+    assertThat(getError(addPartition(producer))).isEqualTo(ErrorCode.INVALID_PRODUCER_ID_MAPPING);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"commit", "timeout", "init"})
+  void replacesAProducerIdWhoseEpochsAreExhausted(String trigger) {
+    for (int epoch = 0; epoch < Short.MAX_VALUE - 1; epoch++) {
+      assertThat(initProducer(null)).isCompleted();
+    }
+    ProducerIdentity last = beginTransaction();
+    boolean isCommit = trigger.equals("commit");
+    switch (trigger) {
+      case "commit" ->
+          assertThat(endTransaction(last, true)).isCompletedWithValue(createIdentity(101, 0));
+      case "timeout" -> harness.advance(TIMEOUT_MS + 1_000);
+      default -> assertThat(initProducer(null)).isNotDone();
+    }
+    markers.clear();
+    failOver();
+    assertThat(markers.getFirst().marker.producerId()).isEqualTo(100);
+    assertThat(markers.getFirst().marker.producerEpoch()).isEqualTo(Short.MAX_VALUE);
+    answerMarker(ErrorCode.NONE);
+    assertThat(endTransaction(last, isCommit)).isCompletedWithValue(createIdentity(101, 0));
+    assertThat(getError(addPartition(last))).isEqualTo(ErrorCode.INVALID_PRODUCER_ID_MAPPING);
+  }
+
+  @Test
+  void verifiesNothingOnceDeposed() {
+    ProducerIdentity producer = beginTransaction();
+    harness.isDeposed = true;
+    assertThat(getError(addPartition(producer))).isEqualTo(ErrorCode.NOT_COORDINATOR);
+    assertThat(getError(addPartition(createIdentity(100, 5)))).isEqualTo(ErrorCode.NOT_COORDINATOR);
+  }
+
+  @Test
+  void refusesOnlyNewIdsAtTheMemoryLimit() {
+    ProducerIdentity producer = initProducer(null).resultNow();
+    pool.setLimitBytes(pool.getUsedBytes());
+    assertThat(getError(runOperation(shard -> shard.initProducer("other", TIMEOUT_MS, null))))
+        .isEqualTo(ErrorCode.COORDINATOR_NOT_AVAILABLE);
+    assertThat(addPartition(producer)).isCompleted();
+  }
+
+  @Override
+  public void allocateProducerId(LongConsumer callback) {
+    callback.accept(nextProducerId++);
+  }
+
+  @Override
+  public void queryMetadataOffset(LongConsumer callback) {
+    callback.accept(metadataOffset);
+  }
+
+  @Override
+  public void sendMarker(
+      int brokerId,
+      WriteTxnMarkersRequest.Marker marker,
+      BooleanSupplier isCancelled,
+      Consumer<List<WriteTxnMarkersResponse.Topic>> callback) {
+    markers.add(new SentMarker(brokerId, marker, isCancelled, callback));
+  }
+
+  private static ProducerIdentity createIdentity(long id, int epoch) {
+    return new ProducerIdentity(id, (short) epoch);
+  }
+
+  private void failOver() {
+    coordinator.handleElection(0, harness);
+    harness.advance(0);
+  }
+
+  private void answerMarker(ErrorCode error) {
+    markers
+        .removeFirst()
+        .callback
+        .accept(
+            List.of(
+                new WriteTxnMarkersResponse.Topic(
+                    TOPIC, List.of(new WriteTxnMarkersResponse.Partition(0, error.code())))));
+    harness.advance(0);
+  }
+
+  private ProducerIdentity beginTransaction() {
+    ProducerIdentity producer = initProducer(null).resultNow();
+    assertThat(addPartition(producer)).isCompleted();
+    return producer;
+  }
+
+  private CompletableFuture<ProducerIdentity> initProducer(@Nullable ProducerIdentity sender) {
+    return runOperation(shard -> shard.initProducer(NAME, TIMEOUT_MS, sender));
+  }
+
+  private CompletableFuture<ErrorCode> addPartition(ProducerIdentity sender) {
+    return runOperation(
+        shard -> shard.addPartitions(NAME, sender, List.of(new NamedPartition(TOPIC, 0)), true));
+  }
+
+  private CompletableFuture<ProducerIdentity> endTransaction(
+      ProducerIdentity sender, boolean isCommit) {
+    return runOperation(shard -> shard.endTransaction(NAME, sender, isCommit, true));
+  }
+
+  private String describeState() {
+    return runOperation(shard -> CompletableFuture.completedFuture(shard.describeTransaction(NAME)))
+        .resultNow()
+        .transactionState();
+  }
+
+  private <T> CompletableFuture<T> runOperation(
+      Function<TransactionShard, CompletableFuture<T>> operation) {
+    CompletableFuture<T> result =
+        coordinator.runDeferred(NAME, Coordinator.Access.WRITE, operation);
+    harness.advance(0);
+    return result;
+  }
+}
