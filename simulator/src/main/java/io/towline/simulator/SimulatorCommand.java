@@ -30,10 +30,14 @@ public final class SimulatorCommand implements Callable<Integer> {
               "disk-loss",
               new DiskLossScenario(),
               "cluster",
-              new ClusterScenario()));
+              new ClusterScenario(),
+              "transactions",
+              ClusterScenario.createWithTransactions()));
   private static final double MS_PER_HOUR = 3_600_000;
 
-  @Option(names = "--scenario", description = "What to simulate: quorum, disk-loss or cluster.")
+  @Option(
+      names = "--scenario",
+      description = "What to simulate: quorum, disk-loss, cluster or transactions.")
   private String scenarioName = "quorum";
 
   @Option(names = "--first-seed", description = "The first seed.")

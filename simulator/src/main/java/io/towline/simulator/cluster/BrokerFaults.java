@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The faults that only a broker can have. Those of its machine come from the quorum's injector. */
@@ -146,9 +147,11 @@ final class BrokerFaults {
     SimulatedBroker broker = cluster.findBroker(damagedBroker.id());
     return broker != null
         && broker.getBrokerEpoch() > damagedBroker.epoch()
-        && requireNonNull(image.getTopic(SimulatedCluster.DATA_TOPIC_NAME))
-            .partitions()
-            .streamValues()
+        && Stream.concat(
+                Stream.of(SimulatedCluster.DATA_TOPIC_NAME),
+                TransactionClients.TOPIC_NAMES.stream())
+            .flatMap(name -> Stream.ofNullable(image.getTopic(name)))
+            .flatMap(topic -> topic.partitions().streamValues())
             .allMatch(partition -> partition.isr().length >= 2);
   }
 

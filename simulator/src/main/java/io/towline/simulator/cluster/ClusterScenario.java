@@ -40,6 +40,24 @@ public final class ClusterScenario implements Scenario {
   /** Enough that records which were in flight when the faults stopped do not count as recovery. */
   private static final int MIN_RECOVERY_RECORD_COUNT = 5;
 
+  private final boolean hasTransactions;
+
+  public ClusterScenario() {
+    this(false);
+  }
+
+  private ClusterScenario(boolean hasTransactions) {
+    this.hasTransactions = hasTransactions;
+  }
+
+  /**
+   * Adds transactional producers, whose transactions must be atomic, isolated and fenced, and must
+   * all end.
+   */
+  public static ClusterScenario createWithTransactions() {
+    return new ClusterScenario(true);
+  }
+
   @Override
   public void run(Scheduler scheduler, boolean isTracing) {
     try (var failures = new UncaughtFailures()) {
@@ -62,9 +80,45 @@ public final class ClusterScenario implements Scenario {
                   new DataClients(cluster, tracker, (int) scheduler.drawLogUniform(30, 300)))
               .toList();
       clients.forEach(DataClients::start);
+      TransactionClients transactions = hasTransactions ? startTransactions(cluster) : null;
       runFaults(cluster, losesDisks);
       checkRecovery(cluster, clients);
+      if (transactions != null) {
+        checkTransactions(cluster, transactions);
+      }
     }
+  }
+
+  private static TransactionClients startTransactions(SimulatedCluster cluster) {
+    List<CreateTopicsRequest.Topic> topics =
+        TransactionClients.TOPIC_NAMES.stream()
+            .map(name ->
+                new CreateTopicsRequest.Topic(
+                    name, TransactionClients.PARTITION_COUNT, (short) 3, List.of(), List.of()))
+            .toList();
+    cluster.sendRequest(
+        requireNonNull(cluster.getQuorum().findLeader()),
+        new CreateTopicsRequest(topics, 0, false),
+        _ -> {});
+    waitUntil(
+        cluster,
+        "the topics of transactions exist",
+        () ->
+            cluster.getHistory().getLatestImage().getTopic(TransactionClients.TOPIC_NAME) != null);
+    var transactions = new TransactionClients(cluster);
+    transactions.start();
+    return transactions;
+  }
+
+  private static void checkTransactions(SimulatedCluster cluster, TransactionClients transactions) {
+    long commitCount = transactions.getHistory().countCommits();
+    waitUntil(
+        cluster,
+        "transactions commit",
+        () -> transactions.getHistory().countCommits() > commitCount + MIN_RECOVERY_RECORD_COUNT);
+    transactions.stop();
+    waitUntil(cluster, "no transaction hangs", transactions::isDrained);
+    transactions.checkAtomicity();
   }
 
   private static ClusterSpec drawSpec(Scheduler scheduler) {

@@ -2,7 +2,6 @@ package io.towline.simulator.cluster;
 
 import static java.util.Objects.requireNonNull;
 
-import io.towline.metadata.Partition;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Records;
 import io.towline.protocol.message.data.ListOffsetsRequest;
@@ -28,7 +27,7 @@ final class DataClients {
   private static final int PRODUCE_TIMEOUT_MS = 800;
 
   /** Older than any broker's wall clock after its jumps, since brokers refuse future timestamps. */
-  private static final long RECORD_TIMESTAMP_MS = 1_799_900_000_000L;
+  static final long RECORD_TIMESTAMP_MS = 1_799_900_000_000L;
 
   private final SimulatedCluster cluster;
   private final Scheduler scheduler;
@@ -177,19 +176,8 @@ final class DataClients {
         });
   }
 
-  /** Asks a random broker for the leader, so that deposed leaders keep getting requests. */
   private QuorumNode pickBroker() {
-    QuorumNode metadataSource = scheduler.pickRandom(cluster.getBrokerNodes());
-    SimulatedBroker broker = cluster.findBroker(metadataSource.getId());
-    Partition partition =
-        broker == null
-            ? null
-            : broker
-                .getAppliedImage()
-                .getPartition(tracker.getId().topicId(), tracker.getId().index());
-    return partition == null || !partition.hasLeader()
-        ? metadataSource
-        : cluster.getQuorum().getNode(partition.leader());
+    return cluster.pickLeader(tracker.getId());
   }
 
   private void scheduleNext(Runnable action) {

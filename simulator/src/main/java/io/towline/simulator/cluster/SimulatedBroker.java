@@ -2,6 +2,7 @@ package io.towline.simulator.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import io.towline.broker.coordinator.CoordinatorThread;
 import io.towline.broker.directory.DataDirectory;
 import io.towline.broker.directory.LogDirectories;
 import io.towline.broker.fetch.FetchHandler;
@@ -79,6 +80,7 @@ final class SimulatedBroker implements MetadataListener, Peers {
   private final ProcessThread thread;
   private final MetadataApplier applier;
   private final Forwarder forwarder;
+  private final SimulatedCoordinators coordinators;
   private @Nullable LogStore store;
   private @Nullable DataPlane plane;
   private @Nullable BrokerLifecycle lifecycle;
@@ -95,6 +97,7 @@ final class SimulatedBroker implements MetadataListener, Peers {
     thread = new ProcessThread(host, cluster.getFailures(), this::scheduleCommit);
     applier = new MetadataApplier(thread);
     forwarder = new Forwarder(createLink(), brokerId, applier);
+    coordinators = new SimulatedCoordinators(host, thread);
     host.getServer()
         .addHandler(
             ProduceRequest.class,
@@ -241,6 +244,9 @@ final class SimulatedBroker implements MetadataListener, Peers {
     var directories =
         new LogDirectories(
             List.of(directory), thread.getWallClockMs(), new MemoryPool(Long.MAX_VALUE));
+    var controller =
+        new ActiveControllerChannel(
+            new SimulatedLink(host, thread), "data-plane", SimulatedCluster.ATTEMPT_TIMEOUT_MS);
     plane =
         new DataPlane(
             config,
@@ -249,12 +255,16 @@ final class SimulatedBroker implements MetadataListener, Peers {
                 thread,
                 thread,
                 this,
-                new ActiveControllerChannel(
-                    new SimulatedLink(host, thread),
-                    "data-plane",
-                    SimulatedCluster.ATTEMPT_TIMEOUT_MS),
+                controller,
                 cluster.getScheduler().getRandom(),
                 new ResourceBudget(1 << 30, 1 << 30, 65_536)));
+    coordinators.startCoordinators(
+        config,
+        plane,
+        new CoordinatorThread(
+            thread, thread, cluster.getScheduler().getRandom(), this::getReceivedImage),
+        controller,
+        forwarder);
     var endpoint =
         new Endpoint(
             LISTENER_NAME,

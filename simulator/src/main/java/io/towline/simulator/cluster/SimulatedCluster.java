@@ -152,6 +152,17 @@ final class SimulatedCluster {
         BootstrapRecords.create(metadataVersion, Map.of(), List.of()), metadataVersion, 0);
   }
 
+  /** Asks a random broker for the leader, so that deposed leaders keep getting requests. */
+  QuorumNode pickLeader(PartitionId id) {
+    QuorumNode metadataSource = scheduler.pickRandom(brokerNodes);
+    SimulatedBroker broker = findBroker(metadataSource.getId());
+    Partition partition =
+        broker == null ? null : broker.getAppliedImage().getPartition(id.topicId(), id.index());
+    return partition == null || !partition.hasLeader()
+        ? metadataSource
+        : quorum.getNode(partition.leader());
+  }
+
   /** Sends a request from the clients' machine. The response is null after a connection failure. */
   <R extends Response> void sendRequest(
       QuorumNode node, Request<R> request, Consumer<@Nullable R> responseListener) {

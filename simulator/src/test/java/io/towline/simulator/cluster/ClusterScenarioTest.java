@@ -39,6 +39,21 @@ class ClusterScenarioTest {
   }
 
   @Test
+  void keepsTransactionsAtomicUnderRandomFaults() {
+    SeedRunner.Report report =
+        SeedRunner.run(ClusterScenario.createWithTransactions(), 0, 150, 4, 1);
+    assertThat(report.failures())
+        .map(failure -> SimulatorCommand.describeFailure("transactions", failure))
+        .isEmpty();
+    assertThat(report.counters())
+        .containsKeys(
+            "transaction committed",
+            "transaction aborted",
+            "transaction failed: PRODUCER_FENCED",
+            "transaction failed: INVALID_PRODUCER_EPOCH");
+  }
+
+  @Test
   void seedDeterminesTheWholeRun() {
     SeedRunner.Report first = SeedRunner.run(new ClusterScenario(), 0, 30, 2, 1);
     assertThat(SeedRunner.run(new ClusterScenario(), 0, 30, 2, 1)).isEqualTo(first);

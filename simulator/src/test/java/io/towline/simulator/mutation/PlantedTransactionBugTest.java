@@ -1,0 +1,68 @@
+package io.towline.simulator.mutation;
+
+import io.towline.coordinator.record.LatestRecords;
+import io.towline.coordinator.transaction.TransactionShard;
+import io.towline.simulator.cluster.ClusterScenario;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The transaction checks can fail: random seeds catch each of these coordinator bugs. */
+class PlantedTransactionBugTest {
+  /** Returns the first failure among the seeds, or an empty string. */
+  public static final class SeedSearch implements Supplier<String> {
+    @Override
+    public String get() {
+      return PlantedBug.findFailure(
+          "transactions", ClusterScenario.createWithTransactions(), 1_000);
+    }
+  }
+
+  @Test
+  void catchesEveryPlantedBug(@TempDir Path directory) throws Exception {
+    List<PlantedBug> bugs =
+        List.of(
+            new PlantedBug(
+                "abort a prepared commit after a failover",
+                "Atomicity:",
+                new Mutation(
+                    TransactionShard.class,
+                    "id.restoreValue(value);",
+                    "id.restoreValue(value); if (id.state.isPrepared()) { id.state = TransactionState.PREPARE_ABORT; }")),
+            new PlantedBug(
+                "commit a transaction that timed out",
+                "Aborted read:",
+                new Mutation(
+                    TransactionShard.class,
+                    "abortAndFence(id, getFeatureLevel() >= EPOCH_BUMP_VERSION ? id.producer : null);",
+                    "prepareOutcome(id, true, (short) 0, id.producer.incrementEpoch());")),
+            new PlantedBug(
+                "load pending offsets as committed",
+                "Aborted read:|Atomicity:",
+                new Mutation(LatestRecords.class, "batch.isTransactional()", "false")),
+            new PlantedBug(
+                "give a new producer the epoch of the old one",
+                "Fencing:",
+                new Mutation(
+                    TransactionShard.class,
+                    "isRepeated && id.producer.epoch() < Short.MAX_VALUE",
+                    "true")),
+            new PlantedBug(
+                "skip the missing markers after a failover",
+                "no transaction hangs|Atomicity:|Aborted read:",
+                new Mutation(
+                    TransactionShard.class,
+                    "id.restoreValue(value);",
+                    "id.restoreValue(value); if (id.state.isPrepared()) { id.partitions.clear(); }")),
+            new PlantedBug(
+                "never time out",
+                "no transaction hangs",
+                new Mutation(
+                    TransactionShard.class,
+                    "getRemainingMs(id.startTimestamp, id.timeoutMs)",
+                    "Integer.MAX_VALUE")));
+    PlantedBug.assertCaught(bugs, SeedSearch.class, directory);
+  }
+}
