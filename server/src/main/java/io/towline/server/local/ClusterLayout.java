@@ -6,6 +6,7 @@ import io.towline.server.cli.CommandException;
 import io.towline.server.client.ToolClient;
 import io.towline.server.format.FormatOptions;
 import io.towline.server.format.NodeFormatter;
+import io.towline.storage.witness.MemoryWitnesses;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
@@ -68,6 +69,7 @@ public record ClusterLayout(Path directory, int controllerCount, int brokerCount
   }
 
   public void deleteDirectory() throws IOException {
+    MemoryWitnesses.deleteAll(directory);
     try (Stream<Path> paths = Files.walk(directory)) {
       for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
         Files.delete(path);
