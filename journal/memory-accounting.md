@@ -79,6 +79,10 @@ was tried. The causes in L7 and L8 were not profiled.
   batch could have been accepted and never replicated. Found by arithmetic, not by a test.
 - The generated test found a forwarded response that fitted the controller's memory while its Envelope did not. The controller closed
   the connection, and the broker waited 15 s for the outcome.
+- It later failed once: forwarded requests in progress, which cannot be evicted, filled 15/16 of the share, and a request of 500 KB was
+  refused. Holders of up to 1/16 of the share could use that much; now only those of up to 2 MiB can, though enough of them still
+  have that effect. The test had overlapped its shapes, so that its "largest" request was only what fitted at that moment. It now
+  waits for the previous shape's responses.
 
 ## Not solved
 

@@ -22,6 +22,9 @@ final class TrafficMemory {
   /** A connection that holds at most this much may use the last sixteenth of the pool. */
   private static final int SMALL_HOLDING_BYTES = 64 << 10;
 
+  /** A connection that holds more than two default batches may not use the last eighth. */
+  private static final int ORDINARY_HOLDING_BYTES = 2 << 20;
+
   /** Before this time without progress, a connection is closed only for one that holds less. */
   private static final long MIN_STALL_NANOS = MILLISECONDS.toNanos(100);
 
@@ -98,7 +101,7 @@ final class TrafficMemory {
     long limitBytes = pool.getLimitBytes();
     long ceilingBytes = limitBytes;
     if (holdingBytes > SMALL_HOLDING_BYTES) {
-      ceilingBytes -= holdingBytes > limitBytes / 16 ? limitBytes / 8 : limitBytes / 16;
+      ceilingBytes -= holdingBytes > ORDINARY_HOLDING_BYTES ? limitBytes / 8 : limitBytes / 16;
     }
     boolean isGranted =
         (pool.getUsedBytes() + sizeBytes <= ceilingBytes && pool.tryReserve(sizeBytes))

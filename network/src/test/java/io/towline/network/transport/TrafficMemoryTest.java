@@ -66,7 +66,7 @@ final class TrafficMemoryTest {
         openAccount("waiting", 56 * MIB).openReservation(56 * MIB);
     nowNanos += SECONDS.toNanos(1);
     openAccount("within the headroom", MIB);
-    assertThatThrownBy(() -> openAccount("refused", 8 * MIB))
+    assertThatThrownBy(() -> openAccount("refused", 3 * MIB))
         .isInstanceOf(MemoryLimitException.class);
     reservation.setCancellation(() -> {});
     openAccount("healthy", 8 * MIB);

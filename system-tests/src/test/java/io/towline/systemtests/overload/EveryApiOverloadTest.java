@@ -62,6 +62,9 @@ class EveryApiOverloadTest {
                 stalled
                     .addConnections(node.getSocketAddress(), STALLED_CONNECTION_COUNT, frame)
                     .join();
+                // Requests in progress cannot be evicted, and would lower the limit for the next
+                // shape.
+                stalled.waitUntilAnswered();
               }
               var shapesByApi = new LinkedHashMap<Api<?, ?>, RequestShape>();
               shapes.forEach(shape -> shapesByApi.putIfAbsent(shape.api(), shape));

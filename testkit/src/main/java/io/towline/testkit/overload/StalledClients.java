@@ -1,8 +1,10 @@
 package io.towline.testkit.overload;
 
+import io.towline.testkit.Waits;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.SocketException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -12,6 +14,7 @@ public final class StalledClients implements AutoCloseable {
   private static final int RECEIVE_BUFFER_BYTES = 4096;
 
   private final List<Socket> sockets = new ArrayList<>();
+  private int answeredCount;
 
   /**
    * Opens {@code count} connections that each send {@code bytes}.
@@ -30,6 +33,19 @@ public final class StalledClients implements AutoCloseable {
           CompletableFuture.runAsync(() -> writeBytes(socket, bytes), Thread::startVirtualThread);
     }
     return CompletableFuture.allOf(writes);
+  }
+
+  /** Waits until each new connection is closed or has a response, of which it reads one byte. */
+  public void waitUntilAnswered() throws IOException {
+    for (; answeredCount < sockets.size(); answeredCount++) {
+      Socket socket = sockets.get(answeredCount);
+      try {
+        socket.setSoTimeout((int) Waits.TIMEOUT.toMillis());
+        var _ = socket.getInputStream().read();
+      } catch (SocketException _) {
+        // A node that closes with unread input resets the connection.
+      }
+    }
   }
 
   @Override
