@@ -98,6 +98,7 @@ public final class RaftDriver implements RaftNode {
             false,
             RecoveryPhase.VERIFYING,
             null,
+            false,
             false);
     diskThread =
         new DiskThread(

@@ -132,6 +132,7 @@ public final class FanOut {
     boolean isLeader = newView.role() == RoleName.LEADER;
     if (newView.role() != previous.role()
         || newView.isLeaderAvailable() != previous.isLeaderAvailable()
+        || newView.isElectionStalled() != previous.isElectionStalled()
         || !newView.election().equals(previous.election())
         || !newView.leaderEndpoints().equals(previous.leaderEndpoints())
         || newView.voterHistory().offset() != previous.voterHistory().offset()

@@ -62,7 +62,8 @@ class EarlySnapshotTest {
             true,
             RecoveryPhase.CURRENT,
             null,
-            true);
+            true,
+            false);
     var call =
         new FetchCall(
             version,

@@ -113,6 +113,7 @@ class SmallReplyCacheTest {
         true,
         RecoveryPhase.CURRENT,
         null,
-        true);
+        true,
+        false);
   }
 }

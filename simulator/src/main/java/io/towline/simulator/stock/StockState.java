@@ -180,6 +180,7 @@ final class StockState {
         hasFetched || leaderHighWatermark >= 0,
         RecoveryPhase.CURRENT,
         null,
-        true);
+        true,
+        false);
   }
 }

@@ -114,6 +114,16 @@ class SlowLeaderTest {
         });
   }
 
+  /** The former leader cannot store its vote, and BeginQuorumEpoch waits behind that request. */
+  @Test
+  void brokersDoNotWaitAtAFormerLeaderWithAStalledDisk() {
+    ScriptedQuorum quorum = startQuorum(3, 0);
+    quorum.getLeader().getMachine().stallDisk(60_000);
+    quorum.waitUntil(() -> quorum.cluster.findLeader() == null);
+
+    assertThat(waitForNextEpochOnObservers(quorum)).isLessThan(50);
+  }
+
   @Test
   void successorHasNeitherASlowLinkNorASlowDisk() {
     ScriptedQuorum quorum = startQuorum(5, 0);

@@ -141,7 +141,10 @@ public final class FetchPolicy {
       return answerProbe(view, call, error);
     }
     // An observer that is told no leader asks again at once, so it waits for the election here.
-    if (isWaiting && !view.isLeaderAvailable() && !isVoter(view, call.replicaKey())) {
+    if (isWaiting
+        && !view.isLeaderAvailable()
+        && !view.isElectionStalled()
+        && !isVoter(view, call.replicaKey())) {
       return new FetchDecision.Park(false);
     }
     return rejectPartition(view, call, error);

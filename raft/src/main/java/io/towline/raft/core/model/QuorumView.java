@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param recoveryStatus what a recovering voter is waiting for; null if it is not recovering
  * @param canReportLog whether the log is intact and, unless the node is recovering, the epoch is
  *     durable
+ * @param isElectionStalled whether the node has no leader and its disk is slow, so that it learns
+ *     the next one late
  */
 public record QuorumView(
     RoleName role,
@@ -29,7 +31,8 @@ public record QuorumView(
     boolean isCaughtUp,
     RecoveryPhase recoveryPhase,
     @Nullable String recoveryStatus,
-    boolean canReportLog) {
+    boolean canReportLog,
+    boolean isElectionStalled) {
 
   public int epoch() {
     return election.epoch();

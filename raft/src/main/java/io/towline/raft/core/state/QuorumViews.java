@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Describes the state of a {@link Replica} as an immutable value that any thread may read. */
 final class QuorumViews {
+  private static final int SLOW_WRITE_MS = 100;
+
   private QuorumViews() {}
 
   static QuorumView createView(
@@ -45,7 +47,8 @@ final class QuorumViews {
         replica.getRecoveryPhase(),
         recoveryStatus,
         replica.isLogIntact()
-            && (replica.getRecoveryPhase().isRecovering() || !context.outbox().isWithholding()));
+            && (replica.getRecoveryPhase().isRecovering() || !context.outbox().isWithholding()),
+        !replica.isLeaderAvailable() && context.disk().getStallMs() >= SLOW_WRITE_MS);
   }
 
   private static RoleName getRoleName(Role role) {
