@@ -131,11 +131,11 @@ final class FetchSession implements FollowerSession {
   }
 
   /** Answers the waiting request, so that its sender can change the session. */
-  synchronized void interruptPoll() {
-    if (poll != null) {
-      poll = new Poll(poll.request, poll.fetcher, Long.MIN_VALUE);
-      poll.fetcher.scheduler().execute(this::resumePoll);
+  void interruptPoll() {
+    synchronized (this) {
+      poll = poll == null ? null : new Poll(poll.request, poll.fetcher, Long.MIN_VALUE);
     }
+    resumePoll();
   }
 
   /** Reconsiders the partitions whose errors are withheld, after a change of the metadata. */

@@ -312,6 +312,12 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
   private void dispatchWaiting() {
     isDispatching = true;
     try {
+      if (nextRequestListener != null && !waitingFrames.isEmpty() && hasUnansweredRequests()) {
+        // If the listener answers here, its response shares a packet with the next one.
+        Runnable requestListener = nextRequestListener;
+        nextRequestListener = null;
+        requestListener.run();
+      }
       while (!waitingFrames.isEmpty() && canDispatch(waitingFrames.getFirst()) && continueTurn()) {
         nextRequestListener = null;
         dispatchFrame(waitingFrames.removeFirst());
@@ -322,10 +328,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
       isDispatching = false;
       turnRequestCount = isReading ? turnRequestCount : 0;
     }
-    if (nextRequestListener != null && !waitingFrames.isEmpty() && hasUnansweredRequests()) {
-      execute(nextRequestListener);
-      nextRequestListener = null;
-    }
+
     if (channel.config().isAutoRead() != waitingFrames.isEmpty()) {
       channel.config().setAutoRead(waitingFrames.isEmpty());
     }
