@@ -18,6 +18,9 @@ final class BrokerLatency {
 
   private static final double RECOVERED_RATIO = 2;
 
+  /** How many times the typical broker's mean latency a broker has when it becomes slow. */
+  private static final double SLOW_MEAN_RATIO = 5;
+
   /** The number of samples over which {@link #meanMs} is averaged. */
   private static final int MEAN_SAMPLE_COUNT = 8;
 
@@ -67,13 +70,18 @@ final class BrokerLatency {
   }
 
   /** Compares this broker with the typical one, and returns whether {@link #isSlow} has changed. */
-  boolean updateSlowness(double typicalOverdueMs, long nowMs) {
+  boolean updateSlowness(double typicalMeanMs, double typicalOverdueMs, long nowMs) {
     boolean wasSlow = isSlow;
-    isSlow =
-        getOverdueMs(nowMs)
-            > (wasSlow
-                ? Math.max(RECOVERED_OVERDUE_MS, RECOVERED_RATIO * typicalOverdueMs)
-                : Math.max(SLOW_OVERDUE_MS, SLOW_RATIO * typicalOverdueMs));
+    if (wasSlow) {
+      isSlow =
+          getOverdueMs(nowMs) > Math.max(RECOVERED_OVERDUE_MS, RECOVERED_RATIO * typicalOverdueMs);
+    } else {
+      // Saturated disks differ severalfold from second to second, so none of them is an outlier.
+      isSlow =
+          typicalMeanMs <= LatencyMonitor.MIN_OVERDUE_LATENCY_MS
+              && meanMs > SLOW_MEAN_RATIO * typicalMeanMs
+              && getOverdueMs(nowMs) > Math.max(SLOW_OVERDUE_MS, SLOW_RATIO * typicalOverdueMs);
+    }
     return isSlow != wasSlow;
   }
 }

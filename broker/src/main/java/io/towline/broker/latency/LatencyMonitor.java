@@ -25,13 +25,18 @@ public final class LatencyMonitor {
   /** A longer gap between two checks means that this process was paused. */
   private static final long MAX_CHECK_GAP_MS = 125;
 
-  private static final long MIN_OVERDUE_LATENCY_MS = 60;
+  static final int MIN_OVERDUE_LATENCY_MS = 60;
 
   /** A wait is overdue at this multiple of the typical follower's mean latency. */
   private static final int OVERDUE_RATIO = 3;
 
   /** A wait is a stall at this multiple of another replica's. */
   private static final int STALL_RATIO = 4;
+
+  /**
+   * It must also be this multiple of the typical mean latency, whose distribution has a long tail.
+   */
+  private static final int STALL_MEAN_RATIO = 20;
 
   /**
    * Moving leaderships costs more than an ISR change, so a local stall must last this much longer.
@@ -50,7 +55,7 @@ public final class LatencyMonitor {
   private volatile long lastCheckMs;
   private volatile long resumeMs;
   private volatile long overdueLatencyMs = MIN_OVERDUE_LATENCY_MS;
-  private volatile long typicalDelayMs;
+  private volatile long adaptiveStallMs;
   private volatile long localStallMs = Long.MIN_VALUE;
   private boolean isHandingOver;
 
@@ -121,8 +126,8 @@ public final class LatencyMonitor {
 
   boolean isStalled(long waitMs, long fastestLatencyMs) {
     return isEnabled()
-        && waitMs > minStallMs
-        && waitMs / STALL_RATIO > Math.max(fastestLatencyMs, typicalDelayMs);
+        && waitMs > Math.max(minStallMs, adaptiveStallMs)
+        && waitMs / STALL_RATIO > fastestLatencyMs;
   }
 
   void checkLocalWait(long waitMs, long fastestLatencyMs, long nowMs) {
@@ -138,10 +143,10 @@ public final class LatencyMonitor {
     double overdueMs =
         getTypicalValue(active.stream().mapToDouble(follower -> follower.getOverdueMs(nowMs)));
     overdueLatencyMs = Math.max(MIN_OVERDUE_LATENCY_MS, (long) (OVERDUE_RATIO * meanMs));
-    typicalDelayMs = (long) Math.max(meanMs, overdueMs);
-    localDisk.updateSlowness(overdueMs, nowMs);
+    adaptiveStallMs = (long) Math.max(STALL_MEAN_RATIO * meanMs, STALL_RATIO * overdueMs);
+    localDisk.updateSlowness(meanMs, overdueMs, nowMs);
     followers.forEach((brokerId, follower) -> {
-      if (follower.updateSlowness(overdueMs, nowMs)) {
+      if (follower.updateSlowness(meanMs, overdueMs, nowMs)) {
         LOG.info(
             "Follower {} is {}: it syncs a record in {} ms, and the typical follower in {} ms",
             brokerId,

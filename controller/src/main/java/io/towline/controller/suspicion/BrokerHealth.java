@@ -18,7 +18,10 @@ final class BrokerHealth {
   /** A leader adds a follower back within this time if it had only paused. */
   private static final long MIN_REMOVAL_AGE_MS = 1_000;
 
-  private static final long MAX_REMOVAL_AGE_MS = 10_000;
+  /** And within this time if a burst of replica changes had slowed it down. */
+  private static final long MIN_REMOVAL_AGE_AFTER_BURST_MS = 15_000;
+
+  private static final long MAX_REMOVAL_AGE_MS = 20_000;
 
   /** Leaders repeat a refused proposal well within this time. */
   private static final long MAX_PROPOSAL_AGE_MS = 3_000;
@@ -87,11 +90,19 @@ final class BrokerHealth {
   }
 
   /** Returns those of these leaders that have had the time to propose it again. */
-  List<Integer> listExcludingLeaders(long nowMs) {
+  List<Integer> listExcludingLeaders(boolean isAfterBurst, long nowMs) {
+    long minAgeMs = isAfterBurst ? MIN_REMOVAL_AGE_AFTER_BURST_MS : MIN_REMOVAL_AGE_MS;
     return removalTimesMs.entrySet().stream()
-        .filter(removal -> nowMs - removal.getValue() >= MIN_REMOVAL_AGE_MS)
+        .filter(removal -> nowMs - removal.getValue() >= minAgeMs)
         .map(Map.Entry::getKey)
         .toList();
+  }
+
+  /**
+   * Discards the removals whose leader can no longer revert them, since the partition has moved.
+   */
+  void discardObsoleteRemovals(MetadataView image) {
+    removalTimesMs.keySet().retainAll(listLeadersWithoutBroker(image));
   }
 
   /** Starts or continues a suspicion. The readmission delay counts from the last call. */
@@ -119,6 +130,14 @@ final class BrokerHealth {
 
   /** A leader proposes a follower only once it has caught up and is no longer slow. */
   private boolean isProposedByMostLeaders(MetadataView image, long nowMs) {
+    Set<Integer> leaderIds = listLeadersWithoutBroker(image);
+    proposalTimesMs.values().removeIf(proposalMs -> nowMs - proposalMs > MAX_PROPOSAL_AGE_MS);
+    return 4 * leaderIds.stream().filter(proposalTimesMs::containsKey).count()
+        >= 3L * leaderIds.size();
+  }
+
+  /** Returns the leaders of the partitions whose ISR this broker could be in, but is not. */
+  private Set<Integer> listLeadersWithoutBroker(MetadataView image) {
     var leaderIds = new HashSet<Integer>();
     for (PartitionEntry entry : image.getPartitionsOfBroker(brokerId)) {
       Partition partition = entry.partition();
@@ -130,9 +149,7 @@ final class BrokerHealth {
         leaderIds.add(partition.leader());
       }
     }
-    proposalTimesMs.values().removeIf(proposalMs -> nowMs - proposalMs > MAX_PROPOSAL_AGE_MS);
-    return 4 * leaderIds.stream().filter(proposalTimesMs::containsKey).count()
-        >= 3L * leaderIds.size();
+    return leaderIds;
   }
 
   private boolean isOnline(MetadataView image, Partition partition) {

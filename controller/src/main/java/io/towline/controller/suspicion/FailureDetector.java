@@ -51,6 +51,7 @@ public final class FailureDetector implements Suspects {
   private final Map<Integer, BrokerHealth> brokers = new HashMap<>();
   private final LongAdder suspicionCount = new LongAdder();
   private ControllerHealth controller = new ControllerHealth(0, 0);
+  private ReplicaBursts bursts = new ReplicaBursts();
   private long nextScanMs;
   private volatile Map<Integer, Suspicion> suspicions = Map.of();
 
@@ -84,6 +85,7 @@ public final class FailureDetector implements Suspects {
     brokers.clear();
     suspicions = Map.of();
     controller = new ControllerHealth(timeoutMs / 2, nowMs);
+    bursts = new ReplicaBursts();
     nextScanMs = nowMs;
   }
 
@@ -165,6 +167,11 @@ public final class FailureDetector implements Suspects {
     if (isScanDue) {
       nextScanMs = nowMs + SCAN_INTERVAL_MS;
       brokers.keySet().removeIf(brokerId -> changes.getImage().getBroker(brokerId) == null);
+      bursts.recordImage(changes.getCommittedImage(), nowMs);
+      monitored.stream()
+          .filter(health ->
+              health.findSuspicion() == null && health.countRemovals(nowMs) >= minRemovalCount)
+          .forEach(health -> health.discardObsoleteRemovals(changes.getImage()));
     }
     var current = new TreeMap<Integer, Suspicion>();
     for (BrokerHealth health : monitored) {
@@ -220,7 +227,7 @@ public final class FailureDetector implements Suspects {
     } else if (state == Responsiveness.NORMAL
         && isReliable
         && health.countRemovals(nowMs) >= minRemovalCount) {
-      List<Integer> leaderIds = health.listExcludingLeaders(nowMs);
+      List<Integer> leaderIds = health.listExcludingLeaders(bursts.hasRecentBurst(nowMs), nowMs);
       if (leaderIds.size() >= minRemovalCount) {
         String reason = "it replicates slowly from brokers %s".formatted(leaderIds);
         suspectBroker(health, new Suspicion(Responsiveness.SLOW, reason), nowMs);

@@ -180,6 +180,17 @@ class FailureDetectorTest {
   }
 
   @Test
+  void waitsLongerForASlowBrokerAfterABurstOfReplicaChanges() {
+    controller.call(ControllerFixture.buildCreation("large", 100, 3));
+    proposeIsr("followed", 2, 3);
+    proposeIsr("also-followed", 3, 4);
+    controller.runFor(11_000, ALL_IDS);
+    assertThat(detector.getSuspicionCount()).isZero();
+    controller.runFor(2_000, ALL_IDS);
+    assertThat(detector.getSuspicions()).containsOnlyKeys(1);
+  }
+
+  @Test
   void ignoresRemovalsThatLeadersRevert() {
     proposeIsr("followed", 2, 3);
     proposeIsr("also-followed", 3, 4);
