@@ -161,7 +161,7 @@ public final class QuorumSettings {
           "towline.quorum.observer.replies.per.second",
           20_000,
           1000,
-          "The sustained rate at which each fan-out thread answers observers; a reply above 2 KiB counts four times. Above it, commits share replies, which saves processor time and delays propagation by a few milliseconds.");
+          "The sustained rate at which each fan-out thread answers observers; a reply above 2 KiB counts twice. Above it, commits share replies, which saves processor time and delays propagation by a few milliseconds.");
 
   /**
    * Turning it off takes 0.5 ms off a commit if {@code towline.witness.dir} is on another device,

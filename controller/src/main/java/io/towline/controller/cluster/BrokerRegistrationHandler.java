@@ -56,7 +56,7 @@ public final class BrokerRegistrationHandler
 
   @Override
   public Priority getPriority(BrokerRegistrationRequest request) {
-    return Priority.URGENT;
+    return Priority.REGISTRATION;
   }
 
   @Override

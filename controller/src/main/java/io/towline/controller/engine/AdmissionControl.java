@@ -46,7 +46,12 @@ final class AdmissionControl {
     // With a second batch waiting, the faster brokers stay busy while the slowest applies the
     // first.
     unappliedBulk =
-        new AdmissionWindow(2 * MIN_WINDOW_BYTES, maxBacklogMs, applyDelays::getAppliedOffset);
+        new AdmissionWindow(
+            2 * MIN_WINDOW_BYTES,
+            maxBacklogMs,
+            nowMs ->
+                Math.min(
+                    applyDelays.getAppliedOffset(nowMs), getFetchedOffset(log, BULK_PERCENTILE)));
   }
 
   void recordCommit(long nowMs, long endOffset) {
@@ -80,6 +85,10 @@ final class AdmissionControl {
     return unfetchedBulk.hasCapacity() && unappliedBulk.hasCapacity();
   }
 
+  boolean canAdmitCompletions() {
+    return unappliedBulk.hasCapacity();
+  }
+
   boolean hasUnfetchedBulkBatch() {
     return !unfetchedBulk.isEmpty();
   }
@@ -89,9 +98,22 @@ final class AdmissionControl {
   }
 
   void addBulkBatch(long nowMs, long startOffset, long endOffset, long writtenBytes) {
-    long sizeBytes = Math.max(writtenBytes, (endOffset - startOffset) * MIN_BULK_RECORD_BYTES);
+    long sizeBytes = computeCostBytes(endOffset - startOffset, writtenBytes);
     unfetchedBulk.addWrite(nowMs, endOffset, sizeBytes);
     unappliedBulk.addWrite(nowMs, endOffset, sizeBytes);
+  }
+
+  /** Counts completions outside a bulk batch. */
+  void addCompletions(long nowMs, long startOffset, long endOffset, long writtenBytes) {
+    if (endOffset > startOffset) {
+      unfetchedBulk.addRoundTripSample(nowMs, endOffset);
+    }
+    unappliedBulk.addWrite(
+        nowMs, endOffset, computeCostBytes(endOffset - startOffset, writtenBytes));
+  }
+
+  private static long computeCostBytes(long recordCount, long writtenBytes) {
+    return Math.max(writtenBytes, recordCount * MIN_BULK_RECORD_BYTES);
   }
 
   private long getFetchedOffset(ReplicatedLog log, int percentile) {

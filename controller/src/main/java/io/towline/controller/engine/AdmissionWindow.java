@@ -65,6 +65,9 @@ final class AdmissionWindow {
       releasedBytes += released.sizeBytes;
       long roundTripMs = Math.max(1, nowMs - released.timeMs);
       minRoundTripMs = Math.min(minRoundTripMs, roundTripMs);
+      if (released.sizeBytes == 0) {
+        continue;
+      }
       long targetMs = minRoundTripMs + Math.min(minRoundTripMs, MAX_JITTER_MS) + maxDelayMs;
       long targetBytes =
           roundTripMs >= EXPIRY_MS
@@ -81,6 +84,11 @@ final class AdmissionWindow {
 
   boolean isEmpty() {
     return admissions.isEmpty();
+  }
+
+  /** Times a write that does not count. A small one shows the round trip without transfer time. */
+  void addRoundTripSample(long nowMs, long endOffset) {
+    admissions.add(new Admission(nowMs, endOffset, 0, releasedBytes));
   }
 
   void addWrite(long nowMs, long endOffset, long sizeBytes) {

@@ -48,6 +48,7 @@ public final class ControllerEngine {
   private final Config config;
   private final ArrayDeque<QueuedOperation> urgentQueue = new ArrayDeque<>();
   private final ArrayDeque<QueuedOperation> failoverQueue = new ArrayDeque<>();
+  private final ArrayDeque<QueuedOperation> registrationQueue = new ArrayDeque<>();
   private final ArrayDeque<QueuedOperation> normalQueue = new ArrayDeque<>();
   private final ArrayDeque<QueuedOperation> completionQueue = new ArrayDeque<>();
   private final ArrayDeque<QueuedOperation> bulkQueue = new ArrayDeque<>();
@@ -197,13 +198,16 @@ public final class ControllerEngine {
     getAdmission().updateWindows(nowMs);
     long nextTaskMs = schedule.submitDueTasks(this, nowMs);
     boolean hasSmallWork = executeSmallOperations(active, time);
+    // Decided first, so that completions cannot take all the capacity from bulk operations.
+    boolean admitsBulkBatch = !isQuorumBehind(active) && getAdmission().canAdmitBulkBatch();
+    hasSmallWork |= executeUncompressedCompletions(active, time);
     if (active.needsNoOp() || nowMs >= getIdleDeadlineMs(active)) {
       ChangeSet changes = active.beginChanges(time, random);
       changes.append(new NoOpRecord());
       active.write(changes, time);
     }
     active.flush(time);
-    if (appendBulkBatch(active, time) || hasSmallWork) {
+    if ((admitsBulkBatch && appendBulkBatch(active, time)) || hasSmallWork) {
       return nowMs;
     }
     // Nothing signals the observers' progress, so paced work polls for it.
@@ -221,13 +225,15 @@ public final class ControllerEngine {
 
   /** Returns whether more operations could execute at once. */
   private boolean executeSmallOperations(WritePipeline active, Instants time) {
+    boolean hasRegistrations = executeFirst(active, registrationQueue, time);
     if (repeatWithinLimits(active, () -> executeFirst(active, urgentQueue, time))) {
       return true;
     }
     // One step a poll lets small changes pass while a whole zone is being fenced.
     boolean hasFailoverWork = !isQuorumBehind(active) && executeFirst(active, failoverQueue, time);
     return repeatWithinLimits(active, () -> executeNormalOperation(active, time))
-        || hasFailoverWork;
+        || hasFailoverWork
+        || hasRegistrations;
   }
 
   /** Runs {@code step} until it returns false, and returns whether a limit ended that earlier. */
@@ -272,21 +278,48 @@ public final class ControllerEngine {
     return active.getUncommittedBytes() >= MAX_UNCOMMITTED_BYTES;
   }
 
+  /**
+   * Returns whether it executed any. A waiting completion blocks its broker's next ISR change, so
+   * it waits for a bulk batch only if that makes it compress better.
+   */
+  private boolean executeUncompressedCompletions(WritePipeline active, Instants time) {
+    if (completionQueue.isEmpty()
+        || active.shouldCompress()
+        || isQuorumBehind(active)
+        || !getAdmission().canAdmitCompletions()) {
+      return false;
+    }
+    long startBytes = active.getWrittenBytes();
+    long startOffset = active.getPendingEndOffset();
+    executeCompletions(active, time);
+    getAdmission()
+        .addCompletions(
+            time.monotonicMs(),
+            startOffset,
+            active.getPendingEndOffset(),
+            active.getWrittenBytes() - startBytes);
+    return true;
+  }
+
+  private void executeCompletions(WritePipeline active, Instants time) {
+    long endBytes = active.getWrittenBytes() + AdmissionControl.MIN_WINDOW_BYTES;
+    while (!completionQueue.isEmpty() && active.getWrittenBytes() < endBytes) {
+      executeOperation(active, completionQueue.remove(), time);
+    }
+  }
+
   /** Appends waiting completions and one bulk operation, and returns whether it admitted any. */
   private boolean appendBulkBatch(WritePipeline active, Instants time) {
     // Completions wait until the brokers have the previous batch, so that many share the next one.
     boolean hasWork =
         !bulkQueue.isEmpty()
             || (!completionQueue.isEmpty() && !getAdmission().hasUnfetchedBulkBatch());
-    if (!hasWork || isQuorumBehind(active) || !getAdmission().canAdmitBulkBatch()) {
+    if (!hasWork) {
       return false;
     }
     long startBytes = active.getWrittenBytes();
     long startOffset = active.getPendingEndOffset();
-    while (!completionQueue.isEmpty()
-        && active.getWrittenBytes() - startBytes < AdmissionControl.MIN_WINDOW_BYTES) {
-      executeOperation(active, completionQueue.remove(), time);
-    }
+    executeCompletions(active, time);
     executeFirst(active, bulkQueue, time);
     active.flush(time);
     getAdmission()
@@ -369,6 +402,7 @@ public final class ControllerEngine {
     return switch (priority) {
       case URGENT -> urgentQueue;
       case FAILOVER -> failoverQueue;
+      case REGISTRATION -> registrationQueue;
       case NORMAL -> normalQueue;
       case COMPLETION -> completionQueue;
       case BULK -> bulkQueue;

@@ -111,6 +111,10 @@ final class WritePipeline {
     return lastAppendMs;
   }
 
+  boolean shouldCompress() {
+    return compression.shouldCompress(pendingImage.cluster());
+  }
+
   ChangeSet beginChanges(Instants time, RandomGenerator random) {
     return new ChangeSet(pendingImage, committedImage, time, random);
   }
@@ -198,7 +202,7 @@ final class WritePipeline {
     appendedBatchCount++;
     appendedEndOffset += encoder.getBatchRecordCount();
     writtenBytes += encoder.getBatchBytes();
-    ByteBuffer bytes = encoder.finishBatch(compression.shouldCompress(pendingImage.cluster()));
+    ByteBuffer bytes = encoder.finishBatch(shouldCompress());
     uncommittedBatches.add(new Batch(bytes.remaining(), appendedEndOffset, image, openWaiters));
     openWaiters = new ArrayList<>();
 

@@ -2,13 +2,15 @@ package io.towline.controller.operation;
 
 /** The engine's queues, in the order in which it serves them. */
 public enum Priority {
-  /** Heartbeats and registrations, on which brokers' liveness depends. */
+  /** Broker registrations. Each inspects all partitions of its broker, so a poll executes one. */
+  REGISTRATION,
+  /** Heartbeats, on which brokers' liveness depends. */
   URGENT,
   /** Fencing and leader elections, on which partitions' availability depends. Never paced. */
   FAILOVER,
   /** Small changes, which wait only if they arrive faster than the brokers can fetch them. */
   NORMAL,
-  /** ISR expansions that result from large changes. They share batches, and are paced as bulk. */
+  /** ISR expansions that result from large changes, and are paced like them. */
   COMPLETION,
 
   /** Large changes, admitted at the rate at which the brokers apply the log. */

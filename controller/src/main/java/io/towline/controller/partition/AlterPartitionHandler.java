@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.towline.controller.operation.ChangeSet;
 import io.towline.controller.operation.Lookups;
-import io.towline.controller.operation.Priority;
 import io.towline.controller.operation.RequestContext;
 import io.towline.controller.operation.RequestHandler;
 import io.towline.metadata.Broker;
@@ -25,8 +24,6 @@ import org.jspecify.annotations.Nullable;
 /** Applies the ISR changes that partition leaders propose. */
 public final class AlterPartitionHandler
     implements RequestHandler<AlterPartitionRequest, AlterPartitionResponse> {
-  private static final int MIN_BULK_PARTITION_COUNT = 1_000;
-
   /**
    * This many expansions in one request come from brokers that return, not from a late follower.
    */
@@ -45,18 +42,12 @@ public final class AlterPartitionHandler
     return AlterPartitionRequest.class;
   }
 
-  /** A broker's next ISR change waits for this response, so only very large requests are paced. */
-  @Override
-  public Priority getPriority(AlterPartitionRequest request) {
-    return countPartitions(request) < MIN_BULK_PARTITION_COUNT ? Priority.NORMAL : Priority.BULK;
-  }
-
   @Override
   public AlterPartitionResponse handle(
       AlterPartitionRequest request, RequestContext context, ChangeSet changes) {
     context.requireClusterAccess(AclOperation.CLUSTER_ACTION);
     var topics = new ArrayList<AlterPartitionResponse.Topic>(request.topics().size());
-    if (getPriority(request) == Priority.NORMAL && isCompletion(changes.getImage(), request)) {
+    if (isCompletion(changes.getImage(), request)) {
       changes.continueAsCompletion(later -> alterPartitions(later, request, topics));
     } else {
       alterPartitions(changes, request, topics);

@@ -112,6 +112,9 @@ public final class LeaderElections {
 
   /** Elects for the leaderless partitions of a broker that has just been unfenced. */
   public void electAfterUnfencing(ChangeSet changes, int brokerId) {
+    if (changes.getImage().countPartitions(PartitionCondition.LEADERLESS) == 0) {
+      return;
+    }
     for (PartitionEntry entry : changes.getImage().getPartitionsOfBroker(brokerId)) {
       if (!entry.partition().hasLeader()) {
         new PartitionChange(rules, changes, entry).append(Election.CONFIGURED);

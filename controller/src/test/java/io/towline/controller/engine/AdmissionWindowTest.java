@@ -57,6 +57,17 @@ class AdmissionWindowTest {
   }
 
   @Test
+  void roundTripSampleKeepsTransferTimeOutOfTheWindow() {
+    var timedWindow = new AdmissionWindow(1_000, 0, nowMs -> nowMs < 10 ? 1 : 2);
+    timedWindow.addRoundTripSample(0, 1);
+    timedWindow.addWrite(0, 2, 1_000);
+    timedWindow.releaseWrites(3);
+    timedWindow.releaseWrites(10);
+    timedWindow.addWrite(10, 3, 1_000);
+    assertThat(timedWindow.hasCapacity()).isFalse();
+  }
+
+  @Test
   void followsALinkThatSlowsDown() {
     runLink(100_000, 2, 1_000);
     runLink(5_000, 2, 3_000);

@@ -343,34 +343,64 @@ class ControllerEngineTest {
     assertThat(cluster.log.getLastUncommittedBatch().compression()).isEqualTo(expected);
   }
 
-  @Test
-  void completionsShareABatchAndAShrinkPassesThem() {
-    controller.startBrokers(4);
-    controller.createTopic("shrinking", 3, 2, 1);
+  /** Starts to move the topics "a" and "b", and commits a bulk batch that no broker fetches. */
+  private static void startMovesAndBulkBatch(ControllerFixture cluster, int bulkPartitionCount) {
+    cluster.startBrokers(4);
+    cluster.createTopic("shrinking", 3, 2, 1);
     for (String name : List.of("a", "b")) {
-      controller.createTopic(name, 1, 2, 3);
+      cluster.createTopic(name, 1, 2, 3);
       var move = new AlterPartitionReassignmentsRequest.Partition(0, new int[] {1, 2, 4});
-      controller.call(
+      cluster.call(
           new AlterPartitionReassignmentsRequest(
               0, true, List.of(new AlterPartitionReassignmentsRequest.Topic(name, List.of(move)))));
     }
-    controller.log.setObserverOffset(0);
-    controller.call(buildCreation("unfetched", 2_000, 3));
-    var first = controller.submit(controller.buildIsrChange("a", 1, 2, 3, 4));
+    cluster.log.setObserverOffset(0);
+    cluster.call(buildCreation("unfetched", bulkPartitionCount, 3));
+  }
+
+  @Test
+  void uncompressedCompletionDoesNotWaitForTheDeliveryOfABulkBatch() {
+    startMovesAndBulkBatch(controller, 1_200);
+    var completion = controller.submit(controller.buildIsrChange("a", 1, 2, 3, 4));
     controller.runUntilIdle();
-    var second = controller.submit(controller.buildIsrChange("b", 1, 2, 3, 4));
-    assertThat(controller.alterIsr(controller.buildIsrChange("shrinking", 3, 2)))
+    assertThat(completion).isDone();
+    assertThat(controller.getPartition("a").replicas()).containsExactly(1, 2, 4);
+  }
+
+  @Test
+  void heartbeatsAndSmallChangesPassQueuedRegistrations() {
+    var _ = controller.submit(controller.beginRegistration(4).build());
+    var lastRegistration = controller.submit(controller.beginRegistration(5).build());
+    var heartbeat = controller.submit(controller.beginHeartbeat(1).setWantFence(true).build());
+    var creation = controller.submit(buildCreation("a", 1, 1));
+    controller.poll();
+    controller.commitBatch();
+    assertThat(List.of(heartbeat, creation)).allMatch(CompletableFuture::isDone);
+    assertThat(lastRegistration).isNotDone();
+    assertThat(controller.awaitResponse(lastRegistration).errorCode()).isZero();
+  }
+
+  /** 1,200 partitions fill the window of unfetched writes, and 2,000 that of unapplied ones too. */
+  @ParameterizedTest
+  @CsvSource({"true, 1200", "false, 2000"})
+  void completionsShareABatchAndAShrinkPassesThem(boolean isCompressed, int bulkPartitionCount) {
+    ControllerFixture cluster = isCompressed ? startCompressingController() : controller;
+    startMovesAndBulkBatch(cluster, bulkPartitionCount);
+    var first = cluster.submit(cluster.buildIsrChange("a", 1, 2, 3, 4));
+    cluster.runUntilIdle();
+    var second = cluster.submit(cluster.buildIsrChange("b", 1, 2, 3, 4));
+    assertThat(cluster.alterIsr(cluster.buildIsrChange("shrinking", 3, 2)))
         .isEqualTo(ErrorCode.NONE);
     assertThat(first).isNotDone();
 
-    controller.takeBatches();
-    controller.log.setObserverOffset(Long.MAX_VALUE);
-    controller.pause(1);
-    assertThat(controller.awaitResponse(second).errorCode()).isZero();
-    assertThat(controller.takeBatches())
+    cluster.takeBatches();
+    cluster.log.setObserverOffset(Long.MAX_VALUE);
+    cluster.pause(1);
+    assertThat(cluster.awaitResponse(second).errorCode()).isZero();
+    assertThat(cluster.takeBatches())
         .singleElement()
         .satisfies(batch -> assertThat(batch).hasSize(2));
-    assertThat(controller.getPartition("a").replicas()).containsExactly(1, 2, 4);
+    assertThat(cluster.getPartition("a").replicas()).containsExactly(1, 2, 4);
   }
 
   @Test

@@ -33,7 +33,7 @@ final class SendBudget {
   private static final int MIN_LARGE_REPLY_BYTES = 2048;
 
   /** Large replies mean a busy log, where processor time matters more than a few milliseconds. */
-  private static final int LARGE_REPLY_WEIGHT = 4;
+  private static final int LARGE_REPLY_WEIGHT = 2;
 
   /** Unused rate is saved up for this long, so that a short run of commits is not delayed. */
   private static final long MAX_CREDIT_MS = 50;
