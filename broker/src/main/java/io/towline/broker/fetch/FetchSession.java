@@ -312,8 +312,7 @@ final class FetchSession implements FollowerSession {
       } else if (entry.isProgressStale()) {
         joining.add(entry);
       }
-      ReadPlan plan =
-          entry.planRead(replicas, current.fetcher.caller(), current.request, canWithhold);
+      ReadPlan plan = entry.planRead(replicas, current.fetcher, current.request, canWithhold);
       if (plan == null) {
         iterator.remove();
       } else {

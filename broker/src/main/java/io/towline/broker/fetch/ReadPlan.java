@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param mustReport whether an incremental response lists the partition even without records
  * @param isUrgent whether it ends a long poll even without records
+ * @param preferredReplicaId the follower from which the consumer is to read instead, or -1
  */
 record ReadPlan(
     SessionEntry.Key key,
@@ -20,7 +21,19 @@ record ReadPlan(
     ReadBounds bounds,
     boolean mustReport,
     boolean isUrgent,
-    @Nullable Throttle throttle) {
+    @Nullable Throttle throttle,
+    int preferredReplicaId) {
+  ReadPlan(
+      SessionEntry.Key key,
+      @Nullable PartitionReplica replica,
+      FetchRequest.Partition position,
+      ReadBounds bounds,
+      boolean mustReport,
+      boolean isUrgent,
+      @Nullable Throttle throttle) {
+    this(key, replica, position, bounds, mustReport, isUrgent, throttle, -1);
+  }
+
   static ReadPlan ofRefusal(
       SessionEntry.Key key, FetchRequest.Partition position, ReadBounds refusal) {
     return new ReadPlan(key, null, position, refusal, true, true, null);
@@ -36,6 +49,7 @@ record ReadPlan(
   boolean hasRecords() {
     return bounds.maxOffset() > position.fetchOffset()
         && !bounds.isRefusal()
+        && preferredReplicaId < 0
         && (throttle == null || throttle.getDelayMs() == 0);
   }
 }

@@ -14,8 +14,10 @@ import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.record.Compression;
 import io.towline.protocol.record.RecordBatch;
+import io.towline.storage.batch.AbortedTransactions;
 import io.towline.storage.batch.EmptyBatches;
 import io.towline.storage.log.PartitionLog;
+import io.towline.storage.log.TransactionOutcomes;
 import io.towline.storage.segment.CorruptLogException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -176,6 +178,7 @@ public final class ResponseReader {
       PartitionLog log = replica.getLog();
       long offset = plan.position().fetchOffset();
       long maxOffset = plan.bounds().maxOffset();
+      AbortedTransactions aborted = readsCommitted ? log.getTransactionOutcomes().aborted() : null;
       // The first batch goes out whole even above the limits, so that the fetcher makes progress.
       Records records =
           mayBlock
@@ -184,10 +187,15 @@ public final class ResponseReader {
       if (records == null) {
         return null;
       }
-      if (readsCommitted) {
-        // The two checks below also cover a truncation or deletion of the aborted ranges.
-        abortedTransactions =
-            AbortedRanges.findRanges(log.getTransactionOutcomes().aborted(), records);
+      if (aborted != null) {
+        // This precedes the checks, which then also cover a change of the aborted ranges.
+        abortedTransactions = AbortedRanges.findRanges(aborted, records);
+        TransactionOutcomes outcomes = log.getTransactionOutcomes();
+        if (!outcomes.aborted().equals(aborted)
+            || outcomes.lastStableOffset() < plan.bounds().lastStableOffset()) {
+          // A follower has started to copy the log again since the plan was made.
+          throw new ApiException(ErrorCode.NOT_LEADER_OR_FOLLOWER);
+        }
       }
       long startOffset = log.getStartOffset();
       replica.confirmRead(log, plan.bounds().leaderEpoch());
@@ -254,7 +262,7 @@ public final class ResponseReader {
                   plan.replica() == null || (readsCommitted && error == ErrorCode.NONE)
                       ? abortedTransactions
                       : null,
-                  /* preferredReadReplica= */ -1,
+                  plan.preferredReplicaId(),
                   records,
                   bounds.divergingEpoch(),
                   addLeaderHint(key, error),

@@ -6,7 +6,6 @@ import io.towline.broker.partition.ReadBounds;
 import io.towline.broker.partition.ReplicaWatcher;
 import io.towline.broker.partition.Replicas;
 import io.towline.metadata.Topic;
-import io.towline.network.Caller;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
@@ -129,8 +128,8 @@ final class SessionEntry implements ReplicaWatcher {
    *     A follower that gets it needs two more round trips to leave and rejoin the session
    */
   @Nullable ReadPlan planRead(
-      Replicas replicas, Caller caller, FetchRequest request, boolean canWithhold) {
-    ReadPlan plan = createPlan(replicas, caller, request);
+      Replicas replicas, Fetcher fetcher, FetchRequest request, boolean canWithhold) {
+    ReadPlan plan = createPlan(replicas, fetcher, request);
     if (plan == null || !canWithhold || !METADATA_ERRORS.contains(plan.bounds().error())) {
       refusedSinceMs = NOT_REFUSED;
       isErrorWithheld = false;
@@ -144,15 +143,32 @@ final class SessionEntry implements ReplicaWatcher {
         : plan;
   }
 
-  private @Nullable ReadPlan createPlan(Replicas replicas, Caller caller, FetchRequest request) {
+  private @Nullable ReadPlan createPlan(Replicas replicas, Fetcher fetcher, FetchRequest request) {
     try {
       // A denial comes before any error that would show whether the topic exists.
       if (followerId < 0
-          && !caller.authorize(AclOperation.READ, ResourceType.TOPIC, getTopicName(replicas))) {
+          && !fetcher
+              .caller()
+              .authorize(AclOperation.READ, ResourceType.TOPIC, getTopicName(replicas))) {
         throw new ApiException(ErrorCode.TOPIC_AUTHORIZATION_FAILED);
       }
       PartitionReplica current = attachReplica(replicas);
-      ReadBounds bounds = current.getReadBounds(followerId, position);
+      boolean acceptsFollower =
+          followerId < 0
+              && !request.rackId().isEmpty()
+              && replicas.getBroker().getFollowerReads().isEnabled();
+      ReadBounds bounds =
+          acceptsFollower
+              ? current.getConsumerBoundsInAnyRole(position)
+              : current.getReadBounds(followerId, position);
+      if (acceptsFollower && !bounds.isRefusal()) {
+        int preferredId =
+            current.findPreferredReplica(
+                request.rackId(), fetcher.listenerName(), position.fetchOffset());
+        if (preferredId >= 0) {
+          return new ReadPlan(key, current, position, bounds, true, true, null, preferredId);
+        }
+      }
       if (followerId < 0 && request.isolationLevel() != 0) {
         bounds = bounds.limitToStableRecords();
       }
@@ -168,7 +184,7 @@ final class SessionEntry implements ReplicaWatcher {
           bounds.isRefusal()
               || (followerId >= 0
                   && ((hasNewStart && bounds.startOffset() > position.logStartOffset())
-                      || (hasNewHighWatermark && current.isAtMinIsr())));
+                      || (hasNewHighWatermark && current.isHighWatermarkUrgent())));
       if (!mustReport && bounds.maxOffset() <= position.fetchOffset()) {
         return null;
       }

@@ -8,6 +8,7 @@ import io.towline.broker.directory.LogDirsHandler;
 import io.towline.broker.fetch.FetchHandler;
 import io.towline.broker.fetch.ResponseReader;
 import io.towline.broker.latency.LatencyMonitor;
+import io.towline.broker.partition.FollowerReads;
 import io.towline.broker.partition.LeadershipListener;
 import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.PartitionReplica;
@@ -67,7 +68,8 @@ public final class DataPlane {
             environment.scheduler(),
             environment.diskExecutor(),
             config.get(ReplicaSettings.REPLICA_LAG_TIME_MAX_MS),
-            config.get(ReplicaSettings.STALL_TIMEOUT_MS));
+            config.get(ReplicaSettings.STALL_TIMEOUT_MS),
+            new FollowerReads(config.get(ReplicaSettings.FOLLOWER_READS)));
     replicas = new Replicas(broker, environment.controller());
     produceHandler = new ProduceHandler(replicas);
     markerHandler = new MarkerHandler(replicas);

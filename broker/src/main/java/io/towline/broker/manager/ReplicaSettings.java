@@ -4,6 +4,9 @@ import io.towline.config.Setting;
 
 /** The keys of replication, fetching and idempotence. */
 public final class ReplicaSettings {
+  private static final String RACK_AWARE_SELECTOR =
+      "org.apache.kafka.common.replica.RackAwareReplicaSelector";
+
   public static final Setting<Long> REPLICA_LAG_TIME_MAX_MS =
       Setting.defineLong(
           "replica.lag.time.max.ms",
@@ -76,5 +79,28 @@ public final class ReplicaSettings {
           0,
           "The bytes per second that moves between log directories copy.");
 
+  /**
+   * Lets consumers read from a follower in their rack.
+   *
+   * <p>Gain: their records cross no rack boundary. Off by default, as on stock, because each commit
+   * then costs another response to every follower. Enable it where traffic between racks is billed.
+   * See journal/follower-reads.md.
+   */
+  public static final Setting<Boolean> FOLLOWER_READS =
+      Setting.defineString(
+              "replica.selector.class",
+              "",
+              "Set to "
+                  + RACK_AWARE_SELECTOR
+                  + " to let consumers with client.rack read from a follower in that rack. No other class is supported.")
+          .map(ReplicaSettings::parseSelector);
+
   private ReplicaSettings() {}
+
+  private static boolean parseSelector(String className) {
+    if (!className.isEmpty() && !className.equals(RACK_AWARE_SELECTOR)) {
+      throw new IllegalArgumentException("must be empty or " + RACK_AWARE_SELECTOR);
+    }
+    return !className.isEmpty();
+  }
 }

@@ -232,8 +232,8 @@ public final class LeaderRole {
     if (!isBelowMinIsr() && offset > getLog().getHighWatermark()) {
       getLog().setHighWatermark(offset);
       replica.notifyWatchers(
-          replica.isAtMinIsr()
-              ? ReplicaWatcher.Change.COMMITTED_AT_MIN_ISR
+          replica.isHighWatermarkUrgent()
+              ? ReplicaWatcher.Change.COMMITTED_URGENTLY
               : ReplicaWatcher.Change.COMMITTED);
     }
     waiters.completeCommitted(getAcknowledgeableOffset());

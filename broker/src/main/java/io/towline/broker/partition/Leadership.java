@@ -210,6 +210,27 @@ final class Leadership {
     return offset;
   }
 
+  /**
+   * Returns an in-sync follower in {@code rack} that has {@code offset}, or -1 if none has or this
+   * leader is in that rack.
+   */
+  int findPreferredReplica(String rack, String listenerName, long offset) {
+    // Followers without a lease refuse consumers, and all leases end if the controllers are down.
+    if (isReachableIn(rack, listenerName, broker.getId())
+        || !broker.getLease().isValid(broker.getScheduler().getNowMs())) {
+      return -1;
+    }
+    for (FollowerProgress follower : followers) {
+      if (isInIsr(follower.brokerId)
+          && follower.startOffset <= offset
+          && offset <= follower.endOffset
+          && isReachableIn(rack, listenerName, follower.brokerId)) {
+        return follower.brokerId;
+      }
+    }
+    return -1;
+  }
+
   /** Returns a proposal to add {@code follower}, or null if it may not join now. */
   @Nullable IsrProposal proposeExpansion(
       FollowerProgress follower, long highWatermark, int minIsrSize, long nowMs) {
@@ -367,5 +388,13 @@ final class Leadership {
         && registration.isActive()
         && (follower.brokerEpoch == FollowerProgress.UNKNOWN
             || follower.brokerEpoch == registration.epoch());
+  }
+
+  private boolean isReachableIn(String rack, String listenerName, int brokerId) {
+    Broker registration = broker.getImage().getBroker(brokerId);
+    return registration != null
+        && registration.isActive()
+        && rack.equals(registration.rack())
+        && registration.getEndpoint(listenerName) != null;
   }
 }

@@ -16,6 +16,7 @@ public final class LocalBroker {
   private final Scheduler scheduler;
   private final Executor diskExecutor;
   private final long maxLagMs;
+  private final FollowerReads followerReads;
   private final LeadershipLease lease = new LeadershipLease();
   private final LatencyMonitor latencies;
   private final Throttle leaderThrottle;
@@ -29,7 +30,13 @@ public final class LocalBroker {
 
   /** Creates a broker whose leaders remove a follower that lags by more than {@code maxLagMs}. */
   public LocalBroker(
-      int id, Scheduler scheduler, Executor diskExecutor, long maxLagMs, long minStallMs) {
+      int id,
+      Scheduler scheduler,
+      Executor diskExecutor,
+      long maxLagMs,
+      long minStallMs,
+      FollowerReads followerReads) {
+    this.followerReads = followerReads;
     this.diskExecutor = diskExecutor;
     this.id = id;
     this.scheduler = scheduler;
@@ -58,6 +65,10 @@ public final class LocalBroker {
 
   public LatencyMonitor getLatencies() {
     return latencies;
+  }
+
+  public FollowerReads getFollowerReads() {
+    return followerReads;
   }
 
   /** Returns the limit on what this broker sends to throttled followers. */

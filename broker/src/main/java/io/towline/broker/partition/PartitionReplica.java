@@ -22,12 +22,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * This broker's role for one partition, and the lock under which each operation checks that role
- * before it reaches the {@link ReplicaLog} or the {@link LeaderRole}. Any thread may call it. The
- * lock is held for memory operations only, and callbacks run outside of it.
+ * before it reaches the {@link ReplicaLog}, the {@link LeaderRole} or the {@link FollowerRole}. Any
+ * thread may call it. The lock is held for memory operations only, and callbacks run outside of it.
  */
 public final class PartitionReplica {
   /** The value of an expected leader epoch that skips the check. */
@@ -41,6 +42,7 @@ public final class PartitionReplica {
   private final PartitionId id;
 
   private final ReplicaWaiters waiters;
+  private final FollowerRole follower;
   private final List<ReplicaWatcher> watchers = new ArrayList<>(0);
   private volatile ReplicaLog log;
   private volatile TopicPolicy policy;
@@ -52,7 +54,7 @@ public final class PartitionReplica {
   private volatile long resignationMs = Long.MIN_VALUE / 2;
 
   /** NONE while the replica is open, and afterwards the answer to every request. */
-  private ErrorCode closeError = ErrorCode.NONE;
+  private volatile ErrorCode closeError = ErrorCode.NONE;
 
   public PartitionReplica(
       LocalBroker broker,
@@ -64,6 +66,7 @@ public final class PartitionReplica {
     this.policy = policy;
     this.proposalSender = proposalSender;
     waiters = new ReplicaWaiters(this, broker);
+    follower = new FollowerRole(this, broker);
     id = new PartitionId(log.get().getTopicId(), log.get().getPartition());
     attachLog();
   }
@@ -98,8 +101,13 @@ public final class PartitionReplica {
   }
 
   /** Whether acknowledgements wait until the followers have received the high watermark. */
-  public boolean isAtMinIsr() {
+  boolean isAtMinIsr() {
     return isAtMinIsr;
+  }
+
+  /** Whether a new high watermark ends the followers' polls even without records. */
+  public boolean isHighWatermarkUrgent() {
+    return isAtMinIsr || broker.getFollowerReads().isEnabled();
   }
 
   /** Whether this replica leads with too few in-sync replicas to advance the high watermark. */
@@ -135,10 +143,11 @@ public final class PartitionReplica {
    * been truncated and rewritten, deleted, or replaced by a copy in another directory.
    *
    * @param epoch {@link #ANY_EPOCH} if the reader verifies the epoch of each batch itself
-   * @throws ApiException unless this replica still leads in {@code epoch} on {@code source}
+   * @throws ApiException unless this replica still serves {@code epoch} from {@code source}
    */
   public void confirmRead(PartitionLog source, int epoch) {
-    if ((epoch != ANY_EPOCH && !isLeaderIn(epoch)) || !source.equals(getLog())) {
+    if ((epoch != ANY_EPOCH && (epoch != leaderEpoch || closeError != ErrorCode.NONE))
+        || !source.equals(getLog())) {
       throw new ApiException(ErrorCode.NOT_LEADER_OR_FOLLOWER);
     }
   }
@@ -159,6 +168,7 @@ public final class PartitionReplica {
     replicaCount = state.replicas().length;
     if (state.leaderEpoch() != leaderEpoch) {
       leaderEpoch = state.leaderEpoch();
+      follower.startEpoch(state);
       if (state.leader() == broker.getId()) {
         // Produce requests keep waiting across an epoch change that keeps this leader.
         leader = new LeaderRole(this, broker, waiters);
@@ -266,6 +276,21 @@ public final class PartitionReplica {
         : ReadBounds.ofError(error);
   }
 
+  /** Returns what a consumer may read at {@code position} if it accepts a follower. */
+  public synchronized ReadBounds getConsumerBoundsInAnyRole(FetchRequest.Partition position) {
+    int epoch = position.currentLeaderEpoch();
+    return isFollowing(epoch == ANY_EPOCH ? leaderEpoch : epoch)
+        ? follower.getConsumerBounds(position)
+        : getReadBounds(-1, position);
+  }
+
+  /** Returns the follower to which this leader sends a consumer in {@code rack}, or -1. */
+  public synchronized int findPreferredReplica(String rack, String listenerName, long fetchOffset) {
+    return leader == null
+        ? -1
+        : leader.getLeadership().findPreferredReplica(rack, listenerName, fetchOffset);
+  }
+
   /**
    * Returns the bounds of the whole log, committed or not, in any role. If {@code position} has a
    * {@code lastFetchedEpoch}, the diverging epoch reports where that epoch ends in this log.
@@ -292,10 +317,15 @@ public final class PartitionReplica {
             .recordFollowerFetch(followerId, brokerEpoch, position, knownHighWatermark);
   }
 
-  /** Proposes to remove lagging followers, and stops waiting for those that did not join. */
+  /**
+   * Proposes to remove lagging followers, and stops waiting for those that did not join. A follower
+   * that is out of sync sends its consumers to the leader.
+   */
   public synchronized void reviewIsr() {
     if (leader != null) {
       leader.reviewIsr();
+    } else {
+      follower.reviewConsumers();
     }
   }
 
@@ -348,7 +378,7 @@ public final class PartitionReplica {
       List<RecordBatch> batches) {
     return isFollowing(position.currentLeaderEpoch())
         && position.fetchOffset() == getLog().getEndOffset()
-        && log.applyFetch(response, batches, leaderEpoch, broker);
+        && follower.applyFetch(response, batches);
   }
 
   /**
@@ -378,21 +408,13 @@ public final class PartitionReplica {
     return log.encodeDeletedProducers(startOffset);
   }
 
-  synchronized long getProducerBytes() {
-    return log.getProducers().getSizeBytes();
-  }
-
-  synchronized long countTransactionBytes() {
-    log.getProducers().getTransactions().deletePrefix(getLog().getStartOffset());
-    return log.getProducers().recountTransactionBytes();
-  }
-
-  synchronized void evictProducers(long maxBytes) {
-    log.getProducers().evictDownTo(maxBytes);
-  }
-
   public synchronized void expireProducers(long beforeWallClockMs) {
     log.getProducers().expireBefore(beforeWallClockMs);
+  }
+
+  /** Applies {@code action} to the producer state under this replica's lock. */
+  synchronized long accessProducers(ToLongFunction<ProducerStates> action) {
+    return action.applyAsLong(log.getProducers());
   }
 
   @Override

@@ -29,10 +29,12 @@ public final class ProducerMemory {
   public void reviewUsage() {
 
     long[] sizes =
-        replicas.getAll().stream().mapToLong(PartitionReplica::getProducerBytes).toArray();
+        replicas.getAll().stream()
+            .mapToLong(replica -> replica.accessProducers(ProducerStates::getSizeBytes))
+            .toArray();
     long usedBytes = Arrays.stream(sizes).sum();
     long[] transactionSizes =
-        replicas.getAll().stream().mapToLong(PartitionReplica::countTransactionBytes).toArray();
+        replicas.getAll().stream().mapToLong(ProducerMemory::countTransactionBytes).toArray();
     long transactionBytes = Arrays.stream(transactionSizes).sum();
     pool.release(pool.getUsedBytes() - usedBytes - transactionBytes);
     long maxTransactionBytes = pool.getLimitBytes() / 2;
@@ -48,7 +50,9 @@ public final class ProducerMemory {
       return;
     }
     long maxBytes = computePartitionLimit(sizes, targetBytes);
-    replicas.getAll().forEach(replica -> replica.evictProducers(maxBytes));
+    replicas
+        .getAll()
+        .forEach(replica -> replica.accessProducers(producers -> producers.evictDownTo(maxBytes)));
     long nowMs = replicas.getBroker().getScheduler().getNowMs();
     if (nowMs >= nextWarningMs) {
       nextWarningMs = nowMs + WARNING_INTERVAL_MS;
@@ -58,6 +62,13 @@ public final class ProducerMemory {
           pool.getLimitBytes(),
           maxBytes);
     }
+  }
+
+  private static long countTransactionBytes(PartitionReplica replica) {
+    return replica.accessProducers(producers -> {
+      producers.getTransactions().deletePrefix(replica.getLog().getStartOffset());
+      return producers.recountTransactionBytes();
+    });
   }
 
   /**

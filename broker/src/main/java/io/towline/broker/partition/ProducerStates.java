@@ -105,9 +105,9 @@ final class ProducerStates {
 
   /**
    * Evicts the least recent producers without an open transaction, until the others take at most
-   * {@code maxBytes}.
+   * {@code maxBytes}. Returns their size.
    */
-  void evictDownTo(long maxBytes) {
+  long evictDownTo(long maxBytes) {
     var iterator = entries.long2ObjectEntrySet().iterator();
     for (int count = entries.size(); count > 1 && sizeBytes > maxBytes; count--) {
       var candidate = iterator.next();
@@ -123,6 +123,7 @@ final class ProducerStates {
       sizeBytes -= entry.estimateBytes();
       pool.release(entry.estimateBytes());
     }
+    return sizeBytes;
   }
 
   /**

@@ -8,8 +8,11 @@ public interface ReplicaWatcher {
     APPENDED,
     /** The leader's high watermark advanced. */
     COMMITTED,
-    /** The same, while acknowledgements wait for the followers to learn of it. */
-    COMMITTED_AT_MIN_ISR,
+    /**
+     * The same, while acknowledgements or the followers' consumers wait for the followers to learn
+     * of it.
+     */
+    COMMITTED_URGENTLY,
     /**
      * The role, the leader epoch, the ISR or the start offset changed, or the replica was closed.
      */

@@ -322,6 +322,7 @@ final class LeaderFetcher {
           .responses()
           .forEach(topic ->
               topic.partitions().forEach(partition -> applyPartition(topic.topicId(), partition)));
+      broker.getFollowerReads().recordResponse(leaderId, scheduler.getNowMs() + limits.maxWaitMs());
       sessionId = response.sessionId();
       sessionEpoch = sessionEpoch == Integer.MAX_VALUE ? 1 : sessionEpoch + 1;
       if (sessionId == 0) {

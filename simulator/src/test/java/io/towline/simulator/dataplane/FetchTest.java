@@ -79,7 +79,7 @@ class FetchTest {
     assertThat(getPartitions(poll).getFirst().currentLeader())
         .isEqualTo(new FetchResponse.CurrentLeader(2, 1));
     assertThat(cluster.awaitResponse(poll).nodeEndpoints())
-        .containsExactly(new FetchResponse.NodeEndpoint(2, "broker-2", 9092, null));
+        .containsExactly(new FetchResponse.NodeEndpoint(2, "broker-2", 9092, "rack-2"));
   }
 
   // KAFKA-18646, sarama#1905

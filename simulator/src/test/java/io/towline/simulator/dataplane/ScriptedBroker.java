@@ -43,6 +43,7 @@ import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -80,15 +81,15 @@ final class ScriptedBroker {
   private @Nullable LogDirectories directories;
   private ManualScheduler scheduler = new ManualScheduler();
 
-  ScriptedBroker(ScriptedCluster cluster, int id, int directoryCount) {
+  ScriptedBroker(
+      ScriptedCluster cluster, int id, int directoryCount, Map<String, String> overrides) {
     this.cluster = cluster;
     this.id = id;
     disk.setAccessListener(this::checkReplicaLocks);
     paths =
         IntStream.range(0, directoryCount).mapToObj(index -> Path.of("/data-" + index)).toList();
-    config =
-        new Config(
-            "test",
+    var properties =
+        new HashMap<>(
             Map.of(
                 "node.id",
                 "" + id,
@@ -96,6 +97,8 @@ final class ScriptedBroker {
                 "1",
                 "replica.lag.time.max.ms",
                 "" + ScriptedCluster.MAX_LAG_MS));
+    properties.putAll(overrides);
+    config = new Config("test", properties);
   }
 
   DataPlane getPlane() {

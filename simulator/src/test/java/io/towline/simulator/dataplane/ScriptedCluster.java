@@ -39,6 +39,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -60,9 +61,13 @@ final class ScriptedCluster {
   private long nextBrokerEpoch = 1;
 
   ScriptedCluster(int directoryCount) throws IOException {
+    this(directoryCount, Map.of());
+  }
+
+  ScriptedCluster(int directoryCount, Map<String, String> brokerProperties) throws IOException {
     brokers =
         IntStream.rangeClosed(1, 3)
-            .mapToObj(id -> new ScriptedBroker(this, id, directoryCount))
+            .mapToObj(id -> new ScriptedBroker(this, id, directoryCount, brokerProperties))
             .toList();
     metadata.replay(new FeatureLevelRecord("metadata.version", MetadataVersion.LATEST.level()));
     for (ScriptedBroker broker : brokers) {
@@ -99,7 +104,7 @@ final class ScriptedCluster {
         new RegisterBrokerRecordBuilder()
             .setBrokerId(id)
             .setBrokerEpoch(epoch)
-            .setRack(null)
+            .setRack("rack-" + id)
             .setFenced(false)
             .setEndPoints(
                 List.of(

@@ -1,0 +1,118 @@
+package io.towline.simulator.dataplane;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.message.fetch.FetchRequest;
+import io.towline.protocol.message.fetch.FetchResponse;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Consumers with {@code client.rack}. Broker N is in {@code rack-N}. */
+class FollowerReadTest {
+  private final ScriptedCluster cluster =
+      new ScriptedCluster(
+          1,
+          Map.of(
+              "replica.selector.class",
+              "org.apache.kafka.common.replica.RackAwareReplicaSelector"));
+
+  FollowerReadTest() throws IOException {
+    cluster.createTopic(1, 1, 2, 3);
+    cluster.writeAndCommit("a");
+  }
+
+  @Test
+  void redirectsOnlyToAnInSyncFollowerInTheConsumersRack() {
+    FetchResponse.Partition redirection = fetchNow(1, "rack-2", 0);
+    assertThat(redirection.preferredReadReplica()).isEqualTo(2);
+    assertThat(Batches.readValues(redirection)).isEmpty();
+    assertThat(fetchNow(1, "rack-2", 5).errorCode())
+        .isEqualTo(ErrorCode.OFFSET_OUT_OF_RANGE.code());
+    cluster.getBroker(2).isIsolated = true;
+    cluster.electLeader(1, 1, 3);
+    for (String rack : new String[] {"", "rack-1", "rack-2", "other"}) {
+      assertThat(Batches.readValues(fetchNow(1, rack, 0))).containsExactly("a");
+    }
+    assertRefused(fetchNow(2, "rack-2", 0));
+  }
+
+  @Test
+  void servesRecordsAsSoonAsTheyAreCommitted() {
+    var poll = startPoll(2, "rack-2", 1);
+    cluster.getBroker(3).isDiskStalled = true;
+    var write = cluster.getBroker(1).produce(-1, Batches.createBatch("b"));
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    assertThat(poll).isNotDone();
+    cluster.getBroker(3).isDiskStalled = false;
+    assertThat(Batches.readValues(cluster.awaitResponse(poll))).containsExactly("b");
+    assertThat(write).isDone();
+  }
+
+  @Test
+  void hidesOpenAndAbortedTransactions() {
+    var transactions = new ScriptedTransactions(cluster);
+    transactions.writeRecord(1, 0, 0, "aborted");
+    transactions.abortTransaction(1, 0);
+    cluster.writeAndCommit("b");
+    transactions.writeRecord(1, 0, 1, "open");
+    assertThat(ScriptedTransactions.listCommittedValues(fetchNow(2, "rack-2", 1)))
+        .doesNotContain("aborted");
+    assertThat(ScriptedTransactions.listCommittedValues(fetchNow(2, "rack-2", 3)))
+        .containsExactly("b");
+  }
+
+  @Test
+  void leavesPositionsOutsideItsLogAndConsumersWithoutARackToTheLeader() {
+    assertRefused(fetchNow(2, "", 0));
+    assertRefused(fetchNow(2, "rack-2", 5));
+    cluster.getBroker(1).getReplica(0).deleteRecords(1);
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    assertRefused(fetchNow(2, "rack-2", 0));
+  }
+
+  @Test
+  void endsAPollOnceItHasLostItsLeader() {
+    var poll = startPoll(2, "rack-2", 1);
+    cluster.runFor(4_000);
+    assertThat(poll).isNotDone();
+    cluster.getBroker(2).isIsolated = true;
+    cluster.getBroker(2).isMetadataDelayed = true;
+    cluster.runFor(4_000);
+    assertRefused(cluster.awaitResponse(poll));
+  }
+
+  @Test
+  void servesNoRecordThatAnUncleanLeaderLacks() {
+    cluster.getBroker(3).isIsolated = true;
+    cluster.electLeader(1, 1, 2);
+    cluster.writeAndCommit("lost");
+    assertThat(Batches.readValues(fetchNow(2, "rack-2", 1))).containsExactly("lost");
+    cluster.electLeader(3, 2, 3);
+    assertRefused(fetchNow(2, "rack-2", 1));
+  }
+
+  private static void assertRefused(FetchResponse.Partition response) {
+    assertThat(ErrorCode.forCode(response.errorCode())).isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER);
+  }
+
+  private FetchResponse.Partition fetchNow(int brokerId, String rack, long offset) {
+    return cluster.awaitResponse(startPoll(brokerId, rack, offset));
+  }
+
+  private CompletableFuture<FetchResponse.Partition> startPoll(
+      int brokerId, String rack, long offset) {
+    FetchRequest request =
+        Batches.buildFetch(cluster.getTopicId(), Batches.createPosition(0, offset))
+            .setRackId(rack)
+            .setIsolationLevel((byte) 1)
+            .setMaxWaitMs(20_000)
+            .build();
+    return cluster
+        .getBroker(brokerId)
+        .fetch(request, ScriptedBroker.CALLER)
+        .thenApply(response -> response.responses().getFirst().partitions().getFirst());
+  }
+}
