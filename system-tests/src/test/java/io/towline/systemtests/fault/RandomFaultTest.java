@@ -33,7 +33,7 @@ class RandomFaultTest {
   // Jepsen, Bufstream 0.1.0; Jepsen, Redpanda 21.10.1.
   @Test
   void keepsEveryGuaranteeUnderRandomFaults() throws Exception {
-    verifyReport(createRun(5, 2).injectFaults(OTHER_FAULTS, 1, 3));
+    verifyReport(createRun(5, 2, Variant.TRANSACTION_VERSION_1).injectFaults(OTHER_FAULTS, 1, 3));
   }
 
   @Test
@@ -48,7 +48,8 @@ class RandomFaultTest {
 
   @Test
   void keepsEveryGuaranteeWithThreeVotersUnderRollbacksAndSlowNodes() throws Exception {
-    verifyReport(createRun(3, 0).injectFaults(ROLLBACKS_AND_SLOW_NODES, 1, 1));
+    verifyReport(
+        createRun(3, 0, Variant.FOLLOWER_READS).injectFaults(ROLLBACKS_AND_SLOW_NODES, 1, 1));
   }
 
   private FaultRun createRun(int controllerCount, int stockControllerCount, Variant... variants) {
@@ -63,6 +64,8 @@ class RandomFaultTest {
         "metadata batches compared between leaders",
         "records removed by compaction",
         "records removed by retention",
+        "fenced transactions",
+        "transactional records removed by compaction",
         "offset writes",
         "replicas writes");
   }

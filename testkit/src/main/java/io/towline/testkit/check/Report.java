@@ -43,6 +43,7 @@ public final class Report {
     RetryCheck.checkHistory(history, report);
     PlacementCheck.checkHistory(history, report);
     RegisterCheck.checkHistory(history, report);
+    TransactionCheck.checkHistory(history, report);
     return report;
   }
 

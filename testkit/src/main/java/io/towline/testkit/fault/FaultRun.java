@@ -14,11 +14,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.apache.kafka.clients.admin.FeatureUpdate;
+import org.apache.kafka.clients.admin.UpdateFeaturesOptions;
+import org.apache.kafka.common.replica.RackAwareReplicaSelector;
 
 /**
  * Starts controllers and four brokers, records a history during faults or an upgrade, and checks
@@ -44,6 +48,12 @@ public record FaultRun(
     QUORUM_CHANGES,
     /** Every listener requires TLS and SASL, and an authorizer checks each request. */
     SECURITY,
+    /** Each broker has its own rack, and consumers with {@code client.rack} read from followers. */
+    FOLLOWER_READS,
+    /**
+     * The cluster has {@code transaction.version} 1, so producers add their partitions themselves.
+     */
+    TRANSACTION_VERSION_1,
     /** The brokers are stock 4.4.0. */
     STOCK_BROKERS
   }
@@ -84,17 +94,18 @@ public record FaultRun(
     Path historyFile = Files.createDirectories(directory).resolve("history.jsonl");
     try (Cluster cluster = formatCluster();
         var network = new ProxyNetwork(cluster)) {
-      cluster.getNodes().forEach(Node::start);
-      cluster.waitUntilServing();
+      startCluster(cluster);
       try (var history = new HistoryWriter(historyFile);
           var recorder =
               new Recorder(
                   Target.describeCluster(cluster),
                   variants.contains(Variant.QUORUM_CHANGES),
+                  usesTransactions(),
                   history)) {
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
           schedule
-              .createTasks(new NodeControl(cluster, network), history)
+              .createTasks(
+                  new NodeControl(cluster, network, recorder.listReplicatedTopics()), history)
               .forEach(task -> executor.execute(() -> runTask(task, history)));
         }
         recorder.finishRecording();
@@ -103,6 +114,31 @@ public record FaultRun(
       cluster.requireNoCrash();
     }
     return Report.checkHistory(History.read(historyFile));
+  }
+
+  private void startCluster(Cluster cluster)
+      throws IOException, ExecutionException, InterruptedException {
+    if (variants.contains(Variant.FOLLOWER_READS)) {
+      for (Node broker : cluster.getBrokers()) {
+        broker.setProperty("broker.rack", Target.getRack(broker.getId()));
+        broker.setProperty("replica.selector.class", RackAwareReplicaSelector.class.getName());
+      }
+    }
+    cluster.getNodes().forEach(Node::start);
+    cluster.waitUntilServing();
+    if (variants.contains(Variant.TRANSACTION_VERSION_1)) {
+      var downgrade = new FeatureUpdate((short) 1, FeatureUpdate.UpgradeType.SAFE_DOWNGRADE);
+      cluster
+          .getAdmin()
+          .updateFeatures(Map.of("transaction.version", downgrade), new UpdateFeaturesOptions())
+          .all()
+          .get();
+    }
+  }
+
+  /** Release 0.1.0 has no transactions. */
+  private boolean usesTransactions() {
+    return launcher.isEmpty();
   }
 
   private Cluster formatCluster() throws IOException {
@@ -127,6 +163,8 @@ public record FaultRun(
         .setProperty("log.cleaner.backoff.ms", "1000")
         .setProperty("log.retention.check.interval.ms", "1000")
         .setProperty("offsets.topic.num.partitions", "4")
+        .setProperty("transaction.state.log.num.partitions", "4")
+        .setProperty("transaction.abort.timed.out.transaction.cleanup.interval.ms", "1000")
         .format();
   }
 

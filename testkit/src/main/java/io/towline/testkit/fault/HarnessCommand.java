@@ -140,7 +140,7 @@ public final class HarnessCommand {
               completion.join();
             }));
     try (var history = new HistoryWriter(historyFile);
-        var recorder = new Recorder(target, changesQuorum, history)) {
+        var recorder = new Recorder(target, changesQuorum, /* usesTransactions= */ true, history)) {
       System.out.println("Recording to " + historyFile);
       stopRequest.join();
       recorder.finishRecording();

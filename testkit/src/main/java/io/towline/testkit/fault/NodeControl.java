@@ -5,7 +5,6 @@ import io.towline.testkit.Node;
 import io.towline.testkit.Waits;
 import io.towline.testkit.WireConnection;
 import io.towline.testkit.history.DataTopic;
-import io.towline.testkit.load.Recorder;
 import java.io.IOException;
 import java.net.URI;
 import java.util.List;
@@ -15,7 +14,7 @@ import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.common.TopicPartitionInfo;
 
 /** Stops and starts nodes together with their proxies, and queries their state. */
-record NodeControl(Cluster cluster, ProxyNetwork network) {
+record NodeControl(Cluster cluster, ProxyNetwork network, List<String> replicatedTopics) {
   private static final int QUERY_TIMEOUT_MS = 4000;
 
   void stopNodes(List<Node> nodes, Consumer<Node> stop) throws IOException {
@@ -71,7 +70,7 @@ record NodeControl(Cluster cluster, ProxyNetwork network) {
   }
 
   private boolean isInSync(Node broker) throws ExecutionException, InterruptedException {
-    return describePartitions(Recorder.listReplicatedTopics()).stream()
+    return describePartitions(replicatedTopics).stream()
         .filter(partition ->
             partition.replicas().stream().anyMatch(replica -> replica.id() == broker.getId()))
         .allMatch(partition ->

@@ -185,4 +185,53 @@ public sealed interface Event {
     /** The value of a register that was never written. */
     public static final String UNSET = "unset";
   }
+
+  /** What its producer knows about a {@link Transaction}. */
+  enum TransactionOutcome {
+    COMMITTED,
+    /** The producer never asked for a commit. */
+    ABORTED,
+    /** The commit failed, and may take effect at any later time. */
+    UNKNOWN
+  }
+
+  /** A record of a {@link Transaction}. The offset is -1 unless an acknowledgement named one. */
+  record TransactionalWrite(String partition, String key, long offset) {
+    /** The transactional topic from which compaction may remove superseded records. */
+    public static final String COMPACTED_TOPIC = "balances";
+  }
+
+  /**
+   * A transaction. Numbers start at 1, and increase for each {@code transactionalId}.
+   *
+   * @param hasOffset whether it sets the offset of the group named {@code transactionalId} to
+   *     {@code number}
+   * @param isFenced whether a successor had initialized {@code transactionalId} before any request
+   *     to commit
+   */
+  record Transaction(
+      long number,
+      String transactionalId,
+      List<TransactionalWrite> writes,
+      boolean hasOffset,
+      boolean isFenced,
+      TransactionOutcome outcome,
+      long endMicros)
+      implements Event {}
+
+  /** Record {@code index} of a transaction, which a {@code read_committed} consumer returned. */
+  record CommittedRead(
+      String reader, String partition, long offset, String key, long transactionNumber, int index)
+      implements Event {}
+
+  /**
+   * The stable offset of the group named {@code transactionalId}, or 0. Its last read follows all
+   * transactions.
+   */
+  record TransactionalOffset(String transactionalId, long transactionNumber, long startMicros)
+      implements Event {}
+
+  /** A partition's offsets once they are equal, or long after every transaction's timeout. */
+  record FinalOffsets(String partition, long lastStableOffset, long highWatermark)
+      implements Event {}
 }

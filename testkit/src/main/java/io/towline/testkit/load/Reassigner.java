@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -26,6 +27,8 @@ import org.apache.kafka.common.TopicPartitionInfo;
 final class Reassigner implements Client {
   private static final Duration INTERVAL = Duration.ofSeconds(2);
   private static final Duration MIN_RESEND_DURATION = Duration.ofMillis(400);
+  private static final List<TopicPartition> PARTITIONS =
+      Stream.concat(DataTopics.PARTITIONS.stream(), TransactionLoad.PARTITIONS.stream()).toList();
 
   private final HistoryWriter history;
   private final List<Integer> brokerIds;
@@ -42,8 +45,7 @@ final class Reassigner implements Client {
   public void runStep() throws InterruptedException {
     Waits.sleep(INTERVAL);
     TopicPartition partition =
-        DataTopics.PARTITIONS.get(
-            ThreadLocalRandom.current().nextInt(DataTopics.PARTITIONS.size()));
+        PARTITIONS.get(ThreadLocalRandom.current().nextInt(PARTITIONS.size()));
     Collections.shuffle(brokerIds);
     List<Integer> replicas = List.copyOf(brokerIds.subList(0, DataTopics.REPLICATION_FACTOR));
     long startMicros = history.getTimeMicros();
@@ -94,7 +96,11 @@ final class Reassigner implements Client {
       throws ExecutionException, InterruptedException {
     var replicas = new HashMap<TopicPartition, List<Integer>>();
     for (TopicDescription topic :
-        admin.describeTopics(DataTopics.NAMES).allTopicNames().get().values()) {
+        admin
+            .describeTopics(PARTITIONS.stream().map(TopicPartition::topic).distinct().toList())
+            .allTopicNames()
+            .get()
+            .values()) {
       for (TopicPartitionInfo partition : topic.partitions()) {
         if (!CatchUpConditions.isFullyReplicated(partition)) {
           throw new IllegalStateException(topic.name() + " has " + partition);

@@ -24,6 +24,8 @@ import org.apache.kafka.common.TopicPartition;
 
 /** Runs every kind of client against a new cluster, and then reads the cluster's final state. */
 public final class Recorder implements AutoCloseable {
+  static final String OFFSETS_TOPIC = "__consumer_offsets";
+
   private static final int PRODUCER_COUNT = 3;
   private static final List<String> GROUP_PROTOCOLS = List.of("classic", "consumer");
   private static final int MEMBERS_PER_GROUP = 2;
@@ -35,6 +37,7 @@ public final class Recorder implements AutoCloseable {
   private final RecordReader tailReader;
   private final LogStartReader logStartReader;
   private final Optional<QuorumChanger> quorumChanger;
+  private final Optional<TransactionLoad> transactionLoad;
   private final List<GroupProgress> groups =
       GROUP_PROTOCOLS.stream().map(GroupProgress::new).toList();
   private final List<SequenceReader> sequenceReaders = new ArrayList<>();
@@ -53,7 +56,8 @@ public final class Recorder implements AutoCloseable {
    *
    * @param changesQuorum whether the load includes leadership transfers and voter changes
    */
-  public Recorder(Target target, boolean changesQuorum, HistoryWriter history)
+  public Recorder(
+      Target target, boolean changesQuorum, boolean usesTransactions, HistoryWriter history)
       throws ExecutionException, InterruptedException {
     this.target = target;
     this.history = history;
@@ -62,6 +66,7 @@ public final class Recorder implements AutoCloseable {
     try (Admin admin =
         Admin.create(target.buildClientProperties(Map.of("request.timeout.ms", "30000")))) {
       DataTopics.createTopics(admin);
+      TransactionLoad.createTopics(admin);
     }
     sequenceWriter = new SequenceWriter(target, history);
     reassigner = new Reassigner(target, history);
@@ -82,6 +87,9 @@ public final class Recorder implements AutoCloseable {
     loadThreads = new ClientThreads(history);
     finalClients.forEach(loadThreads::startSharedClient);
     createLoadClients().forEach(loadThreads::startOwnedClient);
+    transactionLoad =
+        usesTransactions ? Optional.of(new TransactionLoad(target, history)) : Optional.empty();
+    transactionLoad.ifPresent(load -> load.startClients(loadThreads));
     memberThreads = new ClientThreads(history);
     for (GroupProgress group : groups) {
       IntStream.range(0, MEMBERS_PER_GROUP)
@@ -89,9 +97,15 @@ public final class Recorder implements AutoCloseable {
     }
   }
 
-  /** Returns the topics that hold acknowledged records or committed offsets. */
-  public static List<String> listReplicatedTopics() {
-    return Stream.concat(DataTopics.NAMES.stream(), Stream.of("__consumer_offsets")).toList();
+  /** Returns the topics that hold acknowledged records, committed offsets or transactions. */
+  public List<String> listReplicatedTopics() {
+    return Stream.of(
+            DataTopics.NAMES,
+            TransactionLoad.TOPICS,
+            List.of(OFFSETS_TOPIC),
+            transactionLoad.map(_ -> List.of("__transaction_state")).orElse(List.of()))
+        .flatMap(List::stream)
+        .toList();
   }
 
   /** Stops the load and records the final reads. Every fault must have ended. */
@@ -115,6 +129,7 @@ public final class Recorder implements AutoCloseable {
       finalClients.add(finalReader);
       finalReader.readToEnd();
       Waits.waitUntil("log start offsets", logStartReader::recordLogStarts);
+      transactionLoad.ifPresent(TransactionLoad::recordFinalState);
       history.append(new Completion(history.getTimeMicros()));
     } catch (AssertionError e) {
       history.appendFailure("final reads", e + ", cause: " + e.getCause());
@@ -126,6 +141,7 @@ public final class Recorder implements AutoCloseable {
     loadThreads.close();
     memberThreads.close();
     finalClients.forEach(Client::close);
+    transactionLoad.ifPresent(Client::close);
   }
 
   /** Waits until every controller is a voter that has fetched what is committed now. */

@@ -39,6 +39,11 @@ public record Target(
         cluster.buildSecurityProperties(Security.NODE_USER));
   }
 
+  /** Returns the {@code broker.rack} that the consumers assume for {@code brokerId}. */
+  public static String getRack(int brokerId) {
+    return "rack-" + brokerId;
+  }
+
   NodeChannel createChannel(int nodeId, Duration timeout) {
     InetSocketAddress address =
         Objects.requireNonNull(brokers.getOrDefault(nodeId, controllers.get(nodeId)));

@@ -1,0 +1,177 @@
+package io.towline.testkit.load;
+
+import static java.util.Objects.requireNonNull;
+
+import io.towline.testkit.Waits;
+import io.towline.testkit.history.Event.FinalOffsets;
+import io.towline.testkit.history.Event.TransactionalOffset;
+import io.towline.testkit.history.Event.TransactionalWrite;
+import io.towline.testkit.history.HistoryWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * Starts the transactional clients and records their final reads. As a client, it reads the offsets
+ * that they commit.
+ */
+final class TransactionLoad implements Client {
+  private static final String PLAIN_TOPIC = "ledger";
+  private static final int PARTITION_COUNT = 4;
+  private static final List<String> TRANSACTIONAL_IDS = List.of("billing", "payroll", "shipping");
+  private static final Duration INTERVAL = Duration.ofMillis(100);
+
+  static final List<String> TOPICS = List.of(PLAIN_TOPIC, TransactionalWrite.COMPACTED_TOPIC);
+  static final List<TopicPartition> PARTITIONS =
+      TOPICS.stream().flatMap(topic -> listPartitions(topic, PARTITION_COUNT)).toList();
+
+  private final Target target;
+  private final HistoryWriter history;
+  private final Admin admin;
+  private final List<CommittedReader> readers = new ArrayList<>();
+
+  TransactionLoad(Target target, HistoryWriter history) {
+    this.target = target;
+    this.history = history;
+    admin = target.createAdmin();
+  }
+
+  static void createTopics(Admin admin) throws ExecutionException, InterruptedException {
+    var compaction =
+        Map.of(
+            "cleanup.policy",
+            "compact",
+            "segment.ms",
+            "3000",
+            "min.cleanable.dirty.ratio",
+            "0.01",
+            "delete.retention.ms",
+            "60000");
+    admin
+        .createTopics(
+            TOPICS.stream()
+                .map(name ->
+                    new NewTopic(name, PARTITION_COUNT, (short) DataTopics.REPLICATION_FACTOR)
+                        .configs(name.equals(PLAIN_TOPIC) ? Map.of() : compaction))
+                .toList())
+        .all()
+        .get();
+  }
+
+  void startClients(ClientThreads threads) {
+    var transactionCount = new AtomicLong();
+    TRANSACTIONAL_IDS.forEach(id ->
+        threads.startOwnedClient(new TransactionalProducer(id, transactionCount, target, history)));
+    readers.add(new CommittedReader("tail", "", target, history));
+    String rack = Target.getRack(target.brokers().keySet().iterator().next());
+    readers.add(new CommittedReader("tail in " + rack, rack, target, history));
+    readers.forEach(threads::startSharedClient);
+    threads.startSharedClient(this);
+  }
+
+  @Override
+  public void runStep() throws InterruptedException {
+    for (String id : TRANSACTIONAL_IDS) {
+      recordOffset(id);
+    }
+    Waits.sleep(INTERVAL);
+  }
+
+  @Override
+  public void close() {
+    readers.forEach(Client::close);
+    admin.close(Duration.ZERO);
+  }
+
+  /** Waits for the open transactions to time out, and reads the topics again from each rack. */
+  void recordFinalState() {
+    long deadlineNanos = System.nanoTime() + Waits.TIMEOUT.toNanos();
+    Map<TopicPartition, Long> stableOffsets;
+    Map<TopicPartition, Long> endOffsets;
+    do {
+      Waits.sleep(INTERVAL);
+      stableOffsets = listOffsets(IsolationLevel.READ_COMMITTED);
+      endOffsets = listOffsets(IsolationLevel.READ_UNCOMMITTED);
+    } while (!stableOffsets.equals(endOffsets) && System.nanoTime() - deadlineNanos < 0);
+    for (var end : endOffsets.entrySet()) {
+      history.append(
+          new FinalOffsets(
+              end.getKey().toString(),
+              requireNonNull(stableOffsets.get(end.getKey())),
+              end.getValue()));
+    }
+    target.brokers().keySet().stream()
+        .map(Target::getRack)
+        .forEach(
+            rack -> readers.add(new CommittedReader("final in " + rack, rack, target, history)));
+    var readEndOffsets = new HashMap<>(stableOffsets);
+    readEndOffsets.keySet().retainAll(PARTITIONS);
+    for (CommittedReader reader : readers) {
+      reader.readUpTo(readEndOffsets);
+    }
+    TRANSACTIONAL_IDS.forEach(
+        id -> Waits.waitUntil("a stable offset of group " + id, () -> recordOffset(id)));
+  }
+
+  private boolean recordOffset(String groupId) throws InterruptedException {
+    TopicPartition partition = PARTITIONS.getFirst();
+    long startMicros = history.getTimeMicros();
+    var call =
+        admin.listConsumerGroupOffsets(
+            Map.of(groupId, new ListConsumerGroupOffsetsSpec().topicPartitions(List.of(partition))),
+            new ListConsumerGroupOffsetsOptions().requireStable(true));
+    Map<TopicPartition, OffsetAndMetadata> offsets =
+        AdminCalls.waitForResult(call.partitionsToOffsetAndMetadata(groupId), history)
+            .orElse(Map.of());
+    // The client omits a partition with a pending commit, and maps one without any commit to null.
+    if (!offsets.containsKey(partition)) {
+      return false;
+    }
+    OffsetAndMetadata offset = offsets.get(partition);
+    history.append(
+        new TransactionalOffset(groupId, offset == null ? 0 : offset.offset(), startMicros));
+    return true;
+  }
+
+  private Map<TopicPartition, Long> listOffsets(IsolationLevel isolationLevel) {
+    return Waits.retryUntilSuccess(
+        "the end offsets",
+        () -> {
+          String topic = Recorder.OFFSETS_TOPIC;
+          int partitionCount =
+              requireNonNull(admin.describeTopics(List.of(topic)).allTopicNames().get().get(topic))
+                  .partitions()
+                  .size();
+          Map<TopicPartition, OffsetSpec> specs =
+              Stream.concat(PARTITIONS.stream(), listPartitions(topic, partitionCount))
+                  .collect(Collectors.toMap(partition -> partition, _ -> OffsetSpec.latest()));
+          return admin
+              .listOffsets(specs, new ListOffsetsOptions(isolationLevel))
+              .all()
+              .get()
+              .entrySet()
+              .stream()
+              .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().offset()));
+        });
+  }
+
+  private static Stream<TopicPartition> listPartitions(String topic, int partitionCount) {
+    return IntStream.range(0, partitionCount).mapToObj(index -> new TopicPartition(topic, index));
+  }
+}
