@@ -65,7 +65,8 @@ public final class LeaderRole {
     if (getProducers().hasOpenTransaction(producerId, producerEpoch)) {
       return null;
     }
-    long sizeBytes = getProducers().recountTransactionBytes();
+    leadership.requireTransactionSupport();
+long sizeBytes = getProducers().recountTransactionBytes();
     if (sizeBytes > broker.getMaxTransactionBytes()) {
       // Clients retry this error with the same sequence.
       throw new ApiException(

@@ -1,5 +1,7 @@
 package io.towline.broker.partition;
 
+import io.towline.protocol.ApiException;
+import io.towline.node.IncarnationIds;
 import io.towline.broker.latency.LatencyProbe;
 import io.towline.metadata.Broker;
 import io.towline.metadata.BrokerIds;
@@ -230,6 +232,16 @@ final class Leadership {
     }
     return -1;
   }
+
+/** Throws a retriable {@link ApiException} while a live follower would serve and compact aborted records wrongly. */
+void requireTransactionSupport() {
+ for (FollowerProgress follower : followers) {
+  Broker registration = broker.getImage().getBroker(follower.brokerId);
+  if (registration != null && !registration.isFenced() && IncarnationIds.lacksTransactions(registration.incarnationId())) {
+   throw new ApiException(ErrorCode.NOT_ENOUGH_REPLICAS, "Broker %d has a replica and runs Towline 0.1.0, which has no transactions. Upgrade it".formatted(follower.brokerId));
+  }
+ }
+}
 
   /** Returns a proposal to add {@code follower}, or null if it may not join now. */
   @Nullable IsrProposal proposeExpansion(
