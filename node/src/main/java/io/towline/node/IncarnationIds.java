@@ -44,8 +44,13 @@ public final class IncarnationIds {
     return (incarnationId.low() & CHECKSUM_MASK) == computeChecksum(incarnationId.high());
   }
 
-/** Returns whether a broker with {@code incarnationId} runs release 0.1.0, which takes aborted records for committed ones. */
-public static boolean lacksTransactions(Uuid incarnationId) { return isFromTowline(incarnationId) && !supportsLeases(incarnationId); }
+  /**
+   * Returns whether a broker with {@code incarnationId} runs release 0.1.0, which takes aborted
+   * records for committed ones.
+   */
+  public static boolean lacksTransactions(Uuid incarnationId) {
+    return isFromTowline(incarnationId) && !supportsLeases(incarnationId);
+  }
 
   /** Returns the registered brokers, fenced or not, whose latest process is not Towline. */
   public static List<Integer> listStockBrokerIds(MetadataView metadata) {

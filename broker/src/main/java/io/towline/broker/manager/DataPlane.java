@@ -69,7 +69,7 @@ public final class DataPlane {
             environment.diskExecutor(),
             config.get(ReplicaSettings.REPLICA_LAG_TIME_MAX_MS),
             config.get(ReplicaSettings.STALL_TIMEOUT_MS),
-            new FollowerReads(config.get(ReplicaSettings.FOLLOWER_READS)));
+            createFollowerReads(config));
     replicas = new Replicas(broker, environment.controller());
     produceHandler = new ProduceHandler(replicas);
     markerHandler = new MarkerHandler(replicas);
@@ -206,6 +206,18 @@ public final class DataPlane {
   /** Stops replication and answers every waiting request. The stores stay open. */
   public void close() {
     roles.close();
+  }
+
+  private static FollowerReads createFollowerReads(Config config) {
+    String className = config.get(ReplicaSettings.REPLICA_SELECTOR_CLASS);
+    boolean isEnabled = className.equals(ReplicaSettings.RACK_AWARE_SELECTOR);
+    if (!isEnabled && !className.isEmpty()) {
+      LOG.warn(
+          "Consumers read from leaders, because replica.selector.class={} is not {}",
+          className,
+          ReplicaSettings.RACK_AWARE_SELECTOR);
+    }
+    return new FollowerReads(isEnabled);
   }
 
   private void failDirectory(DataDirectory directory, IOException cause) {

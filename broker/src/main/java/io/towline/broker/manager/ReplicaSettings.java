@@ -4,7 +4,7 @@ import io.towline.config.Setting;
 
 /** The keys of replication, fetching and idempotence. */
 public final class ReplicaSettings {
-  private static final String RACK_AWARE_SELECTOR =
+  static final String RACK_AWARE_SELECTOR =
       "org.apache.kafka.common.replica.RackAwareReplicaSelector";
 
   public static final Setting<Long> REPLICA_LAG_TIME_MAX_MS =
@@ -86,21 +86,13 @@ public final class ReplicaSettings {
    * then costs another response to every follower. Enable it where traffic between racks is billed.
    * See journal/follower-reads.md.
    */
-  public static final Setting<Boolean> FOLLOWER_READS =
+  public static final Setting<String> REPLICA_SELECTOR_CLASS =
       Setting.defineString(
-              "replica.selector.class",
-              "",
-              "Set to "
-                  + RACK_AWARE_SELECTOR
-                  + " to let consumers with client.rack read from a follower in that rack. No other class is supported.")
-          .map(ReplicaSettings::parseSelector);
+          "replica.selector.class",
+          "",
+          "Set to "
+              + RACK_AWARE_SELECTOR
+              + " to let consumers with client.rack read from a follower in that rack. With any other class, they read from leaders.");
 
   private ReplicaSettings() {}
-
-  private static boolean parseSelector(String className) {
-    if (!className.isEmpty() && !className.equals(RACK_AWARE_SELECTOR)) {
-      throw new IllegalArgumentException("must be empty or " + RACK_AWARE_SELECTOR);
-    }
-    return !className.isEmpty();
-  }
 }

@@ -66,7 +66,7 @@ public final class LeaderRole {
       return null;
     }
     leadership.requireTransactionSupport();
-long sizeBytes = getProducers().recountTransactionBytes();
+    long sizeBytes = getProducers().recountTransactionBytes();
     if (sizeBytes > broker.getMaxTransactionBytes()) {
       // Clients retry this error with the same sequence.
       throw new ApiException(

@@ -1,12 +1,12 @@
 package io.towline.broker.partition;
 
-import io.towline.protocol.ApiException;
-import io.towline.node.IncarnationIds;
 import io.towline.broker.latency.LatencyProbe;
 import io.towline.metadata.Broker;
 import io.towline.metadata.BrokerIds;
 import io.towline.metadata.Partition;
+import io.towline.node.IncarnationIds;
 import io.towline.node.Responsiveness;
+import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.cluster.AlterPartitionRequest;
 import io.towline.protocol.message.cluster.AlterPartitionResponse;
@@ -233,15 +233,23 @@ final class Leadership {
     return -1;
   }
 
-/** Throws a retriable {@link ApiException} while a live follower would serve and compact aborted records wrongly. */
-void requireTransactionSupport() {
- for (FollowerProgress follower : followers) {
-  Broker registration = broker.getImage().getBroker(follower.brokerId);
-  if (registration != null && !registration.isFenced() && IncarnationIds.lacksTransactions(registration.incarnationId())) {
-   throw new ApiException(ErrorCode.NOT_ENOUGH_REPLICAS, "Broker %d has a replica and runs Towline 0.1.0, which has no transactions. Upgrade it".formatted(follower.brokerId));
+  /**
+   * Throws a retriable {@link ApiException} while a live follower would serve and compact aborted
+   * records wrongly.
+   */
+  void requireTransactionSupport() {
+    for (FollowerProgress follower : followers) {
+      Broker registration = broker.getImage().getBroker(follower.brokerId);
+      if (registration != null
+          && !registration.isFenced()
+          && IncarnationIds.lacksTransactions(registration.incarnationId())) {
+        throw new ApiException(
+            ErrorCode.NOT_ENOUGH_REPLICAS,
+            "Broker %d has a replica and runs Towline 0.1.0, which has no transactions. Upgrade it"
+                .formatted(follower.brokerId));
+      }
+    }
   }
- }
-}
 
   /** Returns a proposal to add {@code follower}, or null if it may not join now. */
   @Nullable IsrProposal proposeExpansion(

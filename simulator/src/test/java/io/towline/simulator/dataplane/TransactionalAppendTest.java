@@ -1,23 +1,23 @@
 package io.towline.simulator.dataplane;
 
-import io.towline.protocol.metadata.RegisterBrokerRecordBuilder;
-import java.util.Random;
-import io.towline.protocol.Uuid;
-import io.towline.node.IncarnationIds;
 import static io.towline.simulator.dataplane.ScriptedTransactions.COORDINATOR_EPOCH;
 import static io.towline.simulator.dataplane.ScriptedTransactions.createBatch;
 import static io.towline.simulator.dataplane.ScriptedTransactions.createMarker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.broker.fetch.OffsetLookups;
+import io.towline.node.IncarnationIds;
 import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Uuid;
 import io.towline.protocol.message.data.DescribeProducersResponse;
 import io.towline.protocol.message.data.ListOffsetsRequest;
 import io.towline.protocol.message.data.ListOffsetsResponse;
 import io.towline.protocol.message.fetch.FetchResponse.AbortedTransaction;
+import io.towline.protocol.metadata.RegisterBrokerRecordBuilder;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -171,15 +171,22 @@ class TransactionalAppendTest {
         .isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
   }
 
-@Test
-void opensNoTransactionWhileAFollowerRunsTheFirstRelease() {
- Uuid current = IncarnationIds.generateWithLeases(new Random(1));
- // That release chose the highest 24 of the low bits at random.
- var released = new Uuid(current.high(), current.low() ^ Long.MIN_VALUE);
- cluster.applyRecord(new RegisterBrokerRecordBuilder().setBrokerId(3).setBrokerEpoch(100).setIncarnationId(released).setFenced(false).build());
- transactions.setVerificationResult(ErrorCode.NONE);
- assertThat(cluster.awaitResponse(leader.produce(-1, createBatch(1, 0, 0, "a"))).errorMessage()).contains("Broker 3", "0.1.0");
-}
+  @Test
+  void opensNoTransactionWhileAFollowerRunsTheFirstRelease() {
+    Uuid current = IncarnationIds.generateWithLeases(new Random(1));
+    // That release chose the highest 24 of the low bits at random.
+    var released = new Uuid(current.high(), current.low() ^ Long.MIN_VALUE);
+    cluster.applyRecord(
+        new RegisterBrokerRecordBuilder()
+            .setBrokerId(3)
+            .setBrokerEpoch(100)
+            .setIncarnationId(released)
+            .setFenced(false)
+            .build());
+    transactions.setVerificationResult(ErrorCode.NONE);
+    assertThat(cluster.awaitResponse(leader.produce(-1, createBatch(1, 0, 0, "a"))).errorMessage())
+        .contains("Broker 3", "0.1.0");
+  }
 
   private void delayVerifications() {
     leader.getPlane().setTransactionVerifier((_, _, callback) -> verifications.add(callback));

@@ -32,20 +32,54 @@ class RackAwareConsumerTest {
   private final List<String> values = new ArrayList<>();
 
   @Test
-  void readsFromItsFollowerPastAnOperatorsAbortAndReturnsToTheLeader(@TempDir Path directory) throws Exception {
-    try (Cluster cluster = new ClusterBuilder(directory).addControllers(1, Distribution.TOWLINE).addBrokers(3, Distribution.TOWLINE)
-        .setProperty("replica.selector.class", RackAwareReplicaSelector.class.getName()).format()) {
+  void readsFromItsFollowerPastAnOperatorsAbortAndReturnsToTheLeader(@TempDir Path directory)
+      throws Exception {
+    try (Cluster cluster =
+        new ClusterBuilder(directory)
+            .addControllers(1, Distribution.TOWLINE)
+            .addBrokers(3, Distribution.TOWLINE)
+            .setProperty("replica.selector.class", RackAwareReplicaSelector.class.getName())
+            .format()) {
       for (Node node : cluster.getNodes()) {
         node.setProperty("broker.rack", "rack-" + node.getId());
         node.start();
       }
       cluster.waitUntilServing();
       Admin admin = cluster.getAdmin();
-      admin.createTopics(List.of(new NewTopic(PARTITION.topic(), Map.of(0, List.of(101, 102, 103))))).all().get();
+      admin
+          .createTopics(List.of(new NewTopic(PARTITION.topic(), Map.of(0, List.of(101, 102, 103)))))
+          .all()
+          .get();
       String address = cluster.getNode(101).getAddress();
-      try (var producer = new KafkaProducer<>(Map.<String, Object>of("bootstrap.servers", address), new StringSerializer(), new StringSerializer());
-          var transactional = new KafkaProducer<>(Map.<String, Object>of("bootstrap.servers", address, "transactional.id", "billing", "transaction.timeout.ms", "900000"), new StringSerializer(), new StringSerializer());
-          var consumer = new KafkaConsumer<>(Map.<String, Object>of("bootstrap.servers", address, "client.rack", "rack-102", "isolation.level", "read_committed", "auto.offset.reset", "none"), new StringDeserializer(), new StringDeserializer())) {
+      try (var producer =
+              new KafkaProducer<>(
+                  Map.<String, Object>of("bootstrap.servers", address),
+                  new StringSerializer(),
+                  new StringSerializer());
+          var transactional =
+              new KafkaProducer<>(
+                  Map.<String, Object>of(
+                      "bootstrap.servers",
+                      address,
+                      "transactional.id",
+                      "billing",
+                      "transaction.timeout.ms",
+                      "900000"),
+                  new StringSerializer(),
+                  new StringSerializer());
+          var consumer =
+              new KafkaConsumer<>(
+                  Map.<String, Object>of(
+                      "bootstrap.servers",
+                      address,
+                      "client.rack",
+                      "rack-102",
+                      "isolation.level",
+                      "read_committed",
+                      "auto.offset.reset",
+                      "none"),
+                  new StringDeserializer(),
+                  new StringDeserializer())) {
         consumer.assign(List.of(PARTITION));
         consumer.seek(PARTITION, 0);
         producer.send(new ProducerRecord<>(PARTITION.topic(), "first")).get();
@@ -58,8 +92,10 @@ class RackAwareConsumerTest {
 
         abortOpenTransaction(admin);
         readUntil(cluster, consumer, "second");
-        assertThat(consumer.metrics().entrySet()).filteredOn(metric -> metric.getKey().name().equals("preferred-read-replica"))
-            .map(metric -> metric.getValue().metricValue()).containsExactly(102);
+        assertThat(consumer.metrics().entrySet())
+            .filteredOn(metric -> metric.getKey().name().equals("preferred-read-replica"))
+            .map(metric -> metric.getValue().metricValue())
+            .containsExactly(102);
 
         cluster.getNode(102).kill();
         producer.send(new ProducerRecord<>(PARTITION.topic(), "third")).get();
@@ -71,16 +107,34 @@ class RackAwareConsumerTest {
   }
 
   private void readUntil(Cluster cluster, KafkaConsumer<String, String> consumer, String value) {
-    cluster.waitUntil("the record " + value, () -> {
-      consumer.poll(Duration.ofMillis(100)).forEach(record -> values.add(record.value()));
-      return values.contains(value);
-    });
+    cluster.waitUntil(
+        "the record " + value,
+        () -> {
+          consumer.poll(Duration.ofMillis(100)).forEach(record -> values.add(record.value()));
+          return values.contains(value);
+        });
   }
 
   /** Does what {@code kafka-transactions abort} does. */
   private static void abortOpenTransaction(Admin admin) throws Exception {
-    ProducerState open = admin.describeProducers(List.of(PARTITION)).partitionResult(PARTITION).get().activeProducers().stream()
-        .filter(state -> state.currentTransactionStartOffset().isPresent()).findAny().orElseThrow();
-    admin.abortTransaction(new AbortTransactionSpec(PARTITION, open.producerId(), (short) open.producerEpoch(), open.coordinatorEpoch().orElse(0))).all().get();
+    ProducerState open =
+        admin
+            .describeProducers(List.of(PARTITION))
+            .partitionResult(PARTITION)
+            .get()
+            .activeProducers()
+            .stream()
+            .filter(state -> state.currentTransactionStartOffset().isPresent())
+            .findAny()
+            .orElseThrow();
+    admin
+        .abortTransaction(
+            new AbortTransactionSpec(
+                PARTITION,
+                open.producerId(),
+                (short) open.producerEpoch(),
+                open.coordinatorEpoch().orElse(0)))
+        .all()
+        .get();
   }
 }
