@@ -69,6 +69,16 @@ about 50 MB/s to the disk that the producer syncs on. In L4, cold reads wait on 
 machine showed consecutive young collections of 20 to 100 ms. Reading into direct buffers, or `sendfile`, should remove that; neither
 was tried. The causes in L7 and L8 were not profiled.
 
+## Soak
+
+`bench/overload` with `soak`, just before 325c012, at `-Xmx512m`. It ran for **51 minutes, not the intended two hours**: its data reached
+5 GB, the space available for it. No record failed and no node exited. Open files stayed between 168 and 195 in the samples that were read.
+
+| Node | Live heap after a full collection | What grew |
+|---|---|---|
+| Brokers | Mean 85 MiB in minutes 10 to 35 and 89 afterwards; range 74 to 97 | A constant number of `long[]`, by 4 MB in 41 minutes. Probably the indexes of retained segments; not confirmed |
+| Controllers | 13 MiB, rising steadily to 25 | The metadata log's tail, which had not reached its bound of 32 MiB |
+
 ## What failed
 
 - The first encoder doubled one array. A refused DescribeConfigs copied over 100 MB at a time, and the producer's p99 was 357 ms on a busy
