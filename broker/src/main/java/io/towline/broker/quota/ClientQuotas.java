@@ -14,6 +14,8 @@ import io.towline.protocol.Response;
 import io.towline.protocol.acl.AclOperation;
 import io.towline.protocol.message.data.OffsetForLeaderEpochRequest;
 import io.towline.protocol.message.fetch.FetchRequest;
+import io.towline.protocol.message.transaction.AddPartitionsToTxnRequest;
+import io.towline.protocol.message.transaction.WriteTxnMarkersRequest;
 import java.net.InetAddress;
 import java.util.Map;
 import java.util.Objects;
@@ -72,7 +74,7 @@ public final class ClientQuotas implements ApiRegistry {
         requestType,
         exchange -> {
           var quotas = images.get().quotas();
-          if (quotas.isEmpty() || isReplication(exchange.request(), exchange.caller())) {
+          if (quotas.isEmpty() || isFromBroker(exchange.request(), exchange.caller())) {
             handler.accept(exchange);
           } else {
             handleWithLimits(exchange, handler, getLimits(exchange, quotas));
@@ -106,16 +108,18 @@ public final class ClientQuotas implements ApiRegistry {
     tracker.charge(limits.time(), (double) (endNanos - startNanos) / NANOS_PER_TIME_UNIT, endNanos);
   }
 
-  /** Whether {@code request} is a follower's. Any client can send a replica id. */
-  static boolean isReplication(Request<?> request, Caller caller) {
-    boolean hasReplicaId =
+  /** Whether {@code request} is another broker's. Any client can send a replica id. */
+  static boolean isFromBroker(Request<?> request, Caller caller) {
+    boolean claimsToBeBroker =
         switch (request) {
           case FetchRequest fetch ->
               fetch.replicaId() >= 0 || fetch.replicaState().replicaId() >= 0;
           case OffsetForLeaderEpochRequest query -> query.replicaId() >= 0;
+          case AddPartitionsToTxnRequest addition -> !addition.transactions().isEmpty();
+          case WriteTxnMarkersRequest _ -> true;
           default -> false;
         };
-    return hasReplicaId && caller.isAllowedOnCluster(AclOperation.CLUSTER_ACTION);
+    return claimsToBeBroker && caller.isAllowedOnCluster(AclOperation.CLUSTER_ACTION);
   }
 
   @SuppressWarnings("ReferenceEquality") // Images share the quotas that did not change.

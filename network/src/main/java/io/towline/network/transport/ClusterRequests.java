@@ -8,10 +8,14 @@ import io.towline.protocol.acl.AclOperation;
 import io.towline.protocol.message.data.ListOffsetsRequest;
 import io.towline.protocol.message.data.OffsetForLeaderEpochRequest;
 import io.towline.protocol.message.fetch.FetchRequest;
+import io.towline.protocol.message.transaction.AddPartitionsToTxnRequest;
 import java.util.EnumSet;
 import java.util.Set;
 
-/** Tells the requests of the quorum, of heartbeats and of replication from those of clients. */
+/**
+ * Tells the requests of the quorum, of heartbeats, of replication and of transaction coordination
+ * from those of clients.
+ */
 final class ClusterRequests {
   private static final Set<ApiKey> CLUSTER_APIS =
       EnumSet.of(
@@ -27,6 +31,8 @@ final class ClusterRequests {
           ApiKey.BROKER_HEARTBEAT,
           ApiKey.CONTROLLER_REGISTRATION,
           ApiKey.ALTER_PARTITION,
+          ApiKey.ADD_PARTITIONS_TO_TXN,
+          ApiKey.WRITE_TXN_MARKERS,
           ApiKey.ASSIGN_REPLICAS_TO_DIRS,
           ApiKey.ALLOCATE_PRODUCER_IDS);
 
@@ -44,6 +50,7 @@ final class ClusterRequests {
           case FetchRequest fetch -> fetch.getSenderId() >= 0;
           case ListOffsetsRequest lookup -> lookup.replicaId() >= 0;
           case OffsetForLeaderEpochRequest lookup -> lookup.replicaId() >= 0;
+          case AddPartitionsToTxnRequest addition -> !addition.transactions().isEmpty();
           default -> true;
         };
     return (listener.role() == Role.CONTROLLER || (hasNodeId && listener.isForPeers()))
