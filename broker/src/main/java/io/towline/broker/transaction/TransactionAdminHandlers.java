@@ -5,6 +5,7 @@ import io.towline.broker.partition.LocalBroker;
 import io.towline.coordinator.shard.Coordinator;
 import io.towline.coordinator.transaction.TransactionCoordinator;
 import io.towline.coordinator.transaction.TransactionFilter;
+import io.towline.metadata.Partition;
 import io.towline.metadata.Topic;
 import io.towline.network.ApiRegistry;
 import io.towline.network.Caller;
@@ -95,7 +96,7 @@ record TransactionAdminHandlers(TransactionCoordinator coordinator, LocalBroker 
         topic == null
             ? List.of()
             : IntStream.range(0, topic.partitionCount())
-                .filter(index -> topic.requirePartition(index).leader() == broker.getId())
+                .filter(index -> isListedHere(topic.requirePartition(index)))
                 .boxed()
                 .toList();
     return coordinator
@@ -112,6 +113,11 @@ record TransactionAdminHandlers(TransactionCoordinator coordinator, LocalBroker 
                             ResourceType.TRANSACTIONAL_ID,
                             transaction.transactionalId()))
                     .toList()));
+  }
+
+  /** A partition without a leader fails the listing, which would otherwise omit its ids. */
+  private boolean isListedHere(Partition partition) {
+    return partition.leader() == broker.getId() || !partition.hasLeader();
   }
 
   /** The Java client repeats a listing only after COORDINATOR_LOAD_IN_PROGRESS. */

@@ -1,28 +1,36 @@
 package io.towline.systemtests.group;
 
-import java.util.ArrayList;
-import io.towline.testkit.ClusterBuilder;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.junit.jupiter.params.provider.CsvSource;
-import io.towline.testkit.Distribution;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.towline.coordinator.GroupCoordinator;
+import io.towline.coordinator.transaction.TransactionCoordinator;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.message.transaction.ListTransactionsRequestBuilder;
+import io.towline.testkit.Cluster;
+import io.towline.testkit.ClusterBuilder;
+import io.towline.testkit.Distribution;
+import io.towline.testkit.Node;
+import io.towline.testkit.Waits;
+import io.towline.testkit.WireConnection;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import java.util.Optional;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import java.util.Set;
-import org.junit.jupiter.api.io.TempDir;
 import org.apache.kafka.common.TopicPartition;
-import io.towline.coordinator.transaction.TransactionCoordinator;
-import io.towline.testkit.Waits;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.towline.testkit.Cluster;
-import io.towline.testkit.Node;
-/** Moves both coordinators between a stock and a Towline broker while a transaction is open on partitions of both. */
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Moves both coordinators between a stock and a Towline broker while a transaction is open on
+ * partitions of both.
+ */
 class TransactionTakeoverTest {
   private static final int TOWLINE_ID = 101;
   private static final int STOCK_ID = 102;
@@ -31,49 +39,99 @@ class TransactionTakeoverTest {
 
   @ParameterizedTest
   @CsvSource({"STOCK_4_4, 4.4", "STOCK_4_0, 4.0", "STOCK_3_9, 3.9"})
-  void endsTransactionsThatTheOtherKindStarted(Distribution stock, String releaseVersion) throws Exception {
-    try (Cluster cluster = new ClusterBuilder(directory).addControllers(1, Distribution.TOWLINE).addBrokers(1, Distribution.TOWLINE).addBrokers(1, stock)
-        .addFormatArguments("--release-version", releaseVersion).setProperty("min.insync.replicas", "1")
-        .setProperty("offsets.topic.num.partitions", "1").setProperty("transaction.state.log.num.partitions", "1").format()) {
+  void endsTransactionsThatTheOtherKindStarted(Distribution stock, String releaseVersion)
+      throws Exception {
+    try (Cluster cluster =
+        new ClusterBuilder(directory)
+            .addControllers(1, Distribution.TOWLINE)
+            .addBrokers(1, Distribution.TOWLINE)
+            .addBrokers(1, stock)
+            .addFormatArguments("--release-version", releaseVersion)
+            .setProperty("min.insync.replicas", "1")
+            .setProperty("offsets.topic.num.partitions", "1")
+            .setProperty("transaction.state.log.num.partitions", "1")
+            .format()) {
       cluster.getControllers().forEach(Node::start);
       for (Node broker : cluster.getBrokers()) {
         broker.start();
         cluster.waitUntilServing();
       }
       var group = new GroupFixture(cluster, "ledger");
-      cluster.getAdmin().createTopics(List.of(new NewTopic(group.name(), GroupFixture.PARTITION_COUNT, (short) 1),
-          new NewTopic(TransactionCoordinator.TOPIC, Map.of(0, List.of(STOCK_ID))), new NewTopic(GroupCoordinator.TOPIC, Map.of(0, List.of(STOCK_ID))))).all().get();
+      cluster
+          .getAdmin()
+          .createTopics(
+              List.of(
+                  new NewTopic(group.name(), GroupFixture.PARTITION_COUNT, (short) 1),
+                  new NewTopic(TransactionCoordinator.TOPIC, Map.of(0, List.of(STOCK_ID))),
+                  new NewTopic(GroupCoordinator.TOPIC, Map.of(0, List.of(STOCK_ID)))))
+          .all()
+          .get();
       Waits.retryUntilSuccess("leaders", group::readEndOffsets);
-      assertThat(group.describePartitions(group.name())).map(partition -> partition.leader().id()).contains(TOWLINE_ID, STOCK_ID);
+      assertThat(group.describePartitions(group.name()))
+          .map(partition -> partition.leader().id())
+          .contains(TOWLINE_ID, STOCK_ID);
       List<String> committed = runTransactions(group);
-      assertThat(group.readCommittedRecords()).map(ConsumerRecord::value).containsExactlyInAnyOrderElementsOf(committed);
+      assertThat(group.readCommittedRecords())
+          .map(ConsumerRecord::value)
+          .containsExactlyInAnyOrderElementsOf(committed);
       assertThat(cluster.findStockFaults()).isEmpty();
+
+      cluster.getNode(STOCK_ID).terminate();
+      try (var connection = new WireConnection(cluster.getNode(TOWLINE_ID))) {
+        cluster.waitUntil(
+            "a listing to report the missing coordinator",
+            () ->
+                connection.send(new ListTransactionsRequestBuilder().build(), 0).errorCode()
+                    == ErrorCode.COORDINATOR_LOAD_IN_PROGRESS.code());
+      }
     }
   }
 
-  /** Commits four transactions and aborts four, each across another move. Returns the committed values. */
+  /**
+   * Commits four transactions and aborts four, each across another move. Returns the committed
+   * values.
+   */
   private static List<String> runTransactions(GroupFixture group) throws Exception {
     var partition = new TopicPartition(group.name(), 0);
     var committed = new ArrayList<String>();
-    try (var producer = group.createTransactionalProducer(); var consumer = group.createConsumer("enable.auto.commit=false")) {
+    try (var producer = group.createTransactionalProducer();
+        var consumer = group.createConsumer("enable.auto.commit=false")) {
       for (int index = 0; index < 8; index++) {
         List<String> values = TransactionTest.beginTransaction(group, producer, "value" + index);
-        producer.sendOffsetsToTransaction(Map.of(partition, new OffsetAndMetadata(index)), consumer.groupMetadata());
-        moveCoordinator(group, index % 2 == 0 ? TransactionCoordinator.TOPIC : GroupCoordinator.TOPIC, index % 4 < 2 ? TOWLINE_ID : STOCK_ID);
+        producer.sendOffsetsToTransaction(
+            Map.of(partition, new OffsetAndMetadata(index)), consumer.groupMetadata());
+        moveCoordinator(
+            group,
+            index % 2 == 0 ? TransactionCoordinator.TOPIC : GroupCoordinator.TOPIC,
+            index % 4 < 2 ? TOWLINE_ID : STOCK_ID);
         if (index < 4) {
           producer.commitTransaction();
           committed.addAll(values);
         } else {
           producer.abortTransaction();
         }
-        assertThat(consumer.committed(Set.of(partition)).get(partition).offset()).isEqualTo(Math.min(index, 3));
+        assertThat(consumer.committed(Set.of(partition)).get(partition).offset())
+            .isEqualTo(Math.min(index, 3));
       }
     }
     return committed;
   }
 
-  private static void moveCoordinator(GroupFixture group, String topic, int brokerId) throws Exception {
-    group.cluster().getAdmin().alterPartitionReassignments(Map.of(new TopicPartition(topic, 0), Optional.of(new NewPartitionReassignment(List.of(brokerId))))).all().get();
-    group.cluster().waitUntil(topic + " on broker " + brokerId, () -> group.describePartitions(topic).getFirst().leader().id() == brokerId);
+  private static void moveCoordinator(GroupFixture group, String topic, int brokerId)
+      throws Exception {
+    group
+        .cluster()
+        .getAdmin()
+        .alterPartitionReassignments(
+            Map.of(
+                new TopicPartition(topic, 0),
+                Optional.of(new NewPartitionReassignment(List.of(brokerId)))))
+        .all()
+        .get();
+    group
+        .cluster()
+        .waitUntil(
+            topic + " on broker " + brokerId,
+            () -> group.describePartitions(topic).getFirst().leader().id() == brokerId);
   }
 }
