@@ -312,10 +312,15 @@ final class Leadership {
       return Responsiveness.NORMAL;
     }
     Responsiveness state = follower.probe.getResponsiveness(getFastestLatencyMs(nowMs), nowMs);
-    // A rebalance slows its own targets, and cannot end until they have joined.
-    return state == Responsiveness.SLOW && BrokerIds.contains(addingReplicas, brokerId)
+    return state == Responsiveness.SLOW && delaysReassignment(brokerId)
         ? Responsiveness.NORMAL
         : state;
+  }
+
+  /** A rebalance itself slows brokers down, and a move ends only once its replicas are in sync. */
+  private boolean delaysReassignment(int brokerId) {
+    return BrokerIds.contains(addingReplicas, brokerId)
+        || (addingReplicas.length > 0 && BrokerIds.containsAll(isr, addingReplicas));
   }
 
   private long getFastestLatencyMs(long nowMs) {

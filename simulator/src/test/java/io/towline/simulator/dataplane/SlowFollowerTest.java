@@ -116,11 +116,12 @@ class SlowFollowerTest {
     assertThat(cluster.getPartition().isr()).contains(3);
   }
 
-  @Test
-  void addsASlowFollowerForWhichAReassignmentWaits() {
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void addsASlowFollowerForWhichAReassignmentWaits(int addingId) {
     runLoad(3_000, 100, third);
     assertThat(cluster.getPartition().isr()).containsExactly(1, 2);
-    cluster.applyRecord(cluster.buildChange().setAddingReplicas(new int[] {3}).build());
+    cluster.applyRecord(cluster.buildChange().setAddingReplicas(new int[] {addingId}).build());
     int partitionEpoch = cluster.getPartition().partitionEpoch();
     // No wait reaches the stall timeout, which also applies to an adding replica.
     runLoad(3_000, 70, third);
