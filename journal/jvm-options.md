@@ -83,3 +83,19 @@ idle responses, exceeds a 200 ms suspicion timeout. At 500 ms ([fast-failover.md
 leader in two runs: the one with no limit on observer bytes in flight, and one with 1.2 million partitions whose observers had
 fallen out of the in-memory tail. The second cost an election; it had no collector log, so its cause is unknown. A shorter timeout would also gain little, because an
 observer cannot suspect a leader before its own 500 ms long poll ends.
+
+## Cold code on real brokers
+
+In the first rebalance of a process, a slow broker of 3 cores spent 1.1 s compiling and 0.9 s in Towline's threads. 99 brokers on
+separate machines, consecutive rebalances of one cluster each; the builds differ slightly:
+
+| Options | Duration, s | Probe on the last broker, p99, ms |
+|---|---|---|
+| Before | 2.33; 1.69; 1.43; 1.48 | 171; 117; 121; 137 |
+| C1 only | 1.63; 1.86; 1.59 | 131; 117; 111 |
+| ZGC | 1.93; 1.70; 1.69; 1.39 | 187; 112; 116; 111 |
+| Compiler threads at nice 19, young generation of 32 MiB | 1.59; 1.36; 1.38; 1.27 | 112; 100; 140; 153 |
+
+Young collections pause for 15 to 60 ms, once or twice in a rebalance, so ZGC was expected to lower the tail. It did not. The launcher now
+sets the compiler threads to nice 10, at which they still advance on a saturated machine. That value and the young generation
+were not measured alone.

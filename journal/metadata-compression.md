@@ -44,3 +44,10 @@ record. It then starts that release's controller on the compressed log and resta
 
 `towline.controller.compression.enable`, off by default: the bytes differ from anything that stock writes, so a future
 stock release need not keep reading them. Enable it when the leader's link limits a burst. Snapshots are not compressed.
+
+## The default among Towline nodes
+
+On 99 real Towline brokers, compression alone shortened a rebalance from 5.5 s to between 1.6 and 2.1 s. With stock brokers it gained
+nothing, since they are limited by applying. It is therefore on while every registered node is Towline. It does not wait for a backlog: the
+first batch of a burst is then small too, and compressing costs the leader about 1 ms for 1,000 records. The linger is gone, because
+[completions now share batches](controller-admission.md).

@@ -15,8 +15,10 @@ class AdmissionWindowTest {
 
   private final ArrayDeque<Long> uncommittedEndOffsets = new ArrayDeque<>();
   private long brokerOffset;
+  private long reportedOffset;
+  private int roundMs = 1;
   private final AdmissionWindow window =
-      new AdmissionWindow(AdmissionControl.MIN_WINDOW_BYTES, MAX_DELAY_MS, _ -> brokerOffset);
+      new AdmissionWindow(AdmissionControl.MIN_WINDOW_BYTES, MAX_DELAY_MS, _ -> reportedOffset);
   private long nowMs;
   private long endOffset;
   private long longestQueueBytes;
@@ -26,6 +28,7 @@ class AdmissionWindowTest {
     long startOffset = brokerOffset;
     longestQueueBytes = 0;
     for (long endMs = nowMs + durationMs; nowMs < endMs; nowMs++) {
+      reportedOffset = nowMs % roundMs == 0 ? brokerOffset : reportedOffset;
       window.releaseWrites(nowMs);
       while (window.hasCapacity()) {
         endOffset += WRITE_BYTES;
@@ -54,6 +57,17 @@ class AdmissionWindowTest {
     runLink(bytesPerMs, commitMs, 3_000);
     assertQueueIsBounded(bytesPerMs);
     assertThat(runLink(bytesPerMs, commitMs, 1_000)).isEqualTo(bytesPerMs * 1_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"400, 250", "5000, 20", "100000, 20", "100000, 250"})
+  void boundsTheQueueWhenBrokersAdvanceInWholeRounds(long bytesPerMs, int roundIntervalMs) {
+    roundMs = roundIntervalMs;
+    runLink(bytesPerMs, 2, 5_000);
+    assertThat(runLink(bytesPerMs, 2, 5_000)).isPositive();
+    assertThat(longestQueueBytes)
+        .isLessThan(
+            AdmissionControl.MIN_WINDOW_BYTES + bytesPerMs * (roundMs + JITTER_MS + MAX_DELAY_MS));
   }
 
   @Test

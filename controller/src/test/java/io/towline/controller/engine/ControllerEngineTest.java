@@ -134,6 +134,35 @@ class ControllerEngineTest {
   }
 
   @Test
+  void bulkWorkWaitsBehindAWindowOfUncommittedRecords() {
+    var _ = controller.submit(buildCreation("first", 2_000, 3));
+    var second = controller.submit(buildCreation("second", 2_000, 3));
+    controller.poll();
+    assertThat(controller.log.getUncommittedBatchCount()).isOne();
+    assertThat(getError(controller.awaitResponse(second))).isEqualTo(ErrorCode.NONE);
+  }
+
+  @Test
+  void bulkWorkWaitsUntilHeartbeatsShowThatEarlierWorkIsApplied() {
+    long appliedOffset = controller.getImage().endOffset() - 1;
+    controller.pause(1);
+    controller.call(buildCreation("small", 1, 3));
+    controller.pause(400);
+    for (int brokerId : new int[] {1, 2}) {
+      controller.call(
+          controller.beginHeartbeat(brokerId).setCurrentMetadataOffset(appliedOffset).build());
+    }
+    controller.call(buildCreation("unapplied", 3_000, 3));
+    var bulk = controller.submit(buildCreation("bulk", 2_000, 3));
+    controller.runFor(200);
+    assertThat(bulk).isNotDone();
+
+    controller.runFor(100, 1, 2);
+    controller.pause(1);
+    assertThat(getError(controller.awaitResponse(bulk))).isEqualTo(ErrorCode.NONE);
+  }
+
+  @Test
   void bulkWorkProceedsWhenBrokersNeverCatchUp() {
     controller.log.setObserverOffset(0);
     controller.call(buildCreation("unfetched", 2_000, 3));

@@ -1,0 +1,57 @@
+# One admission rule
+
+It replaces [the bulk pacer](controller-bulk-pacing.md) and [the backlog limiter](controller-backlog-limit.md).
+
+## Problem
+
+The constants of those two were fitted to simulated brokers that apply nothing. On 99 real brokers on separate machines, 51e5617 needed
+5.5 s for a rebalance of 25,000 moves, and a probe reached the last broker with a p99 of 595 ms. With stock brokers the figures were
+12.2 s and 2,735 ms. There were three causes:
+
+- Half of the records are completions. They passed the pacer, three to a batch, and queued ahead of probes.
+- The leader sent 7 MB to each broker, for which plain TCP needs 1.8 s.
+- A stock broker fetches at once and applies seconds later, so its fetch offset says nothing about its queue.
+
+## The rule
+
+A class of writes is admitted while the part that the brokers lack fits a window. When a write is released, the window becomes the
+bytes released during that write's round trip, scaled to a target time. `AdmissionControl` has three such windows.
+
+| Choice | Alternative, and why not |
+|---|---|
+| A window | "Admit while the oldest undelivered batch is younger than a bound" admits a whole burst before the first delay is visible |
+| The rate of one write's round trip | Bytes in the last N ms: brokers advance in whole rounds, so a window that is released at once would never shrink |
+| A target of two shortest round trips | A fixed 22 ms gave rebalances of 1.66 and 1.69 s, 60 ms gave 1.48 and 1.50 s, and 120 ms 1.43 to 1.53 s, with equal p99. On loopback, 60 ms is four times too long |
+| Completions wait for the previous bulk batch | The former 30 ms linger delayed probes too. Now 7,613 batches become about 40 |
+| Each class counts its own bytes | With all bytes, an ISR shrink would wait behind a rebalance, and saturation would starve bulk work |
+| A record counts as at least 132 bytes | Otherwise 3,700 elections fit the smallest window |
+
+Admission and compression alone gave 1.96 and 1.63 s, with a p99 of 189 and 122 ms. Large batches compress five times, against 3.6 before.
+Limiting each fan-out thread to one round in 20 ms, to shorten the queue at the leader's link, changed nothing (1.47 to 1.66 s).
+
+## Stock brokers
+
+A stock broker reports its applied offset every 2 s. With 99 brokers that is a sample every 20 ms, of one broker each.
+
+- **The lowest of the last few reports** was rejected by arithmetic. With three brokers, it admits one window in 1.3 s even for
+  records that cost nothing, such as ACLs.
+- **Each broker keeps the delay of its last report** (`ApplyDelays`). That slows nothing unless a broker is really behind.
+
+One rebalance each, in clusters whose stock controllers needed about 8.7 s at a p99 of 4,200 ms:
+
+| Broker that sets the pace | Delay, ms | Smallest window, KiB | Duration, s | Probe on the last broker, p99, ms |
+|---|---|---|---|---|
+| Second slowest | 500 | 256 | 11.9; 10.6 | 1,246; 1,294 |
+| Second slowest | 300 | 128 | 16.2; 14.0; 14.6; 11.0 | 1,139; 1,506; 889; 1,029 |
+| Slowest | 400 | 128 | 12.3; 12.3 | 1,072; 1,787 |
+| Slowest | 500 | 128 | 12.0 | 780 |
+| Slowest | 400 | 256 | 10.7 | 637 |
+
+A tighter window was the wrong guess: it lengthens the rebalance and leaves the tail, which belongs to the one slowest machine. The
+median broker's p99 is 200 ms in every row. So the slowest broker sets the pace, counted as at most twice as late as the second
+slowest, which keeps a stuck broker from stopping bulk work.
+
+**The duration cannot fall below stock's by pacing.** It is the slowest broker's own work: opening, closing and re-fetching about 1,500
+replicas. Unpaced, that broker merges its backlog into a few large deltas and is never idle. Paced, it pays each delta's fixed
+cost 25 times, and the last completions wait for stock's 500 ms polls and 1 s fetch backoff after the last admission. Those costs
+were read from stock's source, not profiled.
