@@ -13,7 +13,9 @@ import java.net.InetSocketAddress;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import javax.management.JMException;
+import javax.management.MBeanServer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,11 +39,11 @@ final class Monitoring implements AutoCloseable {
           Thread.ofPlatform().daemon().name("metrics").factory());
   private volatile @Nullable HttpEndpoints http;
 
-  Monitoring(Config config, NodeComponents node) {
+  Monitoring(Config config, NodeComponents node, Supplier<MBeanServer> beanServer) {
     this.config = config;
     this.node = node;
     metrics = new NodeMetrics(config, node, history);
-    beans = new MBeanExporter(metrics);
+    beans = new MBeanExporter(metrics, beanServer);
     node.raft().setLatencyListener(history);
   }
 

@@ -18,9 +18,12 @@ import io.towline.server.logging.LogbackLevels;
 import io.towline.server.status.NodeComponents;
 import io.towline.storage.MetaProperties;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
+import javax.management.MBeanServer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,6 +42,14 @@ public final class Node implements AutoCloseable {
 
   /** Opens the directories and checks the configuration. It binds no port and sends nothing. */
   public Node(Config config) throws IOException {
+    this(config, ManagementFactory::getPlatformMBeanServer);
+  }
+
+  /**
+   * Nodes that share a process each need their own {@code beanServer}, as their MBean names are
+   * equal.
+   */
+  public Node(Config config, Supplier<MBeanServer> beanServer) throws IOException {
     List<String> ignoredKeys = SettingCatalog.validate(config);
     if (!ignoredKeys.isEmpty()) {
       LOG.warn(
@@ -83,7 +94,9 @@ public final class Node implements AutoCloseable {
             : null;
     monitoring =
         new Monitoring(
-            config, new NodeComponents(identity, network, raft, publisher, controller, broker));
+            config,
+            new NodeComponents(identity, network, raft, publisher, controller, broker),
+            beanServer);
   }
 
   /** Binds the listeners and joins the cluster. A broker returns once it serves clients. */

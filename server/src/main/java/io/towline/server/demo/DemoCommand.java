@@ -9,6 +9,7 @@ import io.towline.server.client.Retry;
 import io.towline.server.client.ToolClient;
 import io.towline.server.local.ClusterLayout;
 import io.towline.server.local.LocalCluster;
+import io.towline.server.local.TemporaryLayout;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -42,7 +43,12 @@ public final class DemoCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    ClusterLayout layout = ClusterLayout.createTemporary("towline-demo-", NODES_PER_ROLE);
+    try (var temporary = TemporaryLayout.create("towline-demo-", NODES_PER_ROLE)) {
+      return runDemo(temporary.getLayout());
+    }
+  }
+
+  private int runDemo(ClusterLayout layout) throws IOException, InterruptedException {
     var cluster = new LocalCluster(layout);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> cleanUp(cluster, layout)));
     boolean isSuccess = false;

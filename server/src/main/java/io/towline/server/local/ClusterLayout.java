@@ -2,7 +2,6 @@ package io.towline.server.local;
 
 import io.towline.config.ConfigFile;
 import io.towline.protocol.Uuid;
-import io.towline.server.cli.CommandException;
 import io.towline.server.client.ToolClient;
 import io.towline.server.format.FormatOptions;
 import io.towline.server.format.NodeFormatter;
@@ -20,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Properties;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -32,26 +30,6 @@ import java.util.stream.Stream;
 public record ClusterLayout(Path directory, int controllerCount, int brokerCount, int basePort) {
   public static final String HOST = "127.0.0.1";
   public static final int FIRST_BROKER_ID = 101;
-
-  private static final int MIN_TEMPORARY_PORT = 12_000;
-  private static final int MAX_TEMPORARY_PORT = 20_000;
-
-  /**
-   * Returns a layout on free ports, in a new directory, with {@code nodeCount} nodes of each role.
-   */
-  public static ClusterLayout createTemporary(String directoryPrefix, int nodeCount)
-      throws IOException {
-    Path directory = Files.createTempDirectory(directoryPrefix);
-    return ThreadLocalRandom.current()
-        .ints(100, MIN_TEMPORARY_PORT, MAX_TEMPORARY_PORT)
-        .mapToObj(basePort -> new ClusterLayout(directory, nodeCount, nodeCount, basePort))
-        .filter(layout -> layout.findBusyPort().isEmpty())
-        .findFirst()
-        .orElseThrow(() ->
-            new CommandException(
-                "Found no free ports from %d to %d"
-                    .formatted(MIN_TEMPORARY_PORT, MAX_TEMPORARY_PORT)));
-  }
 
   /** Writes each node's properties, and formats the nodes that are new. */
   public void formatNodes(Uuid clusterId, Map<String, String> overrides) throws IOException {

@@ -1,11 +1,11 @@
 package io.towline.server.metrics;
 
-import java.lang.management.ManagementFactory;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import javax.management.Attribute;
 import javax.management.AttributeList;
 import javax.management.AttributeNotFoundException;
@@ -20,9 +20,11 @@ import javax.management.ReflectionException;
 /** Publishes samples as read-only MBeans. For one thread. */
 public final class MBeanExporter {
   private final NodeMetrics metrics;
+  private final Supplier<MBeanServer> beanServer;
   private final Set<String> registeredNames = new HashSet<>();
 
-  public MBeanExporter(NodeMetrics metrics) {
+  public MBeanExporter(NodeMetrics metrics, Supplier<MBeanServer> beanServer) {
+    this.beanServer = beanServer;
     this.metrics = metrics;
   }
 
@@ -31,7 +33,7 @@ public final class MBeanExporter {
    * are gone.
    */
   public void updateRegistrations() throws JMException {
-    MBeanServer server = ManagementFactory.getPlatformMBeanServer();
+    MBeanServer server = beanServer.get();
     Set<String> names = metrics.getSamples().getBeans().keySet();
     for (String name : List.copyOf(registeredNames)) {
       if (!names.contains(name)) {

@@ -1,6 +1,6 @@
 package io.towline.server.training;
 
-import io.towline.server.local.ClusterLayout;
+import io.towline.server.local.TemporaryLayout;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -16,12 +16,12 @@ import picocli.CommandLine.Command;
 public final class TrainCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
-    ClusterLayout layout =
-        ClusterLayout.createTemporary("towline-train-", TrainingRun.CLUSTER_SIZE);
-    try (var run = new TrainingRun(layout)) {
-      run.execute();
-    } finally {
-      layout.deleteDirectory();
+    try (var temporary = TemporaryLayout.create("towline-train-", TrainingRun.CLUSTER_SIZE)) {
+      try (var run = new TrainingRun(temporary.getLayout())) {
+        run.execute();
+      } finally {
+        temporary.getLayout().deleteDirectory();
+      }
     }
     return 0;
   }

@@ -21,6 +21,7 @@ import io.towline.server.client.Retry;
 import io.towline.server.client.ToolClient;
 import io.towline.server.local.ClusterLayout;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
@@ -32,6 +33,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import javax.management.MBeanServer;
+import javax.management.MBeanServerFactory;
 
 /**
  * Takes a cluster inside this process through start-up, metadata changes, produce, fetch,
@@ -112,7 +115,12 @@ final class TrainingRun implements AutoCloseable {
   }
 
   private void startNode(int nodeId) throws IOException, InterruptedException {
-    var node = new Node(ConfigFile.load(layout.getConfigFile(nodeId)));
+    // One node that never restarts uses the platform's server, so that the cache has its classes.
+    MBeanServer beanServer =
+        nodeId == layout.getBrokerIds().getLast()
+            ? ManagementFactory.getPlatformMBeanServer()
+            : MBeanServerFactory.newMBeanServer();
+    var node = new Node(ConfigFile.load(layout.getConfigFile(nodeId)), () -> beanServer);
     nodes.put(nodeId, node);
     node.start();
   }
