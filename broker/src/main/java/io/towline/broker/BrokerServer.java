@@ -13,11 +13,13 @@ import io.towline.broker.manager.EventLoopScheduler;
 import io.towline.broker.manager.ReplicaManager;
 import io.towline.broker.produce.ProducerIdAllocator;
 import io.towline.broker.quota.ClientQuotas;
+import io.towline.broker.quota.QuotaStatus;
 import io.towline.broker.transaction.BrokerClusterAccess;
 import io.towline.broker.transaction.TransactionApis;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings.Role;
 import io.towline.config.resource.MemoryOwner;
+import io.towline.coordinator.GroupCounts;
 import io.towline.metadata.MetadataImage;
 import io.towline.network.ApiRegistry;
 import io.towline.network.Authorizer;
@@ -40,6 +42,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -58,6 +61,7 @@ public final class BrokerServer implements Closeable {
   private final ReplicaManager replicas;
   private final Server server;
   private final AdminApis admin;
+  private final ClientQuotas quotas;
   private final GroupApis groups;
   private final BrokerLifecycle lifecycle;
 
@@ -121,10 +125,10 @@ public final class BrokerServer implements Closeable {
         new BrokerLifecycle(config, identity.clusterId(), environment, applier, new Member());
     replicas.getDataPlane().setDirectoryFailureListener(lifecycle::triggerHeartbeat);
 
-    ApiRegistry registry = new ClientQuotas(config, server, publisher::getImage);
-    replicas.registerApis(registry);
-    admin.registerApis(registry, server::getApiVersions);
-    groups = startCoordinators(config, network, registry, publisher::getImage, forwarder);
+    quotas = new ClientQuotas(config, server, publisher::getImage);
+    replicas.registerApis(quotas);
+    admin.registerApis(quotas, server::getApiVersions);
+    groups = startCoordinators(config, network, quotas, publisher::getImage, forwarder);
     publisher.addListener(applier);
   }
 
@@ -191,6 +195,14 @@ public final class BrokerServer implements Closeable {
 
   public BrokerLifecycle.State getState() {
     return lifecycle.getState();
+  }
+
+  public QuotaStatus getQuotaStatus() {
+    return quotas.getStatus();
+  }
+
+  public CompletableFuture<GroupCounts> countGroups() {
+    return groups.countGroups();
   }
 
   public ReplicaManager getReplicaManager() {

@@ -11,6 +11,8 @@ import java.util.StringJoiner;
 
 /** Generates the encoding methods of a codec. */
 final class WriteGenerator extends MethodGenerator {
+  private static final List<String> ERROR_FIELD_NAMES = List.of("errorCode", "partitionErrorCode");
+
   WriteGenerator(Versions versions, Defaults defaults) {
     super(versions, defaults);
   }
@@ -70,6 +72,10 @@ final class WriteGenerator extends MethodGenerator {
   private void addFieldWrite(MethodSpec.Builder method, FieldModel field) {
     CodeBlock value = CodeBlock.of("value.$L()", field.name());
     String compact = formatCompact(field);
+    if (field.type() == Fixed.SHORT && ERROR_FIELD_NAMES.contains(field.name())) {
+      method.addStatement("writer.writeErrorCode($L)", value);
+      return;
+    }
     if (!field.nullable()) {
       method.addStatement(formatWrite(field.type(), value, compact));
       return;

@@ -70,6 +70,10 @@ final class CommittedOffsets {
     pending.endTransaction(producerId, isCommit, this::put);
   }
 
+  long countOffsets() {
+    return offsetsByGroup.values().stream().mapToLong(Map::size).sum();
+  }
+
   /** Returns the estimated heap use of all offsets. */
   long getSizeBytes() {
     var pendingBytes = new LongAdder();

@@ -286,6 +286,10 @@ public final class GroupShard implements Shard {
     return groups.values().stream().map(Group::createListEntry).toList();
   }
 
+  long countOffsets() {
+    return offsets.countOffsets();
+  }
+
   public DescribeGroupsResponse.Group describeClassicGroup(String groupId) {
     if (requireGroup(groupId) instanceof ClassicGroup classic) {
       return classic.describe();

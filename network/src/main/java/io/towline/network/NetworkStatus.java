@@ -2,7 +2,9 @@ package io.towline.network;
 
 import io.towline.protocol.ApiKey;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * A snapshot of a process's inbound traffic. Every count but the first is a total since start-up.
@@ -17,5 +19,14 @@ public record NetworkStatus(
     long failedAuthenticationCount,
     long malformedRequestCount,
     long evictedConnectionCount,
-    Map<ApiKey, Long> requestCounts,
-    Map<String, Instant> certificateExpiries) {}
+    List<RequestStatus> requests,
+    Map<String, Instant> certificateExpiries) {
+  public Map<ApiKey, Long> countRequestsByApi() {
+    return requests.stream()
+        .collect(
+            Collectors.toMap(
+                RequestStatus::api,
+                status -> status.countsByVersion().values().stream().reduce(0L, Long::sum),
+                Long::sum));
+  }
+}

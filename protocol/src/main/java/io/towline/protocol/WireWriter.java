@@ -4,7 +4,9 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +34,7 @@ public final class WireWriter {
   private MemoryMeter meter = MemoryMeter.UNLIMITED;
   private @Nullable Consumer<List<Records>> sink;
   private int openTaggedFieldCount;
+  private @Nullable Map<ErrorCode, Long> errorCounts;
 
   public WireWriter() {
     this(DEFAULT_CAPACITY);
@@ -120,6 +123,24 @@ public final class WireWriter {
       throw new IllegalArgumentException("value=" + value + " is not an unsigned 16-bit integer");
     }
     writeShort((short) value);
+  }
+
+  /** Writes {@code code}, and counts it for {@link #takeErrorCounts} unless it is NONE. */
+  public void writeErrorCode(short code) {
+    writeShort(code);
+    if (code != 0) {
+      if (errorCounts == null) {
+        errorCounts = new EnumMap<>(ErrorCode.class);
+      }
+      errorCounts.merge(ErrorCode.forCode(code), 1L, Long::sum);
+    }
+  }
+
+  /** Returns how often each error was written since the previous call. */
+  public Map<ErrorCode, Long> takeErrorCounts() {
+    Map<ErrorCode, Long> counts = errorCounts;
+    errorCounts = null;
+    return counts == null ? Map.of() : counts;
   }
 
   public void writeInt(int value) {

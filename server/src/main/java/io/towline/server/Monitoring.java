@@ -42,7 +42,7 @@ final class Monitoring implements AutoCloseable {
   Monitoring(Config config, NodeComponents node, Supplier<MBeanServer> beanServer) {
     this.config = config;
     this.node = node;
-    metrics = new NodeMetrics(config, node, history);
+    metrics = new NodeMetrics(config, node, history, HttpSettings.showsTopics(config));
     beans = new MBeanExporter(metrics, beanServer);
     node.raft().setLatencyListener(history);
   }

@@ -196,7 +196,7 @@ class MonitoringTest {
   }
 
   @SuppressWarnings("BanJNDI") // The address is that of a process which this test started.
-  private static JMXConnector connect(Node node) throws Exception {
+  static JMXConnector connect(Node node) throws Exception {
     VirtualMachine machine = VirtualMachine.attach(Long.toString(node.getPid()));
     try {
       return JMXConnectorFactory.connect(new JMXServiceURL(machine.startLocalManagementAgent()));

@@ -6,6 +6,7 @@ import io.towline.broker.partition.LeaderHint;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.ReadBounds;
 import io.towline.broker.partition.Replicas;
+import io.towline.broker.partition.TrafficCounters;
 import io.towline.network.MemoryLimitException;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
@@ -42,11 +43,13 @@ public final class ResponseReader {
   private static final int FIRST_LEADER_HINT_VERSION = 16;
 
   private final Replicas replicas;
+  private final TrafficCounters traffic;
   private final Executor diskExecutor;
   private final int maxResponseBytes;
 
   public ResponseReader(Replicas replicas, Executor diskExecutor, int maxResponseBytes) {
     this.replicas = replicas;
+    traffic = replicas.getBroker().getTraffic();
     this.diskExecutor = diskExecutor;
     this.maxResponseBytes = maxResponseBytes;
   }
@@ -240,6 +243,7 @@ public final class ResponseReader {
     }
 
     private void addPartition(ReadPlan plan, ReadBounds bounds, Records records) {
+      traffic.recordFetch(plan.replica(), isConsumer, bounds.error(), records.sizeBytes());
       SessionEntry.Key key = plan.key();
       ErrorCode error =
           bounds.error() == ErrorCode.KAFKA_STORAGE_ERROR

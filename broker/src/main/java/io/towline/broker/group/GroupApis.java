@@ -8,6 +8,7 @@ import io.towline.broker.produce.TransactionVerifier;
 import io.towline.config.Config;
 import io.towline.config.resource.MemoryPool;
 import io.towline.coordinator.GroupCoordinator;
+import io.towline.coordinator.GroupCounts;
 import io.towline.coordinator.GroupSettings;
 import io.towline.metadata.MetadataImage;
 import io.towline.network.ApiRegistry;
@@ -44,6 +45,10 @@ public final class GroupApis implements LeadershipListener {
         new OffsetTransactions(
             coordinator, plane.getReplicas(), verifier, thread.scheduler(), timeoutMs);
     plane.getMarkerHandler().setOffsetsWriter(transactions::writeMarker);
+  }
+
+  public CompletableFuture<GroupCounts> countGroups() {
+    return coordinator.countGroups();
   }
 
   public void registerApis(ApiRegistry registry) {

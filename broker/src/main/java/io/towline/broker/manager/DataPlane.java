@@ -28,9 +28,11 @@ import io.towline.config.resource.MemoryOwner;
 import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Partition;
+import io.towline.protocol.Uuid;
 import io.towline.storage.store.LogStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.HashSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -175,19 +177,25 @@ public final class DataPlane {
     int leaderCount = 0;
     int underReplicatedCount = 0;
     int underMinIsrCount = 0;
+    int atMinIsrCount = 0;
+    int reassigningCount = 0;
     long logBytes = 0;
+    long maxFollowerLag = 0;
+    var topicIds = new HashSet<Uuid>();
     for (PartitionReplica replica : replicas.getAll()) {
       logBytes += replica.getLog().getSizeBytes();
+      maxFollowerLag = Math.max(maxFollowerLag, replica.getFollowerLag());
+      topicIds.add(replica.getId().topicId());
       Partition state =
           broker.getImage().getPartition(replica.getId().topicId(), replica.getId().index());
       if (state != null && replica.isLeader()) {
         leaderCount++;
-        underReplicatedCount += state.isr().length < state.replicas().length ? 1 : 0;
-        underMinIsrCount +=
-            state.isr().length
-                    < Math.min(replica.getPolicy().minInSyncReplicas(), state.replicas().length)
-                ? 1
-                : 0;
+        int minIsrSize = Math.min(replica.getPolicy().minInSyncReplicas(), state.replicas().length);
+        int addingCount = state.addingReplicas().length;
+        underReplicatedCount += state.isr().length < state.replicas().length - addingCount ? 1 : 0;
+        underMinIsrCount += state.isr().length < minIsrSize ? 1 : 0;
+        atMinIsrCount += state.isr().length == minIsrSize ? 1 : 0;
+        reassigningCount += addingCount + state.removingReplicas().length > 0 ? 1 : 0;
       }
     }
     return new ReplicaStatus(
@@ -195,12 +203,16 @@ public final class DataPlane {
         leaderCount,
         underReplicatedCount,
         underMinIsrCount,
+        atMinIsrCount,
+        reassigningCount,
         directories.getAll().size() - directories.getOnline().size(),
         fetchHandler.getSessionCount(),
         logBytes,
-        produceHandler.getRecordCount(),
-        produceHandler.getByteCount(),
-        produceHandler.getErrorCount());
+        maxFollowerLag,
+        broker.getTraffic().takeSnapshot(topicIds),
+        directories.getOnline().stream()
+            .map(directory -> requireNonNull(directory.store()).getStatus())
+            .toList());
   }
 
   /** Stops replication and answers every waiting request. The stores stay open. */

@@ -22,6 +22,7 @@ final class FollowerRole {
   private boolean matchesLeader;
 
   private boolean hasServedConsumer;
+  private volatile long lag;
 
   FollowerRole(PartitionReplica replica, LocalBroker broker) {
     this.replica = replica;
@@ -32,7 +33,13 @@ final class FollowerRole {
     // A stock leader need not list an idle partition again after a change of only its epoch.
     matchesLeader &= state.leader() == leaderId && state.leaderEpoch() == leaderEpoch + 1;
     leaderId = state.leader();
+    lag = 0;
     leaderEpoch = state.leaderEpoch();
+  }
+
+  /** Needs no lock. */
+  long getLag() {
+    return lag;
   }
 
   /** See {@link PartitionReplica#applyFetch}. */
@@ -44,6 +51,10 @@ final class FollowerRole {
         isUsable
             && response.errorCode() == ErrorCode.NONE.code()
             && response.divergingEpoch().endOffset() < 0;
+    if (response.highWatermark() >= 0) {
+      lag = Math.max(0, response.highWatermark() - log.getEndOffset());
+    }
+    broker.getTraffic().recordReplication(batches);
     if (hasServedConsumer && log.getHighWatermark() != highWatermark) {
       replica.notifyWatchers(ReplicaWatcher.Change.COMMITTED);
     }

@@ -23,6 +23,7 @@ public final class LocalBroker {
   private final Throttle followerThrottle;
   private final Throttle moveThrottle;
   private final DeferredBatches deferredBatches = new DeferredBatches();
+  private final TrafficCounters traffic = new TrafficCounters();
   private final AtomicLong electionCount = new AtomicLong();
   private volatile long epoch = -1;
   private volatile long maxTransactionBytes = Long.MAX_VALUE;
@@ -65,6 +66,10 @@ public final class LocalBroker {
 
   public LatencyMonitor getLatencies() {
     return latencies;
+  }
+
+  public TrafficCounters getTraffic() {
+    return traffic;
   }
 
   public FollowerReads getFollowerReads() {

@@ -2,6 +2,7 @@ package io.towline.broker.partition;
 
 import static java.util.Objects.requireNonNull;
 
+import io.towline.metadata.BrokerIds;
 import io.towline.metadata.Partition;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
@@ -49,6 +50,7 @@ public final class PartitionReplica {
   private volatile int leaderEpoch = -1;
   private volatile boolean isAtMinIsr;
   private int replicaCount;
+  private int[] previousIsr = BrokerIds.NONE;
   private boolean isLatencyReviewed;
   private volatile @Nullable LeaderRole leader;
   private volatile long resignationMs = Long.MIN_VALUE / 2;
@@ -119,6 +121,11 @@ public final class PartitionReplica {
     return leader != null;
   }
 
+  /** Returns the committed offsets that this follower lacked after its leader's last response. */
+  public long getFollowerLag() {
+    return follower.getLag();
+  }
+
   boolean isLeaderIn(int epoch) {
     return isLeader() && leaderEpoch == epoch;
   }
@@ -179,7 +186,11 @@ public final class PartitionReplica {
     }
     if (leader != null) {
       leader.applyMetadata(state);
+      if (previousIsr.length > 0) {
+        broker.getTraffic().recordIsrChange(previousIsr, state);
+      }
     }
+    previousIsr = state.isr();
   }
 
   /** Stops using the log, and answers every waiting and later request with {@code error}. */

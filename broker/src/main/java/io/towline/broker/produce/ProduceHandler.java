@@ -10,6 +10,7 @@ import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.Replicas;
 import io.towline.broker.partition.Scheduler;
 import io.towline.broker.partition.TopicPolicy;
+import io.towline.broker.partition.TrafficCounters;
 import io.towline.broker.partition.VerificationGuard;
 import io.towline.metadata.Topic;
 import io.towline.metadata.TopicNames;
@@ -30,7 +31,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,12 +51,11 @@ public final class ProduceHandler {
   private final TransactionalAppends transactionalAppends;
 
   private final Map<LogStore, Long> overloadStartsMs = new ConcurrentHashMap<>();
-  private final LongAdder recordCount = new LongAdder();
-  private final LongAdder byteCount = new LongAdder();
-  private final LongAdder errorCount = new LongAdder();
+  private final TrafficCounters traffic;
 
   public ProduceHandler(Replicas replicas) {
     this.replicas = replicas;
+    traffic = replicas.getBroker().getTraffic();
     clock = replicas.getBroker().getScheduler();
     transactionalAppends = new TransactionalAppends(clock);
   }
@@ -84,21 +83,6 @@ public final class ProduceHandler {
 
   public void handle(ProduceRequest request, Producer producer) {
     new Operation(request, producer).start();
-  }
-
-  /** Returns the number of acknowledged records. */
-  public long getRecordCount() {
-    return recordCount.sum();
-  }
-
-  /** Returns the number of acknowledged bytes. */
-  public long getByteCount() {
-    return byteCount.sum();
-  }
-
-  /** Returns the number of batches that were answered with an error. */
-  public long getErrorCount() {
-    return errorCount.sum();
   }
 
   private void checkBacklog(LogStore store, Producer producer) {
@@ -340,8 +324,7 @@ public final class ProduceHandler {
           fail(new ApiException(error));
           return;
         }
-        recordCount.add(batchRecordCount);
-        byteCount.add(batchBytes);
+        traffic.recordProduce(requireNonNull(target), batchRecordCount, batchBytes);
         countDown();
       }
 
@@ -365,7 +348,7 @@ public final class ProduceHandler {
                 recordErrors,
                 refusal.getMessage(),
                 addLeaderHint(error));
-        errorCount.increment();
+        traffic.recordProduceError(target, error, records == null ? 0 : records.sizeBytes());
         countDown();
       }
 

@@ -67,6 +67,10 @@ public final class ClientQuotas implements ApiRegistry {
     server.setConnectionThrottle(this::chargeConnection);
   }
 
+  public QuotaStatus getStatus() {
+    return tracker.getStatus(System.nanoTime());
+  }
+
   @Override
   public <Q extends Request<R>, R extends Response> void register(
       Class<Q> requestType, Consumer<Exchange<Q, R>> handler) {

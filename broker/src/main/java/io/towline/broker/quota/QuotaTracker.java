@@ -1,5 +1,6 @@
 package io.towline.broker.quota;
 
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.util.NetUtil;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the quota that applies to a client and accounts for its use. Thread-safe. */
@@ -22,6 +24,9 @@ final class QuotaTracker {
   private static final int MAX_BUCKETS = 200_000;
 
   private static final long EVICTION_INTERVAL_NANOS = SECONDS.toNanos(1);
+  private static final int MAX_REPORTED_ACCOUNTS = 1000;
+  private static final int MAX_REPORTED_NAME_LENGTH = 256;
+  private static final long REPORTING_WINDOW_NANOS = MINUTES.toNanos(1);
 
   /** What a quota limits, by its key in the metadata. */
   enum Kind {
@@ -46,6 +51,7 @@ final class QuotaTracker {
   private final double burstSeconds;
   private final Map<Account, TokenBucket> buckets = new ConcurrentHashMap<>();
   private final AtomicLong lastEvictionNanos = new AtomicLong();
+  private final Map<Kind, Long> throttleCounts = new ConcurrentHashMap<>();
 
   QuotaTracker(double burstSeconds) {
     this.burstSeconds = burstSeconds;
@@ -76,9 +82,39 @@ final class QuotaTracker {
 
   /** Returns the milliseconds for which the client must pause; 0 if {@code limit} is null. */
   int charge(@Nullable Limit limit, double units, long nowNanos) {
-    return limit == null
-        ? 0
-        : getBucket(limit.account(), nowNanos).charge(units, limit.ratePerSecond(), nowNanos);
+    if (limit == null) {
+      return 0;
+    }
+    int throttleMs =
+        getBucket(limit.account(), nowNanos).charge(units, limit.ratePerSecond(), nowNanos);
+    if (throttleMs > 0 && units > 0) {
+      throttleCounts.merge(limit.account().kind(), 1L, Long::sum);
+    }
+    return throttleMs;
+  }
+
+  QuotaStatus getStatus(long nowNanos) {
+    return new QuotaStatus(
+        Arrays.stream(Kind.values())
+            .collect(
+                Collectors.toMap(kind -> kind.key, kind -> throttleCounts.getOrDefault(kind, 0L))),
+        buckets.entrySet().stream()
+            .filter(entry ->
+                isReported(entry.getKey())
+                    && entry.getValue().isChargedSince(nowNanos - REPORTING_WINDOW_NANOS))
+            .limit(MAX_REPORTED_ACCOUNTS)
+            .map(entry ->
+                new QuotaStatus.Account(
+                    entry.getKey().kind().key,
+                    entry.getKey().userOrAddress(),
+                    entry.getKey().clientId(),
+                    entry.getValue().getUsage()))
+            .toList());
+  }
+
+  private static boolean isReported(Account account) {
+    return account.kind() != Kind.CONNECTIONS
+        && (account.clientId() == null || account.clientId().length() <= MAX_REPORTED_NAME_LENGTH);
   }
 
   private TokenBucket getBucket(Account account, long nowNanos) {

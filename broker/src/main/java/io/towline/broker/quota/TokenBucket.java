@@ -12,6 +12,10 @@ final class TokenBucket {
 
   private double unitsPerSecond;
   private long updateTimeNanos;
+  private long chargeTimeNanos;
+  private double totalUnits;
+  private long throttleCount;
+  private long totalThrottleMs;
 
   TokenBucket(double burstSeconds, long nowNanos) {
     this.burstSeconds = burstSeconds;
@@ -25,8 +29,21 @@ final class TokenBucket {
     unitsPerSecond = ratePerSecond;
     refill(nowNanos);
     usedUnits += units;
-    return (int)
-        Math.ceil(Math.max(0, usedUnits / unitsPerSecond - burstSeconds) * MILLIS_PER_SECOND);
+    int throttleMs =
+        (int) Math.ceil(Math.max(0, usedUnits / unitsPerSecond - burstSeconds) * MILLIS_PER_SECOND);
+    chargeTimeNanos = nowNanos;
+    totalUnits += units;
+    throttleCount += throttleMs > 0 ? 1 : 0;
+    totalThrottleMs += throttleMs;
+    return throttleMs;
+  }
+
+  synchronized boolean isChargedSince(long timeNanos) {
+    return chargeTimeNanos - timeNanos >= 0;
+  }
+
+  synchronized QuotaStatus.Usage getUsage() {
+    return new QuotaStatus.Usage(Math.round(totalUnits), throttleCount, totalThrottleMs);
   }
 
   /** Whether a new bucket would behave the same. */

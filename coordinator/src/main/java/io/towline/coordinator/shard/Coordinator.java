@@ -8,6 +8,7 @@ import io.towline.metadata.Topic;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.MalformedInputException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -149,6 +150,21 @@ public class Coordinator<S extends Shard> {
               return all;
             },
             environment);
+  }
+
+  /** Applies {@code query} to the loaded partitions, whose state may be uncommitted or outdated. */
+  protected <T> CompletableFuture<T> inspectShards(Function<List<S>, T> query) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          var shards = new ArrayList<S>();
+          for (LedPartition partition : partitions.values()) {
+            if (partition.runtime != null) {
+              shards.add(partition.runtime.getShard());
+            }
+          }
+          return query.apply(shards);
+        },
+        environment);
   }
 
   private <T> void runOn(

@@ -193,6 +193,10 @@ final class ShardRuntime<S extends Shard> implements ShardHost {
     }
   }
 
+  S getShard() {
+    return shard;
+  }
+
   long estimateBytes() {
     return shard.estimateBytes();
   }

@@ -6,7 +6,6 @@ import io.towline.network.Connection;
 import io.towline.network.Endpoint;
 import io.towline.network.Envelopes;
 import io.towline.network.Exchange;
-import io.towline.protocol.Api;
 import io.towline.protocol.ApiKey;
 import io.towline.protocol.Records;
 import io.towline.protocol.Request;
@@ -30,12 +29,12 @@ final class DirectExchange<Q extends Request<R>, R extends Response> extends Rec
 
   DirectExchange(
       ServerConnection connection,
-      Api<Q, R> api,
+      Route<Q, R> route,
       RequestHeader header,
       Q request,
       ByteBuffer frame,
       ConnectionMemory.Reservation memory) {
-    super(api, header, request, connection.getCaller());
+    super(route, header, request, connection.getCaller());
     this.connection = connection;
     this.frame = frame;
     this.memory = memory;
@@ -153,6 +152,7 @@ final class DirectExchange<Q extends Request<R>, R extends Response> extends Rec
       output.addWriteListener(writeListener);
       writeListener = null;
     }
+    recordCompletion();
     return queuedBytes;
   }
 

@@ -9,7 +9,6 @@ import io.towline.network.Envelopes;
 import io.towline.network.Exchange;
 import io.towline.network.MemoryLimitException;
 import io.towline.network.RequestMemory;
-import io.towline.protocol.Api;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.MalformedInputException;
@@ -40,11 +39,11 @@ final class ForwardedExchange<Q extends Request<R>, R extends Response>
 
   private ForwardedExchange(
       Exchange<EnvelopeRequest, EnvelopeResponse> envelope,
-      Api<Q, R> api,
+      Route<Q, R> route,
       RequestHeader header,
       Q request,
       Caller caller) {
-    super(api, header, request, caller);
+    super(route, header, request, caller);
     this.envelope = envelope;
   }
 
@@ -99,11 +98,8 @@ final class ForwardedExchange<Q extends Request<R>, R extends Response>
       WireReader reader,
       Caller caller) {
     Q request = readRequest(route.api(), header, reader, envelope.memory());
-    route.requestCount().increment();
     return () ->
-        route
-            .handler()
-            .accept(new ForwardedExchange<>(envelope, route.api(), header, request, caller));
+        route.handler().accept(new ForwardedExchange<>(envelope, route, header, request, caller));
   }
 
   private static void sendError(
@@ -205,6 +201,7 @@ final class ForwardedExchange<Q extends Request<R>, R extends Response>
   }
 
   private void sendContent(WireWriter writer) {
+    recordCompletion();
     byte[] content = new byte[writer.sizeBytes()];
     writer.toBuffer().get(content);
     if (commitOffset >= 0) {

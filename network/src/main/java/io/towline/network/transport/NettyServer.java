@@ -93,7 +93,12 @@ final class NettyServer implements Server {
       throw new IllegalStateException(
           api.key() + " is registered twice, or after the server started");
     }
-    routes[api.key().id()] = new Route<>(api, handler, counters.getRequestCounter(api.key()));
+    routes[api.key().id()] =
+        new Route<>(
+            api,
+            handler,
+            counters.getRequestCounters(api.key(), /* isFromFollower= */ false),
+            counters.getRequestCounters(api.key(), api.key() == ApiKey.FETCH));
   }
 
   @Override

@@ -3,7 +3,6 @@ package io.towline.network.transport;
 import io.towline.network.NetworkStatus;
 import io.towline.protocol.ApiKey;
 import java.time.Instant;
-import java.util.EnumMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
@@ -16,15 +15,17 @@ final class NetworkCounters {
   final LongAdder failedAuthentications = new LongAdder();
   final LongAdder malformedRequests = new LongAdder();
   final LongAdder evictedConnections = new LongAdder();
-  private final Map<ApiKey, LongAdder> requests = new ConcurrentHashMap<>();
+  private final Map<RequestKind, RequestCounters> requests = new ConcurrentHashMap<>();
 
-  LongAdder getRequestCounter(ApiKey api) {
-    return requests.computeIfAbsent(api, _ -> new LongAdder());
+  private record RequestKind(ApiKey api, boolean isFromFollower) {}
+
+  RequestCounters getRequestCounters(ApiKey api, boolean isFromFollower) {
+    return requests.computeIfAbsent(
+        new RequestKind(api, isFromFollower),
+        kind -> new RequestCounters(kind.api(), kind.isFromFollower()));
   }
 
   NetworkStatus getStatus(Map<String, Instant> certificateExpiries) {
-    var requestCounts = new EnumMap<ApiKey, Long>(ApiKey.class);
-    requests.forEach((api, counter) -> requestCounts.put(api, counter.sum()));
     return new NetworkStatus(
         openConnections.sum(),
         acceptedConnections.sum(),
@@ -32,7 +33,7 @@ final class NetworkCounters {
         failedAuthentications.sum(),
         malformedRequests.sum(),
         evictedConnections.sum(),
-        requestCounts,
+        requests.values().stream().map(RequestCounters::getStatus).toList(),
         certificateExpiries);
   }
 }

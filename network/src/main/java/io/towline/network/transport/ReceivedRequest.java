@@ -22,12 +22,16 @@ abstract class ReceivedRequest<Q extends Request<R>, R extends Response> impleme
   private final Q request;
 
   private final Caller caller;
+  private final RequestCounters counters;
+  private final long startNanos = System.nanoTime();
 
-  ReceivedRequest(Api<Q, R> api, RequestHeader header, Q request, Caller caller) {
-    this.api = api;
+  ReceivedRequest(Route<Q, R> route, RequestHeader header, Q request, Caller caller) {
+    api = route.api();
     this.header = header;
     this.request = request;
     this.caller = caller;
+    counters = route.selectCounters(request);
+    counters.recordRequest(header.apiVersion());
   }
 
   /** Decodes the body that follows {@code header}, and reserves its memory with {@code meter}. */
@@ -44,8 +48,15 @@ abstract class ReceivedRequest<Q extends Request<R>, R extends Response> impleme
   final void writeResponse(WireWriter writer, @Nullable R response) {
     api.writeResponseHeader(writer, version(), correlationId());
     if (response != null) {
+      // An encoding that was abandoned may have left its counts in the writer.
+      writer.takeErrorCounts();
       api.responseCodec().write(writer, response, version());
+      counters.recordErrors(writer.takeErrorCounts());
     }
+  }
+
+  final void recordCompletion() {
+    counters.recordDuration(System.nanoTime() - startNanos);
   }
 
   @Override

@@ -417,9 +417,8 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
     if (listener.role() == Role.BROKER && Envelopes.isForwardable(api.key())) {
       reservation.reserve((long) FORWARDING_COPY_COUNT * frame.limit());
     }
-    var exchange = new DirectExchange<>(this, api, header, request, frame, reservation);
+    var exchange = new DirectExchange<>(this, route, header, request, frame, reservation);
     responses.addRequest(exchange);
-    route.requestCount().increment();
     exchange.dispatch(route.handler());
     return true;
   }

@@ -120,7 +120,7 @@ final class SaslTest {
 
       oversized.write(ByteBuffer.allocate(Integer.BYTES).putInt(1 << 20).array());
       assertThat(oversized.isClosedByServer()).isTrue();
-      assertThat(node.network.getStatus().requestCounts())
+      assertThat(node.network.getStatus().countRequestsByApi())
           .containsEntry(ApiKey.DESCRIBE_CLUSTER, 0L);
     }
   }

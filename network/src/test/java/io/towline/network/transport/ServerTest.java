@@ -60,7 +60,7 @@ final class ServerTest {
         var second = produces.take();
         produces.take().sendResponse(PRODUCED);
         second.sendNoResponse();
-        assertThat(node.network.getStatus().requestCounts())
+        assertThat(node.network.getStatus().countRequestsByApi())
             .containsEntry(ApiKey.DESCRIBE_CLUSTER, 0L);
         first.sendResponse(PRODUCED);
         assertThat(

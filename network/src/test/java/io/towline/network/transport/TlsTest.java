@@ -164,7 +164,8 @@ final class TlsTest {
     config.put("ssl.principal.mapping.rules", "RULE:^CN=other$/other/");
     try (var node = new TestNode(config).start()) {
       TestNode.getFailure(node.createSender());
-      assertThat(node.network.getStatus().requestCounts()).containsEntry(ApiKey.API_VERSIONS, 0L);
+      assertThat(node.network.getStatus().countRequestsByApi())
+          .containsEntry(ApiKey.API_VERSIONS, 0L);
     }
   }
 
@@ -209,7 +210,8 @@ final class TlsTest {
           TestNode.getFailure(client.createClient("test").createSender(TestNode.HOST, node.port));
         }
       }
-      assertThat(node.network.getStatus().requestCounts()).containsEntry(ApiKey.API_VERSIONS, 0L);
+      assertThat(node.network.getStatus().countRequestsByApi())
+          .containsEntry(ApiKey.API_VERSIONS, 0L);
     }
   }
 

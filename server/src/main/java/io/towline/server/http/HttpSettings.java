@@ -1,6 +1,8 @@
 package io.towline.server.http;
 
+import io.towline.config.Config;
 import io.towline.config.Setting;
+import io.towline.node.security.SecuritySettings;
 import io.towline.raft.QuorumSettings;
 import java.net.InetSocketAddress;
 import java.util.Optional;
@@ -17,5 +19,19 @@ public final class HttpSettings {
                   .filter(address -> !address.isEmpty())
                   .map(QuorumSettings::parseAddress));
 
+  /**
+   * Off by default with ACLs, which hide topic names. Turn it on if only operators reach the
+   * listener. See journal/broker-metrics.md.
+   */
+  public static final Setting<Boolean> TOPIC_METRICS =
+      Setting.defineBoolean(
+          "towline.http.topic.metrics",
+          null,
+          "Whether /metrics has series by topic, which show topic names without authentication. By default it has them unless authorizer.class.name is set.");
+
   private HttpSettings() {}
+
+  public static boolean showsTopics(Config config) {
+    return config.find(TOPIC_METRICS).orElse(!config.get(SecuritySettings.AUTHORIZER_ENABLED));
+  }
 }

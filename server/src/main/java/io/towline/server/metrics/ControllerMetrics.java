@@ -24,11 +24,10 @@ final class ControllerMetrics {
   private static final int STATE_CONTROLLED_SHUTDOWN = 20;
   private static final int STATE_ACTIVE = 30;
 
-  private final RecentRate busyNanos = new RecentRate();
-  private final RecentRate uncleanElections = new RecentRate();
-  private final RecentRate elrElections = new RecentRate();
+  private ControllerMetrics() {}
 
-  void addActivity(Samples samples, ControllerStatus status, QuorumObservation quorum) {
+  static void addActivity(
+      Samples samples, RecentActivity recent, ControllerStatus status, QuorumObservation quorum) {
     samples
         .addGauge(
             "controller_active",
@@ -60,31 +59,23 @@ final class ControllerMetrics {
         .addCounter(
             "controller_errors", "Operations that failed unexpectedly.", status.errorCount())
         .exportAs(CONTROLLER + "MetadataErrorCount");
-    samples
-        .addCounter(
-            "controller_unclean_elections",
-            "Leaders elected that may lack records.",
-            status.uncleanElectionCount())
-        .exportAs(STATS + "UncleanLeaderElectionsPerSec", "Count");
-    samples.addAttribute(
-        STATS + "UncleanLeaderElectionsPerSec",
-        "OneMinuteRate",
-        uncleanElections.update(status.uncleanElectionCount()));
-    samples
-        .addCounter(
-            "controller_elr_elections",
-            "Leaders elected from the eligible leader replicas.",
-            status.elrElectionCount())
-        .exportAs(STATS + "ElectionFromEligibleLeaderReplicasPerSec", "Count");
-    samples.addAttribute(
-        STATS + "ElectionFromEligibleLeaderReplicasPerSec",
-        "OneMinuteRate",
-        elrElections.update(status.elrElectionCount()));
+    samples.addCounter(
+        "controller_unclean_elections",
+        "Leaders elected that may lack records.",
+        status.uncleanElectionCount());
+    recent.addMeterBean(
+        samples, STATS + "UncleanLeaderElectionsPerSec", status.uncleanElectionCount());
+    samples.addCounter(
+        "controller_elr_elections",
+        "Leaders elected from the eligible leader replicas.",
+        status.elrElectionCount());
+    recent.addMeterBean(
+        samples, STATS + "ElectionFromEligibleLeaderReplicasPerSec", status.elrElectionCount());
     samples
         .addGauge(
             "controller_idle_ratio",
             "The share of the last minute in which the controller thread was idle.",
-            Math.max(0, 1 - busyNanos.update(status.busyNanos()) / 1e9))
+            Math.max(0, 1 - recent.computeRate(EVENTS + "AvgIdleRatio", status.busyNanos()) / 1e9))
         .exportAs(EVENTS + "AvgIdleRatio");
     samples.addPercentiles(
         "controller_queue_time_seconds",

@@ -1,7 +1,5 @@
 package io.towline.server.metrics;
 
-import io.towline.broker.BrokerServer;
-import io.towline.broker.manager.ReplicaStatus;
 import io.towline.config.Config;
 import io.towline.config.resource.MemoryOwner;
 import io.towline.config.resource.MemoryPool;
@@ -17,21 +15,21 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects every metric of a process. Thread-safe. */
 public final class NodeMetrics {
-  private static final String REPLICAS = "kafka.server:type=ReplicaManager,name=";
-  private static final String TOPICS = "kafka.server:type=BrokerTopicMetrics,name=";
-
   /** A JMX scrape reads hundreds of attributes, which share one collection. */
   private static final long MAX_AGE_NANOS = Duration.ofMillis(250).toNanos();
 
   private final NodeComponents node;
   private final QuorumHistory history;
   private final boolean hasStaticVoters;
-  private final ControllerMetrics controllerMetrics = new ControllerMetrics();
+  private final boolean showsTopics;
+  private final RecentActivity recent = new RecentActivity(System.nanoTime());
   private final long startTimeMs = System.currentTimeMillis();
   private @Nullable Samples latestSamples;
   private long collectionNanos;
 
-  public NodeMetrics(Config config, NodeComponents node, QuorumHistory history) {
+  public NodeMetrics(
+      Config config, NodeComponents node, QuorumHistory history, boolean showsTopics) {
+    this.showsTopics = showsTopics;
     this.node = node;
     this.history = history;
     hasStaticVoters = !config.get(QuorumSettings.VOTERS).isEmpty();
@@ -48,6 +46,7 @@ public final class NodeMetrics {
   private Samples collectSamples() {
     var samples = new Samples();
     QuorumObservation quorum = QuorumObservation.observeQuorum(node);
+    recent.startCollection(System.nanoTime());
     samples.addGauge(
         "ready",
         "1 if /ready succeeds.",
@@ -57,7 +56,7 @@ public final class NodeMetrics {
     QuorumMetrics.addReplica(samples, quorum, history);
     QuorumMetrics.addReplay(samples, node.publisher(), quorum.status().kraftVersion(), startTimeMs);
     if (node.controller() != null) {
-      controllerMetrics.addActivity(samples, node.controller().getStatus(), quorum);
+      ControllerMetrics.addActivity(samples, recent, node.controller().getStatus(), quorum);
       ControllerMetrics.addClusterState(
           samples, node.publisher().getLatestUpdate(), quorum, hasStaticVoters);
       quorum
@@ -66,7 +65,9 @@ public final class NodeMetrics {
               QuorumMetrics.addLeader(samples, description, node.publisher().getImage()));
     }
     if (node.broker() != null) {
-      addBroker(samples, node.broker());
+      new BrokerMetrics(samples, recent, showsTopics).addBroker(node.broker());
+      new QuotaMetrics(samples, recent).addQuotas(node.broker().getQuotaStatus());
+      GroupMetrics.addGroups(samples, node.broker());
     }
     addNetwork(samples, node.network().getStatus());
     addResources(samples, node.network().resources());
@@ -74,55 +75,8 @@ public final class NodeMetrics {
     return samples;
   }
 
-  private static void addBroker(Samples samples, BrokerServer broker) {
-    ReplicaStatus status = broker.getReplicaManager().getDataPlane().getStatus();
-    samples
-        .addGauge(
-            "broker_state",
-            "Stock's code of the broker's state; 3 is running.",
-            broker.getState().code())
-        .exportAs("kafka.server:type=KafkaServer,name=BrokerState");
-    samples
-        .addGauge("broker_replicas", "Replicas on this broker.", status.replicaCount())
-        .exportAs(REPLICAS + "PartitionCount");
-    samples
-        .addGauge("broker_leaders", "Partitions that this broker leads.", status.leaderCount())
-        .exportAs(REPLICAS + "LeaderCount");
-    samples
-        .addGauge(
-            "broker_under_replicated_partitions",
-            "Led partitions with a replica outside the ISR.",
-            status.underReplicatedCount())
-        .exportAs(REPLICAS + "UnderReplicatedPartitions");
-    samples
-        .addGauge(
-            "broker_under_min_isr_partitions",
-            "Led partitions that refuse acks=all.",
-            status.underMinIsrCount())
-        .exportAs(REPLICAS + "UnderMinIsrPartitionCount");
-    samples
-        .addGauge(
-            "broker_offline_directories", "Failed log directories.", status.offlineDirectoryCount())
-        .exportAs("kafka.log:type=LogManager,name=OfflineLogDirectoryCount");
-    samples.addGauge("broker_fetch_sessions", "Open fetch sessions.", status.fetchSessionCount());
-    samples.addGauge("broker_log_bytes", "The size of all partition logs.", status.logBytes());
-    samples
-        .addCounter(
-            "broker_produced_records",
-            "Records appended by producers.",
-            status.producedRecordCount())
-        .exportAs(TOPICS + "MessagesInPerSec", "Count");
-    samples
-        .addCounter(
-            "broker_produced_bytes", "Bytes appended by producers.", status.producedByteCount())
-        .exportAs(TOPICS + "BytesInPerSec", "Count");
-    samples
-        .addCounter(
-            "broker_produce_errors", "Batches that were refused.", status.produceErrorCount())
-        .exportAs(TOPICS + "FailedProduceRequestsPerSec", "Count");
-  }
-
-  private static void addNetwork(Samples samples, NetworkStatus status) {
+  private void addNetwork(Samples samples, NetworkStatus status) {
+    new RequestMetrics(samples, recent).addRequests(status.requests());
     samples.addGauge("connections", "Open inbound connections.", status.openConnectionCount());
     samples.addCounter(
         "accepted_connections", "Connections accepted.", status.acceptedConnectionCount());
@@ -141,7 +95,7 @@ public final class NodeMetrics {
         "Connections closed for lack of memory or file descriptors.",
         status.evictedConnectionCount());
     status
-        .requestCounts()
+        .countRequestsByApi()
         .forEach((api, count) ->
             samples.addCounter("requests", "Requests received.", count, "api", api.name()));
     status

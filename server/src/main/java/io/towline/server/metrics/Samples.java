@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 
 /** The values of one collection, as Prometheus series and as MBean attributes. */
@@ -63,7 +64,8 @@ public final class Samples {
   }
 
   /** Adds the median, 99th percentile and maximum in seconds, or NaN if there is no sample. */
-  void addPercentiles(String name, String help, Histogram histogram, Duration unit) {
+  void addPercentiles(
+      String name, String help, Histogram histogram, Duration unit, String... labels) {
     for (int percentile : List.of(50, 99, 100)) {
       double seconds =
           histogram.getValueAtPercentile(percentile) * (unit.toNanos() / NANOS_PER_SECOND);
@@ -71,8 +73,8 @@ public final class Samples {
           name,
           help,
           histogram.getTotalCount() == 0 ? Double.NaN : seconds,
-          "percentile",
-          Integer.toString(percentile));
+          Stream.concat(Stream.of(labels), Stream.of("percentile", Integer.toString(percentile)))
+              .toArray(String[]::new));
     }
   }
 

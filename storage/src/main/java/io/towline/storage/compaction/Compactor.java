@@ -44,6 +44,8 @@ public final class Compactor {
 
   private final List<Segment> cleanable = new ArrayList<>();
   private CompactionProgress progress = CompactionProgress.NONE;
+  private double dirtyRatio;
+  private boolean hasMalformedBatch;
 
   public Compactor(PartitionLog log, long nowMs, long bufferBytes, BooleanSupplier isCanceled) {
     this.log = log;
@@ -92,9 +94,19 @@ public final class Compactor {
       return saveProgress(
           cleanOffset, removesTombstones, filter.hasKeptTombstone() || markers.hasExpiringMarker());
     } catch (MalformedInputException e) {
+      hasMalformedBatch = true;
       LOG.warn("Cannot compact {}: {}", log.getDirectory(), e.getMessage());
       return false;
     }
+  }
+
+  /** Returns the share of the cleanable bytes that {@link #compact} found not yet compacted. */
+  public double getDirtyRatio() {
+    return dirtyRatio;
+  }
+
+  public boolean hasMalformedBatch() {
+    return hasMalformedBatch;
   }
 
   private boolean selectSegments() {
@@ -125,6 +137,7 @@ public final class Compactor {
           isOverdue |= isOverdue(segment) || segment.getBaseOffset() < progress.cleanOffset();
         }
       }
+      dirtyRatio = (double) dirtyBytes / Math.max(1, totalBytes);
       return !cleanable.isEmpty()
           && (isOverdue
               || haveTombstonesExpired()

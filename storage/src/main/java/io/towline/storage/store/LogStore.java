@@ -1,7 +1,9 @@
 package io.towline.storage.store;
 
+import io.towline.config.metrics.DurationRecorder;
 import io.towline.protocol.Uuid;
 import io.towline.storage.cache.FileCache;
+import io.towline.storage.compaction.CompactionRound;
 import io.towline.storage.compaction.Compactor;
 import io.towline.storage.compaction.Retention;
 import io.towline.storage.disk.Disk;
@@ -74,6 +76,10 @@ public final class LogStore implements Closeable {
   private final AtomicLong cachedBytes = new AtomicLong();
 
   private final CompletableFuture<IOException> failure = new CompletableFuture<>();
+  private final DurationRecorder bypassSyncDurations = new DurationRecorder();
+  private final AtomicLong compactionCount = new AtomicLong();
+  private volatile CompactionRound lastCompaction =
+      new CompactionRound(System.currentTimeMillis(), 0, 0);
 
   private LogStore(RecoveredStore recovered, StoreConfig config) throws IOException {
     this.config = config;
@@ -270,18 +276,36 @@ public final class LogStore implements Closeable {
     if (!config.isCompactionEnabled()) {
       return;
     }
+    double maxDirtyRatio = 0;
+    int uncleanableCount = 0;
     for (PartitionLog log : registry.getLogs()) {
+      if (!log.getPolicy().compacts()) {
+        continue;
+      }
       try {
-        if (log.getPolicy().compacts()
-            && new Compactor(log, nowMs, config.compactionBufferBytes(), workers::isStopping)
-                .compact()) {
+        var compactor =
+            new Compactor(log, nowMs, config.compactionBufferBytes(), workers::isStopping);
+        if (compactor.compact()) {
           checkpointer.markStale();
+          compactionCount.incrementAndGet();
         }
+        maxDirtyRatio = Math.max(maxDirtyRatio, compactor.getDirtyRatio());
+        uncleanableCount += compactor.hasMalformedBatch() ? 1 : 0;
       } catch (CorruptLogException e) {
         // The failed read has queued a repair, after which a later pass continues.
         LOG.error("Cannot compact {}: {}", log.getDirectory(), e.getMessage());
+        uncleanableCount++;
       }
     }
+    lastCompaction = new CompactionRound(nowMs, maxDirtyRatio, uncleanableCount);
+  }
+
+  public StoreStatus getStatus() {
+    return new StoreStatus(
+        directory,
+        wal.getSyncDurations().plus(bypassSyncDurations.getCounts()),
+        lastCompaction,
+        compactionCount.get());
   }
 
   /** Tries once to repair each segment in which a read has failed. */
@@ -314,7 +338,9 @@ public final class LogStore implements Closeable {
 
   void flushBypassingLogs() throws IOException {
     for (PartitionLog log = bypassingLogs.poll(); log != null; log = bypassingLogs.poll()) {
+      long startNanos = System.nanoTime();
       log.flushSegments();
+      bypassSyncDurations.recordNanos(System.nanoTime() - startNanos);
     }
   }
 

@@ -1,5 +1,7 @@
 package io.towline.storage.wal;
 
+import io.towline.config.metrics.DurationCounts;
+import io.towline.config.metrics.DurationRecorder;
 import io.towline.protocol.WireWriter;
 import io.towline.storage.disk.Disk;
 import io.towline.storage.disk.DiskFile;
@@ -26,6 +28,7 @@ public final class WriteAheadLog implements Closeable {
   private final long salt;
   private final int fillBytes;
   private final Runnable commitRequest;
+  private final DurationRecorder syncDurations = new DurationRecorder();
 
   // Guarded by the monitor, which is never held during I/O.
   private WireWriter pending = new WireWriter();
@@ -68,6 +71,10 @@ public final class WriteAheadLog implements Closeable {
     sequence = start.sequence();
     fileIndex = start.fileIndex();
     WalFrame.beginFrame(pending);
+  }
+
+  public DurationCounts getSyncDurations() {
+    return syncDurations.getCounts();
   }
 
   /** Returns the bytes that are added but not yet being committed. */
@@ -174,7 +181,9 @@ public final class WriteAheadLog implements Closeable {
       file.write(ByteBuffer.allocate(fillBytes), end);
       fileBytes[fileIndex] = end + fillBytes;
     }
+    long startNanos = System.nanoTime();
     file.sync();
+    syncDurations.recordNanos(System.nanoTime() - startNanos);
     position = end;
     witness.recordCommitCount(++sequence);
     return committed;

@@ -1,0 +1,5 @@
+/** Measurements that every module can record. */
+@NullMarked
+package io.towline.config.metrics;
+
+import org.jspecify.annotations.NullMarked;
