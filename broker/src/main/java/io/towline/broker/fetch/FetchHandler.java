@@ -4,6 +4,7 @@ import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.ReadBounds;
 import io.towline.broker.partition.Replicas;
 import io.towline.config.resource.MemoryPool;
+import io.towline.metadata.Broker;
 import io.towline.network.Caller;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Serves Fetch to consumers and followers, and keeps their sessions. Thread-safe. */
 public final class FetchHandler {
@@ -34,8 +36,8 @@ public final class FetchHandler {
   private final MemoryPool memory;
   private final Map<Integer, FetchSession> sessions = new ConcurrentHashMap<>();
 
-  /** Each follower has one session, which does not count toward the limit. */
-  private final Map<Integer, FetchSession> followerSessions = new ConcurrentHashMap<>();
+  /** These do not count toward {@code maxConsumerSessionCount}. */
+  private final FollowerSessions followerSessions;
 
   public FetchHandler(
       Replicas replicas,
@@ -48,6 +50,7 @@ public final class FetchHandler {
     this.maxConsumerSessionCount = maxConsumerSessionCount;
     this.memory = memory;
     this.random = random;
+    followerSessions = new FollowerSessions(replicas);
   }
 
   static void sendError(Fetcher fetcher, ErrorCode error) {
@@ -89,17 +92,21 @@ public final class FetchHandler {
 
   /** Serves the partitions that broker {@code followerId} asked for before this broker led them. */
   public void expectFollower(int followerId) {
-    FetchSession session = followerSessions.get(followerId);
-    if (session != null) {
-      session.retryWithheldEntries();
+    for (FetchSession session : followerSessions.getSessions(followerId)) {
+      if (replicas.getBroker().isStockBroker(followerId)) {
+        session.shortenPolls();
+      } else {
+        session.retryWithheldEntries();
+      }
     }
   }
 
   /** Ends the wait of a follower that has sent another request behind {@code request}. */
   public void interruptPoll(FetchRequest request, Caller caller) {
-    FetchSession session = followerSessions.get(request.getSenderId());
-    if (session != null && session.isOwnedBy(request, caller)) {
-      session.interruptPoll();
+    for (FetchSession session : followerSessions.getSessions(request.getSenderId())) {
+      if (session.isOwnedBy(request, caller)) {
+        session.interruptPoll();
+      }
     }
   }
 
@@ -150,14 +157,15 @@ public final class FetchHandler {
   private boolean isExempt(FetchSession session, FetchRequest request) {
     long maxPartitionCount =
         (long) replicas.getBroker().getImage().partitionCount() + MAX_UNKNOWN_PARTITION_COUNT;
-    return isRegisteredFollower(request)
+    return findFollower(request) != null
         && session.getSizeBytes() <= maxPartitionCount * SessionEntry.estimateBytes("");
   }
 
   private FetchSession createSession(FetchRequest request, Fetcher fetcher) {
-    boolean isFollower = isRegisteredFollower(request);
+    Broker follower = findFollower(request);
+    boolean isFollower = follower != null;
     boolean isFull =
-        sessions.size() - followerSessions.size() >= maxConsumerSessionCount
+        sessions.size() - followerSessions.countSessions() >= maxConsumerSessionCount
             || !hasMemoryFor(request);
     if (request.sessionEpoch() == FINAL_EPOCH
         || (isFull && !isFollower)
@@ -174,28 +182,21 @@ public final class FetchHandler {
                 random.nextInt(1, Integer.MAX_VALUE), request, fetcher, replicas, reader, memory);
       } while (sessions.putIfAbsent(session.getId(), session) != null);
     }
-    if (isFollower) {
-      replaceFollowerSession(session);
+    if (follower != null) {
+      followerSessions.addSession(session, follower.epoch()).forEach(this::removeSession);
     }
     return session;
   }
 
-  private synchronized void replaceFollowerSession(FetchSession session) {
-    replicas.getConfirmer().setSession(session.getFollowerId(), session);
-    FetchSession previous = followerSessions.put(session.getFollowerId(), session);
-    if (previous != null) {
-      removeSession(previous);
-    }
-  }
-
-  private boolean isRegisteredFollower(FetchRequest request) {
-    return request.getSenderId() >= 0
-        && replicas.getBroker().getImage().getBroker(request.getSenderId()) != null;
+  private @Nullable Broker findFollower(FetchRequest request) {
+    return request.getSenderId() < 0
+        ? null
+        : replicas.getBroker().getImage().getBroker(request.getSenderId());
   }
 
   private void removeSession(FetchSession session) {
     sessions.remove(session.getId(), session);
-    followerSessions.remove(session.getFollowerId(), session);
+    followerSessions.removeSession(session);
     session.close();
   }
 }

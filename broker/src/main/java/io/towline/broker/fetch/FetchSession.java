@@ -30,6 +30,11 @@ final class FetchSession implements FollowerSession {
   /** The longest poll, which bounds how long the request of a closed connection is kept. */
   private static final long MAX_POLL_MS = 30_000;
 
+  /** The longest poll of a stock follower while it is expected to add a partition. */
+  private static final long SHORT_POLL_MS = 25;
+
+  private static final long SHORT_POLL_PERIOD_MS = 1_000;
+
   private record Poll(FetchRequest request, Fetcher fetcher, long deadlineMs) {}
 
   private final int id;
@@ -61,6 +66,7 @@ final class FetchSession implements FollowerSession {
   private volatile long lastUseMs;
   private long sizeBytes;
   private long reservedBytes;
+  private long shortPollsUntilMs = Long.MIN_VALUE;
 
   FetchSession(
       int id,
@@ -138,6 +144,15 @@ final class FetchSession implements FollowerSession {
     resumePoll();
   }
 
+  /**
+   * Lets a stock follower add a partition soon. It never interrupts a poll, and may receive the
+   * metadata later than this broker.
+   */
+  synchronized void shortenPolls() {
+    shortPollsUntilMs = replicas.getBroker().getScheduler().getNowMs() + SHORT_POLL_PERIOD_MS;
+    interruptPoll();
+  }
+
   /** Reconsiders the partitions whose errors are withheld, after a change of the metadata. */
   synchronized void retryWithheldEntries() {
     if (poll != null && !candidates.isEmpty()) {
@@ -204,7 +219,8 @@ final class FetchSession implements FollowerSession {
       candidates.forEach(entry -> recordProgress(entry, request));
     }
     long nowMs = fetcher.scheduler().getNowMs();
-    long maxWaitMs = Math.min(request.maxWaitMs(), MAX_POLL_MS);
+    long maxWaitMs =
+        Math.min(request.maxWaitMs(), nowMs < shortPollsUntilMs ? SHORT_POLL_MS : MAX_POLL_MS);
     poll = new Poll(request, fetcher, entries.isEmpty() ? nowMs : nowMs + maxWaitMs);
     lastUseMs = nowMs;
     fetcher.memory().setCancellation(cancellation);

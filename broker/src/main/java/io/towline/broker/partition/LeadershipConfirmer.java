@@ -11,7 +11,6 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The read index of this broker's leaders: it proves that no other broker had acted as a
@@ -52,6 +51,10 @@ public final class LeadershipConfirmer {
     final Call call;
     final LeadershipClaim claim;
     final long startMs;
+
+    /** The sources in whose queues this query may be. */
+    final List<Source> sources = new ArrayList<>();
+
     int missingFollowerCount;
     boolean usesController;
 
@@ -65,7 +68,10 @@ public final class LeadershipConfirmer {
 
   private final Scheduler scheduler;
   private final ControllerSource controller;
-  private final Map<Integer, FollowerSource> followers = new HashMap<>();
+
+  /** A source for each session of a follower, the newest last. */
+  private final Map<Integer, List<FollowerSource>> followers = new HashMap<>();
+
   private final Set<Query> pending = new LinkedHashSet<>();
   private final DeadlineTimer timer = new DeadlineTimer(this::reviewPending);
 
@@ -95,13 +101,54 @@ public final class LeadershipConfirmer {
     });
   }
 
-  /** Replaces the session of broker {@code followerId}. The caller closes the previous one. */
-  public void setSession(int followerId, FollowerSession session) {
-    scheduler.execute(() -> getFollower(followerId).session = session);
+  /** Replaces the sessions of broker {@code followerId}. The caller closes those that it omits. */
+  public void setSessions(int followerId, List<? extends FollowerSession> sessions) {
+    scheduler.execute(() -> {
+      List<FollowerSource> previous = followers.getOrDefault(followerId, List.of());
+      var sources = new ArrayList<FollowerSource>();
+      for (FollowerSession session : sessions) {
+        sources.add(
+            previous.stream()
+                .filter(source -> source.session.equals(session))
+                .findAny()
+                .orElseGet(() -> new FollowerSource(followerId, session)));
+      }
+      followers.put(followerId, sources);
+    });
   }
 
-  private FollowerSource getFollower(int followerId) {
-    return followers.computeIfAbsent(followerId, _ -> new FollowerSource());
+  /**
+   * Returns the source of the session that fetches the partition of {@code claim}, or else the
+   * newest.
+   */
+  private FollowerSource chooseSource(List<FollowerSource> sources, LeadershipClaim claim) {
+    if (sources.size() > 1) {
+      for (FollowerSource source : sources.reversed()) {
+        if (source.session.isFollowing(claim.replica().getId(), claim.leaderEpoch())) {
+          return source;
+        }
+      }
+    }
+    return sources.getLast();
+  }
+
+  private void askFollower(Query query, int followerId) {
+    List<FollowerSource> sources = followers.getOrDefault(followerId, List.of());
+    if (sources.isEmpty()) {
+      askController(query);
+      scheduleRetry(List.of(query), retried -> askFollower(retried, followerId));
+      return;
+    }
+    FollowerSource source = chooseSource(sources, query.claim);
+    if (query.startMs - FOLLOWER_TIMEOUT_MS >= source.roundStartMs) {
+      askController(query);
+    }
+    source.enqueue(query);
+  }
+
+  private void scheduleRetry(List<Query> queries, Consumer<Query> retry) {
+    scheduler.schedule(
+        () -> queries.stream().filter(pending::contains).forEach(retry), REVIEW_INTERVAL_MS);
   }
 
   private void startQuery(Query query) {
@@ -110,13 +157,7 @@ public final class LeadershipConfirmer {
       finishQuery(query, true);
       return;
     }
-    for (int followerId : query.claim.successorIds()) {
-      FollowerSource follower = getFollower(followerId);
-      if (query.startMs - FOLLOWER_TIMEOUT_MS >= follower.roundStartMs) {
-        askController(query);
-      }
-      follower.enqueue(query);
-    }
+    query.claim.successorIds().forEach(followerId -> askFollower(query, followerId));
     timer.arm(scheduler, query.startMs + REVIEW_INTERVAL_MS);
   }
 
@@ -129,9 +170,9 @@ public final class LeadershipConfirmer {
 
   private void finishQuery(Query query, boolean isConfirmed) {
     pending.remove(query);
-    controller.queue.remove(query);
+    query.sources.forEach(source -> source.queue.remove(query));
     LeadershipClaim claim = query.claim;
-    claim.successorIds().forEach(followerId -> getFollower(followerId).queue.remove(query));
+
     claim.replica().recordConfirmation(claim.leaderEpoch(), isConfirmed);
     if (isConfirmed) {
       query.call.confirmedEpochs.put(claim.replica(), claim.leaderEpoch());
@@ -174,8 +215,16 @@ public final class LeadershipConfirmer {
 
     abstract void applyVerdict(Query query, Verdict verdict);
 
+    /** Asks again after an unknown verdict. */
+    void retryQuery(Query query) {
+      enqueue(query);
+    }
+
     void enqueue(Query query) {
       queue.add(query);
+      if (!query.sources.contains(this)) {
+        query.sources.add(this);
+      }
       if (roundStartMs == IDLE) {
         roundStartMs = scheduler.getNowMs();
         scheduler.execute(this::startRound);
@@ -205,32 +254,33 @@ public final class LeadershipConfirmer {
         }
       }
       if (!retries.isEmpty()) {
-        scheduler.schedule(
-            () -> retries.stream().filter(pending::contains).forEach(this::enqueue),
-            REVIEW_INTERVAL_MS);
+        scheduleRetry(retries, this::retryQuery);
       }
       startRound();
     }
   }
 
   private final class FollowerSource extends Source {
-    @Nullable FollowerSession session;
+    private final int followerId;
+    private final FollowerSession session;
 
-    FollowerSource() {
+    FollowerSource(int followerId, FollowerSession session) {
       super(Integer.MAX_VALUE);
+      this.followerId = followerId;
+      this.session = session;
+    }
+
+    @Override
+    void retryQuery(Query query) {
+      askFollower(query, followerId);
     }
 
     @Override
     void requestVerdicts(List<Query> round, Consumer<Function<LeadershipClaim, Verdict>> callback) {
-      FollowerSession current = session;
-      if (current == null) {
-        callback.accept(_ -> Verdict.UNKNOWN);
-        return;
-      }
       // A follower without the partition may be behind this broker's metadata as well as ahead.
-      current.requestRoundTrip(() ->
+      session.requestRoundTrip(() ->
           callback.accept(claim ->
-              current.isFollowing(claim.replica().getId(), claim.leaderEpoch())
+              session.isFollowing(claim.replica().getId(), claim.leaderEpoch())
                   ? Verdict.SUPPORTED
                   : Verdict.UNKNOWN));
     }

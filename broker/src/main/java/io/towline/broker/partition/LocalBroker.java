@@ -4,6 +4,7 @@ import io.towline.broker.latency.LatencyMonitor;
 import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Partition;
+import io.towline.node.IncarnationIds;
 import io.towline.node.LeadershipLease;
 import io.towline.protocol.Uuid;
 import java.util.List;
@@ -97,6 +98,12 @@ public final class LocalBroker {
   public boolean isInIsr(PartitionId partitionId, int brokerId) {
     Partition partition = image.getPartition(partitionId.topicId(), partitionId.index());
     return partition != null && partition.isInIsr(brokerId);
+  }
+
+  /** Whether the latest registration of broker {@code brokerId} is a stock broker's. */
+  public boolean isStockBroker(int brokerId) {
+    Broker registration = image.getBroker(brokerId);
+    return registration != null && !IncarnationIds.isFromTowline(registration.incarnationId());
   }
 
   /** Returns this broker's directories that are to receive no further replicas. */

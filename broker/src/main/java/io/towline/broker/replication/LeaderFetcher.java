@@ -16,6 +16,7 @@ import io.towline.protocol.Uuid;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchRequestBuilder;
 import io.towline.protocol.message.fetch.FetchResponse;
+import io.towline.protocol.message.fetch.FetchResponseBuilder;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.store.LogStore;
@@ -90,6 +91,9 @@ final class LeaderFetcher {
   private boolean isInFlight;
   private boolean isInterrupted;
   private int unsyncedCount;
+
+  /** The partitions of the current response that lack the leader's start offset. */
+  private @Nullable StartOffsetLookup lookup;
 
   /** A store that was overloaded after an append from the last response. */
   private @Nullable LogStore overloadedStore;
@@ -329,12 +333,50 @@ final class LeaderFetcher {
         resetSession();
       }
     }
+    if (lookup != null) {
+      StartOffsetLookup started = lookup;
+      lookup = null;
+      isInFlight = true;
+      isInterrupted = true;
+      started.sendRequest(
+          Objects.requireNonNull(sender),
+          broker.getId(),
+          TIMEOUT_MS,
+          () -> {
+            isInFlight = false;
+            sendFetch();
+          });
+    }
     sendFetch();
   }
 
   private void applyPartition(Uuid topicId, FetchResponse.Partition response) {
     Entry entry = entries.get(new PartitionId(topicId, response.partitionIndex()));
     if (entry == null || entry.position == null) {
+      return;
+    }
+    if (response.errorCode() == ErrorCode.OFFSET_OUT_OF_RANGE.code()
+        && response.logStartOffset() < 0
+        && sender != null
+        && broker.isStockBroker(leaderId)) {
+      lookup = Objects.requireNonNullElseGet(lookup, StartOffsetLookup::new);
+      lookup.addPartition(
+          entry.replica.getTopic(),
+          entry.position,
+          startOffset ->
+              applyResponse(
+                  entry,
+                  new FetchResponseBuilder.Partition()
+                      .setErrorCode(response.errorCode())
+                      .setLogStartOffset(startOffset)
+                      .build()));
+    } else {
+      applyResponse(entry, response);
+    }
+  }
+
+  private void applyResponse(Entry entry, FetchResponse.Partition response) {
+    if (entry.position == null) {
       return;
     }
     ByteBuffer records = Objects.requireNonNullElse(response.records(), Records.EMPTY).toBuffer();

@@ -11,6 +11,7 @@ import io.towline.metadata.MetadataImageBuilder;
 import io.towline.metadata.Partition;
 import io.towline.metadata.feature.MetadataVersion;
 import io.towline.node.ControllerChannel;
+import io.towline.node.IncarnationIds;
 import io.towline.protocol.Api;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Request;
@@ -40,6 +41,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -105,6 +107,7 @@ final class ScriptedCluster {
             .setBrokerId(id)
             .setBrokerEpoch(epoch)
             .setRack("rack-" + id)
+            .setIncarnationId(IncarnationIds.generate(new Random(epoch)))
             .setFenced(false)
             .setEndPoints(
                 List.of(
