@@ -6,8 +6,10 @@ import io.towline.broker.coordinator.CoordinatorThread;
 import io.towline.broker.forward.Forwarder;
 import io.towline.broker.group.GroupApis;
 import io.towline.broker.lifecycle.BrokerLifecycle;
+import io.towline.broker.lifecycle.BrokerStartException;
 import io.towline.broker.lifecycle.LifecycleEnvironment;
 import io.towline.broker.lifecycle.MetadataApplier;
+import io.towline.broker.lifecycle.StockFeatureCheck;
 import io.towline.broker.manager.DataPlane;
 import io.towline.broker.manager.EventLoopScheduler;
 import io.towline.broker.manager.ReplicaManager;
@@ -122,7 +124,12 @@ public final class BrokerServer implements Closeable {
             new SecureRandom(),
             network.listeners().getAdvertised(Role.BROKER));
     lifecycle =
-        new BrokerLifecycle(config, identity.clusterId(), environment, applier, new Member());
+        new BrokerLifecycle(
+            config,
+            identity.clusterId(),
+            environment,
+            applier,
+            new Member(identity.nodeId(), network));
     replicas.getDataPlane().setDirectoryFailureListener(lifecycle::triggerHeartbeat);
 
     quotas = new ClientQuotas(config, server, publisher::getImage);
@@ -228,6 +235,19 @@ public final class BrokerServer implements Closeable {
   }
 
   private final class Member implements BrokerLifecycle.Member {
+    private final int brokerId;
+    private final Network network;
+
+    Member(int brokerId, Network network) {
+      this.brokerId = brokerId;
+      this.network = network;
+    }
+
+    @Override
+    public void requireAdmission(MetadataImage image) throws BrokerStartException {
+      StockFeatureCheck.requireAdmission(image, brokerId, network);
+    }
+
     @Override
     public Map<Path, Uuid> getDirectoryIds() {
       List<Uuid> online = replicas.getOnlineDirectoryIds();

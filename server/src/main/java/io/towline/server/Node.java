@@ -1,6 +1,7 @@
 package io.towline.server;
 
 import io.towline.broker.BrokerServer;
+import io.towline.broker.lifecycle.StockFeatureCheck;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
 import io.towline.config.NodeSettings.Role;
@@ -14,6 +15,7 @@ import io.towline.node.follower.MetadataPublisher;
 import io.towline.node.security.ClusterSecurity;
 import io.towline.raft.RaftNode;
 import io.towline.raft.driver.RaftDriver;
+import io.towline.server.inspect.StoredMetadata;
 import io.towline.server.logging.LogbackLevels;
 import io.towline.server.status.NodeComponents;
 import io.towline.storage.MetaProperties;
@@ -61,6 +63,13 @@ public final class Node implements AutoCloseable {
     var security = new ClusterSecurity(config);
     network = new NettyNetwork(config, security);
     directories = new NodeDirectories(config);
+    if (!NodeDirectories.listStockDirectories(config).isEmpty()) {
+      // A conversion would discard what stock knows about the remote segments of a tiered topic.
+      StockFeatureCheck.requireAdmission(
+          new StoredMetadata(NodeSettings.getMetadataDirectory(config)).replayAll(),
+          config.get(NodeSettings.NODE_ID),
+          network);
+    }
     MetaProperties identity = directories.getMetadataIdentity();
     LOG.info(
         "Starting node {} of cluster {} as {}",

@@ -6,6 +6,7 @@ import io.towline.config.NodeSettings;
 import io.towline.storage.MetaProperties;
 import io.towline.storage.StorageSettings;
 import io.towline.storage.disk.LocalDisk;
+import io.towline.storage.stock.DirectoryHandover;
 import io.towline.storage.witness.MemoryWitnesses;
 import io.towline.storage.witness.WitnessLocation;
 import java.io.Closeable;
@@ -26,9 +27,6 @@ import org.slf4j.event.Level;
 public final class NodeDirectories implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(NodeDirectories.class);
 
-  /** Every stock broker creates this file in each data directory. Towline does not. */
-  private static final String STOCK_BROKER_FILE = "cleaner-offset-checkpoint";
-
   private final List<Closeable> locks = new ArrayList<>();
   private final Config config;
   private final Map<Path, MetaProperties> identities;
@@ -41,7 +39,7 @@ public final class NodeDirectories implements Closeable {
     this.config = config;
     List<Path> directories = NodeSettings.getAllDirectories(config);
     int nodeId = config.get(NodeSettings.NODE_ID);
-    requireNoStockPartitions(config);
+
     // Reading first gives an unformatted directory its own message, and leaves no lock file in it.
     MetaProperties.readAll(LocalDisk.INSTANCE, directories, nodeId);
     prepareWitnessDirectories(config);
@@ -54,24 +52,14 @@ public final class NodeDirectories implements Closeable {
     }
   }
 
-  /**
-   * Refuses the broker role on a stock broker's data, whose transactions and share groups Towline
-   * cannot serve.
-   */
-  public static void requireNoStockPartitions(Config config) {
+  /** Returns the log directories that this node's broker role, if it has one, would convert. */
+  public static List<Path> listStockDirectories(Config config) {
     if (!config.get(NodeSettings.PROCESS_ROLES).contains(NodeSettings.Role.BROKER)) {
-      return;
+      return List.of();
     }
-    for (Path directory : NodeSettings.getLogDirectories(config)) {
-      if (Files.exists(directory.resolve(STOCK_BROKER_FILE))) {
-        throw config.createError(
-            NodeSettings.PROCESS_ROLES,
-            directory
-                + " holds a stock broker's partitions, and only controllers can be replaced in place."
-                + " For a combined node: add a stock broker with a new id, reassign this node's replicas to it, stop and unregister this broker,"
-                + " then set process.roles=controller and remove the broker listeners. See docs/swap.md.");
-      }
-    }
+    return NodeSettings.getLogDirectories(config).stream()
+        .filter(directory -> DirectoryHandover.isOwnedByStock(LocalDisk.INSTANCE, directory))
+        .toList();
   }
 
   /** Creates what the node's witnesses need, and throws unless this user can write them. */

@@ -65,7 +65,7 @@ class SwapRunbookTest {
   }
 
   @Test
-  void takesOverCombinedNodeOnlyAfterItsRolesAreSeparated() throws Exception {
+  void takesOverCombinedNodeAfterItsRolesAreSeparated() throws Exception {
     try (var brokerPorts = PortBlock.reserve();
         var cluster =
             new ClusterBuilder(directory).addControllers(3, STOCK).addBrokers(1, STOCK).format()) {
@@ -96,10 +96,6 @@ class SwapRunbookTest {
       cluster.waitUntil(
           "reassignment", () -> admin.listPartitionReassignments().reassignments().get().isEmpty());
       node.terminate();
-
-      ChildProcess.Result refusal = runTowline("server", node.getConfigFile().toString());
-      assertThat(refusal.exitStatus()).isEqualTo(2);
-      assertThat(refusal.output()).contains("process.roles", "docs/swap.md");
 
       Files.writeString(node.getConfigFile(), controllerConfig);
       node.start();

@@ -13,11 +13,12 @@ import io.towline.metadata.Topic;
 import io.towline.protocol.Uuid;
 import io.towline.storage.log.LogOrigin;
 import io.towline.storage.log.PartitionLog;
+import io.towline.storage.recovery.Parallel;
 import io.towline.storage.segment.CorruptLogException;
 import io.towline.storage.store.LogStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
+import java.nio.file.Path;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -27,6 +28,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -207,11 +209,15 @@ public final class LogDirectories {
   }
 
   private boolean recoverLogs(LogStore store, long wallClockMs) {
-    var logs = new ArrayList<ReplicaLog>();
+    var logs = new ConcurrentSkipListMap<Path, ReplicaLog>();
     try {
-      for (PartitionLog log : store.getLogs()) {
-        logs.add(ReplicaLog.recover(store, log, wallClockMs, producerPool));
-      }
+      // A log without saved state, as after a conversion, is read from its start.
+      Parallel.forEach(
+          store.getLogs(),
+          store.getThreadCount(),
+          log ->
+              logs.put(
+                  log.getDirectory(), ReplicaLog.recover(store, log, wallClockMs, producerPool)));
     } catch (CorruptLogException e) {
       store.failForRepair(e);
       return false;
@@ -219,7 +225,7 @@ public final class LogDirectories {
       LOG.error("Log directory {} is offline: {}", store.getDirectory(), e.toString());
       return false;
     }
-    for (ReplicaLog log : logs) {
+    for (ReplicaLog log : logs.values()) {
       unclaimedLogs.merge(
           new LogName(
               new PartitionId(log.get().getTopicId(), log.get().getPartition()),

@@ -63,6 +63,12 @@ public final class BrokerLifecycle {
 
     LeadershipLease getLease();
 
+    /**
+     * Throws if the cluster that {@code image} describes needs what this broker lacks. It may
+     * block.
+     */
+    default void requireAdmission(MetadataImage image) throws BrokerStartException {}
+
     /** Called once, after registration and before any metadata. */
     void start(long brokerEpoch) throws IOException;
 
@@ -149,7 +155,7 @@ public final class BrokerLifecycle {
 
   private void register(long previousEpoch) throws IOException {
     if (previousEpoch < 0) {
-      StockBrokerCheck.requireAdmission(applier.getReceivedImage().getImage(), brokerId);
+      member.requireAdmission(applier.getReceivedImage().getImage());
     }
     Map<Path, Uuid> directoryIds = member.getDirectoryIds();
     var pending =

@@ -30,17 +30,13 @@ import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.message.transaction.WriteTxnMarkersRequest;
 import io.towline.storage.MetaProperties;
-import io.towline.storage.disk.LocalDisk;
 import io.towline.storage.store.LogStore;
 import io.towline.storage.store.LogStores;
-import io.towline.storage.store.StoreConfig;
-import io.towline.storage.witness.WitnessLocation;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
@@ -215,8 +211,9 @@ public final class ReplicaManager implements Closeable {
     long brokerEpoch = plane.getReplicas().getBroker().getEpoch();
     for (DataDirectory directory : directories.getAll()) {
       LogStore store = directory.store();
-      if (store != null && brokerEpoch >= 0 && directories.isOnline(directory)) {
-        store.close(brokerEpoch);
+      if (store != null && directories.isOnline(directory)) {
+        LogStores.releaseStore(
+            store, brokerEpoch >= 0 ? brokerEpoch : store.getCleanShutdownEpoch().orElse(-1));
       } else if (store != null) {
         store.close();
       }
@@ -260,15 +257,11 @@ public final class ReplicaManager implements Closeable {
   private static List<DataDirectory> openDirectories(
       Config config, Map<Path, MetaProperties> identities, ResourceBudget budget)
       throws IOException {
-    var locations = new LinkedHashMap<Uuid, WitnessLocation>();
-    for (var entry : identities.entrySet()) {
-      locations.put(entry.getValue().directoryId(), WitnessLocation.choose(config, entry.getKey()));
-    }
     Map<Uuid, LogStore> stores =
-        LogStores.openAll(
-            LocalDisk.INSTANCE,
-            locations,
-            StoreConfig.from(config, budget, locations.size()),
+        LogStores.acquireAll(
+            config,
+            identities,
+            budget,
             (path, error) -> LOG.error("Log directory {} is offline: {}", path, error.toString()));
     var directories = new ArrayList<DataDirectory>();
     identities.forEach((path, identity) ->

@@ -9,6 +9,7 @@ import io.towline.controller.operation.Lookups;
 import io.towline.controller.operation.RequestContext;
 import io.towline.controller.operation.RequestItems;
 import io.towline.controller.partition.TwoReplicaTopics;
+import io.towline.controller.topic.TieredTopics;
 import io.towline.metadata.ConfigResource;
 import io.towline.metadata.MetadataView;
 import io.towline.metadata.config.BrokerConfigs;
@@ -182,6 +183,7 @@ final class ConfigEditor {
     switch (resource.type()) {
       case ConfigResource.TOPIC -> {
         validator.validateTopic(image, previous, next);
+        TieredTopics.validateChange(image, previous, next);
         Lookups.requireTopic(image, resource.name());
       }
       case ConfigResource.GROUP -> validator.validateGroup(next);

@@ -9,6 +9,7 @@ import static io.towline.metadata.config.ValueRules.require;
 
 import io.towline.config.Setting;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 
@@ -304,6 +305,14 @@ public final class TopicConfigs {
   }
 
   private TopicConfigs() {}
+
+  /**
+   * Returns whether a topic with {@code overrides} uses tiered storage, which has no broker
+   * default.
+   */
+  public static boolean isTiered(Map<String, String> overrides) {
+    return Boolean.parseBoolean(overrides.getOrDefault(REMOTE_STORAGE_ENABLE.name(), "").strip());
+  }
 
   private static <T> ConfigKey<T> addRemovedKey(Setting<T> setting) {
     return KEYS.add(ConfigKey.define(setting, "log." + setting.name()).markInternal());

@@ -1,5 +1,6 @@
 package io.towline.server.cli;
 
+import io.towline.server.CheckpointCommand;
 import io.towline.server.demo.DemoCommand;
 import io.towline.server.format.FormatCommand;
 import io.towline.server.format.RandomUuidCommand;
@@ -34,6 +35,7 @@ final class TowlineCommand implements CommandLine.IVersionProvider {
           ServerCommand.class,
           StatusCommand.class,
           PreflightCommand.class,
+          CheckpointCommand.class,
           QuorumCommand.class,
           LogCommand.class,
           TrainCommand.class);

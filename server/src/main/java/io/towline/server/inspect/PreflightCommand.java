@@ -1,6 +1,6 @@
 package io.towline.server.inspect;
 
-import io.towline.broker.lifecycle.StockBrokerCheck;
+import io.towline.broker.lifecycle.StockFeatureCheck;
 import io.towline.config.Config;
 import io.towline.config.ConfigFile;
 import io.towline.config.NodeSettings;
@@ -10,7 +10,6 @@ import io.towline.metadata.feature.Feature;
 import io.towline.network.Listeners;
 import io.towline.network.transport.NettyNetwork;
 import io.towline.node.IgnoredDynamicKeys;
-import io.towline.node.IncarnationIds;
 import io.towline.node.security.ClusterSecurity;
 import io.towline.protocol.message.common.ApiVersionsRequestBuilder;
 import io.towline.protocol.message.common.ApiVersionsResponse;
@@ -22,6 +21,7 @@ import io.towline.server.client.RequestException;
 import io.towline.server.client.ToolClient;
 import io.towline.storage.MetaProperties;
 import io.towline.storage.disk.LocalDisk;
+import io.towline.storage.stock.StockDirectory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -90,7 +90,12 @@ public final class PreflightCommand implements Callable<Integer> {
   }
 
   private void checkIdentity(Config config) throws IOException {
-    NodeDirectories.requireNoStockPartitions(config);
+    for (Path directory : NodeDirectories.listStockDirectories(config)) {
+      findings.reportSuccess(
+          "the conversion of %s will read %,d bytes of segments"
+              .formatted(
+                  directory, new StockDirectory(LocalDisk.INSTANCE, directory).inspectSegments()));
+    }
     MetaProperties.readAll(
             LocalDisk.INSTANCE,
             NodeSettings.getAllDirectories(config),
@@ -191,16 +196,18 @@ public final class PreflightCommand implements Callable<Integer> {
 
   /** Reads the quorum's metadata, because a new broker's directory has none. */
   private void checkBrokers(Config config) throws IOException {
-    try (QuorumClient quorum = openQuorum(config)) {
+    try (QuorumClient quorum = openQuorum(config);
+        var network = new NettyNetwork(config)) {
       MetadataImage current = ImageReader.readRemote(quorum);
-      StockBrokerCheck.requireAdmission(current, config.get(NodeSettings.NODE_ID));
-      List<Integer> stockIds = IncarnationIds.listStockBrokerIds(current);
-      if (stockIds.isEmpty()) {
-        findings.reportSuccess("no stock broker is registered");
+      List<Integer> silentIds =
+          StockFeatureCheck.requireAdmission(current, config.get(NodeSettings.NODE_ID), network);
+      if (silentIds.isEmpty()) {
+        findings.reportSuccess(
+            "no share group, streams group or tiered topic keeps this broker out");
       } else {
-        findings.reportWarning(
-            "this broker stops replicating a partition of the stock brokers %s at its first transaction"
-                .formatted(stockIds));
+        findings.reportFailure(
+            "the brokers %s did not list their groups, which may be share or streams groups"
+                .formatted(silentIds));
       }
     }
   }

@@ -60,7 +60,7 @@ public final class StoredMetadata {
   }
 
   /** Replays the latest snapshot and the log after it, as start-up would. */
-  MetadataImage replayAll() throws IOException {
+  public MetadataImage replayAll() throws IOException {
     if (!Files.isDirectory(directory)) {
       return MetadataImage.EMPTY;
     }

@@ -29,7 +29,7 @@ public record Checkpoint(
     WalPosition walStart,
     List<LogCheckpoint> entries,
     List<LogIdentity> deletedLogs) {
-  static final String FILE_NAME = "towline-checkpoint";
+  public static final String FILE_NAME = "towline-checkpoint";
   public static final long NO_BROKER_EPOCH = -1;
 
   /** By their codes in the file. */
@@ -41,7 +41,7 @@ public record Checkpoint(
   }
 
   /** Returns the checkpoint, or nothing if it is absent or damaged. */
-  static Optional<Checkpoint> read(Disk disk, Path directory) throws IOException {
+  public static Optional<Checkpoint> read(Disk disk, Path directory) throws IOException {
     Path path = directory.resolve(FILE_NAME);
     return disk.exists(path)
         ? ChecksummedFile.read(disk, path).map(Checkpoint::readBody)

@@ -37,8 +37,6 @@ import org.slf4j.LoggerFactory;
 public final class StoreRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(StoreRecovery.class);
   private static final Pattern LOG_DIRECTORY_NAME = Pattern.compile(".+-(0|[1-9]\\d{0,8})");
-  private static final Pattern STOCK_FILE_NAME =
-      Pattern.compile("leader-epoch-checkpoint|\\d{20}\\.(index|timeindex|txnindex|snapshot)");
 
   /** The recovered logs by id. All their records are durable. */
   final Map<Long, PartitionLog> logs = new ConcurrentSkipListMap<>();
@@ -128,7 +126,7 @@ public final class StoreRecovery {
       damage.add(
           "The write-ahead log in %s is invalid at sequence=%d".formatted(directory, nextSequence));
     } else if (disk.exists(directory.resolve(Checkpoint.FILE_NAME))
-        || !listLogDirectories().isEmpty()) {
+        || !listLogDirectories(disk, directory).isEmpty()) {
       damage.add("%s has no valid %s".formatted(directory, Checkpoint.FILE_NAME));
     }
     var salvage = new Salvage(disk, directory.resolve("towline-wal"));
@@ -172,7 +170,7 @@ public final class StoreRecovery {
             replay -> topicIds.put(replay.identity.getDirectoryName(), replay.identity.topicId()));
     Set<String> deletedNames =
         deletedLogs.stream().map(LogIdentity::getDirectoryName).collect(Collectors.toSet());
-    for (Path path : listLogDirectories()) {
+    for (Path path : listLogDirectories(disk, directory)) {
       String name = path.getFileName().toString();
       Uuid expectedId = topicIds.get(name);
       Uuid topicId = PartitionMetadataFile.read(disk, path).orElse(expectedId);
@@ -180,19 +178,13 @@ public final class StoreRecovery {
         DirectoryNames.renameToStray(disk, path, "it has no valid partition.metadata");
       } else if (hasStockFiles(path)) {
         DirectoryNames.renameToStray(
-            disk, path, "a stock broker wrote it, so it may hold transactions");
+            disk, path, "it comes from a stock broker's log directory, which has its start offset");
       } else if (expectedId == null && deletedNames.contains(name)) {
         // An operator may have replaced the directory since the crash.
         DirectoryNames.renameToStray(
             disk, path, "a log of this name was deleted shortly before a crash");
       } else if (expectedId == null) {
-        int separatorIndex = name.lastIndexOf('-');
-        var identity =
-            new LogIdentity(
-                getUnusedLogId(),
-                topicId,
-                name.substring(0, separatorIndex),
-                Integer.parseInt(name.substring(separatorIndex + 1)));
+        var identity = LogIdentity.parseDirectoryName(getUnusedLogId(), topicId, name);
         replays.put(identity.logId(), new LogReplay(identity));
       } else if (!topicId.equals(expectedId)) {
         DirectoryNames.renameToStray(
@@ -207,11 +199,12 @@ public final class StoreRecovery {
 
   private boolean hasStockFiles(Path path) throws IOException {
     return disk.list(path).stream()
-        .anyMatch(file -> STOCK_FILE_NAME.matcher(file.getFileName().toString()).matches());
+        .anyMatch(file ->
+            DirectoryNames.STOCK_FILE_NAME.matcher(file.getFileName().toString()).matches());
   }
 
   /** Returns the directories that are named like a log's, except that of the metadata log. */
-  private List<Path> listLogDirectories() throws IOException {
+  public static List<Path> listLogDirectories(Disk disk, Path directory) throws IOException {
     return disk.list(directory).stream()
         .filter(path -> LOG_DIRECTORY_NAME.matcher(path.getFileName().toString()).matches())
         .filter(path -> !path.endsWith(Log.METADATA_DIRECTORY_NAME) && disk.isDirectory(path))

@@ -10,15 +10,27 @@ import org.slf4j.LoggerFactory;
 /** Classifies the entries of a data directory by name, and takes directories out of service. */
 public final class DirectoryNames {
   private static final Logger LOG = LoggerFactory.getLogger(DirectoryNames.class);
-  private static final String STRAY_SUFFIX = "-stray";
-  private static final String DELETED_SUFFIX = "-towline-deleted";
+  public static final String STRAY_SUFFIX = "-stray";
+
+  /** The files that stock derives from a partition's segments, and rebuilds if they are absent. */
+  public static final Pattern STOCK_FILE_NAME =
+      Pattern.compile(
+          "(leader-epoch-checkpoint|\\d{20}\\.(index|timeindex|txnindex|snapshot))(\\.\\w+)?");
+
+  /** Stock also removes a directory with this suffix. */
+  private static final String DELETED_SUFFIX = "-towline-delete";
+
+  /** Also matches the names that stock and earlier releases give to a deleted log. */
+  private static final Pattern DELETED_NAME =
+      Pattern.compile(".*(-towline-deleted?|\\.\\p{XDigit}{32}-delete)");
 
   /** Leaves room for a number and a suffix in a file name of 255 bytes. */
   private static final int MAX_PREFIX_LENGTH = 200;
 
   private static final Pattern LOG_FILE_NAME =
       Pattern.compile(
-          "\\d{20}\\.(log(\\.cleaned|\\.deleted)?|towline-index)|towline-state|partition\\.metadata(\\.tmp)?");
+          "\\d{20}\\.(log(\\.cleaned|\\.deleted)?|towline-index)|towline-state|partition\\.metadata(\\.tmp)?|"
+              + STOCK_FILE_NAME.pattern());
 
   private DirectoryNames() {}
 
@@ -29,7 +41,7 @@ public final class DirectoryNames {
 
   /** Returns whether {@code path} is the result of {@link #renameToDeleted}. */
   public static boolean isDeleted(Path path) {
-    return path.toString().endsWith(DELETED_SUFFIX);
+    return DELETED_NAME.matcher(path.getFileName().toString()).matches();
   }
 
   /**

@@ -32,6 +32,15 @@ public final class LogLoader {
           "leader-epoch-checkpoint|\\d{20}\\.((index|timeindex|txnindex|snapshot)(\\.\\w+)?"
               + "|log\\.(deleted|cleaned))");
 
+  /** Closes a gap between two segments of a log that stock wrote. */
+  public interface GapFiller {
+    /**
+     * Writes a segment from the end of {@code previous} to {@code endOffset}, or returns null if
+     * the gap is damage.
+     */
+    @Nullable Segment fillGap(Segment previous, long endOffset) throws IOException;
+  }
+
   /** The valid segments, in offset order. */
   final List<Segment> segments = new ArrayList<>();
 
@@ -48,6 +57,7 @@ public final class LogLoader {
 
   private final List<Path> segmentFiles = new ArrayList<>();
   private boolean hasLoaded;
+  private GapFiller gapFiller = (_, _) -> null;
   private final TreeSet<Long> baseOffsets = new TreeSet<>();
   private final Disk disk;
   private final Path directory;
@@ -65,6 +75,10 @@ public final class LogLoader {
     this.directory = directory;
     this.isPartitionLog = isPartitionLog;
     this.durableOffset = durableOffset;
+  }
+
+  public void setGapFiller(GapFiller gapFiller) {
+    this.gapFiller = gapFiller;
   }
 
   public @Nullable String getDamage() {
@@ -119,6 +133,7 @@ public final class LogLoader {
     candidates.forEach(segment -> baseOffsets.add(segment.baseOffset));
     var rejected = new ArrayList<Path>();
     for (Segment segment : candidates) {
+      fillGapBefore(segment);
       if (canFollow(segment)) {
         Path indexFile = segment.getSibling(IndexFile.SUFFIX);
         loadSegment(segment, indexFiles.contains(indexFile), segment == candidates.getLast());
@@ -131,6 +146,24 @@ public final class LogLoader {
     }
     obsoleteFiles.addAll(indexFiles.stream().sorted().toList());
     obsoleteFiles.addAll(rejected.reversed());
+  }
+
+  private void fillGapBefore(Segment segment) throws IOException {
+    if (segments.isEmpty() || damage != null) {
+      return;
+    }
+    Segment previous = segments.getLast();
+    Segment filler =
+        previous.endOffset < segment.baseOffset && previous.sizeBytes == previous.fileBytes
+            ? gapFiller.fillGap(previous, segment.baseOffset)
+            : null;
+    if (filler != null) {
+      if (previous.sizeBytes == 0) {
+        // The filler has replaced this segment's file.
+        segments.removeLast();
+      }
+      loadSegment(filler, /* hasIndexFile= */ false, /* isLast= */ false);
+    }
   }
 
   private boolean canFollow(Segment segment) {

@@ -34,7 +34,7 @@ public final class PartitionMetadataFile {
         disk, directory.resolve(NAME), (PREFIX + topicId).getBytes(US_ASCII));
   }
 
-  static void write(Disk disk, Path directory, Uuid topicId) throws IOException {
+  public static void write(Disk disk, Path directory, Uuid topicId) throws IOException {
     disk.replace(directory.resolve(NAME), (PREFIX + topicId).getBytes(US_ASCII));
   }
 }

@@ -35,6 +35,14 @@ public final class SegmentScanner {
     return new Boundary(offset, position);
   }
 
+  /** Moves past all complete batches, and returns the offset after the last. */
+  public long skipToEnd() throws IOException {
+    while (hasHeader()) {
+      advance();
+    }
+    return offset;
+  }
+
   /** Returns whether a plausible header is at the cursor, whose batch ends within the limit. */
   boolean hasHeader() throws IOException {
     ByteBuffer header = peek(Batches.HEADER_BYTES);

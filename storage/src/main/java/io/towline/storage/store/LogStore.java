@@ -154,6 +154,11 @@ public final class LogStore implements Closeable {
     repairs.setCopyFinder(finder);
   }
 
+  /** Returns how many threads may use the disk at once. */
+  public int getThreadCount() {
+    return config.threadCount();
+  }
+
   public Path getDirectory() {
     return directory;
   }

@@ -1,8 +1,13 @@
 package io.towline.storage.store;
 
+import io.towline.config.Config;
+import io.towline.config.resource.ResourceBudget;
 import io.towline.protocol.Uuid;
+import io.towline.storage.MetaProperties;
 import io.towline.storage.disk.Disk;
+import io.towline.storage.disk.LocalDisk;
 import io.towline.storage.recovery.MovedLog;
+import io.towline.storage.stock.DirectoryHandover;
 import io.towline.storage.witness.WitnessLocation;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -15,6 +20,37 @@ import java.util.function.BiConsumer;
 /** Opens the data directories of a broker together, since logs may have moved between them. */
 public final class LogStores {
   private LogStores() {}
+
+  /**
+   * Does as {@link #openAll} on the local disk, after it has taken the directories over from stock.
+   */
+  public static Map<Uuid, LogStore> acquireAll(
+      Config config,
+      Map<Path, MetaProperties> identities,
+      ResourceBudget budget,
+      BiConsumer<Path, IOException> failureHandler)
+      throws IOException {
+    StoreConfig storeConfig = StoreConfig.from(config, budget, identities.size());
+    var locations = new LinkedHashMap<Uuid, WitnessLocation>();
+    for (var entry : identities.entrySet()) {
+      Uuid id = entry.getValue().directoryId();
+      WitnessLocation location = WitnessLocation.choose(config, entry.getKey());
+      try {
+        DirectoryHandover.acquireDirectory(
+            LocalDisk.INSTANCE, location, id, storeConfig.threadCount());
+        locations.put(id, location);
+      } catch (IOException e) {
+        failureHandler.accept(entry.getKey(), e);
+      }
+    }
+    return openAll(LocalDisk.INSTANCE, locations, storeConfig, failureHandler);
+  }
+
+  /** Shuts a store from {@link #acquireAll} down cleanly, and lets stock start on its directory. */
+  public static void releaseStore(LogStore store, long lastBrokerEpoch) throws IOException {
+    store.close(lastBrokerEpoch);
+    DirectoryHandover.releaseDirectory(LocalDisk.INSTANCE, store.getDirectory(), store.getLogs());
+  }
 
   /**
    * Returns the stores that could be opened, by directory id.

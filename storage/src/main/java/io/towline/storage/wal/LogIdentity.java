@@ -10,6 +10,16 @@ import io.towline.protocol.WireWriter;
  * @param logId unique in the store, so a re-created partition shares no entries with the old one
  */
 public record LogIdentity(long logId, Uuid topicId, String topic, int partition) {
+  /** Returns the identity of the log whose directory has {@code name}, which is TOPIC-PARTITION. */
+  public static LogIdentity parseDirectoryName(long logId, Uuid topicId, String name) {
+    int separatorIndex = name.lastIndexOf('-');
+    return new LogIdentity(
+        logId,
+        topicId,
+        name.substring(0, separatorIndex),
+        Integer.parseInt(name.substring(separatorIndex + 1)));
+  }
+
   public String getDirectoryName() {
     return topic + "-" + partition;
   }

@@ -1,0 +1,52 @@
+# Swapping brokers in place
+
+A running cluster could get Towline's controllers but not its brokers. Segments and directory names already matched stock's.
+
+## Keeping stock off a write-ahead log
+
+After a Towline crash, acknowledged records may be only in the write-ahead log, and stock would start without them.
+
+| Option | Result |
+|---|---|
+| Another `version` in `meta.properties` | Stock exits before it registers, but so do earlier Towline releases, and a controller that shares the directory |
+| An explicit command before every rollback | One more step, and the guard is needed anyway |
+| **An empty directory whose name stock cannot parse** | All three releases exit and print the name. Stock has registered by then, so the next start is unclean |
+
+A clean shutdown writes stock's start offsets and high watermarks, and then removes the guard. It does not write
+`.kafka_cleanshutdown` or recovery points, which would halve stock's scan: a stock start that fails midway writes that marker again,
+and the next one would trust a half-built transaction index. This comes from reading stock's source, not from a run.
+
+## Who owns a directory
+
+The earlier refusal looked for `cleaner-offset-checkpoint`, which a broker without a cleaner lacks. Stock creates
+`recovery-point-offset-checkpoint` before it opens any log, so that file is the evidence, and deleting it commits a conversion.
+
+The first design created the guard first. A refused stock start during an interrupted conversion could then have rewritten the
+start offsets. Now the conversion produces a cleanly closed Towline directory, stock can start after each of its steps, and the
+ordinary recovery runs unchanged afterwards.
+
+## Gaps
+
+Stock's compaction removes the last batches of a segment; Towline's recovery takes that for damage. Relaxing the rule would have lost
+its detection of a cut segment. Appending an empty batch can tear. So each gap gets a one-batch segment of its own, written atomically.
+After a crash, a gap above the recovery point of a log without any sign of compaction counts as a lost tail.
+
+## The scan
+
+Stock's `.index`, `.timeindex`, `.txnindex`, `.snapshot` and epoch files could replace the two reads of every segment. That was not
+built: the scan has one source of truth and also checks each checksum. It is the main cost for large brokers. State that only
+stock's snapshot has, that of producers whose records are all deleted, is lost; such a producer continues after one retry.
+
+## Replication
+
+- The leadership proof holds for a stock follower, which removes a partition from its fetcher before it leads. It must use the session
+  that holds the partition, so the confirmer has one source for each session.
+- Ending a stock follower's poll once was the plan. It may get the metadata after the leader, so its polls last 25 ms for one second.
+- Stock sends no start offset with OFFSET_OUT_OF_RANGE, so the follower asks with ListOffsets.
+- Excluding stock followers from the latency comparison, since they do not sync, was written and dropped: no wait under 60 ms
+  counts, and it would have hidden a stalled follower beside a stock one.
+
+## Refusals
+
+Requiring `share.version=0` and `streams.version=0` would need no query, but both are on in every new 4.4.0 cluster. So the
+check asks for the groups that exist. It runs before the conversion, which would discard a tiered topic's remote epochs.

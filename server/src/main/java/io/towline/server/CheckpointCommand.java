@@ -1,0 +1,61 @@
+package io.towline.server;
+
+import io.towline.config.Config;
+import io.towline.config.ConfigFile;
+import io.towline.config.NodeSettings;
+import io.towline.config.resource.ResourceBudget;
+import io.towline.protocol.Uuid;
+import io.towline.server.cli.Main;
+import io.towline.storage.MetaProperties;
+import io.towline.storage.store.LogStore;
+import io.towline.storage.store.LogStores;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+/** {@code towline checkpoint}. */
+@Command(
+    name = "checkpoint",
+    description = {
+      "Writes a crashed broker's write-ahead logs to its segments, so that stock Kafka can start on them.",
+      "A clean shutdown does the same."
+    },
+    footer = {"", "Example:", "  towline checkpoint /etc/kafka/broker.properties"})
+public final class CheckpointCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "FILE", description = "The stopped broker's properties file.")
+  private Path configFile;
+
+  @Override
+  public Integer call() throws IOException {
+    Config config = ConfigFile.load(configFile);
+    if (!config.get(NodeSettings.PROCESS_ROLES).contains(NodeSettings.Role.BROKER)) {
+      throw config.createError(NodeSettings.PROCESS_ROLES, "only a broker has a write-ahead log.");
+    }
+    var failures = new ArrayList<String>();
+    try (var directories = new NodeDirectories(config)) {
+      Map<Path, MetaProperties> identities = directories.getLogIdentities();
+      NodeDirectories.listStockDirectories(config).forEach(identities::remove);
+      if (!identities.isEmpty()) {
+        Map<Uuid, LogStore> stores =
+            LogStores.acquireAll(
+                config,
+                identities,
+                ResourceBudget.createForProcess(),
+                (path, error) -> failures.add(path + ": " + Main.describeFailure(error)));
+        for (LogStore store : stores.values()) {
+          LogStores.releaseStore(store, store.getCleanShutdownEpoch().orElse(-1));
+        }
+      }
+    }
+    if (!failures.isEmpty()) {
+      throw new IOException("Cannot recover " + String.join("; ", failures));
+    }
+    System.out.println(
+        "Stock Kafka or Towline can start on " + NodeSettings.getLogDirectories(config));
+    return 0;
+  }
+}

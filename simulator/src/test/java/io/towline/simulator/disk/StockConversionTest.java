@@ -1,0 +1,242 @@
+package io.towline.simulator.disk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.towline.config.Config;
+import io.towline.protocol.Uuid;
+import io.towline.protocol.record.RecordBatch;
+import io.towline.protocol.record.RecordBatchBuilder;
+import io.towline.storage.disk.DiskFile;
+import io.towline.storage.log.PartitionLog;
+import io.towline.storage.stock.DirectoryHandover;
+import io.towline.storage.store.LogStore;
+import io.towline.storage.store.StoreConfig;
+import io.towline.storage.witness.WitnessLocation;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Converts stock directories in states that a real broker reaches only by chance. */
+class StockConversionTest {
+  private static final Path DATA = Path.of("/data");
+  private static final Path PARTITION = DATA.resolve("events-0");
+  private static final Path RECOVERY_POINTS = DATA.resolve("recovery-point-offset-checkpoint");
+  private static final Path CLEAN_SHUTDOWN = DATA.resolve(".kafka_cleanshutdown");
+  private static final Path GUARD = DATA.resolve(DirectoryHandover.GUARD_NAME);
+  private static final WitnessLocation LOCATION =
+      new WitnessLocation.OtherDevice(DATA, Path.of("/witness"));
+  private static final String STOCK_SUFFIX = "." + "a".repeat(32);
+
+  private MemoryDisk disk = new MemoryDisk();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void losesNothingAtAnyInterruption(boolean losesPower) throws IOException {
+    boolean isInterrupted = true;
+    for (int seed = 0; isInterrupted; seed++) {
+      writeInterruptedCompaction();
+      disk.failAfterOperations(seed / 10);
+      try {
+        acquireDirectory();
+        isInterrupted = false;
+      } catch (IOException _) {
+        // The next start continues.
+      }
+      disk.killProcess();
+      if (losesPower) {
+        disk.losePower(new Random(seed));
+      }
+      if (!disk.exists(PARTITION.resolve("leader-epoch-checkpoint"))
+          && disk.exists(RECOVERY_POINTS)) {
+        assertThat(readText(RECOVERY_POINTS))
+            .as("stock must rebuild the epochs")
+            .isEqualTo("0\n0\n");
+      }
+      try (LogStore store = openStore()) {
+        PartitionLog log = store.getLogs().getFirst();
+        assertThat(readOffsets(log)).as("seed %d", seed).containsExactly(5L, 11L, 13L, 20L, 21L);
+        assertThat(List.of(log.getStartOffset(), log.getHighWatermark(), log.getEndOffset()))
+            .containsExactly(4L, 21L, 22L);
+        assertThat(store.getDamage()).isEmpty();
+        assertThat(store.getCleanShutdownEpoch()).isEmpty();
+        assertThat(disk.exists(GUARD)).isTrue();
+      }
+    }
+  }
+
+  @Test
+  void cutsALogAtAGapThatAPowerLossMayHaveCaused() throws IOException {
+    createDirectory(1);
+    writeSegment(0, ".log", 0, 1);
+    writeSegment(5, ".log", 5);
+    try (LogStore store = openStore()) {
+      assertThat(store.getLogs().getFirst().getEndOffset()).isEqualTo(2);
+      assertThat(disk.list(DATA.resolve("events-0.1-stray"))).hasSize(1);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, is invalid at offset=0", "true, before Kafka 0.11"})
+  void refusesASyncedSegmentThatItCannotRead(boolean isLegacy, String message) throws IOException {
+    createDirectory(2);
+    writeSegment(0, ".log", 0, 1);
+    disk.flipBit(
+        getPath(0, ".log"),
+        8L * (isLegacy ? RecordBatch.MAGIC_INDEX : RecordBatch.HEADER_BYTES) + 1);
+    List<Path> files = disk.list(PARTITION);
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThatThrownBy(this::acquireDirectory).hasMessageContaining(message);
+    }
+    assertThat(disk.list(PARTITION)).isEqualTo(files);
+    assertThat(DirectoryHandover.isOwnedByStock(disk, DATA)).isTrue();
+  }
+
+  @Test
+  void usesNoneOfItsEarlierFilesAfterStockHasRun() throws IOException {
+    createDirectory(0);
+    LogStore first = openStore();
+    first
+        .getLogs()
+        .getFirst()
+        .append(new RecordBatchBuilder().append(0, null, ByteBuffer.allocate(200_000)).build(0, 1));
+    first.close(7);
+    DirectoryHandover.releaseDirectory(disk, DATA, first.getLogs());
+    assertThat(disk.exists(GUARD)).isFalse();
+    assertThat(disk.exists(getPath(0, ".towline-index"))).isTrue();
+
+    writeSegment(0, ".log", LongStream.range(0, 4_000).toArray());
+    writeText(RECOVERY_POINTS, "");
+    writeText(CLEAN_SHUTDOWN, "{\"version\":0,\"brokerEpoch\":9}");
+    disk.createDirectories(DATA.resolve("moving-0" + STOCK_SUFFIX + "-future"));
+    Path deleted = DATA.resolve("old-0" + STOCK_SUFFIX + "-delete");
+    disk.createDirectories(deleted);
+    writeText(deleted.resolve("leader-epoch-checkpoint"), "");
+    try (LogStore store = openStore()) {
+      assertThat(readOffsets(store.getLogs().getFirst())).hasSize(4_000);
+      assertThat(store.getCleanShutdownEpoch()).hasValue(9);
+      store.removeDeletedFiles();
+      assertThat(disk.list(DATA))
+          .contains(DATA.resolve("moving-0" + STOCK_SUFFIX + "-stray"))
+          .doesNotContain(deleted);
+    }
+  }
+
+  @Test
+  void keepsTheEndOffsetOfALogThatNeverHadASegment() throws IOException {
+    disk.createDirectories(DATA);
+    LogStore first = openStore();
+    PartitionLog log = first.create(new Uuid(7, 7), "events", 0);
+    log.append(createBatch(0));
+    log.deletePrefix(1);
+    first.close(7);
+    DirectoryHandover.releaseDirectory(disk, DATA, first.getLogs());
+    assertThat(disk.list(PARTITION))
+        .contains(getPath(1, ".log"), PARTITION.resolve("partition.metadata"));
+    try (LogStore store = openStore()) {
+      assertThat(store.getLogs().getFirst().getEndOffset()).isOne();
+      assertThat(store.getCleanShutdownEpoch()).hasValue(7);
+    }
+  }
+
+  @Test
+  void keepsTheWriteAheadLogIfStockStartedWithoutTheGuard() throws IOException {
+    createDirectory(0);
+    try (LogStore store = openStore()) {
+      store.getLogs().getFirst().append(createBatch(0));
+      store.commit();
+    }
+    disk.delete(GUARD);
+    writeText(RECOVERY_POINTS, "");
+    assertThatThrownBy(this::acquireDirectory).hasMessageContaining("write-ahead log held records");
+    disk.delete(RECOVERY_POINTS);
+    try (LogStore store = openStore()) {
+      assertThat(readOffsets(store.getLogs().getFirst())).containsExactly(0L);
+    }
+  }
+
+  /**
+   * Writes a crashed log with gaps, an empty segment, a half-installed compaction result and a torn
+   * tail.
+   */
+  private void writeInterruptedCompaction() throws IOException {
+    createDirectory(20);
+    writeText(DATA.resolve("log-start-offset-checkpoint"), "0\n1\nevents 0 4\n");
+    writeText(DATA.resolve("replication-offset-checkpoint"), "0\n1\nevents 0 21\n");
+    writeSegment(0, ".log", 2, 5);
+    writeSegment(8, ".log");
+    writeSegment(10, ".log.deleted", 10, 11);
+    writeSegment(10, ".log.swap", 11, 13);
+    writeSegment(12, ".log", 12, 13, 14);
+    writeSegment(20, ".log", 20, 21, 22);
+    try (DiskFile file = disk.openForWrite(getPath(20, ".log"))) {
+      file.truncate(file.getSize() - 3);
+      file.sync();
+    }
+  }
+
+  private void createDirectory(long recoveryPoint) throws IOException {
+    disk = new MemoryDisk();
+    disk.createDirectories(PARTITION);
+    writeText(PARTITION.resolve("partition.metadata"), "version: 0\ntopic_id: " + new Uuid(7, 7));
+    writeText(PARTITION.resolve("leader-epoch-checkpoint"), "0\n1\n3 0\n");
+    writeText(RECOVERY_POINTS, "0\n1\nevents 0 " + recoveryPoint + "\n");
+  }
+
+  private void writeSegment(long baseOffset, String suffix, long... offsets) throws IOException {
+    disk.delete(getPath(baseOffset, suffix));
+    try (DiskFile file = disk.openForWrite(getPath(baseOffset, suffix))) {
+      file.write(LongStream.of(offsets).mapToObj(StockConversionTest::createBatch).toList(), 0);
+      file.sync();
+    }
+    writeText(getPath(baseOffset, suffix.replace(".log", ".index")), "");
+  }
+
+  private void acquireDirectory() throws IOException {
+    DirectoryHandover.acquireDirectory(disk, LOCATION, Uuid.ZERO, 1);
+  }
+
+  private LogStore openStore() throws IOException {
+    acquireDirectory();
+    return LogStore.open(
+        disk,
+        LOCATION,
+        Uuid.ZERO,
+        StoreConfig.from(new Config("test", Map.of("towline.log.sync.threads", "1"))));
+  }
+
+  private void writeText(Path path, String text) throws IOException {
+    disk.replace(path, text.getBytes(UTF_8));
+  }
+
+  private String readText(Path path) throws IOException {
+    return new String(disk.readAll(path), UTF_8);
+  }
+
+  private static Path getPath(long baseOffset, String suffix) {
+    return PARTITION.resolve("%020d%s".formatted(baseOffset, suffix));
+  }
+
+  private static ByteBuffer createBatch(long offset) {
+    return new RecordBatchBuilder().append(0, null, null).build(offset, 3);
+  }
+
+  private static List<Long> readOffsets(PartitionLog log) throws IOException {
+    var batches = new ArrayList<RecordBatch>();
+    log.forEachBatch(0, bytes -> batches.add(RecordBatch.wrap(bytes)));
+    return batches.stream()
+        .filter(batch -> batch.recordCount() > 0)
+        .map(RecordBatch::baseOffset)
+        .toList();
+  }
+}

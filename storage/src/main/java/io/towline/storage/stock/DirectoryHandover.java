@@ -1,0 +1,81 @@
+package io.towline.storage.stock;
+
+import io.towline.protocol.Uuid;
+import io.towline.storage.disk.Disk;
+import io.towline.storage.disk.Volume;
+import io.towline.storage.log.PartitionLog;
+import io.towline.storage.segment.PartitionMetadataFile;
+import io.towline.storage.segment.Segment;
+import io.towline.storage.wal.CommitWitness;
+import io.towline.storage.witness.WitnessLocation;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+
+/** Decides whether stock may start on a data directory. The caller holds the directory's lock. */
+public final class DirectoryHandover {
+  /**
+   * An empty directory that exists while records may be only in the write-ahead log. Stock exits on
+   * a directory whose name does not end in a partition number, and prints that name.
+   */
+  public static final String GUARD_NAME = "towline-wal-in-use.run-towline-checkpoint";
+
+  private DirectoryHandover() {}
+
+  /** Returns whether a stock broker was the last to open the logs in {@code directory}. */
+  public static boolean isOwnedByStock(Disk disk, Path directory) {
+    return disk.exists(OffsetFile.RECOVERY_POINTS.getPath(directory))
+        && !disk.exists(directory.resolve(GUARD_NAME));
+  }
+
+  /** Converts the directory if stock owns it, and keeps stock from starting on it. */
+  public static void acquireDirectory(
+      Disk disk, WitnessLocation location, Uuid directoryId, int threadCount) throws IOException {
+    Path directory = location.dataDirectory();
+    if (isOwnedByStock(disk, directory)) {
+      try (var witness = new CommitWitness(disk, location, directoryId);
+          Volume volume = disk.openVolume(directory)) {
+        new StockDirectory(disk, directory)
+            .convertLogs(volume, witness.getInitialCount(), threadCount);
+      }
+    }
+    // After a kill, the end of a conversion may be visible but not durable.
+    disk.syncDirectory(directory);
+    disk.createDirectories(directory.resolve(GUARD_NAME));
+    // Stock also creates these files in a start that the guard ends.
+    for (OffsetFile file : OffsetFile.values()) {
+      disk.delete(file.getPath(directory));
+    }
+    disk.delete(directory.resolve(StockDirectory.CLEAN_SHUTDOWN_FILE));
+    disk.syncDirectory(directory);
+  }
+
+  /**
+   * Lets stock start on the directory of a store that was shut down cleanly. Without a recovery
+   * point or a clean shutdown file, stock rebuilds its indexes, epochs and producer state from the
+   * segments.
+   */
+  public static void releaseDirectory(Disk disk, Path directory, List<PartitionLog> logs)
+      throws IOException {
+    for (PartitionLog log : logs) {
+      if (log.getSizeBytes() == 0 && log.getEndOffset() > 0) {
+        createEmptySegment(disk, log);
+      }
+    }
+    try (Volume volume = disk.openVolume(directory)) {
+      volume.sync();
+    }
+    OffsetFile.START_OFFSETS.writeOffsets(disk, directory, logs, PartitionLog::getStartOffset);
+    OffsetFile.HIGH_WATERMARKS.writeOffsets(disk, directory, logs, PartitionLog::getHighWatermark);
+    disk.deleteDirectory(directory.resolve(GUARD_NAME));
+  }
+
+  /** Stock would restart the offsets of a log without a directory at 0. */
+  private static void createEmptySegment(Disk disk, PartitionLog log) throws IOException {
+    if (PartitionMetadataFile.read(disk, log.getDirectory()).isEmpty()) {
+      disk.createDirectories(log.getDirectory());
+      PartitionMetadataFile.write(disk, log.getDirectory(), log.getTopicId());
+    }
+    disk.openForWrite(new Segment(log.getDirectory(), log.getEndOffset()).getPath()).close();
+  }
+}

@@ -1,0 +1,166 @@
+package io.towline.storage.stock;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.towline.storage.disk.Disk;
+import io.towline.storage.disk.Volume;
+import io.towline.storage.log.CompactionProgress;
+import io.towline.storage.log.LogCheckpoint;
+import io.towline.storage.log.LogOrigin;
+import io.towline.storage.log.PartitionLog;
+import io.towline.storage.recovery.Checkpoint;
+import io.towline.storage.recovery.Parallel;
+import io.towline.storage.recovery.StoreRecovery;
+import io.towline.storage.segment.DirectoryNames;
+import io.towline.storage.segment.PartitionMetadataFile;
+import io.towline.storage.wal.LogIdentity;
+import io.towline.storage.wal.Revision;
+import io.towline.storage.wal.WalPosition;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A data directory as a stock broker left it. A conversion turns it into one that Towline has shut
+ * down cleanly. Both kinds of broker can start after an interruption at any point.
+ */
+public final class StockDirectory {
+  private static final Logger LOG = LoggerFactory.getLogger(StockDirectory.class);
+
+  static final String CLEAN_SHUTDOWN_FILE = ".kafka_cleanshutdown";
+  private static final Pattern BROKER_EPOCH = Pattern.compile("\"brokerEpoch\":\\s*(\\d{1,18})");
+  private static final Pattern FUTURE_NAME = Pattern.compile("(.+\\.\\p{XDigit}{32})-future");
+
+  private final Disk disk;
+  private final Path directory;
+  private final boolean wasShutDown;
+  private final Map<String, Long> recoveryPoints;
+  private final Map<String, Long> startOffsets;
+  private final Map<String, Long> highWatermarks;
+  private final Map<String, Long> compactedOffsets;
+
+  /** Reads stock's checkpoint files, and changes nothing. */
+  public StockDirectory(Disk disk, Path directory) throws IOException {
+    this.disk = disk;
+    this.directory = directory;
+    wasShutDown = disk.exists(directory.resolve(CLEAN_SHUTDOWN_FILE));
+    recoveryPoints = OffsetFile.RECOVERY_POINTS.readOffsets(disk, directory);
+    startOffsets = OffsetFile.START_OFFSETS.readOffsets(disk, directory);
+    highWatermarks = OffsetFile.HIGH_WATERMARKS.readOffsets(disk, directory);
+    compactedOffsets = OffsetFile.COMPACTED_OFFSETS.readOffsets(disk, directory);
+  }
+
+  /**
+   * Returns the bytes that a conversion reads, and throws if it is bound to fail. Stock may be
+   * running.
+   */
+  public long inspectSegments() throws IOException {
+    if (Checkpoint.read(disk, directory).filter(checkpoint -> !checkpoint.isClosed()).isPresent()) {
+      throw new IOException(
+          ("Stock Kafka was started on %s while Towline's write-ahead log held records."
+                  + " Delete %s there to keep stock's logs, or %s if stock has appended nothing")
+              .formatted(
+                  directory,
+                  Checkpoint.FILE_NAME,
+                  OffsetFile.RECOVERY_POINTS.getPath(directory).getFileName()));
+    }
+    long sizeBytes = 0;
+    for (Path path : StoreRecovery.listLogDirectories(disk, directory)) {
+      sizeBytes += new StockPartition(disk, path).inspectSegments();
+    }
+    return sizeBytes;
+  }
+
+  /** Converts the directory. The write-ahead log continues at the witness's {@code commitCount}. */
+  void convertLogs(Volume volume, long commitCount, int threadCount) throws IOException {
+    LOG.info(
+        "Converting the stock broker's directory {}, which reads {} bytes",
+        directory,
+        inspectSegments());
+    var partitions = new ArrayList<StockPartition>();
+    var identities = new ArrayList<LogIdentity>();
+    for (Path path : StoreRecovery.listLogDirectories(disk, directory)) {
+      // The store's recovery turns a directory without a topic id into a stray.
+      PartitionMetadataFile.read(disk, path)
+          .ifPresent(topicId -> {
+            partitions.add(new StockPartition(disk, path));
+            identities.add(
+                LogIdentity.parseDirectoryName(
+                    identities.size(), topicId, path.getFileName().toString()));
+          });
+    }
+    // Stock does not sync its appends, and an index file may describe only durable bytes.
+    volume.sync();
+    Parallel.forEach(partitions, threadCount, StockPartition::prepareScan);
+    volume.sync();
+    var entries = new ConcurrentSkipListMap<Long, LogCheckpoint>();
+    Parallel.forEach(
+        identities, threadCount, identity -> entries.put(identity.logId(), scanLog(identity)));
+    renameFutureLogs();
+
+    // From here on stock would recover every segment, so it trusts none of the files deleted next.
+    long brokerEpoch = readBrokerEpoch();
+    disk.delete(directory.resolve(CLEAN_SHUTDOWN_FILE));
+    OffsetFile.RECOVERY_POINTS.writeOffsets(disk, directory, List.of(), PartitionLog::getEndOffset);
+    Parallel.forEach(partitions, threadCount, StockPartition::deleteDerivedFiles);
+    for (int index = 0; index < WalPosition.FILE_COUNT; index++) {
+      disk.delete(WalPosition.getPath(directory, index));
+      disk.openForWrite(WalPosition.getPath(directory, index)).close();
+    }
+    volume.sync();
+
+    var walStart = new WalPosition(0, commitCount, 0);
+    new Checkpoint(brokerEpoch, true, walStart, List.copyOf(entries.values()), List.of())
+        .write(disk, directory);
+    disk.delete(OffsetFile.RECOVERY_POINTS.getPath(directory));
+    LOG.info(
+        "Converted {} logs in {}, after {} of stock Kafka",
+        entries.size(),
+        directory,
+        wasShutDown ? "a clean shutdown" : "a crash");
+  }
+
+  private LogCheckpoint scanLog(LogIdentity identity) throws IOException {
+    String name = identity.getDirectoryName();
+    Revision extent =
+        new StockPartition(disk, directory.resolve(name))
+            .scanSegments(
+                startOffsets.getOrDefault(name, 0L),
+                wasShutDown ? Long.MAX_VALUE : recoveryPoints.getOrDefault(name, 0L),
+                compactedOffsets.containsKey(name));
+    return new LogCheckpoint(
+        identity,
+        extent,
+        highWatermarks.getOrDefault(name, 0L),
+        CompactionProgress.NONE,
+        LogOrigin.ADOPTED);
+  }
+
+  /** Ends stock's moves between log directories. The source of each still has all records. */
+  private void renameFutureLogs() throws IOException {
+    for (Path path : disk.list(directory)) {
+      Matcher name = FUTURE_NAME.matcher(path.getFileName().toString());
+      if (name.matches()) {
+        Path stray = path.resolveSibling(name.group(1) + DirectoryNames.STRAY_SUFFIX);
+        LOG.warn("Renaming {} to {}: it is the target of an unfinished move", path, stray);
+        disk.rename(path, stray);
+      }
+    }
+  }
+
+  private long readBrokerEpoch() throws IOException {
+    Matcher epoch =
+        BROKER_EPOCH.matcher(
+            wasShutDown
+                ? new String(disk.readAll(directory.resolve(CLEAN_SHUTDOWN_FILE)), UTF_8)
+                : "");
+    return epoch.find() ? Long.parseLong(epoch.group(1)) : Checkpoint.NO_BROKER_EPOCH;
+  }
+}

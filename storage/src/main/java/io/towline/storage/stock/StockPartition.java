@@ -1,0 +1,207 @@
+package io.towline.storage.stock;
+
+import io.towline.protocol.record.RecordBatch;
+import io.towline.storage.EpochCache;
+import io.towline.storage.batch.Boundary;
+import io.towline.storage.batch.EmptyBatches;
+import io.towline.storage.disk.Disk;
+import io.towline.storage.disk.DiskFile;
+import io.towline.storage.log.Log;
+import io.towline.storage.segment.DirectoryNames;
+import io.towline.storage.segment.IndexFile;
+import io.towline.storage.segment.LogLoader;
+import io.towline.storage.segment.Segment;
+import io.towline.storage.segment.SegmentScanner;
+import io.towline.storage.wal.Revision;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The steps that convert one partition directory. Each can be repeated, and leaves a log that stock
+ * can open.
+ */
+record StockPartition(Disk disk, Path directory) {
+  private static final Logger LOG = LoggerFactory.getLogger(StockPartition.class);
+
+  private static final Pattern OFFSET_FILE_NAME = Pattern.compile("(0\\d{19})(\\..+)");
+  private static final Pattern TOWLINE_FILE_NAME =
+      Pattern.compile("towline-state|\\d{20}\\.towline-index");
+
+  /** The length of the smallest message in format 0. */
+  private static final int MIN_LEGACY_LENGTH = 14;
+
+  /** Returns the size of the segments, and throws if one starts in a format before magic 2. */
+  long inspectSegments() throws IOException {
+    long sizeBytes = 0;
+    for (var segment : listFiles(".log").entrySet()) {
+      try (DiskFile file = disk.openForRead(segment.getValue())) {
+        sizeBytes += file.getSize();
+        if (file.getSize() > RecordBatch.MAGIC_INDEX
+            && isLegacyHeader(file.read(0, RecordBatch.MAGIC_INDEX + 1), segment.getKey())) {
+          throw new IOException(
+              "%s has records in a format from before Kafka 0.11, which Towline does not read. Delete or copy them first"
+                  .formatted(segment.getValue()));
+        }
+      } catch (NoSuchFileException _) {
+        // A running stock broker has deleted the segment.
+      }
+    }
+    return sizeBytes;
+  }
+
+  /** Deletes the files of an earlier Towline run, and completes an interrupted compaction. */
+  void prepareScan() throws IOException {
+    deleteFiles(TOWLINE_FILE_NAME);
+    // Stock renames its output from .cleaned to .swap in descending order, and then removes the
+    // input.
+    NavigableMap<Long, Path> unfinished = listFiles(".log.cleaned");
+    NavigableMap<Long, Path> swaps = listFiles(".log.swap");
+    for (var swap : swaps.descendingMap().entrySet()) {
+      if (unfinished.floorKey(swap.getKey()) == null) {
+        replaceSegments(swap.getKey(), swap.getValue());
+      } else {
+        disk.delete(swap.getValue());
+      }
+      disk.syncDirectory(directory);
+    }
+  }
+
+  /**
+   * Checks every batch, saves the indexes and returns the extent of the valid prefix.
+   *
+   * @param recoveryPoint the offset below which stock has synced the log
+   * @param isCompacted whether stock has completed a compaction of the log
+   */
+  Revision scanSegments(long checkpointedStartOffset, long recoveryPoint, boolean isCompacted)
+      throws IOException {
+    NavigableMap<Long, Path> replaced = listFiles(".log.deleted");
+    var loader = new LogLoader(disk, directory, true, 0);
+    // Any other gap may be an unsynced end of a segment that a power loss has removed.
+    loader.setGapFiller((previous, endOffset) ->
+        endOffset <= recoveryPoint
+                || isCompacted
+                || replaced.ceilingKey(previous.getBaseOffset()) != null
+            ? writeFiller(previous, endOffset, loader.getEpochs().getLastEpoch())
+            : null);
+    loader.load(checkpointedStartOffset);
+    List<Segment> segments = loader.getSegments();
+    if (segments.isEmpty()) {
+      return new Revision(0, checkpointedStartOffset, checkpointedStartOffset, EpochCache.NO_EPOCH);
+    }
+    Segment last = segments.getLast();
+    boolean isCut = loader.getDamage() != null || last.getSizeBytes() < last.getFileBytes();
+    if ((isCut && last.getEndOffset() < recoveryPoint)
+        || loader.getSuspectOffset() != Long.MAX_VALUE) {
+      throw new IOException(
+          ("%s is invalid at offset=%d, which no crash explains. Start stock Kafka again, or move that"
+                  + " directory out of log.dirs so that the replica is fetched from its leader")
+              .formatted(directory, last.getEndOffset()));
+    }
+    if (isCut) {
+      moveToStray(listFiles(".log").tailMap(last.getBaseOffset(), false));
+    }
+    for (Segment segment : segments) {
+      if (segment.getSizeBytes() >= IndexFile.MIN_UNINDEXED_BYTES) {
+        IndexFile.write(disk, segment, IndexFile.encode(segment, loader.getEpochs()));
+      }
+    }
+    long startOffset = Math.max(checkpointedStartOffset, segments.getFirst().getBaseOffset());
+    return new Revision(
+        0,
+        startOffset,
+        Math.max(startOffset, last.getEndOffset()),
+        loader.getEpochs().getLastEpoch());
+  }
+
+  /** Deletes stock's indexes, producer snapshots and leader epochs, which would go stale. */
+  void deleteDerivedFiles() throws IOException {
+    deleteFiles(DirectoryNames.STOCK_FILE_NAME);
+  }
+
+  private static boolean isLegacyHeader(ByteBuffer header, long baseOffset) {
+    byte magic = header.get(RecordBatch.MAGIC_INDEX);
+    return (magic == 0 || magic == 1)
+        && header.getLong(0) >= baseOffset
+        && header.getInt(RecordBatch.LENGTH_INDEX) >= MIN_LEGACY_LENGTH;
+  }
+
+  /**
+   * Stock's compaction can remove the last batches of a segment, whereas a Towline segment ends
+   * where the next starts. A separate file closes the gap atomically, which an append would not.
+   */
+  private Segment writeFiller(Segment previous, long endOffset, int lastEpoch) throws IOException {
+    var filler = new Segment(directory, previous.getEndOffset());
+    ByteBuffer batch = EmptyBatches.create(endOffset - 1, Math.max(0, lastEpoch));
+    var content = new byte[batch.remaining()];
+    batch.get(content);
+    long modifiedTimeMs = disk.getModifiedTimeMs(previous.getPath());
+    disk.replace(filler.getPath(), content);
+    // A segment without timestamps expires by this time.
+    disk.setModifiedTimeMs(filler.getPath(), modifiedTimeMs);
+    return filler;
+  }
+
+  /** Keeps the segments that follow a lost range of offsets. */
+  private void moveToStray(NavigableMap<Long, Path> segments) throws IOException {
+    if (!segments.isEmpty()) {
+      Path stray = DirectoryNames.createStray(disk, directory);
+      LOG.warn(
+          "Moving the segments from offset={} to {}: a crash has removed records before them",
+          segments.firstKey(),
+          stray);
+      for (Path path : segments.descendingMap().values()) {
+        disk.rename(path, stray.resolve(path.getFileName()));
+      }
+    }
+  }
+
+  private void replaceSegments(long baseOffset, Path swap) throws IOException {
+    long endOffset;
+    try (DiskFile file = disk.openForRead(swap)) {
+      endOffset =
+          new SegmentScanner(
+                  file, swap, new Boundary(baseOffset, 0), file.getSize(), Log.SCAN_BYTES)
+              .skipToEnd();
+    }
+    NavigableMap<Long, Path> segments = listFiles(".log");
+    for (Path input :
+        segments.subMap(baseOffset, true, Math.max(endOffset, baseOffset + 1), false).values()) {
+      disk.rename(input, input.resolveSibling(input.getFileName() + ".deleted"));
+    }
+    // Stock rebuilds these for the new segment if it starts next.
+    for (String suffix : List.of(".index", ".timeindex", ".txnindex")) {
+      disk.delete(new Segment(directory, baseOffset).getSibling(suffix));
+    }
+    disk.syncDirectory(directory);
+    disk.rename(swap, new Segment(directory, baseOffset).getPath());
+  }
+
+  /** Returns the files whose names are an offset and {@code suffix}, by that offset. */
+  private NavigableMap<Long, Path> listFiles(String suffix) throws IOException {
+    var files = new TreeMap<Long, Path>();
+    for (Path path : disk.list(directory)) {
+      Matcher name = OFFSET_FILE_NAME.matcher(path.getFileName().toString());
+      if (name.matches() && name.group(2).equals(suffix)) {
+        files.put(Long.parseUnsignedLong(name.group(1)), path);
+      }
+    }
+    return files;
+  }
+
+  private void deleteFiles(Pattern name) throws IOException {
+    for (Path path : disk.list(directory)) {
+      if (name.matcher(path.getFileName().toString()).matches()) {
+        disk.delete(path);
+      }
+    }
+  }
+}

@@ -1,0 +1,5 @@
+/** Passes a data directory between a stock broker and Towline. See journal/broker-swap.md. */
+@NullMarked
+package io.towline.storage.stock;
+
+import org.jspecify.annotations.NullMarked;
