@@ -55,7 +55,9 @@ public record FaultRun(
      */
     TRANSACTION_VERSION_1,
     /** The brokers are stock 4.4.0. */
-    STOCK_BROKERS
+    STOCK_BROKERS,
+    /** Two brokers are stock 4.4.0, with three fetchers for each leader. */
+    MIXED_BROKERS
   }
 
   private static final int BROKER_COUNT = 4;
@@ -150,15 +152,17 @@ public record FaultRun(
     if (variants.contains(Variant.SECURITY)) {
       builder.enableSecurity();
     }
+    int stockBrokerCount = variants.contains(Variant.STOCK_BROKERS) ? BROKER_COUNT : 0;
+    if (variants.contains(Variant.MIXED_BROKERS)) {
+      stockBrokerCount = BROKER_COUNT / 2;
+      builder.setProperty("num.replica.fetchers", "3");
+    }
     // Frequent snapshots and cleanup passes make restarts and catch-ups use them.
     return builder
         .addControllers(controllerCount - stockControllerCount, Distribution.TOWLINE)
         .addControllers(stockControllerCount, Distribution.STOCK_4_4)
-        .addBrokers(
-            BROKER_COUNT,
-            variants.contains(Variant.STOCK_BROKERS)
-                ? Distribution.STOCK_4_4
-                : Distribution.TOWLINE)
+        .addBrokers(BROKER_COUNT - stockBrokerCount, Distribution.TOWLINE)
+        .addBrokers(stockBrokerCount, Distribution.STOCK_4_4)
         .setProperty("metadata.log.max.record.bytes.between.snapshots", "100000")
         .setProperty("log.cleaner.backoff.ms", "1000")
         .setProperty("log.retention.check.interval.ms", "1000")

@@ -1,0 +1,182 @@
+package io.towline.systemtests.swap;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.towline.testkit.AdminOperations;
+import io.towline.testkit.ChildProcess;
+import io.towline.testkit.Cluster;
+import io.towline.testkit.ClusterBuilder;
+import io.towline.testkit.Distribution;
+import io.towline.testkit.Node;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.FeatureUpdate;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.KafkaShareConsumer;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.InvalidConfigurationException;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.streams.CloseOptions;
+import org.apache.kafka.streams.KafkaStreams;
+import org.apache.kafka.streams.StreamsBuilder;
+import org.apache.kafka.streams.StreamsConfig;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Clusters that use what only stock brokers serve. */
+class StockFeatureTest {
+  private static final String TOPIC = "jobs";
+  private static final NewTopic TIERED_TOPIC =
+      new NewTopic("archive", 1, (short) 1).configs(Map.of("remote.storage.enable", "true"));
+
+  @TempDir Path directory;
+
+  @Test
+  void refusesUntilShareGroupsStreamsGroupsAndTieredTopicsAreDeleted() throws Exception {
+    try (Cluster cluster = formatCluster();
+        Admin controllerAdmin = cluster.createControllerAdmin(cluster.getBootstrapControllers())) {
+      Node broker = cluster.getNode(101);
+      Node newBroker = cluster.getNode(102);
+      Admin admin = cluster.getAdmin();
+      cluster.getNode(1).setProperty("remote.log.storage.system.enable", "true");
+      cluster.getNode(1).start();
+      broker.start();
+      cluster.waitUntilServing();
+      admin.createTopics(List.of(new NewTopic(TOPIC, 1, (short) 1))).all().get();
+      createGroups(cluster);
+
+      List<String> groups = List.of("the share group 'workers'", "the streams group 'counts'");
+      var preflight = runPreflight(broker);
+      assertThat(preflight.output()).contains(groups);
+      assertThat(preflight.exitStatus()).isOne();
+      newBroker.start();
+      assertThat(newBroker.waitForExit()).contains(groups).doesNotContain("\tat ");
+      cluster.waitUntil(
+          "the deletion of the groups",
+          () -> {
+            admin.deleteShareGroups(List.of("workers"));
+            admin.deleteStreamsGroups(List.of("counts"));
+            return admin.listGroups().all().get().isEmpty();
+          });
+
+      // The stock broker has no remote storage plug-in, so a topic is tiered only while it is
+      // stopped.
+      broker.terminate();
+      broker.start(Distribution.TOWLINE);
+      assertThat(broker.waitForExit()).contains("__share_group_state").doesNotContain("\tat ");
+      assertThat(broker.getDataDirectory().resolve(".kafka_cleanshutdown")).exists();
+      AdminOperations.setConfig(
+          controllerAdmin,
+          new ConfigResource(ConfigResource.Type.TOPIC, TOPIC),
+          "remote.storage.enable",
+          "true");
+      assertThat(runPreflight(broker).output()).contains("the tiered topic " + TOPIC);
+      AdminOperations.setConfig(
+          controllerAdmin,
+          new ConfigResource(ConfigResource.Type.TOPIC, TOPIC),
+          "remote.log.delete.on.disable",
+          "true");
+      AdminOperations.setConfig(
+          controllerAdmin,
+          new ConfigResource(ConfigResource.Type.TOPIC, TOPIC),
+          "remote.storage.enable",
+          "false");
+
+      broker.start(Distribution.STOCK_4_4);
+      cluster.waitUntilServing();
+      admin.deleteTopics(List.of("__share_group_state")).all().get();
+      runPreflight(broker).requireSuccess();
+      newBroker.start();
+      admin
+          .updateFeatures(
+              Map.of(
+                  "share.version",
+                  new FeatureUpdate((short) 0, FeatureUpdate.UpgradeType.SAFE_DOWNGRADE)))
+          .all()
+          .get();
+      cluster.waitUntilServing();
+      assertShareConsumerFails(cluster);
+      broker.swap(Distribution.TOWLINE);
+      cluster.waitUntilServing();
+
+      assertThatThrownBy(() -> admin.createTopics(List.of(TIERED_TOPIC)).all().get())
+          .hasCauseInstanceOf(InvalidConfigurationException.class)
+          .hasMessageContaining("Towline");
+      assertShareConsumerFails(cluster);
+      assertThat(cluster.findStockFaults()).isEmpty();
+    }
+  }
+
+  private Cluster formatCluster() throws IOException {
+    return new ClusterBuilder(directory)
+        .addControllers(1, Distribution.TOWLINE)
+        .addBrokers(1, Distribution.STOCK_4_4)
+        .addBrokers(1, Distribution.TOWLINE)
+        .setProperty("offsets.topic.num.partitions", "1")
+        .setProperty("offsets.topic.replication.factor", "1")
+        .setProperty("share.coordinator.state.topic.num.partitions", "1")
+        .setProperty("share.coordinator.state.topic.replication.factor", "1")
+        .setProperty("share.coordinator.state.topic.min.isr", "1")
+        .format();
+  }
+
+  private static void createGroups(Cluster cluster) {
+    var topology = new StreamsBuilder();
+    topology.stream(TOPIC);
+    var config =
+        new StreamsConfig(
+            Map.of(
+                "bootstrap.servers",
+                cluster.getBootstrapServers(),
+                "application.id",
+                "counts",
+                "group.protocol",
+                "streams"));
+    try (var consumer = createShareConsumer(cluster);
+        var streams = new KafkaStreams(topology.build(), config)) {
+      streams.start();
+      cluster.waitUntil(
+          "both groups",
+          () -> {
+            consumer.poll(Duration.ofMillis(100));
+            AdminOperations.describePartitions(cluster.getAdmin(), "__share_group_state");
+            return cluster.getAdmin().listGroups().all().get().size() == 2;
+          });
+      streams.close(
+          CloseOptions.groupMembershipOperation(CloseOptions.GroupMembershipOperation.LEAVE_GROUP));
+    }
+  }
+
+  private static void assertShareConsumerFails(Cluster cluster) {
+    try (var consumer = createShareConsumer(cluster)) {
+      cluster.waitUntil(
+          "the share consumer's error",
+          () ->
+              catchThrowable(() -> consumer.poll(Duration.ofMillis(100)))
+                  instanceof UnsupportedVersionException);
+    }
+  }
+
+  private static KafkaShareConsumer<String, String> createShareConsumer(Cluster cluster) {
+    var consumer =
+        new KafkaShareConsumer<>(
+            Map.of("bootstrap.servers", cluster.getBootstrapServers(), "group.id", "workers"),
+            new StringDeserializer(),
+            new StringDeserializer());
+    consumer.subscribe(List.of(TOPIC));
+    return consumer;
+  }
+
+  private ChildProcess.Result runPreflight(Node node) {
+    return ChildProcess.run(
+        Distribution.TOWLINE.createCommand("preflight", node.getConfigFile().toString()),
+        directory);
+  }
+}
