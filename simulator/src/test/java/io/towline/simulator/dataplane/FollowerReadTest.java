@@ -90,7 +90,10 @@ class FollowerReadTest {
     cluster.electLeader(1, 1, 2);
     cluster.writeAndCommit("lost");
     assertThat(Batches.readValues(fetchNow(2, "rack-2", 1))).containsExactly("lost");
-    cluster.electLeader(3, 2, 3);
+    // Broker 3 answers for its other partitions.
+ScriptedBroker follower = cluster.getBroker(2);
+follower.getPlane().getReplicas().getBroker().getFollowerReads().recordResponse(3, follower.getScheduler().getNowMs());
+cluster.electLeader(3, 2, 3);
     assertRefused(fetchNow(2, "rack-2", 1));
   }
 

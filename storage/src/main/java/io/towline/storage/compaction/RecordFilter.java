@@ -125,7 +125,7 @@ public final class RecordFilter {
     for (RecordCursor record = plain.openCursor(); record.next(); ) {
       int start = source.limit() - frames.remaining();
       frames.skipBytes(frames.readVarint());
-      if (shouldKeep(batch, record)) {
+      if (shouldKeep(record)) {
         kept.put(source.slice(start, source.limit() - frames.remaining() - start));
         keptCount++;
         maxTimestamp = Math.max(maxTimestamp, record.timestamp());
@@ -147,14 +147,14 @@ public final class RecordFilter {
 
   private boolean keepsAnyRecord(RecordBatch batch) {
     for (RecordCursor record = batch.openCursor(); record.next(); ) {
-      if (shouldKeep(batch, record)) {
+      if (shouldKeep(record)) {
         return true;
       }
     }
     return false;
   }
 
-  private boolean shouldKeep(RecordBatch batch, RecordCursor record) {
+  private boolean shouldKeep(RecordCursor record) {
     ByteBuffer key = record.key();
     if (key == null || latestOffsets.getOrDefault(key, -1L) > record.offset()) {
       return false;
