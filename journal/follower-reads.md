@@ -12,6 +12,10 @@ leader's, and must cause no wrong answer.
 | Serves while it is out of sync | The consumer sees nothing new until its preference expires, 5 minutes in Java | Refuses outside the ISR, without a lease, or 2.5 s after the leader's last response |
 | Serves consumers without a rack | They stay on a former leader | Refuses them |
 
+The first version assumed that the error returns every client to the leader. With the controller paused, kcat on librdkafka 2.0.2
+received nothing for the test's 2 minutes: it keeps its follower while the leader is unchanged. A refusal now also names the leader as
+the preferred replica.
+
 ## The high watermark
 
 A follower normally learns the high watermark with its next records, or after 500 ms, which would be its consumers' latency on a

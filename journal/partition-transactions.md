@@ -54,3 +54,19 @@ the queue, the third batch overtakes the second once the first has opened the tr
 
 A snapshot of 0.1.0 cannot show whether the log has transactions, because their producers may have expired. The first start therefore
 reads each log once. The new row has the snapshot's end offset, because 0.1.0 copies rows that it does not know into later snapshots.
+
+## Cost without transactions
+
+Thread CPU time of an idempotent Produce in `ScriptedCluster`, without sockets, in five alternating runs on a loaded machine:
+
+| Build | Median ns for each batch, by run |
+|---|---|
+| `5da940b`, before | 687, 574, 577, 477, 578 |
+| With transactions | 643, 439, 526, 969, 640 |
+
+The noise exceeds any difference. The path gains two flag tests and a test of an empty map, and a producer's entry gains 16 bytes.
+
+## What random tests do not reach
+
+With the guard's comparison removed, 250 simulator seeds passed: the marker must fall between the coordinator's answer and the append.
+`TransactionalAppendTest` scripts that order and fails.

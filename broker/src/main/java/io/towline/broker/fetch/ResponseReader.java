@@ -7,6 +7,7 @@ import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.ReadBounds;
 import io.towline.broker.partition.Replicas;
 import io.towline.broker.partition.TrafficCounters;
+import io.towline.metadata.Topic;
 import io.towline.network.MemoryLimitException;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
@@ -100,6 +101,7 @@ public final class ResponseReader {
     private final List<ReadPlan> plans;
     private final boolean readsCommitted;
     private final boolean isConsumer;
+    private final boolean acceptsFollower;
     private final Fetcher fetcher;
     private final Map<SessionEntry.Key, FetchResponse.Topic> topics = new LinkedHashMap<>();
     private List<FetchResponse.NodeEndpoint> endpoints = List.of();
@@ -114,6 +116,7 @@ public final class ResponseReader {
       this.sessionId = sessionId;
       this.plans = plans;
       this.fetcher = fetcher;
+      acceptsFollower = replicas.getBroker().getFollowerReads().appliesTo(request);
       readsCommitted = request.isolationLevel() != 0;
       isConsumer = request.getSenderId() == -1;
       remainingBytes = Math.min(request.maxBytes(), maxResponseBytes);
@@ -266,11 +269,27 @@ public final class ResponseReader {
                   plan.replica() == null || (readsCommitted && error == ErrorCode.NONE)
                       ? abortedTransactions
                       : null,
-                  plan.preferredReplicaId(),
+                  selectPreferredReplica(plan, error),
                   records,
                   bounds.divergingEpoch(),
                   addLeaderHint(key, error),
                   FetchResponse.SnapshotId.NONE));
+    }
+
+    /**
+     * After an error alone, librdkafka 2.0 keeps fetching from its follower for up to 5 minutes.
+     */
+    private int selectPreferredReplica(ReadPlan plan, ErrorCode error) {
+      if (!acceptsFollower || error != ErrorCode.NOT_LEADER_OR_FOLLOWER) {
+        return plan.preferredReplicaId();
+      }
+      Topic topic = replicas.findTopic(plan.key().topic(), plan.key().topicId());
+      LeaderHint hint =
+          topic == null
+              ? null
+              : replicas.findLeaderHint(
+                  error, topic.id(), plan.key().index(), fetcher.listenerName());
+      return hint == null || hint.leaderId() == replicas.getBroker().getId() ? -1 : hint.leaderId();
     }
 
     private FetchResponse.CurrentLeader addLeaderHint(SessionEntry.Key key, ErrorCode error) {

@@ -153,10 +153,7 @@ final class SessionEntry implements ReplicaWatcher {
         throw new ApiException(ErrorCode.TOPIC_AUTHORIZATION_FAILED);
       }
       PartitionReplica current = attachReplica(replicas);
-      boolean acceptsFollower =
-          followerId < 0
-              && !request.rackId().isEmpty()
-              && replicas.getBroker().getFollowerReads().isEnabled();
+      boolean acceptsFollower = replicas.getBroker().getFollowerReads().appliesTo(request);
       ReadBounds bounds =
           acceptsFollower
               ? current.getConsumerBoundsInAnyRole(position)

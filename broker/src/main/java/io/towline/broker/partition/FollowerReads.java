@@ -1,5 +1,6 @@
 package io.towline.broker.partition;
 
+import io.towline.protocol.message.fetch.FetchRequest;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -18,8 +19,13 @@ public final class FollowerReads {
     this.isEnabled = isEnabled;
   }
 
-  public boolean isEnabled() {
+  boolean isEnabled() {
     return isEnabled;
+  }
+
+  /** Whether {@code request} comes from a consumer that may read from a follower. */
+  public boolean appliesTo(FetchRequest request) {
+    return isEnabled && request.getSenderId() < 0 && !request.rackId().isEmpty();
   }
 
   /**

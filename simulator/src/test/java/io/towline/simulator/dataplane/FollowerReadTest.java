@@ -82,6 +82,7 @@ class FollowerReadTest {
     cluster.getBroker(2).isMetadataDelayed = true;
     cluster.runFor(4_000);
     assertRefused(cluster.awaitResponse(poll));
+    assertThat(poll.join().preferredReadReplica()).isOne();
   }
 
   @Test
@@ -91,9 +92,14 @@ class FollowerReadTest {
     cluster.writeAndCommit("lost");
     assertThat(Batches.readValues(fetchNow(2, "rack-2", 1))).containsExactly("lost");
     // Broker 3 answers for its other partitions.
-ScriptedBroker follower = cluster.getBroker(2);
-follower.getPlane().getReplicas().getBroker().getFollowerReads().recordResponse(3, follower.getScheduler().getNowMs());
-cluster.electLeader(3, 2, 3);
+    ScriptedBroker follower = cluster.getBroker(2);
+    follower
+        .getPlane()
+        .getReplicas()
+        .getBroker()
+        .getFollowerReads()
+        .recordResponse(3, follower.getScheduler().getNowMs());
+    cluster.electLeader(3, 2, 3);
     assertRefused(fetchNow(2, "rack-2", 1));
   }
 

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The transaction checks can fail: random seeds catch each of these bugs. */
 class PlantedTransactionBugTest {
-private static final String PARTITION_PACKAGE = "io.towline.broker.partition.";
+  private static final String PARTITION_PACKAGE = "io.towline.broker.partition.";
 
   /** Returns the first failure among the seeds, or an empty string. */
   public static final class SeedSearch implements Supplier<String> {
@@ -68,12 +68,29 @@ private static final String PARTITION_PACKAGE = "io.towline.broker.partition.";
     PlantedBug.assertCaught(bugs, SeedSearch.class, directory);
   }
 
-@Test
-void catchesEveryPlantedPartitionBug(@TempDir Path directory) throws Exception {
- List<PlantedBug> bugs = List.of(
-  new PlantedBug("serve open transactions", "Aborted read:|Atomicity:", new Mutation(PARTITION_PACKAGE + "ReadBounds", "maxOffset <= lastStableOffset", "true")),
-  new PlantedBug("keep a transaction closed after the truncation of its marker", "Aborted read:|Atomicity:", new Mutation(PARTITION_PACKAGE + "PartitionTransactions", "candidates.add(ending.removeLast().transaction);", "ending.removeLast();")),
-  new PlantedBug("ignore a failed verification", "no transaction hangs|Aborted read:|Atomicity:", new Mutation("io.towline.broker.produce.TransactionalAppends", "verificationError != ErrorCode.NONE", "false")));
- PlantedBug.assertCaught(bugs, SeedSearch.class, directory);
-}
+  @Test
+  void catchesEveryPlantedPartitionBug(@TempDir Path directory) throws Exception {
+    List<PlantedBug> bugs =
+        List.of(
+            new PlantedBug(
+                "serve open transactions",
+                "Aborted read:|Atomicity:",
+                new Mutation(
+                    PARTITION_PACKAGE + "ReadBounds", "maxOffset <= lastStableOffset", "true")),
+            new PlantedBug(
+                "keep a transaction closed after the truncation of its marker",
+                "Aborted read:|Atomicity:",
+                new Mutation(
+                    PARTITION_PACKAGE + "PartitionTransactions",
+                    "candidates.add(ending.removeLast().transaction);",
+                    "ending.removeLast();")),
+            new PlantedBug(
+                "ignore a failed verification",
+                "no transaction hangs|Aborted read:|Atomicity:",
+                new Mutation(
+                    "io.towline.broker.produce.TransactionalAppends",
+                    "verificationError != ErrorCode.NONE",
+                    "false")));
+    PlantedBug.assertCaught(bugs, SeedSearch.class, directory);
+  }
 }
