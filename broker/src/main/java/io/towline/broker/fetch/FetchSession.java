@@ -223,6 +223,7 @@ final class FetchSession implements FollowerSession {
         Math.min(request.maxWaitMs(), nowMs < shortPollsUntilMs ? SHORT_POLL_MS : MAX_POLL_MS);
     poll = new Poll(request, fetcher, entries.isEmpty() ? nowMs : nowMs + maxWaitMs);
     lastUseMs = nowMs;
+    fetcher.confirmations().recordRequest(nowMs);
     fetcher.memory().setCancellation(cancellation);
   }
 
@@ -307,7 +308,7 @@ final class FetchSession implements FollowerSession {
     if (followerId >= 0) {
       reader.respond(id, plans, finished.request, finished.fetcher);
     } else {
-      PositionRefusals.confirmRefusals(
+      finished.fetcher.confirmations().confirmPlans(
           replicas,
           plans,
           finished.fetcher.scheduler(),

@@ -10,6 +10,7 @@ import java.util.function.Consumer;
  * The origin of one Fetch request.
  *
  * @param scheduler the thread of its connection
+ * @param confirmations shared by the requests of its connection
  * @param responder called once, from any thread
  */
 public record Fetcher(
@@ -17,5 +18,6 @@ public record Fetcher(
     short version,
     String listenerName,
     Scheduler scheduler,
+    ConsumerConfirmations confirmations,
     RequestMemory memory,
     Consumer<FetchResponse> responder) {}

@@ -2,6 +2,8 @@ package io.towline.broker.manager;
 
 import static java.util.Objects.requireNonNull;
 
+import io.netty.util.AttributeKey;
+import io.towline.broker.fetch.ConsumerConfirmations;
 import io.towline.broker.directory.DataDirectory;
 import io.towline.broker.directory.LogDirectories;
 import io.towline.broker.directory.LogDirsHandler;
@@ -47,6 +49,8 @@ import org.slf4j.LoggerFactory;
 
 /** Runs a broker's {@link DataPlane} on real disks, threads and connections. */
 public final class ReplicaManager implements Closeable {
+  private static final AttributeKey<ConsumerConfirmations> CONFIRMATIONS =
+      AttributeKey.valueOf(ReplicaManager.class, "confirmations");
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaManager.class);
   private static final int DISK_THREAD_COUNT = 4;
 
@@ -221,12 +225,17 @@ public final class ReplicaManager implements Closeable {
   }
 
   private void handleFetch(Exchange<FetchRequest, FetchResponse> exchange) {
+    var confirmations = exchange.connection().attributes().attr(CONFIRMATIONS);
+    if (confirmations.get() == null) {
+      confirmations.set(new ConsumerConfirmations());
+    }
     var fetcher =
         new Fetcher(
             exchange.caller(),
             exchange.version(),
             exchange.listenerName(),
             new EventLoopScheduler(exchange.eventLoop()),
+            confirmations.get(),
             exchange.memory(),
             exchange::sendResponse);
     FetchHandler handler = plane.getFetchHandler();

@@ -491,7 +491,7 @@ public final class PartitionReplica {
     getLog().setPolicy(policy.logPolicy());
   }
 
-  private boolean isFollowing(int epoch) {
+  public synchronized boolean isFollowing(int epoch) {
     return closeError == ErrorCode.NONE && leader == null && epoch == leaderEpoch;
   }
 

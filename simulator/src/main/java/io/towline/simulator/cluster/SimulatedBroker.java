@@ -3,6 +3,7 @@ package io.towline.simulator.cluster;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.broker.coordinator.CoordinatorThread;
+import io.towline.broker.fetch.ConsumerConfirmations;
 import io.towline.broker.directory.DataDirectory;
 import io.towline.broker.directory.LogDirectories;
 import io.towline.broker.fetch.FetchHandler;
@@ -182,9 +183,9 @@ final class SimulatedBroker implements MetadataListener, Peers {
     applier.handleUpdate(update);
     Broker registration = update.image().getBroker(brokerId);
     if (brokerEpoch >= 0 && registration != null && registration.epoch() > brokerEpoch) {
-      // A delayed registration of an earlier process has replaced this one, and the log asks for a
-      // restart.
-      restartProcess("registration replaced");
+      throw new AssertionError(
+          "Epoch %d has replaced the registration of running broker %d in epoch %d"
+              .formatted(registration.epoch(), brokerId, brokerEpoch));
     }
   }
 
@@ -217,6 +218,7 @@ final class SimulatedBroker implements MetadataListener, Peers {
             call.getVersion(),
             LISTENER_NAME,
             thread,
+            new ConsumerConfirmations(),
             RequestMemory.UNCOUNTED,
             response -> call.sendResponse(Messages.copyResponse(request, response))));
     call.setNextRequestListener(

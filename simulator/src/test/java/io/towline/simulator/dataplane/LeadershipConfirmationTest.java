@@ -5,6 +5,7 @@ import static io.towline.simulator.dataplane.ScriptedBroker.CALLER;
 import static io.towline.simulator.dataplane.ScriptedCluster.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.broker.fetch.ConsumerConfirmations;
 import io.towline.broker.fetch.OffsetLookups;
 import io.towline.broker.manager.ReplicaAdmin;
 import io.towline.broker.partition.LeadershipConfirmer;
@@ -37,6 +38,7 @@ class LeadershipConfirmationTest {
   enum Query {
     END_OFFSET(ErrorCode.NONE),
     EPOCH_END(ErrorCode.NONE),
+    FETCH_AT_THE_END(ErrorCode.NONE),
     FETCH_PAST_THE_END(ErrorCode.OFFSET_OUT_OF_RANGE),
     FETCH_THAT_DIVERGES(ErrorCode.NONE),
     SEQUENCE_GAP(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER),
@@ -183,6 +185,33 @@ class LeadershipConfirmationTest {
     assertThat(cluster.fetchAsConsumer(1, 1).errorCode()).isZero();
   }
 
+  @Test
+  void confirmsTheEndOnceForEachReadOfAPartition() {
+    var connection = new ConsumerConfirmations();
+    // Partition 0 has a record, and the others are empty.
+    assertThat(waitsForProof(connection, 0)).isFalse();
+    assertThat(waitsForProof(connection, 0, 1)).isTrue();
+    assertThat(waitsForProof(connection, 0, 1)).isFalse();
+    assertThat(waitsForProof(connection, 1)).isFalse();
+    assertThat(waitsForProof(connection, 2)).isTrue();
+    assertThat(waitsForProof(connection, 1)).isTrue();
+    cluster.runFor(ConsumerConfirmations.MAX_IDLE_MS + 1);
+    assertThat(waitsForProof(connection, 1)).isTrue();
+  }
+
+  private boolean waitsForProof(ConsumerConfirmations connection, int... indexes) {
+    FetchRequest.Partition[] positions =
+        IntStream.of(indexes)
+            .mapToObj(index -> Batches.createPosition(index, 0))
+            .toArray(FetchRequest.Partition[]::new);
+    var response =
+        first.fetch(Batches.buildFetch(cluster.getTopicId(), positions).build(), CALLER, connection);
+    boolean isWaiting = !response.isDone();
+    assertThat(cluster.awaitResponse(response).responses().getFirst().partitions())
+        .allMatch(partition -> partition.errorCode() == ErrorCode.NONE.code());
+    return isWaiting;
+  }
+
   /** Elects another leader without the knowledge of broker 1. */
   private void deposeFirst(int leaderId, int... isr) {
     first.isMetadataDelayed = true;
@@ -200,8 +229,9 @@ class LeadershipConfirmationTest {
         switch (query) {
           case END_OFFSET -> listEndOffset(0);
           case EPOCH_END -> findEpochEnd();
-          case FETCH_PAST_THE_END -> fetchPastTheEnd(-1);
-          case FETCH_THAT_DIVERGES -> fetchPastTheEnd(0);
+          case FETCH_AT_THE_END -> fetchRecords(1, -1);
+          case FETCH_PAST_THE_END -> fetchRecords(2, -1);
+          case FETCH_THAT_DIVERGES -> fetchRecords(2, 0);
           case SEQUENCE_GAP -> produceBatch(1, 2);
           case OLD_PRODUCER_EPOCH -> produceBatch(0, 1);
           case DELETE_PAST_THE_END -> deletePastTheEnd();
@@ -240,9 +270,9 @@ class LeadershipConfirmationTest {
         response -> response.topics().getFirst().partitions().getFirst().errorCode());
   }
 
-  private CompletableFuture<Short> fetchPastTheEnd(int lastFetchedEpoch) {
+  private CompletableFuture<Short> fetchRecords(long offset, int lastFetchedEpoch) {
     FetchRequest.Partition position =
-        new FetchRequestBuilder.Partition(Batches.createPosition(0, 2))
+        new FetchRequestBuilder.Partition(Batches.createPosition(0, offset))
             .setLastFetchedEpoch(lastFetchedEpoch)
             .build();
     return first

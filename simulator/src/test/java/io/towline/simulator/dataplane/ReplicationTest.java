@@ -47,13 +47,21 @@ class ReplicationTest {
     cluster.controller.isUnreachable = true;
     cluster.getBroker(stalledId).isDiskStalled = true;
     var result = first.produce(-1, createBatch("a"));
+    var poll =
+        first.fetch(
+            Batches.buildFetch(cluster.getTopicId(), Batches.createPosition(0, 0))
+                .setMaxWaitMs(MAX_LAG_MS)
+                .build(),
+            ScriptedBroker.CALLER);
     cluster.runFor(MAX_LAG_MS / 2);
     assertThat(result).isNotDone();
-    assertThat(readValues(cluster.fetchAsConsumer(1, 0))).isEmpty();
+    assertThat(poll).isNotDone();
+    assertThat(first.getReplica(0).getLog().getHighWatermark()).isZero();
     assertThat(third.readLog()).as("replication overlaps the syncs").containsExactly("a");
 
     cluster.getBroker(stalledId).isDiskStalled = false;
     assertThat(cluster.awaitError(result)).isEqualTo(ErrorCode.NONE);
+    assertThat(poll).isDone();
     assertThat(readValues(cluster.fetchAsConsumer(1, 0))).containsExactly("a");
   }
 

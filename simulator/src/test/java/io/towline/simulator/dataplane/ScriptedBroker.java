@@ -2,6 +2,7 @@ package io.towline.simulator.dataplane;
 
 import static java.util.Objects.requireNonNull;
 
+import io.towline.broker.fetch.ConsumerConfirmations;
 import io.towline.broker.directory.DataDirectory;
 import io.towline.broker.directory.LogDirectories;
 import io.towline.broker.fetch.Fetcher;
@@ -212,6 +213,10 @@ final class ScriptedBroker {
   }
 
   CompletableFuture<FetchResponse> fetch(FetchRequest request, Caller caller) {
+    return fetch(request, caller, new ConsumerConfirmations());
+  }
+
+  CompletableFuture<FetchResponse> fetch(FetchRequest request, Caller caller, ConsumerConfirmations connection) {
     var result = new CompletableFuture<FetchResponse>();
     getPlane()
         .getFetchHandler()
@@ -222,6 +227,7 @@ final class ScriptedBroker {
                 (short) 17,
                 LISTENER,
                 scheduler,
+                connection,
                 RequestMemory.UNCOUNTED,
                 result::complete));
     return result;

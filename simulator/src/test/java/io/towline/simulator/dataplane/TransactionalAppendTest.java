@@ -70,7 +70,7 @@ class TransactionalAppendTest {
             ScriptedBroker.CALLER);
     cluster.getBroker(2).isDiskStalled = true;
     var marker = transactions.sendMarker(createMarker(1, 0, true, COORDINATOR_EPOCH, 0));
-    assertThat(transactions.readCommitted(0)).isEmpty();
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
     assertThat(marker).isNotDone();
     assertThat(poll).isNotDone();
     cluster.getBroker(2).isDiskStalled = false;
