@@ -1,6 +1,5 @@
 package io.towline.node;
 
-import io.netty.util.AttributeKey;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.feature.Feature;
 import io.towline.network.ApiRegistry;
@@ -23,11 +22,6 @@ import java.util.stream.Collectors;
 
 /** Answers ApiVersions with a server's APIs and the cluster's features. */
 public final class ApiVersionsHandler {
-  /** The name that the client of a connection has given in ApiVersions. */
-  public static final AttributeKey<String> CLIENT_SOFTWARE_NAME =
-      AttributeKey.valueOf("clientSoftwareName");
-
-  private static final int MAX_STORED_NAME_LENGTH = 100;
   private static final Pattern SOFTWARE_NAME =
       Pattern.compile("[a-zA-Z0-9](?:[a-zA-Z0-9.-]*[a-zA-Z0-9])?");
   private static final int FIRST_VERSION_WITH_SOFTWARE_NAME = 3;
@@ -80,13 +74,6 @@ public final class ApiVersionsHandler {
           } else if (request.clusterId() != null && !isAddressee.test(request)) {
             exchange.sendResponse(createError(ErrorCode.REBOOTSTRAP_REQUIRED));
           } else {
-            if (request.clientSoftwareName().length() <= MAX_STORED_NAME_LENGTH) {
-              exchange
-                  .connection()
-                  .attributes()
-                  .attr(CLIENT_SOFTWARE_NAME)
-                  .set(request.clientSoftwareName());
-            }
             exchange.sendResponse(createResponse(apis.get(), exchange.version()));
           }
         });

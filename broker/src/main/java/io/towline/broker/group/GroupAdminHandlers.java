@@ -9,7 +9,6 @@ import io.towline.coordinator.GroupShard;
 import io.towline.network.ApiRegistry;
 import io.towline.network.Caller;
 import io.towline.network.Exchange;
-import io.towline.node.ApiVersionsHandler;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.acl.AclOperation;
@@ -75,25 +74,15 @@ record GroupAdminHandlers(GroupRequests requests, GroupListings listings) {
             ? GroupListings.parsePartitions(request)
             : List.of();
     if (!partitionIndexes.isEmpty()) {
-      sendListing(
-          exchange, requests.coordinator().collectAll(partitionIndexes, GroupShard::listGroups));
+      sendListing(exchange, listings.listOmittedGroups(partitionIndexes));
       return;
     }
 
     boolean seesAll = caller.isAllowedOnCluster(DESCRIBE);
-    boolean isJavaClient =
-        "apache-kafka-java"
-            .equals(
-                exchange
-                    .connection()
-                    .attributes()
-                    .attr(ApiVersionsHandler.CLIENT_SOFTWARE_NAME)
-                    .get());
     sendListing(
         exchange,
         listings
-            .listGroups(
-                isJavaClient ? GroupListings.JAVA_CLIENT_OVERLAP_MS : GroupListings.OVERLAP_MS)
+            .listGroups()
             .thenApply(groups ->
                 groups.stream()
                     .filter(group ->

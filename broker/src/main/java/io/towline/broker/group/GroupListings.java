@@ -2,6 +2,7 @@ package io.towline.broker.group;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.stream.Collectors;
 import io.towline.broker.coordinator.Responses;
 import io.towline.broker.partition.LeadershipConfirmer;
 import io.towline.broker.partition.LocalBroker;
@@ -32,14 +33,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A client asks each broker at a different time, so the new coordinator of a partition may have
  * answered before its election. The former coordinator therefore keeps listing the partition for an
- * overlap period, with groups that it gets from the current one. Confined to {@code scheduler}.
+ * overlap period, with groups that it gets from the current one. Some clients remove no duplicates,
+ * so the current one returns only the partitions that a recent listing of its own has omitted.
+ * Confined to {@code scheduler}.
  */
 final class GroupListings {
-  /** The Java client removes duplicates. This is the default timeout of its whole listing. */
-  static final long JAVA_CLIENT_OVERLAP_MS = 60_000;
-
-  /** Other clients may show a group twice during the overlap. */
-  static final long OVERLAP_MS = 1_000;
+  /** The longest default timeout of a client's listing or request. */
+  private static final long OVERLAP_MS = 60_000;
 
   /** Followed by an index in a broker's {@code statesFilter}, it selects a whole partition. */
   private static final String PARTITION_PREFIX = "towline-partition-";
@@ -58,6 +58,9 @@ final class GroupListings {
 
   /** By partition index; {@code Long.MAX_VALUE} while this broker leads. */
   private final Map<Integer, Long> resignationTimesMs = new HashMap<>();
+
+  /** By partition index, the time of the last listing while this broker did not lead. */
+  private final Map<Integer, Long> omissionTimesMs = new HashMap<>();
 
   private long servingStartMs = Long.MAX_VALUE;
 
@@ -97,9 +100,9 @@ final class GroupListings {
   }
 
   /**
-   * Lists the partitions that this broker has led within {@code overlapMs}. Any thread may call it.
+   * Lists the partitions that this broker has led within the overlap period. Any thread may call it.
    */
-  CompletableFuture<List<Group>> listGroups(long overlapMs) {
+  CompletableFuture<List<Group>> listGroups() {
     // The client may already omit a fenced broker whose partitions this one is about to take over.
     // Without a quorum there is no such election, so the barrier may time out.
     var barrier = new CompletableFuture<Boolean>();
@@ -108,18 +111,51 @@ final class GroupListings {
     return barrier.thenComposeAsync(
         _ ->
             Responses.mapAll(
-                    List.copyOf(groupPartitionsByLeader(overlapMs).entrySet()),
+                    List.copyOf(groupPartitionsByLeader().entrySet()),
                     entry -> listPartitions(entry.getKey(), entry.getValue()))
                 .thenApply(shares -> shares.stream().flatMap(List::stream).toList()),
         scheduler);
   }
 
-  private Map<Integer, List<Integer>> groupPartitionsByLeader(long overlapMs) {
+  /** Answers a former coordinator of the partitions with {@code indexes}. Any thread may call it. */
+  CompletableFuture<List<Group>> listOmittedGroups(List<Integer> indexes) {
+    return CompletableFuture.completedFuture(indexes)
+        .thenComposeAsync(
+            requested -> {
+              Map<Boolean, List<Integer>> indexesByOmission =
+                  requested.stream().collect(Collectors.partitioningBy(this::mayBeOmitted));
+              // Reading the others confirms that they have no later coordinator that omitted them.
+              return coordinator
+                  .collectAll(requireNonNull(indexesByOmission.get(true)), GroupShard::listGroups)
+                  .thenCombine(
+                      coordinator.collectAll(requireNonNull(indexesByOmission.get(false)), GroupShard::listGroups),
+                      (omitted, _) -> omitted);
+            },
+            scheduler);
+  }
+
+  private boolean mayBeOmitted(int index) {
+    long overlapStartMs = scheduler.getNowMs() - OVERLAP_MS;
+    Topic topic = broker.getImage().getTopic(GroupCoordinator.TOPIC);
+    boolean hasMoved =
+        topic != null
+            && index < topic.partitionCount()
+            && topic.requirePartition(index).leaderEpoch() > 0;
+    // A listing from before the start has asked an earlier process, or has skipped this broker.
+    return hasMoved
+        && Math.max(servingStartMs, omissionTimesMs.getOrDefault(index, Long.MIN_VALUE))
+            > overlapStartMs;
+  }
+
+  private Map<Integer, List<Integer>> groupPartitionsByLeader() {
     Map<Integer, List<Integer>> indexesByLeader = new TreeMap<>();
     Topic topic = broker.getImage().getTopic(GroupCoordinator.TOPIC);
-    long overlapStartMs = scheduler.getNowMs() - overlapMs;
+    long overlapStartMs = scheduler.getNowMs() - OVERLAP_MS;
     for (int index = 0; topic != null && index < topic.partitionCount(); index++) {
       Partition partition = topic.requirePartition(index);
+      if (partition.leader() != broker.getId()) {
+        omissionTimesMs.put(index, scheduler.getNowMs());
+      }
       // Before a restart, this broker may have led any of its replicas.
       if (partition.leader() == broker.getId()
           || resignationTimesMs.getOrDefault(index, Long.MIN_VALUE) > overlapStartMs

@@ -2,6 +2,11 @@ package io.towline.systemtests.group;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.protocol.message.group.ListGroupsRequest;
+import io.towline.protocol.ErrorCode;
+import io.towline.testkit.WireConnection;
+import java.util.function.IntFunction;
+import java.util.ArrayList;
 import io.towline.coordinator.GroupCoordinator;
 import io.towline.testkit.Cluster;
 import io.towline.testkit.ClusterBuilder;
@@ -44,7 +49,7 @@ class GroupReadTest {
       Future<?> moves =
           executor.submit(() -> {
             for (int round = 0; round < MOVE_COUNT; round++) {
-              moveCoordinators(cluster.getAdmin(), round);
+              rotateCoordinators(cluster.getAdmin(), round);
             }
             return null;
           });
@@ -52,6 +57,22 @@ class GroupReadTest {
         assertThat(listGroupIds(lister)).containsExactlyInAnyOrderElementsOf(groupIds);
       } while (!moves.isDone());
       moves.get();
+    }
+  }
+
+  /** kafkajs asks the brokers one after another, and removes no duplicates. */
+  @Test
+  void listsGroupsThatMoveBetweenTheRequestsOfASlowListing() throws Exception {
+    try (Cluster cluster = describeCluster().start()) {
+      List<String> groupIds = createGroups(cluster);
+      assertThat(listGroupIdsOf(cluster, 101, 102, 103))
+          .containsExactlyInAnyOrderElementsOf(groupIds);
+
+      List<String> listedIds = listGroupIdsOf(cluster, 101);
+      moveCoordinators(cluster.getAdmin(), _ -> List.of(101, 102, 103));
+      Thread.sleep(2_000);
+      listedIds.addAll(listGroupIdsOf(cluster, 102, 103));
+      assertThat(listedIds).containsAll(groupIds);
     }
   }
 
@@ -98,17 +119,39 @@ class GroupReadTest {
     return admin.listGroups().all().get().stream().map(GroupListing::groupId).toList();
   }
 
-  /** Rotates the replicas of every partition of the offsets topic, and elects the first. */
-  private static void moveCoordinators(Admin admin, int round) throws Exception {
+  private static List<String> listGroupIdsOf(Cluster cluster, int... brokerIds) {
+    var groupIds = new ArrayList<String>();
+    for (int brokerId : brokerIds) {
+      cluster.waitUntil(
+          "a listing by broker " + brokerId,
+          () -> {
+            try (var connection = new WireConnection(cluster.getNode(brokerId))) {
+              var response = connection.send(new ListGroupsRequest(List.of(), List.of()), 2);
+              response.groups().forEach(group -> groupIds.add(group.groupId()));
+              return response.errorCode() == ErrorCode.NONE.code();
+            }
+          });
+    }
+    return groupIds;
+  }
+
+  private static void rotateCoordinators(Admin admin, int round) throws Exception {
+    moveCoordinators(
+        admin,
+        index ->
+            IntStream.range(index + round, index + round + 3)
+                .mapToObj(position -> 101 + position % 3)
+                .toList());
+  }
+
+  /** Reassigns every partition of the offsets topic, and elects its first replica. */
+  private static void moveCoordinators(Admin admin, IntFunction<List<Integer>> replicasByIndex)
+      throws Exception {
     Map<TopicPartition, Optional<NewPartitionReassignment>> targets = new HashMap<>();
     for (int index = 0; index < OFFSETS_PARTITION_COUNT; index++) {
-      List<Integer> replicas =
-          IntStream.range(index + round, index + round + 3)
-              .mapToObj(position -> 101 + position % 3)
-              .toList();
       targets.put(
           new TopicPartition(GroupCoordinator.TOPIC, index),
-          Optional.of(new NewPartitionReassignment(replicas)));
+          Optional.of(new NewPartitionReassignment(replicasByIndex.apply(index))));
     }
     admin.alterPartitionReassignments(targets).all().get();
     admin.electLeaders(ElectionType.PREFERRED, targets.keySet()).partitions().get();
