@@ -164,7 +164,8 @@ public final class BrokerLifecycle {
         registrar.register(
             pending.reserveIncarnationId(previousEpoch, environment.random()),
             List.copyOf(directoryIds.values()),
-            previousEpoch);
+            previousEpoch,
+ applier.getReceivedImage()::getImage);
     continueStartup(epoch, () -> startRecovery(epoch.resultNow(), pending));
   }
 

@@ -2,6 +2,10 @@ package io.towline.broker.lifecycle;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.function.Supplier;
+import io.towline.metadata.MetadataView;
+import io.towline.metadata.Broker;
+import io.towline.node.RegistrationOrder;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
 import io.towline.metadata.feature.Feature;
@@ -48,23 +52,26 @@ public final class Registrar {
    *
    * @param previousEpoch the epoch up to which the directories hold every acknowledged record, or
    *     -1
+   * @param metadata this broker's latest committed metadata
    */
   public CompletableFuture<Long> register(
-      Uuid incarnationId, List<Uuid> directoryIds, long previousEpoch) {
-    var registration = new Registration(createRequest(incarnationId, directoryIds, previousEpoch));
+      Uuid incarnationId, List<Uuid> directoryIds, long previousEpoch, Supplier<MetadataView> metadata) {
+    var registration = new Registration(createRequest(incarnationId, directoryIds, previousEpoch), metadata);
     registration.sendRequest();
     return registration.epoch;
   }
 
   /** The attempts of one registration, of which one is in flight at a time. */
   private final class Registration {
-    private final BrokerRegistrationRequest request;
+    private final Supplier<MetadataView> metadata;
     private final long deadlineMs =
         link.getNowMs() + config.get(LifecycleSettings.REGISTRATION_TIMEOUT_MS);
     private final CompletableFuture<Long> epoch = new CompletableFuture<>();
+    private BrokerRegistrationRequest request;
     private ErrorCode previousError = ErrorCode.NONE;
 
-    Registration(BrokerRegistrationRequest request) {
+    Registration(BrokerRegistrationRequest request, Supplier<MetadataView> metadata) {
+      this.metadata = metadata;
       this.request = request;
     }
 
@@ -92,13 +99,15 @@ public final class Registrar {
             "Registered broker {} with epoch {} (previous epoch {})",
             request.brokerId(),
             response.brokerEpoch(),
-            request.previousBrokerEpoch());
+            Math.max(-1, request.previousBrokerEpoch()));
         epoch.complete(response.brokerEpoch());
       } else if (error == ErrorCode.INCONSISTENT_CLUSTER_ID
           || deadlineMs - link.getNowMs() <= RETRY_BACKOFF_MS) {
         fail(
             "The controller refused to register broker %d: %s"
                 .formatted(request.brokerId(), describeError(error)));
+      } else if (error == ErrorCode.STALE_BROKER_EPOCH && updateObservedEpoch()) {
+        sendRequest();
       } else {
         if (error != previousError) {
           LOG.info(
@@ -109,6 +118,20 @@ public final class Registrar {
         }
         link.schedule(this::sendRequest, RETRY_BACKOFF_MS);
       }
+    }
+
+    /** Names the registration in the metadata, and returns whether that has changed the request. */
+    private boolean updateObservedEpoch() {
+      Broker registered = metadata.get().getBroker(request.brokerId());
+      if (registered == null || !RegistrationOrder.mayPrecede(request, registered.epoch())) {
+        return false;
+      }
+      request =
+          createRequest(
+              request.incarnationId(),
+              request.logDirs(),
+              RegistrationOrder.encodeObservedEpoch(registered.epoch()));
+      return true;
     }
 
     private void fail(String message) {
@@ -136,6 +159,8 @@ public final class Registrar {
         + switch (error) {
           case DUPLICATE_BROKER_REGISTRATION ->
               "another process has this node.id, or the lease of the previous one has not expired yet";
+          case STALE_BROKER_EPOCH ->
+              "this broker has not yet fetched the metadata with its previous registration";
           case INCONSISTENT_CLUSTER_ID ->
               "the log directories are formatted with cluster.id=%s, which is not the controllers'"
                   .formatted(clusterId);

@@ -2,11 +2,17 @@ package io.towline.broker.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.protocol.metadata.RegisterBrokerRecordBuilder;
+import io.towline.protocol.metadata.FeatureLevelRecord;
+import io.towline.metadata.MetadataImageBuilder;
+import io.towline.metadata.MetadataImage;
+import java.util.SplittableRandom;
+import io.towline.node.IncarnationIds;
+import io.towline.node.RegistrationOrder;
 import io.towline.broker.ScriptedLink;
 import io.towline.config.Config;
 import io.towline.node.ActiveControllerChannel;
 import io.towline.protocol.ErrorCode;
-import io.towline.protocol.Uuid;
 import io.towline.protocol.message.cluster.BrokerRegistrationRequest;
 import io.towline.protocol.message.cluster.BrokerRegistrationResponse;
 import java.util.List;
@@ -23,8 +29,9 @@ final class RegistrarTest {
           List.of(),
           link,
           new ActiveControllerChannel(link, "1"));
+  private MetadataImage image = MetadataImage.EMPTY;
   private final CompletableFuture<Long> registration =
-      registrar.register(new Uuid(7, 7), List.of(), 5);
+      registrar.register(IncarnationIds.generateWithLeases(new SplittableRandom(1)), List.of(), 5, () -> image);
 
   @Test
   void retriesWithOneIncarnationWhileThePreviousLeaseLasts() {
@@ -32,6 +39,21 @@ final class RegistrarTest {
     assertThat(answerRegistration(ErrorCode.NONE)).isEqualTo(refused);
     assertThat(refused.previousBrokerEpoch()).isEqualTo(5);
     assertThat(registration.resultNow()).isEqualTo(9);
+  }
+
+  @Test
+  void namesALaterRegistrationWithoutClaimingItsRecords() {
+    answerRegistration(ErrorCode.STALE_BROKER_EPOCH);
+    MetadataImageBuilder builder = image.toBuilder();
+    builder.replay(new FeatureLevelRecord("metadata.version", (short) 33));
+    builder.replay(new RegisterBrokerRecordBuilder().setBrokerId(1).setBrokerEpoch(8).build());
+    image = builder.build();
+    assertThat(answerRegistration(ErrorCode.STALE_BROKER_EPOCH).previousBrokerEpoch()).isEqualTo(5);
+
+    BrokerRegistrationRequest retry = answerRegistration(ErrorCode.NONE);
+    assertThat(retry.previousBrokerEpoch()).isNegative();
+    assertThat(RegistrationOrder.mayPrecede(retry, 8)).isFalse();
+    assertThat(RegistrationOrder.mayPrecede(retry, 9)).isTrue();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.towline.controller.cluster;
 
+import io.towline.node.RegistrationOrder;
 import io.towline.controller.operation.ChangeSet;
 import io.towline.controller.operation.Priority;
 import io.towline.controller.operation.RequestContext;
@@ -102,16 +103,24 @@ public final class BrokerRegistrationHandler
               .build());
       return new BrokerRegistrationResponse(0, ErrorCode.NONE.code(), previous.epoch());
     }
+    if (previous != null && RegistrationOrder.mayPrecede(request, previous.epoch())) {
+      throw new ApiException(ErrorCode.STALE_BROKER_EPOCH);
+    }
     long epoch = Math.max(image.endOffset(), previous == null ? 0 : previous.epoch() + 1);
     boolean isCleanRestart = previous != null && previous.epoch() == request.previousBrokerEpoch();
     // The registration comes last, so that a retry repeats the cleanup if only a prefix commits.
     if (isCleanRestart) {
       elections.removeFromIsrs(changes, request.brokerId(), new int[] {request.brokerId()});
     } else {
-      // Without the ELR feature, stock brokers keep stock's rule: a stock controller never elects
-      // for an empty ISR, so a rollback to it would leave their partitions offline.
+      // Without the ELR feature, a stock broker stays the last in-sync replica unless its directory
+      // is gone: a stock controller never elects for an empty ISR, so a rollback to it would leave
+      // the partition offline.
+      boolean isTowline = IncarnationIds.isFromTowline(request.incarnationId());
       elections.removeFromIsrsAndElrs(
-          changes, request.brokerId(), IncarnationIds.isFromTowline(request.incarnationId()));
+          changes,
+          request.brokerId(),
+          directoryId ->
+              isTowline || (!directoryId.isReserved() && !request.logDirs().contains(directoryId)));
     }
     changes.append(record.setBrokerEpoch(epoch).build());
     sessions.open(request.brokerId(), epoch);

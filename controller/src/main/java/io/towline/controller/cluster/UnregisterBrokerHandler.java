@@ -45,7 +45,7 @@ public final class UnregisterBrokerHandler
           "Broker %d is not registered.".formatted(request.brokerId()));
     }
     changes.allowSplit();
-    elections.removeFromIsrsAndElrs(changes, broker.id(), false);
+    elections.removeFromIsrsAndElrs(changes, broker.id(), _ -> false);
     changes.append(new UnregisterBrokerRecord(broker.id(), broker.epoch()));
     sessions.close(broker.id());
     return new UnregisterBrokerResponse(0, ErrorCode.NONE.code(), "");

@@ -2,6 +2,9 @@ package io.towline.controller.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.node.RegistrationOrder;
+import io.towline.node.IncarnationIds;
+import java.util.SplittableRandom;
 import io.towline.controller.ControllerFixture;
 import io.towline.metadata.Broker;
 import io.towline.metadata.DirectoryIds;
@@ -79,6 +82,25 @@ class BrokerLifecycleTest {
           .isEqualTo(ErrorCode.UNSUPPORTED_VERSION);
     }
     assertThat(controller.getImage().getBroker(4)).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void delayedRegistrationDoesNotReplaceALaterOne(boolean hasPreviousEpoch) {
+    var random = new SplittableRandom(1);
+    long firstEpoch = controller.getBroker(1).epoch();
+    controller.killBrokers(1);
+    BrokerRegistrationRequestBuilder delayed =
+        controller
+            .beginRegistration(1)
+            .setIncarnationId(IncarnationIds.generateWithLeases(random))
+            .setPreviousBrokerEpoch(hasPreviousEpoch ? firstEpoch : -1);
+    long liveEpoch = controller.call(controller.beginRegistration(1).build()).brokerEpoch();
+
+    assertThat(register(delayed)).isEqualTo(ErrorCode.STALE_BROKER_EPOCH);
+    assertThat(controller.getBroker(1).epoch()).isEqualTo(liveEpoch);
+    assertThat(register(delayed.setPreviousBrokerEpoch(RegistrationOrder.encodeObservedEpoch(liveEpoch))))
+        .isEqualTo(ErrorCode.NONE);
   }
 
   // KAFKA-16757

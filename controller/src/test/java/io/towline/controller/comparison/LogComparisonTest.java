@@ -2,6 +2,9 @@ package io.towline.controller.comparison;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.protocol.message.cluster.AssignReplicasToDirsRequest;
+import io.towline.protocol.Uuid;
+import java.util.List;
 import io.towline.controller.ControllerFixture;
 import io.towline.metadata.ConfigResource;
 import io.towline.metadata.Partition;
@@ -198,6 +201,27 @@ class LogComparisonTest {
     assertThat(compareLogs()).isEqualTo(-1);
     startBroker(3, 1, 7);
     assertThat(compareLogs()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void withoutTheElrFeatureAStockBrokerLeavesTheLastIsrOnlyWithItsDirectory(boolean isReplaced) {
+    controller = createController(MetadataVersion.V4_0_IV3);
+    controller.killBrokers(3, 2, 1);
+    controller.brokerLogs.setLog(1, 0, 0);
+    Uuid directoryId = ControllerFixture.getDirectoryId(1, isReplaced ? 1 : 0);
+    controller.startBroker(controller.beginRegistration(1).setLogDirs(List.of(directoryId)).build());
+    var topic =
+        new AssignReplicasToDirsRequest.Topic(
+            controller.getTopic("a").id(), List.of(new AssignReplicasToDirsRequest.Partition(0)));
+    controller.call(
+        new AssignReplicasToDirsRequest(
+            1,
+            controller.getBroker(1).epoch(),
+            List.of(new AssignReplicasToDirsRequest.Directory(directoryId, List.of(topic)))));
+    startBroker(2, 1, 7, 7);
+    startBroker(3, 1, 7);
+    assertThat(compareLogs()).isEqualTo(isReplaced ? 2 : 1);
   }
 
   @Test

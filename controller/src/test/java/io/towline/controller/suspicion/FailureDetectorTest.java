@@ -2,6 +2,7 @@ package io.towline.controller.suspicion;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.node.RegistrationOrder;
 import io.towline.controller.ControllerFixture;
 import io.towline.metadata.ConfigResource;
 import io.towline.node.IncarnationIds;
@@ -220,8 +221,9 @@ class FailureDetectorTest {
   }
 
   private void startBroker(int brokerId, Uuid incarnationId) {
+    long observedEpoch = controller.getImage().endOffset();
     controller.startBroker(
-        controller.beginRegistration(brokerId).setIncarnationId(incarnationId).build());
+        controller.beginRegistration(brokerId).setIncarnationId(incarnationId).setPreviousBrokerEpoch(RegistrationOrder.encodeObservedEpoch(observedEpoch)).build());
   }
 
   private BrokerHeartbeatResponse sendHeartbeat(int brokerId) {

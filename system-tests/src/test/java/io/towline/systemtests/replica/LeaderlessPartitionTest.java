@@ -97,6 +97,24 @@ class LeaderlessPartitionTest {
     }
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"STOCK_4_4", "STOCK_3_9"})
+  void stockBrokersWithoutElrKeepEveryRecordIfTheLastLeaderGetsAnEmptyDisk(Distribution distribution)
+      throws Exception {
+    try (Cluster cluster =
+        describeCluster(distribution).addFormatArguments("--release-version", "3.9-IV0").start()) {
+      var topic = TopicFixture.create(cluster, "events");
+      topic.sendRecords(10);
+      Node wiped = cluster.getNode(101);
+      killInOrder(topic, cluster.getNode(103), cluster.getNode(102), wiped);
+      Files.move(wiped.getDataDirectory(), wiped.getDirectory().resolve("lost"));
+      wiped.formatStorage();
+      cluster.getBrokers().forEach(Node::start);
+      topic.waitForIsrSize(3);
+      topic.assertRecords();
+    }
+  }
+
   @Test
   void topicIsCreatedBesideStoppedBrokersAndSurvivesAWipeOfItsOnlyInSyncReplica() throws Exception {
     try (Cluster cluster = describeCluster(Distribution.TOWLINE).start()) {
