@@ -1,5 +1,6 @@
 package io.towline.controller;
 
+import io.netty.channel.EventLoop;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.config.Config;
 import io.towline.config.ConfigException;
@@ -203,20 +204,33 @@ public final class ControllerServer implements AutoCloseable {
             return;
           }
           handler.handleArrival(exchange.request(), context, nowMs);
-          // Responses are encoded on the connection's event loop, not on the controller thread.
-          var operation =
-              new RequestOperation<>(
-                  handler,
-                  exchange.request(),
-                  context,
-                  (response, error) ->
-                      exchange
-                          .eventLoop()
-                          .execute(() -> sendResponse(handler, exchange, response, error)));
-          operation.limitEpoch(exchange.peerClientId());
-          operation.setCommitListener(exchange::setCommitOffset);
-          thread.execute(() -> core.getEngine().submit(operation, nowMs));
+          EventLoop eventLoop = exchange.eventLoop();
+          var preparation = handler.findPreparation(exchange.request(), context);
+          if (preparation == null) {
+            submitRequest(handler, exchange, context, nowMs);
+            return;
+          }
+          Thread.startVirtualThread(() -> {
+            RequestHandler<Q, R> prepared = preparation.get();
+            eventLoop.execute(
+                () -> submitRequest(prepared, exchange, context, ControllerThread.getMonotonicMs()));
+          });
         });
+  }
+
+  private <Q extends Request<R>, R extends Response> void submitRequest(
+      RequestHandler<Q, R> handler, Exchange<Q, R> exchange, RequestContext context, long nowMs) {
+    // Responses are encoded on the connection's event loop, not on the controller thread.
+    var operation =
+        new RequestOperation<>(
+            handler,
+            exchange.request(),
+            context,
+            (response, error) ->
+                exchange.eventLoop().execute(() -> sendResponse(handler, exchange, response, error)));
+    operation.limitEpoch(exchange.peerClientId());
+    operation.setCommitListener(exchange::setCommitOffset);
+    thread.execute(() -> core.getEngine().submit(operation, nowMs));
   }
 
   private <Q extends Request<R>, R extends Response> void sendResponse(

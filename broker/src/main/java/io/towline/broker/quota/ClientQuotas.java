@@ -40,6 +40,7 @@ public final class ClientQuotas implements ApiRegistry {
   private final Server server;
   private final Supplier<MetadataImage> images;
   private final QuotaTracker tracker;
+  private final QuotaHosts hosts = new QuotaHosts(Thread::startVirtualThread);
   private final QuotaTracker.@Nullable Limit brokerConnectionLimit;
 
   /** One client's limits, cached on its connection until the quotas or its client id change. */
@@ -150,7 +151,7 @@ public final class ClientQuotas implements ApiRegistry {
   private int chargeConnection(InetAddress address) {
     var quotas = images.get().quotas();
     QuotaTracker.Limit addressLimit =
-        quotas.isEmpty() ? null : QuotaTracker.findConnectionLimit(quotas, address);
+        quotas.isEmpty() ? null : QuotaTracker.findConnectionLimit(quotas, address, hosts.getEntityName(quotas, address));
     long nowNanos = System.nanoTime();
     int delayMs =
         Math.max(

@@ -67,9 +67,9 @@ final class QuotaTracker {
   }
 
   static @Nullable Limit findConnectionLimit(
-      Map<QuotaEntity, SortedMap<String, Double>> quotas, InetAddress address) {
+      Map<QuotaEntity, SortedMap<String, Double>> quotas, InetAddress address, String hostName) {
     for (String name :
-        Arrays.asList(address.getHostAddress(), NetUtil.toAddressString(address), null)) {
+        Arrays.asList(address.getHostAddress(), NetUtil.toAddressString(address), hostName, null)) {
       var entity = new QuotaEntity(List.of(new QuotaEntityPart(QuotaEntity.IP, name)));
       Double rate =
           quotas.getOrDefault(entity, Collections.emptySortedMap()).get(Kind.CONNECTIONS.key);

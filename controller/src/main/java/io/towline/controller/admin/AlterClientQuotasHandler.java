@@ -2,6 +2,10 @@ package io.towline.controller.admin;
 
 import static io.towline.protocol.ApiException.requireValidRequest;
 
+import org.jspecify.annotations.Nullable;
+import java.net.UnknownHostException;
+import java.net.InetAddress;
+import java.util.function.Supplier;
 import io.netty.util.NetUtil;
 import io.towline.controller.operation.ChangeSet;
 import io.towline.controller.operation.Priority;
@@ -44,6 +48,35 @@ final class AlterClientQuotasHandler
   private static final Map<String, ValueRange> IP_KEYS =
       Map.of("connection_creation_rate", new ValueRange(Integer.MAX_VALUE, true));
 
+  /** The host names of the request that resolve. A stock broker fails to apply any other. */
+  private final Set<String> resolvedNames;
+
+  AlterClientQuotasHandler() {
+    this(Set.of());
+  }
+
+  private AlterClientQuotasHandler(Set<String> resolvedNames) {
+    this.resolvedNames = resolvedNames;
+  }
+
+  @Override
+  public @Nullable Supplier<RequestHandler<AlterClientQuotasRequest, AlterClientQuotasResponse>>
+      findPreparation(AlterClientQuotasRequest request, RequestContext context) {
+    List<String> hostNames =
+        request.entries().stream()
+            .flatMap(entry -> entry.entity().stream())
+            .filter(AlterClientQuotasHandler::isHostName)
+            .map(part -> Objects.requireNonNull(part.entityName()))
+            .distinct()
+            .toList();
+    if (hostNames.isEmpty() || !context.caller().isAllowedOnCluster(AclOperation.ALTER_CONFIGS)) {
+      return null;
+    }
+    return () ->
+        new AlterClientQuotasHandler(
+            Set.copyOf(hostNames.stream().filter(AlterClientQuotasHandler::isResolvable).toList()));
+  }
+
   @Override
   public Class<AlterClientQuotasRequest> getRequestType() {
     return AlterClientQuotasRequest.class;
@@ -77,7 +110,7 @@ final class AlterClientQuotasHandler
     return Priority.forRecordCount(request.entries().size());
   }
 
-  private static List<ClientQuotaRecord> createRecords(
+  private List<ClientQuotaRecord> createRecords(
       QuotaEntity entity, List<Operation> operations, MetadataView image) {
     requireValidRequest(
         RequestItems.groupByKey(operations, Operation::key).size() == operations.size(),
@@ -99,7 +132,7 @@ final class AlterClientQuotasHandler
     return records;
   }
 
-  private static Map<String, ValueRange> getKeysOf(QuotaEntity entity, boolean isStored) {
+  private Map<String, ValueRange> getKeysOf(QuotaEntity entity, boolean isStored) {
     Set<String> types = new HashSet<>();
     for (QuotaEntityPart part : entity.parts()) {
       String name = part.entityName();
@@ -107,20 +140,30 @@ final class AlterClientQuotasHandler
           QuotaEntity.TYPES.contains(part.entityType()) && types.add(part.entityType()),
           () -> "Entity types must be distinct members of " + QuotaEntity.TYPES);
       requireValidRequest(name == null || !name.isEmpty(), "An entity name must not be empty.");
-      // A new host name is refused, because resolving it would block the controller thread. A
-      // stock controller has resolved a stored one.
       requireValidRequest(
-          isStored
-              || name == null
-              || !part.entityType().equals(QuotaEntity.IP)
-              || NetUtil.isValidIpV4Address(name)
-              || NetUtil.isValidIpV6Address(name),
-          "The name of an ip entity must be an IP address.");
+          isStored || !isHostName(part) || resolvedNames.contains(name),
+          "The name of an ip entity must be an IP address or a host name that resolves.");
     }
     requireValidRequest(
         !types.isEmpty() && (types.size() == 1 || !types.contains(QuotaEntity.IP)),
         "An entity is a user, a client-id, both, or an ip alone.");
     return types.contains(QuotaEntity.IP) ? IP_KEYS : CLIENT_KEYS;
+  }
+
+  private static boolean isHostName(QuotaEntityPart part) {
+    String name = part.entityName();
+    return part.entityType().equals(QuotaEntity.IP)
+        && name != null
+        && !NetUtil.isValidIpV4Address(name)
+        && !NetUtil.isValidIpV6Address(name);
+  }
+
+  private static boolean isResolvable(String hostName) {
+    try {
+      return InetAddress.getAllByName(hostName).length > 0;
+    } catch (UnknownHostException _) {
+      return false;
+    }
   }
 
   private static void validateValue(Operation operation, Map<String, ValueRange> ranges) {

@@ -1,5 +1,6 @@
 package io.towline.controller.operation;
 
+import java.util.function.Supplier;
 import io.towline.node.admin.ErrorResponses;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Request;
@@ -38,6 +39,14 @@ public interface RequestHandler<Q extends Request<R>, R extends Response> {
    * the receiving thread, also on a standby.
    */
   default @Nullable R answerLocally(Q request, RequestContext context) {
+    return null;
+  }
+
+  /**
+   * Returns a task that may block, and whose result handles {@code request} instead of this
+   * handler, or null if none is needed. Runs on the receiving thread.
+   */
+  default @Nullable Supplier<RequestHandler<Q, R>> findPreparation(Q request, RequestContext context) {
     return null;
   }
 

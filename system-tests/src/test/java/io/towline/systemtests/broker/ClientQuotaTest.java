@@ -2,6 +2,8 @@ package io.towline.systemtests.broker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import io.towline.protocol.message.client.MetadataRequestBuilder;
 import io.towline.testkit.Cluster;
 import io.towline.testkit.ClusterBuilder;
@@ -24,15 +26,15 @@ import org.apache.kafka.common.quota.ClientQuotaAlteration;
 import org.apache.kafka.common.quota.ClientQuotaEntity;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Each kind of client quota, as the stock Java client observes it. */
 final class ClientQuotaTest {
   private static final TopicPartition PARTITION = new TopicPartition("orders", 0);
 
-  @Test
-  void throttlesOnlyTheClientsThatExceedAQuota(@TempDir Path directory) throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {PortBlock.HOST, "localhost"})
+  void throttlesOnlyTheClientsThatExceedAQuota(String host, @TempDir Path directory) throws Exception {
     try (Cluster cluster =
         new ClusterBuilder(directory)
             .addControllers(1, Distribution.TOWLINE)
@@ -63,7 +65,7 @@ final class ClientQuotaTest {
                     > 0);
       }
 
-      setQuota(cluster, ClientQuotaEntity.IP, PortBlock.HOST, "connection_creation_rate", 1);
+      setQuota(cluster, ClientQuotaEntity.IP, host, "connection_creation_rate", 1);
       cluster.waitUntil(
           "a rejected connection",
           () -> {
