@@ -21,6 +21,8 @@ public record Setting<T>(
     @Nullable String defaultText,
     Function<String, T> parser,
     String description) {
+  private static final String DURATION_RULE = " Zero or less selects the default.";
+
   /** Value types, in the order of their DescribeConfigs codes. */
   public enum Type {
     UNKNOWN,
@@ -53,6 +55,29 @@ public record Setting<T>(
         Objects.toString(defaultValue, null),
         text -> (int) parseLong(text, minimum, Integer.MAX_VALUE),
         description);
+  }
+
+  /** Defines a key for which stock accepts values below {@code minimum}. */
+  public static Setting<Integer> defineClampedInt(
+      String name, @Nullable Integer defaultValue, int minimum, String description) {
+    String rule = " A value below %d counts as %d.".formatted(minimum, minimum);
+    return defineInt(name, defaultValue, Integer.MIN_VALUE, description + rule)
+        .map(value -> Math.max(minimum, value));
+  }
+
+  /**
+   * Defines a duration for which stock accepts zero. No node can work with that, but a stock node
+   * whose role does not use the key starts with it.
+   */
+  public static Setting<Integer> defineDuration(String name, int defaultMs, String description) {
+    return defineInt(name, defaultMs, Integer.MIN_VALUE, description + DURATION_RULE)
+        .map(valueMs -> valueMs > 0 ? valueMs : defaultMs);
+  }
+
+  /** See {@link #defineDuration}. */
+  public static Setting<Long> defineLongDuration(String name, long defaultMs, String description) {
+    return defineLong(name, defaultMs, Long.MIN_VALUE, description + DURATION_RULE)
+        .map(valueMs -> valueMs > 0 ? valueMs : defaultMs);
   }
 
   public static Setting<Long> defineLong(

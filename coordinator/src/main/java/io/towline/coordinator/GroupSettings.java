@@ -13,7 +13,7 @@ public final class GroupSettings {
           Integer.MIN_VALUE,
           "The shortest session timeout that a classic member may ask for.");
   public static final Setting<Integer> MAX_SESSION_TIMEOUT_MS =
-      Setting.defineInt(
+      Setting.defineClampedInt(
           "group.max.session.timeout.ms",
           1_800_000,
           1,
@@ -43,7 +43,7 @@ public final class GroupSettings {
               "The assignors that KIP-848 members may choose. The first is the default.")
           .map(Assignor::parseNames);
   public static final Setting<Integer> OFFSET_METADATA_MAX_BYTES =
-      Setting.defineInt(
+      Setting.defineClampedInt(
           "offset.metadata.max.bytes",
           4096,
           0,

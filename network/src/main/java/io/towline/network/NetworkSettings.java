@@ -71,10 +71,9 @@ public final class NetworkSettings {
           1,
           "The number of connections that may wait to be accepted.");
   public static final Setting<Long> CONNECT_TIMEOUT_MS =
-      Setting.defineLong(
+      Setting.defineLongDuration(
           "socket.connection.setup.timeout.ms",
           10_000L,
-          1,
           "The time limit for connecting and authenticating, inbound and outbound.");
   public static final Setting<Long> MAX_IDLE_MS =
       Setting.defineLong(

@@ -24,32 +24,30 @@ public final class QuorumSettings {
           .map(addresses -> addresses.stream().map(QuorumSettings::parseAddress).toList());
 
   public static final Setting<Integer> ELECTION_TIMEOUT_MS =
-      Setting.defineInt(
+      Setting.defineDuration(
           "controller.quorum.election.timeout.ms",
           1000,
-          1,
           "The minimum duration of an undecided election. Each one lasts up to twice as long.");
 
   public static final Setting<Integer> ELECTION_BACKOFF_MAX_MS =
-      Setting.defineInt(
+      Setting.defineClampedInt(
           "controller.quorum.election.backoff.max.ms",
           1000,
           0,
           "The longest delay before a voter campaigns after the leader resigns.");
 
   public static final Setting<Integer> FETCH_TIMEOUT_MS =
-      Setting.defineInt(
+      Setting.defineDuration(
           "controller.quorum.fetch.timeout.ms",
           2000,
-          1,
           "The longest time that a follower waits for its leader. A leader that no majority fetches from for 1.5 times as long resigns.");
 
   public static final Setting<Integer> REQUEST_TIMEOUT_MS =
-      Setting.defineInt(
-          "controller.quorum.request.timeout.ms", 2000, 1, "The timeout of a quorum request.");
+      Setting.defineDuration(
+          "controller.quorum.request.timeout.ms", 2000, "The timeout of a quorum request.");
 
   public static final Setting<Integer> RETRY_BACKOFF_MS =
-      Setting.defineInt(
+      Setting.defineClampedInt(
           "controller.quorum.retry.backoff.ms", 20, 0, "The delay after a failed quorum request.");
 
   public static final Setting<Integer> FETCH_MAX_BYTES =
@@ -80,10 +78,9 @@ public final class QuorumSettings {
           "The maximum size of a metadata log segment.");
 
   public static final Setting<Long> SEGMENT_MS =
-      Setting.defineLong(
+      Setting.defineLongDuration(
           "metadata.log.segment.ms",
           604_800_000L,
-          1,
           "The maximum age of the active metadata log segment.");
 
   public static final Setting<Long> RETENTION_BYTES =

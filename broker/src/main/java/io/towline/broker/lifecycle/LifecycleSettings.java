@@ -9,16 +9,14 @@ public final class LifecycleSettings {
       Setting.defineString(
           "broker.rack", null, "The broker's rack or zone. Replicas are spread across racks.");
   public static final Setting<Integer> HEARTBEAT_INTERVAL_MS =
-      Setting.defineInt(
+      Setting.defineDuration(
           "broker.heartbeat.interval.ms",
           2000,
-          1,
           "The longest time between a broker's heartbeats.");
   public static final Setting<Integer> REGISTRATION_TIMEOUT_MS =
-      Setting.defineInt(
+      Setting.defineDuration(
           "initial.broker.registration.timeout.ms",
           60_000,
-          1,
           "How long a starting broker tries to register before it exits.");
   public static final Setting<Boolean> CONTROLLED_SHUTDOWN_ENABLE =
       Setting.defineBoolean(

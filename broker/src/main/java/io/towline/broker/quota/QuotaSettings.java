@@ -13,7 +13,7 @@ public final class QuotaSettings {
   public static final Setting<Integer> WINDOW_SECONDS =
       Setting.defineInt("quota.window.size.seconds", 1, 1, "The length of one quota window.");
   public static final Setting<Integer> MAX_CONNECTION_RATE =
-      Setting.defineInt(
+      Setting.defineClampedInt(
           "max.connection.creation.rate",
           null,
           1,

@@ -5,10 +5,9 @@ import io.towline.config.Setting;
 /** The keys of broker failure detection. */
 public final class ClusterSettings {
   public static final Setting<Integer> SESSION_TIMEOUT_MS =
-      Setting.defineInt(
+      Setting.defineDuration(
           "broker.session.timeout.ms",
           9_000,
-          1,
           "The lease that a heartbeat grants. A broker whose lease ends is fenced.");
   public static final Setting<Boolean> FAST_FENCING =
       Setting.defineBoolean(

@@ -182,11 +182,14 @@ public final class CreateTopicsHandler
 
   private List<int[]> placeReplicas(
       MetadataView image, CreateTopicsRequest.Topic topic, NewPartitions partitions) {
-    int factor = topic.replicationFactor();
-    if (factor < 1 && factor != USE_DEFAULT) {
+    int factor =
+        topic.replicationFactor() == USE_DEFAULT
+            ? defaultReplicationFactor.orElseGet(image.cluster()::getSafeReplicationFactor)
+            : topic.replicationFactor();
+    if (factor < 1) {
       throw new ApiException(
           ErrorCode.INVALID_REPLICATION_FACTOR,
-          "The replication factor is %d; expected a positive number, or -1 for the default."
+          "The replication factor is %d; expected a positive number, or -1 with a positive default.replication.factor."
               .formatted(factor));
     }
     if (topic.numPartitions() < 1 && topic.numPartitions() != USE_DEFAULT) {
@@ -197,9 +200,7 @@ public final class CreateTopicsHandler
     }
     return partitions.placeReplicas(
         countPartitions(topic),
-        factor == USE_DEFAULT
-            ? defaultReplicationFactor.orElseGet(image.cluster()::getSafeReplicationFactor)
-            : factor);
+        factor);
   }
 
   private static List<int[]> readAssignments(

@@ -14,8 +14,8 @@ public final class TopicSettings {
       Setting.defineInt(
           "default.replication.factor",
           null,
-          1,
-          "The replication factor of a topic whose creator does not choose one. Default: 3, or the broker count if that is lower.");
+          Integer.MIN_VALUE,
+          "The replication factor of a topic whose creator does not choose one. Default: 3, or the broker count if that is lower. With a value below 1, every creator must choose one.");
   public static final Setting<Boolean> DELETE_TOPIC_ENABLE =
       Setting.defineBoolean("delete.topic.enable", true, "Whether topics can be deleted.");
   public static final Setting<Integer> QUOTA_WINDOW_COUNT =

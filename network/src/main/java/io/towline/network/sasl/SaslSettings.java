@@ -35,7 +35,7 @@ public final class SaslSettings {
               "The time after which a SASL connection must authenticate again; 0 for never.")
           .map(durationMs -> Math.max(durationMs, 0));
   public static final Setting<Integer> MAX_RECEIVE_BYTES =
-      Setting.defineInt(
+      Setting.defineClampedInt(
           "sasl.server.max.receive.size",
           512 << 10,
           1,

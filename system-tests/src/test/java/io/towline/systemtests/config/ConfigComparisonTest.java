@@ -83,18 +83,6 @@ class ConfigComparisonTest {
       splitWords(
           "authorizer.class.name group.consumer.assignors metadata.log.segment.bytes process.roles ssl.principal.mapping.rules");
 
-  /** Towline requires a positive value, as docs/compatibility.md says. */
-  private static final Set<String> POSITIVE_KEYS =
-      splitWords(
-          """
-          broker.heartbeat.interval.ms broker.session.timeout.ms controller.quorum.election.backoff.max.ms
-          controller.quorum.election.timeout.ms controller.quorum.fetch.timeout.ms
-          controller.quorum.request.timeout.ms controller.quorum.retry.backoff.ms default.replication.factor
-          group.max.session.timeout.ms initial.broker.registration.timeout.ms max.connection.creation.rate
-          metadata.log.segment.ms num.replica.fetchers offset.metadata.max.bytes sasl.server.max.receive.size
-          socket.connection.setup.timeout.ms
-          """);
-
   private static final Map<Distribution, StockDefinitions> RELEASES =
       new EnumMap<>(Distribution.class);
 
@@ -278,9 +266,6 @@ class ConfigComparisonTest {
             List.of(
                 word.toUpperCase(Locale.ROOT), word + "," + word, word.replaceFirst("-.*", "")));
       }
-    }
-    if (POSITIVE_KEYS.contains(key.name())) {
-      values.removeIf(value -> value.matches("0|-\\d+"));
     }
     return values;
   }

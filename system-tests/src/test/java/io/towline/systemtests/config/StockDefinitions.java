@@ -143,7 +143,9 @@ final class StockDefinitions implements AutoCloseable {
     var properties = new Properties();
     properties.setProperty(key, value);
     return completesNormally(() -> invoke(dynamicConfig, "validate", properties, isPerBroker))
-        && acceptsFileValue(key, value);
+        && acceptsFileValue(key, value)
+        // A running broker checks thread counts again. Only this one has no range in its definition.
+        && (!key.equals("num.replica.fetchers") || Integer.parseInt(value.strip()) > 0);
   }
 
   boolean acceptsFileValue(String key, String value) throws Exception {
