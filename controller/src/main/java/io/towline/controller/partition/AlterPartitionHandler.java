@@ -69,15 +69,16 @@ public final class AlterPartitionHandler
     return partitionCount;
   }
 
-  /** Returns whether every proposal enlarges an ISR, for a reassignment or for a mass return. */
-  private static boolean isCompletion(MetadataView image, AlterPartitionRequest request) {
+  /** Returns whether every proposal enlarges an ISR, for a reassignment or for a mass return, and no {@code acks=all} write depends on it. */
+  private boolean isCompletion(MetadataView image, AlterPartitionRequest request) {
     boolean isLarge = countPartitions(request) >= MIN_BULK_EXPANSION_COUNT;
     for (AlterPartitionRequest.Topic topic : request.topics()) {
       for (AlterPartitionRequest.Partition proposal : topic.partitions()) {
         Partition partition = image.getPartition(topic.topicId(), proposal.partitionIndex());
         if (partition == null
             || !(isLarge || partition.isReassigning())
-            || getProposedIsr(proposal).length <= partition.isr().length) {
+            || getProposedIsr(proposal).length <= partition.isr().length
+            || partition.isr().length < rules.getMinIsr(image, requireNonNull(image.getTopic(topic.topicId())))) {
           return false;
         }
       }

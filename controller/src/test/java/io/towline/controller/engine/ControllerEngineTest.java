@@ -433,6 +433,23 @@ class ControllerEngineTest {
   }
 
   @Test
+  void expansionToTheMinimumIsrIsNotPaced() {
+    controller.startBrokers(4);
+    controller.createTopic("a", 1, 2, 3);
+    controller.alterIsr(controller.buildIsrChange("a", 1));
+    var move = new AlterPartitionReassignmentsRequest.Partition(0, new int[] {1, 2, 4});
+    controller.call(
+        new AlterPartitionReassignmentsRequest(
+            0, true, List.of(new AlterPartitionReassignmentsRequest.Topic("a", List.of(move)))));
+    controller.log.setObserverOffset(0);
+    controller.call(buildCreation("unfetched", 2_000, 3));
+    var expansion = controller.submit(controller.buildIsrChange("a", 1, 2));
+    controller.runUntilIdle();
+    assertThat(expansion).isDone();
+    assertThat(controller.getPartition("a").isr()).containsExactly(1, 2);
+  }
+
+  @Test
   void compressedBatchesReplayToTheSameState() {
     var compressing = startCompressingController();
     var _ = compressing.submit(buildCreation("a", 1_000, 3));
