@@ -1,5 +1,7 @@
 package io.towline.broker;
 
+import java.util.ArrayList;
+import io.towline.broker.coordinator.CoordinatorListings;
 import io.towline.broker.admin.AdminApis;
 import io.towline.broker.coordinator.CoordinatorLookup;
 import io.towline.broker.coordinator.CoordinatorThread;
@@ -65,6 +67,7 @@ public final class BrokerServer implements Closeable {
   private final AdminApis admin;
   private final ClientQuotas quotas;
   private final GroupApis groups;
+  private final List<CoordinatorListings<?>> listings = new ArrayList<>();
   private final BrokerLifecycle lifecycle;
 
   /** Reads coordinators' partitions after an election. Its queue holds about one task for each. */
@@ -171,7 +174,9 @@ public final class BrokerServer implements Closeable {
             transactions.getVerifier(),
             forwarder::waitForCommitted);
     groupApis.registerApis(registry);
-    plane.addLeadershipListener(groupApis);
+    listings.add(groupApis.getListings());
+    listings.add(transactions.registerListing(registry, forwarder::waitForCommitted));
+    listings.forEach(plane::addLeadershipListener);
     return groupApis;
   }
 
@@ -284,7 +289,7 @@ public final class BrokerServer implements Closeable {
 
     @Override
     public void startServing() {
-      groups.recordServingStart();
+      listings.forEach(CoordinatorListings::recordServingStart);
       server.start();
     }
   }

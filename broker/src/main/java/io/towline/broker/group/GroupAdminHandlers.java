@@ -4,6 +4,7 @@ import static io.towline.broker.coordinator.Responses.mapAll;
 import static io.towline.broker.coordinator.Responses.respond;
 import static io.towline.protocol.acl.AclOperation.DESCRIBE;
 
+import io.towline.broker.coordinator.CoordinatorListings;
 import io.towline.broker.coordinator.Responses;
 import io.towline.coordinator.GroupShard;
 import io.towline.network.ApiRegistry;
@@ -30,7 +31,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Serves the requests that list, describe and delete groups. */
-record GroupAdminHandlers(GroupRequests requests, GroupListings listings) {
+record GroupAdminHandlers(GroupRequests requests, CoordinatorListings<GroupShard> listings) {
   private static final int GROUP_NOT_FOUND_VERSION = 6;
 
   void registerApis(ApiRegistry registry) {
@@ -70,11 +71,9 @@ record GroupAdminHandlers(GroupRequests requests, GroupListings listings) {
     Predicate<String> hasType = compileFilter(request.typesFilter());
 
     List<Integer> partitionIndexes =
-        caller.isAllowedOnCluster(AclOperation.CLUSTER_ACTION)
-            ? GroupListings.parsePartitions(request)
-            : List.of();
+CoordinatorListings.parseSelectors(caller, request.statesFilter());
     if (!partitionIndexes.isEmpty()) {
-      sendListing(exchange, listings.listOmittedGroups(partitionIndexes));
+      sendListing(exchange, listings.listOmitted(partitionIndexes, GroupShard::listGroups));
       return;
     }
 
@@ -82,7 +81,7 @@ record GroupAdminHandlers(GroupRequests requests, GroupListings listings) {
     sendListing(
         exchange,
         listings
-            .listGroups()
+            .listShare(GroupShard::listGroups, selectors -> new ListGroupsRequest(selectors, List.of()), ListGroupsResponse::errorCode, ListGroupsResponse::groups)
             .thenApply(groups ->
                 groups.stream()
                     .filter(group ->

@@ -1,9 +1,9 @@
 package io.towline.broker.group;
 
+import io.towline.coordinator.GroupShard;
+import io.towline.broker.coordinator.CoordinatorListings;
 import io.towline.broker.coordinator.CoordinatorThread;
 import io.towline.broker.manager.DataPlane;
-import io.towline.broker.partition.LeadershipListener;
-import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.produce.TransactionVerifier;
 import io.towline.config.Config;
 import io.towline.config.resource.MemoryPool;
@@ -16,10 +16,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** Runs a broker's group coordinator and serves its APIs. */
-public final class GroupApis implements LeadershipListener {
+public final class GroupApis {
   private final Supplier<MetadataImage> images;
   private final GroupCoordinator coordinator;
-  private final GroupListings listings;
+  private final CoordinatorListings<GroupShard> listings;
   private final OffsetTransactions transactions;
 
   /** {@code metadataBarrier} waits until {@code plane} has applied all that is committed. */
@@ -35,12 +35,7 @@ public final class GroupApis implements LeadershipListener {
     coordinator = new GroupCoordinator(config, thread, pool);
     thread.attachCoordinator(coordinator, plane, timeoutMs);
     listings =
-        new GroupListings(
-            coordinator,
-            plane.getReplicas().getBroker(),
-            plane.getPeers(),
-            thread.scheduler(),
-            metadataBarrier);
+        new CoordinatorListings<>(coordinator, plane, thread.scheduler(), metadataBarrier);
     transactions =
         new OffsetTransactions(
             coordinator, plane.getReplicas(), verifier, thread.scheduler(), timeoutMs);
@@ -59,22 +54,7 @@ public final class GroupApis implements LeadershipListener {
     new GroupAdminHandlers(requests, listings).registerApis(registry);
   }
 
-  /** Call it when the broker starts to accept connections. */
-  public void recordServingStart() {
-    listings.recordServingStart();
-  }
-
-  @Override
-  public void handleElection(PartitionReplica replica, int leaderEpoch) {
-    if (replica.getTopic().equals(GroupCoordinator.TOPIC)) {
-      listings.recordRole(replica.getId().index(), true);
-    }
-  }
-
-  @Override
-  public void handleResignation(PartitionReplica replica) {
-    if (replica.getTopic().equals(GroupCoordinator.TOPIC)) {
-      listings.recordRole(replica.getId().index(), false);
-    }
+  public CoordinatorListings<GroupShard> getListings() {
+    return listings;
   }
 }

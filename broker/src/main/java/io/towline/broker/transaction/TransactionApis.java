@@ -1,5 +1,10 @@
 package io.towline.broker.transaction;
 
+import java.util.function.Supplier;
+import java.util.concurrent.CompletableFuture;
+import io.towline.protocol.message.transaction.ListTransactionsRequest;
+import io.towline.coordinator.transaction.TransactionShard;
+import io.towline.broker.coordinator.CoordinatorListings;
 import io.towline.broker.coordinator.CoordinatorLookup;
 import io.towline.broker.coordinator.CoordinatorThread;
 import io.towline.broker.manager.DataPlane;
@@ -18,7 +23,8 @@ public final class TransactionApis {
 
   private final PartitionAdditions additions;
   private final TransactionVerifier verifier;
-  private final LocalBroker broker;
+  private final CoordinatorThread thread;
+  private final DataPlane plane;
 
   public TransactionApis(
       Config config,
@@ -26,7 +32,9 @@ public final class TransactionApis {
       MemoryPool pool,
       DataPlane plane,
       ClusterAccess cluster) {
-    broker = plane.getReplicas().getBroker();
+    this.thread = thread;
+    this.plane = plane;
+    LocalBroker broker = plane.getReplicas().getBroker();
     var coordinator = new TransactionCoordinator(config, thread, cluster, pool);
     thread.attachCoordinator(coordinator, plane, APPEND_TIMEOUT_MS);
     additions = new PartitionAdditions(coordinator, thread.images());
@@ -43,6 +51,13 @@ public final class TransactionApis {
       ApiRegistry registry, ProducerIdAllocator producerIds, CoordinatorLookup lookup) {
     new ProducerHandlers(additions.coordinator(), additions, producerIds, lookup)
         .registerApis(registry);
-    new TransactionAdminHandlers(additions.coordinator(), broker).registerApis(registry);
+    new TransactionAdminHandlers(additions.coordinator()).registerApis(registry);
+  }
+
+  /** Serves ListTransactions. {@code metadataBarrier} waits until all committed metadata is applied. */
+  public CoordinatorListings<TransactionShard> registerListing(ApiRegistry registry, Supplier<CompletableFuture<Void>> metadataBarrier) {
+    var listings = new CoordinatorListings<>(additions.coordinator(), plane, thread.scheduler(), metadataBarrier);
+    registry.register(ListTransactionsRequest.class, new ListTransactionsHandler(listings)::handle);
+    return listings;
   }
 }

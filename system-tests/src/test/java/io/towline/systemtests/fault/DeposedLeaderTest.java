@@ -76,6 +76,8 @@ class DeposedLeaderTest {
       assertThat(produceBatch(successor, 0)).isEqualTo(ErrorCode.NONE);
       cluster.getNodes().stream().filter(node -> !node.equals(former)).forEach(Node::pause);
       former.resume();
+      // An empty response would be an end of file for librdkafka.
+      assertThat(fetchRecords(former, 0)).isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER);
       assertThat(listEndOffset(former)).isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER);
       assertThat(fetchRecords(former, 2)).isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER);
       assertThat(produceBatch(former, 0).isRetriable()).isTrue();

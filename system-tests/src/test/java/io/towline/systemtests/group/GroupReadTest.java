@@ -2,6 +2,11 @@ package io.towline.systemtests.group;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.towline.protocol.message.transaction.ListTransactionsRequestBuilder;
+import io.towline.coordinator.transaction.TransactionCoordinator;
+import java.io.IOException;
 import io.towline.protocol.message.group.ListGroupsRequest;
 import io.towline.protocol.ErrorCode;
 import io.towline.testkit.WireConnection;
@@ -61,18 +66,30 @@ class GroupReadTest {
   }
 
   /** kafkajs asks the brokers one after another, and removes no duplicates. */
-  @Test
-  void listsGroupsThatMoveBetweenTheRequestsOfASlowListing() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {GroupCoordinator.TOPIC, TransactionCoordinator.TOPIC})
+  void listsIdsThatMoveBetweenTheRequestsOfASlowListing(String topic) throws Exception {
     try (Cluster cluster = describeCluster().start()) {
-      List<String> groupIds = createGroups(cluster);
-      assertThat(listGroupIdsOf(cluster, 101, 102, 103))
-          .containsExactlyInAnyOrderElementsOf(groupIds);
+      List<String> ids = createGroups(cluster);
+      cluster.getAdmin().fenceProducers(ids).all().get();
+      assertThat(listIdsOf(cluster, topic, 101, 102, 103)).containsExactlyInAnyOrderElementsOf(ids);
 
-      List<String> listedIds = listGroupIdsOf(cluster, 101);
-      moveCoordinators(cluster.getAdmin(), _ -> List.of(101, 102, 103));
+      List<String> listedIds = listIdsOf(cluster, topic, 101);
+      moveCoordinators(cluster.getAdmin(), topic, _ -> List.of(101, 102, 103));
       Thread.sleep(2_000);
-      listedIds.addAll(listGroupIdsOf(cluster, 102, 103));
-      assertThat(listedIds).containsAll(groupIds);
+      listedIds.addAll(listIdsOf(cluster, topic, 102, 103));
+      assertThat(listedIds).containsAll(ids);
+    }
+  }
+
+  @Test
+  void failsAListingWhileAPartitionHasNoCoordinator() throws Exception {
+    try (Cluster cluster =
+        describeCluster().setProperty("offsets.topic.replication.factor", "1").start()) {
+      createGroups(cluster);
+      cluster.getNode(103).kill();
+      cluster.waitUntilServing();
+      assertThat(addListedIds(cluster.getNode(101), GroupCoordinator.TOPIC, new ArrayList<>())).isFalse();
     }
   }
 
@@ -98,6 +115,7 @@ class GroupReadTest {
 
   private ClusterBuilder describeCluster() {
     return GroupFixture.describeCluster(directory)
+        .setProperty("transaction.state.log.num.partitions", Integer.toString(OFFSETS_PARTITION_COUNT))
         .setProperty("offsets.topic.num.partitions", Integer.toString(OFFSETS_PARTITION_COUNT));
   }
 
@@ -119,25 +137,32 @@ class GroupReadTest {
     return admin.listGroups().all().get().stream().map(GroupListing::groupId).toList();
   }
 
-  private static List<String> listGroupIdsOf(Cluster cluster, int... brokerIds) {
-    var groupIds = new ArrayList<String>();
+  private static List<String> listIdsOf(Cluster cluster, String topic, int... brokerIds) {
+    var ids = new ArrayList<String>();
     for (int brokerId : brokerIds) {
       cluster.waitUntil(
-          "a listing by broker " + brokerId,
-          () -> {
-            try (var connection = new WireConnection(cluster.getNode(brokerId))) {
-              var response = connection.send(new ListGroupsRequest(List.of(), List.of()), 2);
-              response.groups().forEach(group -> groupIds.add(group.groupId()));
-              return response.errorCode() == ErrorCode.NONE.code();
-            }
-          });
+          "a listing by broker " + brokerId, () -> addListedIds(cluster.getNode(brokerId), topic, ids));
     }
-    return groupIds;
+    return ids;
+  }
+
+  /** Returns whether the response had no error. */
+  private static boolean addListedIds(Node broker, String topic, List<String> ids) throws IOException {
+    try (var connection = new WireConnection(broker)) {
+      if (topic.equals(GroupCoordinator.TOPIC)) {
+        var response = connection.send(new ListGroupsRequest(List.of(), List.of()), 2);
+        response.groups().forEach(group -> ids.add(group.groupId()));
+        return response.errorCode() == ErrorCode.NONE.code();
+      }
+      var response = connection.send(new ListTransactionsRequestBuilder().build(), 0);
+      response.transactionStates().forEach(state -> ids.add(state.transactionalId()));
+      return response.errorCode() == ErrorCode.NONE.code();
+    }
   }
 
   private static void rotateCoordinators(Admin admin, int round) throws Exception {
     moveCoordinators(
-        admin,
+        admin, GroupCoordinator.TOPIC,
         index ->
             IntStream.range(index + round, index + round + 3)
                 .mapToObj(position -> 101 + position % 3)
@@ -145,12 +170,12 @@ class GroupReadTest {
   }
 
   /** Reassigns every partition of the offsets topic, and elects its first replica. */
-  private static void moveCoordinators(Admin admin, IntFunction<List<Integer>> replicasByIndex)
+  private static void moveCoordinators(Admin admin, String topic, IntFunction<List<Integer>> replicasByIndex)
       throws Exception {
     Map<TopicPartition, Optional<NewPartitionReassignment>> targets = new HashMap<>();
     for (int index = 0; index < OFFSETS_PARTITION_COUNT; index++) {
       targets.put(
-          new TopicPartition(GroupCoordinator.TOPIC, index),
+          new TopicPartition(topic, index),
           Optional.of(new NewPartitionReassignment(replicasByIndex.apply(index))));
     }
     admin.alterPartitionReassignments(targets).all().get();

@@ -1,15 +1,23 @@
-package io.towline.broker.group;
+package io.towline.broker.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.function.ToIntFunction;
+import java.util.function.Function;
+import io.towline.protocol.acl.AclOperation;
+import io.towline.protocol.Response;
+import io.towline.protocol.Request;
+import io.towline.network.Caller;
+import io.towline.coordinator.shard.Shard;
+import io.towline.coordinator.shard.Coordinator;
+import io.towline.broker.partition.PartitionReplica;
+import io.towline.broker.partition.LeadershipListener;
+import io.towline.broker.manager.DataPlane;
 import java.util.stream.Collectors;
-import io.towline.broker.coordinator.Responses;
 import io.towline.broker.partition.LeadershipConfirmer;
 import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.Scheduler;
 import io.towline.broker.replication.Peers;
-import io.towline.coordinator.GroupCoordinator;
-import io.towline.coordinator.GroupShard;
 import io.towline.metadata.Broker;
 import io.towline.metadata.Partition;
 import io.towline.metadata.Topic;
@@ -17,8 +25,6 @@ import io.towline.network.Futures;
 import io.towline.network.RequestSender;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
-import io.towline.protocol.message.group.ListGroupsRequest;
-import io.towline.protocol.message.group.ListGroupsResponse.Group;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -29,19 +35,21 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Collects this broker's share of a group listing.
+ * Collects this broker's share of a listing of groups or transactional ids.
  *
  * <p>A client asks each broker at a different time, so the new coordinator of a partition may have
  * answered before its election. The former coordinator therefore keeps listing the partition for an
- * overlap period, with groups that it gets from the current one. Some clients remove no duplicates,
+ * overlap period, with entries that it gets from the current one. Some clients remove no duplicates,
  * so the current one returns only the partitions that a recent listing of its own has omitted.
- * Confined to {@code scheduler}.
+ * Confined to {@code scheduler}; any thread may call the public methods.
+ *
+ * @param <S> the state of one partition
  */
-final class GroupListings {
+public final class CoordinatorListings<S extends Shard> implements LeadershipListener {
   /** The longest default timeout of a client's listing or request. */
   private static final long OVERLAP_MS = 60_000;
 
-  /** Followed by an index in a broker's {@code statesFilter}, it selects a whole partition. */
+  /** Followed by an index in a broker's state filter, it selects a whole partition. */
   private static final String PARTITION_PREFIX = "towline-partition-";
 
   private static final int BARRIER_TIMEOUT_MS = 1_000;
@@ -49,7 +57,7 @@ final class GroupListings {
 
   private record Peer(long brokerEpoch, RequestSender sender) {}
 
-  private final GroupCoordinator coordinator;
+  private final Coordinator<S> coordinator;
   private final LocalBroker broker;
   private final Peers peers;
   private final Scheduler scheduler;
@@ -64,24 +72,25 @@ final class GroupListings {
 
   private long servingStartMs = Long.MAX_VALUE;
 
-  GroupListings(
-      GroupCoordinator coordinator,
-      LocalBroker broker,
-      Peers peers,
+  /** {@code metadataBarrier} waits until {@code plane} has applied all that is committed. */
+  public CoordinatorListings(
+      Coordinator<S> coordinator,
+      DataPlane plane,
       Scheduler scheduler,
       Supplier<CompletableFuture<Void>> metadataBarrier) {
     this.coordinator = coordinator;
-    this.broker = broker;
-    this.peers = peers;
+    broker = plane.getReplicas().getBroker();
+    peers = plane.getPeers();
     this.scheduler = scheduler;
     this.metadataBarrier = metadataBarrier;
   }
 
-  /**
-   * Returns the partitions that another broker's {@code request} selects, or none for a client's.
-   */
-  static List<Integer> parsePartitions(ListGroupsRequest request) {
-    return request.statesFilter().stream()
+  /** Returns the partitions that another broker's {@code states} select, or none for a client's. */
+  public static List<Integer> parseSelectors(Caller caller, List<String> states) {
+    if (!caller.isAllowedOnCluster(AclOperation.CLUSTER_ACTION)) {
+      return List.of();
+    }
+    return states.stream()
         .filter(state -> state.startsWith(PARTITION_PREFIX))
         .map(state -> state.substring(PARTITION_PREFIX.length()))
         .filter(index -> index.matches("[0-9]{1,9}"))
@@ -90,19 +99,41 @@ final class GroupListings {
         .toList();
   }
 
-  void recordServingStart() {
+  public static List<String> removeSelectors(List<String> states) {
+    return states.stream().filter(state -> !state.startsWith(PARTITION_PREFIX)).toList();
+  }
+
+  /** Call it when the broker starts to accept connections. */
+  public void recordServingStart() {
     scheduler.execute(() -> servingStartMs = scheduler.getNowMs());
   }
 
-  void recordRole(int partitionIndex, boolean isLeader) {
-    scheduler.execute(() ->
-        resignationTimesMs.put(partitionIndex, isLeader ? Long.MAX_VALUE : scheduler.getNowMs()));
+  @Override
+  public void handleElection(PartitionReplica replica, int leaderEpoch) {
+    setResignationTime(replica, Long.MAX_VALUE);
+  }
+
+  @Override
+  public void handleResignation(PartitionReplica replica) {
+    setResignationTime(replica, scheduler.getNowMs());
+  }
+
+  private void setResignationTime(PartitionReplica replica, long timeMs) {
+    if (replica.getTopic().equals(coordinator.getTopicName())) {
+      scheduler.execute(() -> resignationTimesMs.put(replica.getId().index(), timeMs));
+    }
   }
 
   /**
-   * Lists the partitions that this broker has led within the overlap period. Any thread may call it.
+   * Lists the partitions that this broker has led within the overlap period.
+   *
+   * @param peerRequest builds the request to a successor, with the given selectors in its state filter
    */
-  CompletableFuture<List<Group>> listGroups() {
+  public <T, R extends Response> CompletableFuture<List<T>> listShare(
+      Function<S, List<T>> query,
+      Function<List<String>, Request<R>> peerRequest,
+      ToIntFunction<R> peerErrorCode,
+      Function<R, List<T>> peerEntries) {
     // The client may already omit a fenced broker whose partitions this one is about to take over.
     // Without a quorum there is no such election, so the barrier may time out.
     var barrier = new CompletableFuture<Boolean>();
@@ -112,13 +143,15 @@ final class GroupListings {
         _ ->
             Responses.mapAll(
                     List.copyOf(groupPartitionsByLeader().entrySet()),
-                    entry -> listPartitions(entry.getKey(), entry.getValue()))
+                    entry -> entry.getKey() == broker.getId()
+ ? coordinator.collectAll(entry.getValue(), query)
+ : askSuccessor(entry.getKey(), peerRequest.apply(createSelectors(entry.getValue())), peerErrorCode).thenApply(peerEntries))
                 .thenApply(shares -> shares.stream().flatMap(List::stream).toList()),
         scheduler);
   }
 
-  /** Answers a former coordinator of the partitions with {@code indexes}. Any thread may call it. */
-  CompletableFuture<List<Group>> listOmittedGroups(List<Integer> indexes) {
+  /** Answers a former coordinator of the partitions with {@code indexes}. */
+  public <T> CompletableFuture<List<T>> listOmitted(List<Integer> indexes, Function<S, List<T>> query) {
     return CompletableFuture.completedFuture(indexes)
         .thenComposeAsync(
             requested -> {
@@ -126,9 +159,9 @@ final class GroupListings {
                   requested.stream().collect(Collectors.partitioningBy(this::mayBeOmitted));
               // Reading the others confirms that they have no later coordinator that omitted them.
               return coordinator
-                  .collectAll(requireNonNull(indexesByOmission.get(true)), GroupShard::listGroups)
+                  .collectAll(requireNonNull(indexesByOmission.get(true)), query)
                   .thenCombine(
-                      coordinator.collectAll(requireNonNull(indexesByOmission.get(false)), GroupShard::listGroups),
+                      coordinator.collectAll(requireNonNull(indexesByOmission.get(false)), _ -> List.of()),
                       (omitted, _) -> omitted);
             },
             scheduler);
@@ -136,7 +169,7 @@ final class GroupListings {
 
   private boolean mayBeOmitted(int index) {
     long overlapStartMs = scheduler.getNowMs() - OVERLAP_MS;
-    Topic topic = broker.getImage().getTopic(GroupCoordinator.TOPIC);
+    Topic topic = broker.getImage().getTopic(coordinator.getTopicName());
     boolean hasMoved =
         topic != null
             && index < topic.partitionCount()
@@ -149,15 +182,17 @@ final class GroupListings {
 
   private Map<Integer, List<Integer>> groupPartitionsByLeader() {
     Map<Integer, List<Integer>> indexesByLeader = new TreeMap<>();
-    Topic topic = broker.getImage().getTopic(GroupCoordinator.TOPIC);
+    Topic topic = broker.getImage().getTopic(coordinator.getTopicName());
     long overlapStartMs = scheduler.getNowMs() - OVERLAP_MS;
     for (int index = 0; topic != null && index < topic.partitionCount(); index++) {
       Partition partition = topic.requirePartition(index);
       if (partition.leader() != broker.getId()) {
         omissionTimesMs.put(index, scheduler.getNowMs());
       }
-      // Before a restart, this broker may have led any of its replicas.
+      // Before a restart, this broker may have led any of its replicas. A partition without a
+      // leader fails the listing, which would otherwise omit its entries.
       if (partition.leader() == broker.getId()
+          || !partition.hasLeader()
           || resignationTimesMs.getOrDefault(index, Long.MIN_VALUE) > overlapStartMs
           || (servingStartMs > overlapStartMs && partition.hasReplica(broker.getId()))) {
         indexesByLeader.computeIfAbsent(partition.leader(), _ -> new ArrayList<>()).add(index);
@@ -166,22 +201,22 @@ final class GroupListings {
     return indexesByLeader;
   }
 
-  private CompletableFuture<List<Group>> listPartitions(int leaderId, List<Integer> indexes) {
-    if (leaderId == broker.getId()) {
-      return coordinator.collectAll(indexes, GroupShard::listGroups);
-    }
+  private static List<String> createSelectors(List<Integer> indexes) {
+    return indexes.stream().map(index -> PARTITION_PREFIX + index).toList();
+  }
+
+  private <R extends Response> CompletableFuture<R> askSuccessor(int leaderId, Request<R> request, ToIntFunction<R> errorCode) {
     RequestSender sender = findSender(leaderId);
     if (sender == null) {
       return CompletableFuture.failedFuture(new ApiException(ErrorCode.COORDINATOR_NOT_AVAILABLE));
     }
-    List<String> selectors = indexes.stream().map(index -> PARTITION_PREFIX + index).toList();
     return sender
-        .send(new ListGroupsRequest(selectors, List.of()), PEER_TIMEOUT_MS)
+        .send(request, PEER_TIMEOUT_MS)
         .handle((response, failure) -> {
-          if (failure != null || requireNonNull(response).errorCode() != ErrorCode.NONE.code()) {
+          if (failure != null || errorCode.applyAsInt(requireNonNull(response)) != ErrorCode.NONE.code()) {
             throw new ApiException(ErrorCode.COORDINATOR_NOT_AVAILABLE);
           }
-          return response.groups();
+          return response;
         });
   }
 
