@@ -37,8 +37,21 @@ groups are missing. No broker knows whether another has answered, so a complete 
 | Every broker lists every group | Quadratic, and breaks tools that describe groups on the broker that listed them |
 | **The former coordinator asks its successor, for an overlap period** | Chosen. The request is a ListGroups whose state filter names partitions |
 
-The Java client removes duplicates, so its overlap is its default timeout. For other clients a long overlap could turn a rare
-miss into a regular duplicate, so theirs is 1 s. A successor on 51e5617 answers that filter with no groups.
+The first version recognized the Java client by its software name and gave it 60 s, and all others 1 s, to keep duplicates rare. A listing
+whose requests were 2 s apart then missed groups, and one slow broker is enough for that.
+
+| Client | Requests | Duplicates | An error from one broker |
+|---|---|---|---|
+| kafka-python 2.3.0 | Parallel, to its cached brokers | Removed | Fails the listing |
+| kafkajs 2.2.4 | One broker after another | Kept | Fails the listing |
+| librdkafka 2.14 | Parallel | Kept; its pull request 5417 removes them | Not read |
+
+So an error during the overlap would fail listings for a minute, and a ListGroups request has no field that ties it to the others of its
+listing. Now every client gets 60 s, and the successor returns a partition only if it has answered a listing without it, or has started, in
+that time. That avoids duplicates in a new cluster and for an occasional listing. A monitor that lists every few seconds still sees moved
+groups twice for a minute, where it was 1 s. The state filter stays: without it the former coordinator would have to fetch all of its
+successor's groups, and could not tell a partition that is empty from one that has moved on. ListTransactions uses the same class.
+A successor on 51e5617 answers that filter with no groups.
 
 ## What the comparison with stock found
 

@@ -52,3 +52,17 @@ Two earlier runs had medians of 0.55 to 0.71 and 4.9 to 5.5 ms. Successful Produ
   each Fetch would double the followers' requests. Consumed partitions are confirmed once a second in the background instead.
 - The simulator caught both planted bugs only at seed 339. With a fault that leaves a broker reachable only by clients, it
   caught them at seeds 57 and 244.
+
+## End of file
+
+librdkafka signals the end of a partition when a response's end offset equals its position, and `kcat -e` then exits. For about 3 s an
+isolated, deposed leader gave that response to a consumer that had started after its successor's writes.
+
+| Option | Verdict |
+|---|---|
+| Confirm every response with a partition at its end | A fetch without a session lists its idle partitions each time, so most deliveries would wait a round trip |
+| Confirm only responses without records | Misses a partition that ends while another has a backlog, and every idle poll ends the followers' polls |
+| Report no high watermark until confirmed | Breaks the clients' lag metrics |
+| **Confirm once for each connection and read of a partition** | Chosen. A read ends when a response omits the partition, or after 250 ms without a request |
+
+A later end on that connection is at least the confirmed one. The cost was not measured; a scripted test asserts which responses wait.

@@ -1,8 +1,7 @@
 package io.towline.broker;
 
-import java.util.ArrayList;
-import io.towline.broker.coordinator.CoordinatorListings;
 import io.towline.broker.admin.AdminApis;
+import io.towline.broker.coordinator.CoordinatorListings;
 import io.towline.broker.coordinator.CoordinatorLookup;
 import io.towline.broker.coordinator.CoordinatorThread;
 import io.towline.broker.forward.Forwarder;
@@ -44,6 +43,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

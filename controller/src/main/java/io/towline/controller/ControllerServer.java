@@ -1,7 +1,7 @@
 package io.towline.controller;
 
-import io.netty.channel.EventLoop;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.netty.channel.EventLoop;
 import io.towline.config.Config;
 import io.towline.config.ConfigException;
 import io.towline.config.NodeSettings;
@@ -212,8 +212,8 @@ public final class ControllerServer implements AutoCloseable {
           }
           Thread.startVirtualThread(() -> {
             RequestHandler<Q, R> prepared = preparation.get();
-            eventLoop.execute(
-                () -> submitRequest(prepared, exchange, context, ControllerThread.getMonotonicMs()));
+            eventLoop.execute(() ->
+                submitRequest(prepared, exchange, context, ControllerThread.getMonotonicMs()));
           });
         });
   }
@@ -227,7 +227,9 @@ public final class ControllerServer implements AutoCloseable {
             exchange.request(),
             context,
             (response, error) ->
-                exchange.eventLoop().execute(() -> sendResponse(handler, exchange, response, error)));
+                exchange
+                    .eventLoop()
+                    .execute(() -> sendResponse(handler, exchange, response, error)));
     operation.limitEpoch(exchange.peerClientId());
     operation.setCommitListener(exchange::setCommitOffset);
     thread.execute(() -> core.getEngine().submit(operation, nowMs));

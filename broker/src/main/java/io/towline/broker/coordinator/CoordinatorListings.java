@@ -2,36 +2,36 @@ package io.towline.broker.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.function.ToIntFunction;
-import java.util.function.Function;
-import io.towline.protocol.acl.AclOperation;
-import io.towline.protocol.Response;
-import io.towline.protocol.Request;
-import io.towline.network.Caller;
-import io.towline.coordinator.shard.Shard;
-import io.towline.coordinator.shard.Coordinator;
-import io.towline.broker.partition.PartitionReplica;
-import io.towline.broker.partition.LeadershipListener;
 import io.towline.broker.manager.DataPlane;
-import java.util.stream.Collectors;
 import io.towline.broker.partition.LeadershipConfirmer;
+import io.towline.broker.partition.LeadershipListener;
 import io.towline.broker.partition.LocalBroker;
+import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.Scheduler;
 import io.towline.broker.replication.Peers;
+import io.towline.coordinator.shard.Coordinator;
+import io.towline.coordinator.shard.Shard;
 import io.towline.metadata.Broker;
 import io.towline.metadata.Partition;
 import io.towline.metadata.Topic;
+import io.towline.network.Caller;
 import io.towline.network.Futures;
 import io.towline.network.RequestSender;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Request;
+import io.towline.protocol.Response;
+import io.towline.protocol.acl.AclOperation;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,9 +39,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A client asks each broker at a different time, so the new coordinator of a partition may have
  * answered before its election. The former coordinator therefore keeps listing the partition for an
- * overlap period, with entries that it gets from the current one. Some clients remove no duplicates,
- * so the current one returns only the partitions that a recent listing of its own has omitted.
- * Confined to {@code scheduler}; any thread may call the public methods.
+ * overlap period, with entries that it gets from the current one. Some clients remove no
+ * duplicates, so the current one returns only the partitions that a recent listing of its own has
+ * omitted. Confined to {@code scheduler}; any thread may call the public methods.
  *
  * @param <S> the state of one partition
  */
@@ -127,7 +127,8 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
   /**
    * Lists the partitions that this broker has led within the overlap period.
    *
-   * @param peerRequest builds the request to a successor, with the given selectors in its state filter
+   * @param peerRequest builds the request to a successor, with the given selectors in its state
+   *     filter
    */
   public <T, R extends Response> CompletableFuture<List<T>> listShare(
       Function<S, List<T>> query,
@@ -143,15 +144,21 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
         _ ->
             Responses.mapAll(
                     List.copyOf(groupPartitionsByLeader().entrySet()),
-                    entry -> entry.getKey() == broker.getId()
- ? coordinator.collectAll(entry.getValue(), query)
- : askSuccessor(entry.getKey(), peerRequest.apply(createSelectors(entry.getValue())), peerErrorCode).thenApply(peerEntries))
+                    entry ->
+                        entry.getKey() == broker.getId()
+                            ? coordinator.collectAll(entry.getValue(), query)
+                            : askSuccessor(
+                                    entry.getKey(),
+                                    peerRequest.apply(createSelectors(entry.getValue())),
+                                    peerErrorCode)
+                                .thenApply(peerEntries))
                 .thenApply(shares -> shares.stream().flatMap(List::stream).toList()),
         scheduler);
   }
 
   /** Answers a former coordinator of the partitions with {@code indexes}. */
-  public <T> CompletableFuture<List<T>> listOmitted(List<Integer> indexes, Function<S, List<T>> query) {
+  public <T> CompletableFuture<List<T>> listOmitted(
+      List<Integer> indexes, Function<S, List<T>> query) {
     return CompletableFuture.completedFuture(indexes)
         .thenComposeAsync(
             requested -> {
@@ -161,7 +168,8 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
               return coordinator
                   .collectAll(requireNonNull(indexesByOmission.get(true)), query)
                   .thenCombine(
-                      coordinator.collectAll(requireNonNull(indexesByOmission.get(false)), _ -> List.of()),
+                      coordinator.collectAll(
+                          requireNonNull(indexesByOmission.get(false)), _ -> List.of()),
                       (omitted, _) -> omitted);
             },
             scheduler);
@@ -205,7 +213,8 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
     return indexes.stream().map(index -> PARTITION_PREFIX + index).toList();
   }
 
-  private <R extends Response> CompletableFuture<R> askSuccessor(int leaderId, Request<R> request, ToIntFunction<R> errorCode) {
+  private <R extends Response> CompletableFuture<R> askSuccessor(
+      int leaderId, Request<R> request, ToIntFunction<R> errorCode) {
     RequestSender sender = findSender(leaderId);
     if (sender == null) {
       return CompletableFuture.failedFuture(new ApiException(ErrorCode.COORDINATOR_NOT_AVAILABLE));
@@ -213,7 +222,8 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
     return sender
         .send(request, PEER_TIMEOUT_MS)
         .handle((response, failure) -> {
-          if (failure != null || errorCode.applyAsInt(requireNonNull(response)) != ErrorCode.NONE.code()) {
+          if (failure != null
+              || errorCode.applyAsInt(requireNonNull(response)) != ErrorCode.NONE.code()) {
             throw new ApiException(ErrorCode.COORDINATOR_NOT_AVAILABLE);
           }
           return response;

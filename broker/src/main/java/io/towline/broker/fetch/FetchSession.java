@@ -308,11 +308,14 @@ final class FetchSession implements FollowerSession {
     if (followerId >= 0) {
       reader.respond(id, plans, finished.request, finished.fetcher);
     } else {
-      finished.fetcher.confirmations().confirmPlans(
-          replicas,
-          plans,
-          finished.fetcher.scheduler(),
-          checked -> reader.respond(id, checked, finished.request, finished.fetcher));
+      finished
+          .fetcher
+          .confirmations()
+          .confirmPlans(
+              replicas,
+              plans,
+              finished.fetcher.scheduler(),
+              checked -> reader.respond(id, checked, finished.request, finished.fetcher));
     }
   }
 

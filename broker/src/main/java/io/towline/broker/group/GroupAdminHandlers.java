@@ -71,7 +71,7 @@ record GroupAdminHandlers(GroupRequests requests, CoordinatorListings<GroupShard
     Predicate<String> hasType = compileFilter(request.typesFilter());
 
     List<Integer> partitionIndexes =
-CoordinatorListings.parseSelectors(caller, request.statesFilter());
+        CoordinatorListings.parseSelectors(caller, request.statesFilter());
     if (!partitionIndexes.isEmpty()) {
       sendListing(exchange, listings.listOmitted(partitionIndexes, GroupShard::listGroups));
       return;
@@ -81,7 +81,11 @@ CoordinatorListings.parseSelectors(caller, request.statesFilter());
     sendListing(
         exchange,
         listings
-            .listShare(GroupShard::listGroups, selectors -> new ListGroupsRequest(selectors, List.of()), ListGroupsResponse::errorCode, ListGroupsResponse::groups)
+            .listShare(
+                GroupShard::listGroups,
+                selectors -> new ListGroupsRequest(selectors, List.of()),
+                ListGroupsResponse::errorCode,
+                ListGroupsResponse::groups)
             .thenApply(groups ->
                 groups.stream()
                     .filter(group ->

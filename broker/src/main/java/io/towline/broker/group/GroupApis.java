@@ -1,6 +1,5 @@
 package io.towline.broker.group;
 
-import io.towline.coordinator.GroupShard;
 import io.towline.broker.coordinator.CoordinatorListings;
 import io.towline.broker.coordinator.CoordinatorThread;
 import io.towline.broker.manager.DataPlane;
@@ -10,6 +9,7 @@ import io.towline.config.resource.MemoryPool;
 import io.towline.coordinator.GroupCoordinator;
 import io.towline.coordinator.GroupCounts;
 import io.towline.coordinator.GroupSettings;
+import io.towline.coordinator.GroupShard;
 import io.towline.metadata.MetadataImage;
 import io.towline.network.ApiRegistry;
 import java.util.concurrent.CompletableFuture;
@@ -34,8 +34,7 @@ public final class GroupApis {
     int timeoutMs = config.get(GroupSettings.COMMIT_TIMEOUT_MS);
     coordinator = new GroupCoordinator(config, thread, pool);
     thread.attachCoordinator(coordinator, plane, timeoutMs);
-    listings =
-        new CoordinatorListings<>(coordinator, plane, thread.scheduler(), metadataBarrier);
+    listings = new CoordinatorListings<>(coordinator, plane, thread.scheduler(), metadataBarrier);
     transactions =
         new OffsetTransactions(
             coordinator, plane.getReplicas(), verifier, thread.scheduler(), timeoutMs);

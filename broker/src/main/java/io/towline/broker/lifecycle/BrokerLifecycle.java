@@ -165,7 +165,7 @@ public final class BrokerLifecycle {
             pending.reserveIncarnationId(previousEpoch, environment.random()),
             List.copyOf(directoryIds.values()),
             previousEpoch,
- applier.getReceivedImage()::getImage);
+            applier.getReceivedImage()::getImage);
     continueStartup(epoch, () -> startRecovery(epoch.resultNow(), pending));
   }
 

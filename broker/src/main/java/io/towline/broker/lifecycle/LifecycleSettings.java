@@ -10,9 +10,7 @@ public final class LifecycleSettings {
           "broker.rack", null, "The broker's rack or zone. Replicas are spread across racks.");
   public static final Setting<Integer> HEARTBEAT_INTERVAL_MS =
       Setting.defineDuration(
-          "broker.heartbeat.interval.ms",
-          2000,
-          "The longest time between a broker's heartbeats.");
+          "broker.heartbeat.interval.ms", 2000, "The longest time between a broker's heartbeats.");
   public static final Setting<Integer> REGISTRATION_TIMEOUT_MS =
       Setting.defineDuration(
           "initial.broker.registration.timeout.ms",

@@ -2,23 +2,23 @@ package io.towline.broker.lifecycle;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.function.Supplier;
-import io.towline.metadata.MetadataView;
-import io.towline.metadata.Broker;
-import io.towline.node.RegistrationOrder;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
+import io.towline.metadata.Broker;
+import io.towline.metadata.MetadataView;
 import io.towline.metadata.feature.Feature;
 import io.towline.network.Endpoint;
 import io.towline.network.Futures;
 import io.towline.node.ControllerChannel;
 import io.towline.node.QuorumLink;
+import io.towline.node.RegistrationOrder;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.cluster.BrokerRegistrationRequest;
 import io.towline.protocol.message.cluster.BrokerRegistrationResponse;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,8 +55,12 @@ public final class Registrar {
    * @param metadata this broker's latest committed metadata
    */
   public CompletableFuture<Long> register(
-      Uuid incarnationId, List<Uuid> directoryIds, long previousEpoch, Supplier<MetadataView> metadata) {
-    var registration = new Registration(createRequest(incarnationId, directoryIds, previousEpoch), metadata);
+      Uuid incarnationId,
+      List<Uuid> directoryIds,
+      long previousEpoch,
+      Supplier<MetadataView> metadata) {
+    var registration =
+        new Registration(createRequest(incarnationId, directoryIds, previousEpoch), metadata);
     registration.sendRequest();
     return registration.epoch;
   }

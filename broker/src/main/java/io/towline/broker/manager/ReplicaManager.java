@@ -3,10 +3,10 @@ package io.towline.broker.manager;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.util.AttributeKey;
-import io.towline.broker.fetch.ConsumerConfirmations;
 import io.towline.broker.directory.DataDirectory;
 import io.towline.broker.directory.LogDirectories;
 import io.towline.broker.directory.LogDirsHandler;
+import io.towline.broker.fetch.ConsumerConfirmations;
 import io.towline.broker.fetch.FetchHandler;
 import io.towline.broker.fetch.Fetcher;
 import io.towline.broker.fetch.OffsetLookups;

@@ -151,7 +151,10 @@ public final class ClientQuotas implements ApiRegistry {
   private int chargeConnection(InetAddress address) {
     var quotas = images.get().quotas();
     QuotaTracker.Limit addressLimit =
-        quotas.isEmpty() ? null : QuotaTracker.findConnectionLimit(quotas, address, hosts.getEntityName(quotas, address));
+        quotas.isEmpty()
+            ? null
+            : QuotaTracker.findConnectionLimit(
+                quotas, address, hosts.getEntityName(quotas, address));
     long nowNanos = System.nanoTime();
     int delayMs =
         Math.max(

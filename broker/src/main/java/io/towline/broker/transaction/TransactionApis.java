@@ -1,9 +1,5 @@
 package io.towline.broker.transaction;
 
-import java.util.function.Supplier;
-import java.util.concurrent.CompletableFuture;
-import io.towline.protocol.message.transaction.ListTransactionsRequest;
-import io.towline.coordinator.transaction.TransactionShard;
 import io.towline.broker.coordinator.CoordinatorListings;
 import io.towline.broker.coordinator.CoordinatorLookup;
 import io.towline.broker.coordinator.CoordinatorThread;
@@ -15,7 +11,11 @@ import io.towline.config.Config;
 import io.towline.config.resource.MemoryPool;
 import io.towline.coordinator.transaction.ClusterAccess;
 import io.towline.coordinator.transaction.TransactionCoordinator;
+import io.towline.coordinator.transaction.TransactionShard;
 import io.towline.network.ApiRegistry;
+import io.towline.protocol.message.transaction.ListTransactionsRequest;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Runs a broker's transaction coordinator and serves its APIs. */
 public final class TransactionApis {
@@ -54,9 +54,14 @@ public final class TransactionApis {
     new TransactionAdminHandlers(additions.coordinator()).registerApis(registry);
   }
 
-  /** Serves ListTransactions. {@code metadataBarrier} waits until all committed metadata is applied. */
-  public CoordinatorListings<TransactionShard> registerListing(ApiRegistry registry, Supplier<CompletableFuture<Void>> metadataBarrier) {
-    var listings = new CoordinatorListings<>(additions.coordinator(), plane, thread.scheduler(), metadataBarrier);
+  /**
+   * Serves ListTransactions. {@code metadataBarrier} waits until all committed metadata is applied.
+   */
+  public CoordinatorListings<TransactionShard> registerListing(
+      ApiRegistry registry, Supplier<CompletableFuture<Void>> metadataBarrier) {
+    var listings =
+        new CoordinatorListings<>(
+            additions.coordinator(), plane, thread.scheduler(), metadataBarrier);
     registry.register(ListTransactionsRequest.class, new ListTransactionsHandler(listings)::handle);
     return listings;
   }

@@ -2,21 +2,21 @@ package io.towline.broker.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.towline.protocol.metadata.RegisterBrokerRecordBuilder;
-import io.towline.protocol.metadata.FeatureLevelRecord;
-import io.towline.metadata.MetadataImageBuilder;
-import io.towline.metadata.MetadataImage;
-import java.util.SplittableRandom;
-import io.towline.node.IncarnationIds;
-import io.towline.node.RegistrationOrder;
 import io.towline.broker.ScriptedLink;
 import io.towline.config.Config;
+import io.towline.metadata.MetadataImage;
+import io.towline.metadata.MetadataImageBuilder;
 import io.towline.node.ActiveControllerChannel;
+import io.towline.node.IncarnationIds;
+import io.towline.node.RegistrationOrder;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.cluster.BrokerRegistrationRequest;
 import io.towline.protocol.message.cluster.BrokerRegistrationResponse;
+import io.towline.protocol.metadata.FeatureLevelRecord;
+import io.towline.protocol.metadata.RegisterBrokerRecordBuilder;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -31,7 +31,8 @@ final class RegistrarTest {
           new ActiveControllerChannel(link, "1"));
   private MetadataImage image = MetadataImage.EMPTY;
   private final CompletableFuture<Long> registration =
-      registrar.register(IncarnationIds.generateWithLeases(new SplittableRandom(1)), List.of(), 5, () -> image);
+      registrar.register(
+          IncarnationIds.generateWithLeases(new SplittableRandom(1)), List.of(), 5, () -> image);
 
   @Test
   void retriesWithOneIncarnationWhileThePreviousLeaseLasts() {

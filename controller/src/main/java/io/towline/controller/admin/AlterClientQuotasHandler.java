@@ -2,10 +2,6 @@ package io.towline.controller.admin;
 
 import static io.towline.protocol.ApiException.requireValidRequest;
 
-import org.jspecify.annotations.Nullable;
-import java.net.UnknownHostException;
-import java.net.InetAddress;
-import java.util.function.Supplier;
 import io.netty.util.NetUtil;
 import io.towline.controller.operation.ChangeSet;
 import io.towline.controller.operation.Priority;
@@ -23,6 +19,8 @@ import io.towline.protocol.message.admin.AlterClientQuotasResponse;
 import io.towline.protocol.message.admin.AlterClientQuotasResponse.Entry;
 import io.towline.protocol.metadata.ClientQuotaRecord;
 import io.towline.protocol.metadata.QuotaEntityPart;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -31,6 +29,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Sets and removes client quotas. Each entity is all or nothing. */
 final class AlterClientQuotasHandler

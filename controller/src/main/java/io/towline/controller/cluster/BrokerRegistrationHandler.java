@@ -1,6 +1,5 @@
 package io.towline.controller.cluster;
 
-import io.towline.node.RegistrationOrder;
 import io.towline.controller.operation.ChangeSet;
 import io.towline.controller.operation.Priority;
 import io.towline.controller.operation.RequestContext;
@@ -10,6 +9,7 @@ import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataView;
 import io.towline.metadata.feature.Feature;
 import io.towline.node.IncarnationIds;
+import io.towline.node.RegistrationOrder;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;

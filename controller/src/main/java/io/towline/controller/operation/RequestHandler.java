@@ -1,11 +1,11 @@
 package io.towline.controller.operation;
 
-import java.util.function.Supplier;
 import io.towline.node.admin.ErrorResponses;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +46,8 @@ public interface RequestHandler<Q extends Request<R>, R extends Response> {
    * Returns a task that may block, and whose result handles {@code request} instead of this
    * handler, or null if none is needed. Runs on the receiving thread.
    */
-  default @Nullable Supplier<RequestHandler<Q, R>> findPreparation(Q request, RequestContext context) {
+  default @Nullable Supplier<RequestHandler<Q, R>> findPreparation(
+      Q request, RequestContext context) {
     return null;
   }
 

@@ -69,7 +69,10 @@ public final class AlterPartitionHandler
     return partitionCount;
   }
 
-  /** Returns whether every proposal enlarges an ISR, for a reassignment or for a mass return, and no {@code acks=all} write depends on it. */
+  /**
+   * Returns whether every proposal enlarges an ISR, for a reassignment or for a mass return, and no
+   * {@code acks=all} write depends on it.
+   */
   private boolean isCompletion(MetadataView image, AlterPartitionRequest request) {
     boolean isLarge = countPartitions(request) >= MIN_BULK_EXPANSION_COUNT;
     for (AlterPartitionRequest.Topic topic : request.topics()) {
@@ -78,7 +81,8 @@ public final class AlterPartitionHandler
         if (partition == null
             || !(isLarge || partition.isReassigning())
             || getProposedIsr(proposal).length <= partition.isr().length
-            || partition.isr().length < rules.getMinIsr(image, requireNonNull(image.getTopic(topic.topicId())))) {
+            || partition.isr().length
+                < rules.getMinIsr(image, requireNonNull(image.getTopic(topic.topicId())))) {
           return false;
         }
       }

@@ -2,7 +2,6 @@ package io.towline.controller.partition;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.function.Predicate;
 import io.towline.controller.engine.Task;
 import io.towline.controller.operation.ChangeSet;
 import io.towline.controller.operation.Priority;
@@ -18,6 +17,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The partition changes that follow from a change of a broker's state, and the periodic ones. */
@@ -85,15 +85,18 @@ public final class LeaderElections {
   /**
    * Takes a broker that may have lost records out of every ISR and every ELR.
    *
-   * @param leavesLastIsr whether it also leaves an ISR of one if the ELR feature is off, by the id of the replica's directory
+   * @param leavesLastIsr whether it also leaves an ISR of one if the ELR feature is off, by the id
+   *     of the replica's directory
    */
-  public void removeFromIsrsAndElrs(ChangeSet changes, int brokerId, Predicate<Uuid> leavesLastIsr) {
+  public void removeFromIsrsAndElrs(
+      ChangeSet changes, int brokerId, Predicate<Uuid> leavesLastIsr) {
     for (PartitionEntry entry : changes.getImage().getPartitionsOfBroker(brokerId)) {
       if (entry.partition().isInIsr(brokerId)
           || BrokerIds.contains(entry.partition().elr(), brokerId)) {
         new PartitionChange(rules, changes, entry)
             .removeBroker(brokerId)
-            .setUntrustedBroker(brokerId, leavesLastIsr.test(entry.partition().getDirectory(brokerId)))
+            .setUntrustedBroker(
+                brokerId, leavesLastIsr.test(entry.partition().getDirectory(brokerId)))
             .append(Election.CONFIGURED);
       }
     }

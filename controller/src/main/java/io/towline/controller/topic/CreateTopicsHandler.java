@@ -198,9 +198,7 @@ public final class CreateTopicsHandler
           "The partition count is %d; expected a positive number, or -1 for the default."
               .formatted(topic.numPartitions()));
     }
-    return partitions.placeReplicas(
-        countPartitions(topic),
-        factor);
+    return partitions.placeReplicas(countPartitions(topic), factor);
   }
 
   private static List<int[]> readAssignments(

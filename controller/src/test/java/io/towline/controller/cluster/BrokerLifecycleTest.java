@@ -2,13 +2,12 @@ package io.towline.controller.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.towline.node.RegistrationOrder;
-import io.towline.node.IncarnationIds;
-import java.util.SplittableRandom;
 import io.towline.controller.ControllerFixture;
 import io.towline.metadata.Broker;
 import io.towline.metadata.DirectoryIds;
 import io.towline.metadata.feature.MetadataVersion;
+import io.towline.node.IncarnationIds;
+import io.towline.node.RegistrationOrder;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.cluster.AllocateProducerIdsRequest;
@@ -27,6 +26,7 @@ import io.towline.protocol.metadata.RegisteredEndpoint;
 import io.towline.protocol.metadata.SupportedFeature;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -99,7 +99,9 @@ class BrokerLifecycleTest {
 
     assertThat(register(delayed)).isEqualTo(ErrorCode.STALE_BROKER_EPOCH);
     assertThat(controller.getBroker(1).epoch()).isEqualTo(liveEpoch);
-    assertThat(register(delayed.setPreviousBrokerEpoch(RegistrationOrder.encodeObservedEpoch(liveEpoch))))
+    assertThat(
+            register(
+                delayed.setPreviousBrokerEpoch(RegistrationOrder.encodeObservedEpoch(liveEpoch))))
         .isEqualTo(ErrorCode.NONE);
   }
 

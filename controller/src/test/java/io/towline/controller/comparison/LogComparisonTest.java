@@ -2,20 +2,20 @@ package io.towline.controller.comparison;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.towline.protocol.message.cluster.AssignReplicasToDirsRequest;
-import io.towline.protocol.Uuid;
-import java.util.List;
 import io.towline.controller.ControllerFixture;
 import io.towline.metadata.ConfigResource;
 import io.towline.metadata.Partition;
 import io.towline.metadata.PartitionCondition;
 import io.towline.metadata.feature.MetadataVersion;
 import io.towline.node.IncarnationIds;
+import io.towline.protocol.Uuid;
+import io.towline.protocol.message.cluster.AssignReplicasToDirsRequest;
 import io.towline.protocol.message.topic.ElectLeadersRequest;
 import io.towline.protocol.metadata.ConfigRecord;
 import io.towline.protocol.metadata.MetadataRecord;
 import io.towline.protocol.metadata.PartitionChangeRecordBuilder;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -210,7 +210,8 @@ class LogComparisonTest {
     controller.killBrokers(3, 2, 1);
     controller.brokerLogs.setLog(1, 0, 0);
     Uuid directoryId = ControllerFixture.getDirectoryId(1, isReplaced ? 1 : 0);
-    controller.startBroker(controller.beginRegistration(1).setLogDirs(List.of(directoryId)).build());
+    controller.startBroker(
+        controller.beginRegistration(1).setLogDirs(List.of(directoryId)).build());
     var topic =
         new AssignReplicasToDirsRequest.Topic(
             controller.getTopic("a").id(), List.of(new AssignReplicasToDirsRequest.Partition(0)));

@@ -2,10 +2,10 @@ package io.towline.controller.suspicion;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.towline.node.RegistrationOrder;
 import io.towline.controller.ControllerFixture;
 import io.towline.metadata.ConfigResource;
 import io.towline.node.IncarnationIds;
+import io.towline.node.RegistrationOrder;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.cluster.BrokerHeartbeatResponse;
@@ -223,7 +223,11 @@ class FailureDetectorTest {
   private void startBroker(int brokerId, Uuid incarnationId) {
     long observedEpoch = controller.getImage().endOffset();
     controller.startBroker(
-        controller.beginRegistration(brokerId).setIncarnationId(incarnationId).setPreviousBrokerEpoch(RegistrationOrder.encodeObservedEpoch(observedEpoch)).build());
+        controller
+            .beginRegistration(brokerId)
+            .setIncarnationId(incarnationId)
+            .setPreviousBrokerEpoch(RegistrationOrder.encodeObservedEpoch(observedEpoch))
+            .build());
   }
 
   private BrokerHeartbeatResponse sendHeartbeat(int brokerId) {

@@ -3,9 +3,9 @@ package io.towline.simulator.cluster;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.broker.coordinator.CoordinatorThread;
-import io.towline.broker.fetch.ConsumerConfirmations;
 import io.towline.broker.directory.DataDirectory;
 import io.towline.broker.directory.LogDirectories;
+import io.towline.broker.fetch.ConsumerConfirmations;
 import io.towline.broker.fetch.FetchHandler;
 import io.towline.broker.fetch.Fetcher;
 import io.towline.broker.fetch.OffsetLookups;

@@ -205,7 +205,8 @@ class LeadershipConfirmationTest {
             .mapToObj(index -> Batches.createPosition(index, 0))
             .toArray(FetchRequest.Partition[]::new);
     var response =
-        first.fetch(Batches.buildFetch(cluster.getTopicId(), positions).build(), CALLER, connection);
+        first.fetch(
+            Batches.buildFetch(cluster.getTopicId(), positions).build(), CALLER, connection);
     boolean isWaiting = !response.isDone();
     assertThat(cluster.awaitResponse(response).responses().getFirst().partitions())
         .allMatch(partition -> partition.errorCode() == ErrorCode.NONE.code());

@@ -2,9 +2,9 @@ package io.towline.simulator.dataplane;
 
 import static java.util.Objects.requireNonNull;
 
-import io.towline.broker.fetch.ConsumerConfirmations;
 import io.towline.broker.directory.DataDirectory;
 import io.towline.broker.directory.LogDirectories;
+import io.towline.broker.fetch.ConsumerConfirmations;
 import io.towline.broker.fetch.Fetcher;
 import io.towline.broker.manager.DataPlane;
 import io.towline.broker.manager.Environment;
@@ -216,7 +216,8 @@ final class ScriptedBroker {
     return fetch(request, caller, new ConsumerConfirmations());
   }
 
-  CompletableFuture<FetchResponse> fetch(FetchRequest request, Caller caller, ConsumerConfirmations connection) {
+  CompletableFuture<FetchResponse> fetch(
+      FetchRequest request, Caller caller, ConsumerConfirmations connection) {
     var result = new CompletableFuture<FetchResponse>();
     getPlane()
         .getFetchHandler()

@@ -2,8 +2,6 @@ package io.towline.systemtests.broker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import io.towline.protocol.message.client.MetadataRequestBuilder;
 import io.towline.testkit.Cluster;
 import io.towline.testkit.ClusterBuilder;
@@ -27,6 +25,8 @@ import org.apache.kafka.common.quota.ClientQuotaEntity;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each kind of client quota, as the stock Java client observes it. */
 final class ClientQuotaTest {
@@ -34,7 +34,8 @@ final class ClientQuotaTest {
 
   @ParameterizedTest
   @ValueSource(strings = {PortBlock.HOST, "localhost"})
-  void throttlesOnlyTheClientsThatExceedAQuota(String host, @TempDir Path directory) throws Exception {
+  void throttlesOnlyTheClientsThatExceedAQuota(String host, @TempDir Path directory)
+      throws Exception {
     try (Cluster cluster =
         new ClusterBuilder(directory)
             .addControllers(1, Distribution.TOWLINE)

@@ -144,7 +144,8 @@ final class StockDefinitions implements AutoCloseable {
     properties.setProperty(key, value);
     return completesNormally(() -> invoke(dynamicConfig, "validate", properties, isPerBroker))
         && acceptsFileValue(key, value)
-        // A running broker checks thread counts again. Only this one has no range in its definition.
+        // A running broker checks thread counts again. Only this one has no range in its
+        // definition.
         && (!key.equals("num.replica.fetchers") || Integer.parseInt(value.strip()) > 0);
   }
 

@@ -2,21 +2,18 @@ package io.towline.systemtests.group;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.towline.protocol.message.transaction.ListTransactionsRequestBuilder;
-import io.towline.coordinator.transaction.TransactionCoordinator;
-import java.io.IOException;
-import io.towline.protocol.message.group.ListGroupsRequest;
-import io.towline.protocol.ErrorCode;
-import io.towline.testkit.WireConnection;
-import java.util.function.IntFunction;
-import java.util.ArrayList;
 import io.towline.coordinator.GroupCoordinator;
+import io.towline.coordinator.transaction.TransactionCoordinator;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.message.group.ListGroupsRequest;
+import io.towline.protocol.message.transaction.ListTransactionsRequestBuilder;
 import io.towline.testkit.Cluster;
 import io.towline.testkit.ClusterBuilder;
 import io.towline.testkit.Node;
+import io.towline.testkit.WireConnection;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +21,7 @@ import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.GroupListing;
@@ -33,6 +31,8 @@ import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads of groups and offsets while coordinators move or cannot commit. */
 class GroupReadTest {
@@ -89,7 +89,8 @@ class GroupReadTest {
       createGroups(cluster);
       cluster.getNode(103).kill();
       cluster.waitUntilServing();
-      assertThat(addListedIds(cluster.getNode(101), GroupCoordinator.TOPIC, new ArrayList<>())).isFalse();
+      assertThat(addListedIds(cluster.getNode(101), GroupCoordinator.TOPIC, new ArrayList<>()))
+          .isFalse();
     }
   }
 
@@ -115,7 +116,8 @@ class GroupReadTest {
 
   private ClusterBuilder describeCluster() {
     return GroupFixture.describeCluster(directory)
-        .setProperty("transaction.state.log.num.partitions", Integer.toString(OFFSETS_PARTITION_COUNT))
+        .setProperty(
+            "transaction.state.log.num.partitions", Integer.toString(OFFSETS_PARTITION_COUNT))
         .setProperty("offsets.topic.num.partitions", Integer.toString(OFFSETS_PARTITION_COUNT));
   }
 
@@ -141,13 +143,15 @@ class GroupReadTest {
     var ids = new ArrayList<String>();
     for (int brokerId : brokerIds) {
       cluster.waitUntil(
-          "a listing by broker " + brokerId, () -> addListedIds(cluster.getNode(brokerId), topic, ids));
+          "a listing by broker " + brokerId,
+          () -> addListedIds(cluster.getNode(brokerId), topic, ids));
     }
     return ids;
   }
 
   /** Returns whether the response had no error. */
-  private static boolean addListedIds(Node broker, String topic, List<String> ids) throws IOException {
+  private static boolean addListedIds(Node broker, String topic, List<String> ids)
+      throws IOException {
     try (var connection = new WireConnection(broker)) {
       if (topic.equals(GroupCoordinator.TOPIC)) {
         var response = connection.send(new ListGroupsRequest(List.of(), List.of()), 2);
@@ -162,7 +166,8 @@ class GroupReadTest {
 
   private static void rotateCoordinators(Admin admin, int round) throws Exception {
     moveCoordinators(
-        admin, GroupCoordinator.TOPIC,
+        admin,
+        GroupCoordinator.TOPIC,
         index ->
             IntStream.range(index + round, index + round + 3)
                 .mapToObj(position -> 101 + position % 3)
@@ -170,8 +175,8 @@ class GroupReadTest {
   }
 
   /** Reassigns every partition of the offsets topic, and elects its first replica. */
-  private static void moveCoordinators(Admin admin, String topic, IntFunction<List<Integer>> replicasByIndex)
-      throws Exception {
+  private static void moveCoordinators(
+      Admin admin, String topic, IntFunction<List<Integer>> replicasByIndex) throws Exception {
     Map<TopicPartition, Optional<NewPartitionReassignment>> targets = new HashMap<>();
     for (int index = 0; index < OFFSETS_PARTITION_COUNT; index++) {
       targets.put(

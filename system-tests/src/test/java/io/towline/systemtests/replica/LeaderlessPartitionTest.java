@@ -99,8 +99,8 @@ class LeaderlessPartitionTest {
 
   @ParameterizedTest
   @EnumSource(names = {"STOCK_4_4", "STOCK_3_9"})
-  void stockBrokersWithoutElrKeepEveryRecordIfTheLastLeaderGetsAnEmptyDisk(Distribution distribution)
-      throws Exception {
+  void stockBrokersWithoutElrKeepEveryRecordIfTheLastLeaderGetsAnEmptyDisk(
+      Distribution distribution) throws Exception {
     try (Cluster cluster =
         describeCluster(distribution).addFormatArguments("--release-version", "3.9-IV0").start()) {
       var topic = TopicFixture.create(cluster, "events");
