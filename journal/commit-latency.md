@@ -1,5 +1,7 @@
 # The commit latency of one small change
 
+The inline paths and the scheduling policies described here were later removed: see [serial-executor.md](serial-executor.md).
+
 ## Problem
 
 The steady commit p99 was 5.4 ms, 6.6 times better than stock's, and the target is 10 times. The p50 of 2.3 ms was far above the

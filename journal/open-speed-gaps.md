@@ -1,6 +1,7 @@
 # Speed targets that are still missed
 
-Figures are in docs/performance.md.
+Figures are in docs/performance.md. The table predates [serial-executor.md](serial-executor.md), which removed the inline paths and the scheduling
+policies, and [uncompressed-bursts.md](uncompressed-bursts.md), which has the later figures for simulated bursts and a returning zone.
 
 | Gap | Floor | Profile | Tried | What to try next |
 |---|---|---|---|---|

@@ -30,4 +30,5 @@ are about 1% of that, and below the spread between runs. No test explored their 
 ## Testing the interleavings
 
 `SerialExecutorTest` runs three scenarios under Lincheck's model checker, which needs no instrumented JDK. A fourth replaces `closeAfter` with
-`submit` and `close`, and passes only if the checker finds the task that slips between them.
+`submit` and `close`, and passes only if the checker finds the task that arrives between them. With the `notifyAll` in `submit` deleted, the first
+scenario fails in 4 s with "Concurrent test has hung".
