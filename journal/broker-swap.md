@@ -50,3 +50,21 @@ stock's snapshot has, that of producers whose records are all deleted, is lost; 
 
 Requiring `share.version=0` and `streams.version=0` would need no query, but both are on in every new 4.4.0 cluster. So the
 check asks for the groups that exist. It runs before the conversion, which would discard a tiered topic's remote epochs.
+
+## Measurements
+
+One of three brokers with 1,200 replicas and 714 MB in the page cache, without traffic, on a shared 32-core machine at a load of 20 to 37, with
+4 processors for each JVM. Seconds from the process's start until every ISR was full, alternating:
+
+| Transition | Runs |
+|---|---|
+| Stock 4.4.0 to stock | 6.7, 5.8, 5.6 |
+| Stock to Towline | 4.9, 4.3, 3.8 |
+| Towline to stock | 19.3, 16.6 |
+
+With much more data, the scan makes the swap slower than stock's restart. That point was not measured.
+
+Two rounds of the fault harness with `MIXED_BROKERS` lost nothing, but both stored some idempotent records twice. The harness excuses that for
+the whole cluster once a broker is stock, so each affected partition was looked up in the logs. In each, a stock leader had answered
+OUT_OF_ORDER_SEQUENCE_NUMBER to a sequence that it already held, at about the offset of the second copies. Stock's producer snapshot keeps only
+the last batch, so it does not recognize earlier retries after a restart.
