@@ -5,21 +5,26 @@ import io.towline.metadata.MetadataView;
 import io.towline.protocol.Uuid;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
 
 /**
  * Incarnation ids that tell Towline processes from stock ones. Stock chooses all 128 bits at
  * random; here the last 64 are a function of the first 64. Releases without {@link EpochFence}
  * derived only the last 40.
+ *
+ * <p>The first 24 bits are the {@link BuildId}. The 40 random bits after them suffice, because an
+ * id is compared only with another of the same node.
  */
 public final class IncarnationIds {
   private static final long CHECKSUM_MASK = (1L << 40) - 1;
+  private static final int RANDOM_BIT_COUNT = Long.SIZE - BuildId.BIT_COUNT;
   private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   private IncarnationIds() {}
 
   public static Uuid generate(RandomGenerator random) {
-    long high = random.nextLong();
+    long high = generateHighBits(random);
     return new Uuid(high, computeLowBits(high));
   }
 
@@ -30,7 +35,7 @@ public final class IncarnationIds {
 
   /** Returns an id for a broker that honors a {@link LeadershipLease}. */
   public static Uuid generateWithLeases(RandomGenerator random) {
-    long high = random.nextLong();
+    long high = generateHighBits(random);
     return new Uuid(high, computeLeaseMarker(high) | computeChecksum(high));
   }
 
@@ -61,6 +66,18 @@ public final class IncarnationIds {
       }
     }
     return ids;
+  }
+
+  /** Returns nothing for stock and for release 0.1.0, whose ids carry no build. */
+  public static Optional<BuildId> findBuild(Uuid incarnationId) {
+    return enforcesEpochFence(incarnationId) || supportsLeases(incarnationId)
+        ? Optional.of(new BuildId((int) (incarnationId.high() >>> RANDOM_BIT_COUNT)))
+        : Optional.empty();
+  }
+
+  private static long generateHighBits(RandomGenerator random) {
+    return ((long) BuildId.CURRENT.value() << RANDOM_BIT_COUNT)
+        | (random.nextLong() >>> BuildId.BIT_COUNT);
   }
 
   private static long computeLowBits(long high) {

@@ -8,6 +8,7 @@ import io.towline.config.NodeSettings.Role;
 import io.towline.controller.ControllerServer;
 import io.towline.network.Network;
 import io.towline.network.transport.NettyNetwork;
+import io.towline.node.BuildId;
 import io.towline.node.IgnoredDynamicKeys;
 import io.towline.node.NetworkReconfigurer;
 import io.towline.node.admin.LocalAdminApis;
@@ -72,10 +73,11 @@ public final class Node implements AutoCloseable {
     }
     MetaProperties identity = directories.getMetadataIdentity();
     LOG.info(
-        "Starting node {} of cluster {} as {}",
+        "Starting node {} of cluster {} as {}, build {}",
         identity.nodeId(),
         identity.clusterId(),
-        new TreeSet<>(roles));
+        new TreeSet<>(roles),
+        BuildId.CURRENT);
     raft = RaftDriver.open(config, identity, network);
     publisher = new MetadataPublisher(config, raft);
     // First, so that no other listener acts on metadata whose ACLs are not in force yet.

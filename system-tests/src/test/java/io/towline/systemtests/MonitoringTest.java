@@ -3,6 +3,7 @@ package io.towline.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.tools.attach.VirtualMachine;
+import io.towline.testkit.ChildProcess;
 import io.towline.testkit.Cluster;
 import io.towline.testkit.ClusterBuilder;
 import io.towline.testkit.Distribution;
@@ -57,6 +58,18 @@ class MonitoringTest {
           .hasSizeGreaterThan(10)
           .allSatisfy(name -> assertThat(metrics).containsPattern("(?m)^" + name + "[ {]"));
       assertThat(metrics).contains("towline_active_brokers 1.0");
+      Matcher version =
+          Pattern.compile("\\(build (\\p{XDigit}{6})\\)")
+              .matcher(
+                  ChildProcess.run(Distribution.TOWLINE.createCommand("--version"), directory)
+                      .requireSuccess());
+      assertThat(version.find()).isTrue();
+      String build = version.group(1);
+      assertThat(build).isNotEqualTo("000000");
+      assertThat(metrics).contains("towline_build{build=\"" + build);
+      assertThat(cluster.getNode(101).fetchHttp("/status.json").body())
+          .contains(
+              build + "\",\"lag\"", build + "\",\"offlineDirectories\":[]", "\"elections\":[]");
       assertThat(cluster.getNode(1).fetchHttp("/status.json").body())
           .contains("\"leaderId\":1", "\"id\":101");
       assertThat(cluster.getNode(1).fetchHttp("/").body()).contains("<title>Towline</title>");
@@ -108,6 +121,14 @@ class MonitoringTest {
             .doesNotContain("towline_active_brokers");
         assertThat(node.fetchHttp("/status.json").body())
             .contains("\"metadataCurrent\":false", "\"cluster\":{\"leaderId\":-1");
+        assertThat(node.fetchHttp("/status.json").body())
+            .contains(leader.getAddress() + "\",\"reachable\":false");
+        cluster.waitUntil(
+            node + " reaches the other voter",
+            () ->
+                node.fetchHttp("/status.json")
+                    .body()
+                    .contains(follower.getAddress() + "\",\"reachable\":true"));
       }
       assertThat(broker.fetchHttp("/ready").statusCode()).isEqualTo(200);
 

@@ -1,5 +1,6 @@
 package io.towline.server.cli;
 
+import io.towline.node.BuildId;
 import io.towline.server.CheckpointCommand;
 import io.towline.server.demo.DemoCommand;
 import io.towline.server.format.FormatCommand;
@@ -60,7 +61,10 @@ final class TowlineCommand implements CommandLine.IVersionProvider {
 
   @Override
   public String[] getVersion() {
-    return new String[] {"towline " + Main.class.getPackage().getImplementationVersion()};
+    return new String[] {
+      "towline %s (build %s)"
+          .formatted(Main.class.getPackage().getImplementationVersion(), BuildId.CURRENT)
+    };
   }
 
   private static void addAllSubcommands(CommandLine parser) {

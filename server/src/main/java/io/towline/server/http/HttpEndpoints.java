@@ -32,6 +32,7 @@ public final class HttpEndpoints implements AutoCloseable {
   private final NodeComponents node;
   private final NodeMetrics metrics;
   private final QuorumHistory history;
+  private final VoterProbes probes;
   private final HttpServer server;
 
   /** Binds {@code address} and starts to serve. */
@@ -41,6 +42,7 @@ public final class HttpEndpoints implements AutoCloseable {
     this.node = node;
     this.metrics = metrics;
     this.history = history;
+    probes = new VoterProbes(node);
     // The JDK's server takes its limits from system properties only.
     System.setProperty("jdk.httpserver.maxConnections", "256");
     System.setProperty("sun.net.httpserver.maxReqTime", "10");
@@ -86,7 +88,8 @@ public final class HttpEndpoints implements AutoCloseable {
             new Reply(
                 HttpURLConnection.HTTP_OK,
                 "application/json",
-                Json.MAPPER.writeValueAsBytes(NodeReport.create(node, history)));
+                Json.MAPPER.writeValueAsBytes(
+                    NodeReport.create(node, history, probes.getContacts())));
         case "/metrics" -> formatMetrics();
         case "/live" -> {
           // Any answer shows that the Raft thread runs. Liveness never depends on a leader.

@@ -9,6 +9,7 @@ import io.towline.server.status.ClusterStatus;
 import io.towline.server.status.NodeComponents;
 import io.towline.server.status.QuorumObservation;
 import java.util.List;
+import java.util.Map;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * The JSON behind the status page.
  *
  * @param metadataCurrent if false, the brokers and partitions of {@code cluster} are the last known
+ * @param metadataAgeMs the age of the newest applied record, by the clocks of its leader and this
+ *     node; -1 if there is none
  * @param cluster on a node that does not lead, every lag is unknown
  */
 record NodeReport(
@@ -25,10 +28,12 @@ record NodeReport(
     @Nullable String unreadyReason,
     boolean leading,
     boolean metadataCurrent,
+    long metadataAgeMs,
     ClusterStatus cluster,
     @Nullable Latency commitLatency,
     @Nullable Latency syncLatency,
-    List<QuorumHistory.Election> elections) {
+    List<QuorumHistory.Election> elections,
+    Map<Integer, VoterProbes.Contact> voterContacts) {
   /** Percentiles over the last minute. */
   record Latency(double medianMs, double p99Ms) {
     static @Nullable Latency summarize(Histogram nanos) {
@@ -38,7 +43,9 @@ record NodeReport(
     }
   }
 
-  static NodeReport create(NodeComponents node, QuorumHistory history) {
+  static NodeReport create(
+      NodeComponents node, QuorumHistory history, Map<Integer, VoterProbes.Contact> voterContacts) {
+    long timestampMs = node.publisher().getLatestUpdate().timestampMs();
     QuorumObservation quorum = QuorumObservation.observeQuorum(node);
     return new NodeReport(
         node.identity().nodeId(),
@@ -47,14 +54,18 @@ record NodeReport(
         node.findUnreadyReason().orElse(null),
         quorum.description().isPresent(),
         quorum.isMetadataCurrent(),
+        timestampMs <= 0 ? -1 : Math.max(0, System.currentTimeMillis() - timestampMs),
         ClusterStatus.create(
             quorum
                 .description()
                 .orElseGet(() -> describeWithoutProgress(quorum.status(), quorum.getLeaderId())),
-            node.publisher().getImage()),
+            node.publisher().getImage(),
+            _ -> null,
+            _ -> null),
         Latency.summarize(history.getCommitLatenciesNanos()),
         Latency.summarize(history.getSyncLatenciesNanos()),
-        history.getElections());
+        history.getElections(),
+        voterContacts);
   }
 
   private static DescribeQuorumResponse.Partition describeWithoutProgress(

@@ -15,13 +15,16 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.StringJoiner;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -148,16 +151,17 @@ public final class StatusCommand implements Callable<Integer> {
                 status.epoch(),
                 status.highWatermark(),
                 status.metadataVersion()));
-    lines.add("").add("VOTER  KIND     ROLE      LAG");
+    lines.add("").add("VOTER  KIND     ROLE      BUILD   LAG");
     status
         .voters()
         .forEach(voter ->
             lines.add(
-                "%-6d %-8s %-9s %s"
+                "%-6d %-8s %-9s %-7s %s"
                     .formatted(
                         voter.id(),
                         voter.kind(),
                         voter.id() == status.leaderId() ? "leader" : "follower",
+                        Objects.requireNonNullElse(voter.build(), "-"),
                         formatLag(voter.lag())
                             + (voter.handover() == null ? "" : "; " + voter.handover()))));
     List<BrokerStatus> unhealthy =
@@ -172,26 +176,51 @@ public final class StatusCommand implements Callable<Integer> {
       lines.add(
           "  and %,d more; --json lists all".formatted(unhealthy.size() - MAX_LISTED_BROKERS));
     }
+    status.brokers().stream()
+        .collect(
+            Collectors.groupingBy(
+                broker -> broker.kind() + (broker.build() == null ? "" : " " + broker.build()),
+                TreeMap::new,
+                Collectors.toList()))
+        .forEach((software, brokers) ->
+            lines.add("Brokers on %s: %s".formatted(software, formatIds(brokers))));
     var partitions = status.partitions();
-    return lines
-        .add(
-            "Partitions: %,d in %,d topics, %,d offline, %,d under-replicated, %,d reassigning"
-                .formatted(
-                    partitions.total(),
-                    partitions.topicCount(),
-                    partitions.offline(),
-                    partitions.underReplicated(),
-                    partitions.reassigning()))
-        .toString();
+    lines.add(
+        "Partitions: %,d in %,d topics, %,d offline, %,d under-replicated, %,d reassigning"
+            .formatted(
+                partitions.total(),
+                partitions.topicCount(),
+                partitions.offline(),
+                partitions.underReplicated(),
+                partitions.reassigning()));
+    if (partitions.reassigning() > 0) {
+      lines.add(
+          "Reassignment: %,d partitions left, %,d new replicas still copying"
+              .formatted(partitions.reassigning(), partitions.copyingReplicas()));
+    }
+    return lines.toString();
+  }
+
+  private static String formatIds(List<BrokerStatus> brokers) {
+    int omittedCount = brokers.size() - MAX_LISTED_BROKERS;
+    return brokers.stream()
+        .limit(MAX_LISTED_BROKERS)
+        .map(broker -> Integer.toString(broker.id()))
+        .collect(
+            Collectors.joining(
+                ", ", "", omittedCount > 0 ? " and %,d more".formatted(omittedCount) : ""));
   }
 
   private static String formatBroker(BrokerStatus broker) {
     boolean isSuspected = broker.suspicion() != null;
-    return "  %-6d %-14s %s"
+    return "  %-6d %-14s %s%s"
         .formatted(
             broker.id(),
             isSuspected ? "suspected" : broker.state(),
-            isSuspected ? broker.suspicion() : formatLag(broker.lag()));
+            isSuspected ? broker.suspicion() : formatLag(broker.lag()),
+            broker.offlineDirectories().isEmpty()
+                ? ""
+                : "; offline directories " + broker.offlineDirectories());
   }
 
   private static String formatLag(Lag lag) {

@@ -5,6 +5,7 @@ import io.towline.config.resource.MemoryOwner;
 import io.towline.config.resource.MemoryPool;
 import io.towline.config.resource.ResourceBudget;
 import io.towline.network.NetworkStatus;
+import io.towline.node.BuildId;
 import io.towline.raft.QuorumSettings;
 import io.towline.server.status.NodeComponents;
 import io.towline.server.status.QuorumObservation;
@@ -125,6 +126,16 @@ public final class NodeMetrics {
   }
 
   private static void addProcess(Samples samples) {
+    samples.addGauge(
+        "build",
+        "Always 1; the labels identify the software of this node.",
+        1,
+        "kind",
+        "towline",
+        "version",
+        String.valueOf(NodeMetrics.class.getPackage().getImplementationVersion()),
+        "build",
+        BuildId.CURRENT.toString());
     var heap = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage();
     samples.addGauge("heap_used_bytes", "Heap in use.", heap.getUsed());
     samples.addGauge("heap_max_bytes", "The heap's limit.", heap.getMax());

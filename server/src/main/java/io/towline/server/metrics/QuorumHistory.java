@@ -25,7 +25,8 @@ public final class QuorumHistory implements LatencyListener {
   private static final long MIN_OUTAGE_MS = 2_000;
 
   /**
-   * A leader that this node reached for the first time, or again after an outage.
+   * A leader that this node reached after an election or an outage. The first one after start-up
+   * may have been elected long before, so it is not listed.
    *
    * @param durationMs how long the node had no working leader before
    */
@@ -35,11 +36,11 @@ public final class QuorumHistory implements LatencyListener {
   private final RecentLatencies syncs = new RecentLatencies();
   private final ArrayDeque<Election> elections = new ArrayDeque<>();
   private final LongSupplier nanoClock;
-  private OptionalLong leaderLossNanos;
+  private OptionalLong leaderLossNanos = OptionalLong.empty();
+  private int lastLeaderEpoch = -1;
 
   public QuorumHistory(LongSupplier nanoClock) {
     this.nanoClock = nanoClock;
-    leaderLossNanos = OptionalLong.of(nanoClock.getAsLong());
   }
 
   @Override
@@ -64,14 +65,13 @@ public final class QuorumHistory implements LatencyListener {
       return;
     }
     long durationMs = Duration.ofNanos(nowNanos - lossNanos).toMillis();
-    if (elections.isEmpty()
-        || elections.getFirst().epoch() != epoch
-        || durationMs >= MIN_OUTAGE_MS) {
+    if (lastLeaderEpoch >= 0 && (lastLeaderEpoch != epoch || durationMs >= MIN_OUTAGE_MS)) {
       elections.addFirst(new Election(System.currentTimeMillis(), epoch, leaderId, durationMs));
       if (elections.size() > MAX_ELECTIONS) {
         elections.removeLast();
       }
     }
+    lastLeaderEpoch = epoch;
     leaderLossNanos = OptionalLong.empty();
   }
 

@@ -5,13 +5,19 @@ import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Partition;
 import io.towline.metadata.PartitionCondition;
 import io.towline.metadata.Topic;
+import io.towline.node.BuildId;
 import io.towline.node.IncarnationIds;
+import io.towline.protocol.Uuid;
 import io.towline.protocol.message.quorum.DescribeQuorumResponse;
 import io.towline.protocol.message.quorum.DescribeQuorumResponse.ReplicaState;
 import io.towline.protocol.metadata.RegisterControllerRecord;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,34 +54,59 @@ public record ClusterStatus(
    * A voter of the quorum.
    *
    * @param kind {@code towline}, {@code stock}, or {@code unknown} if it has not registered
+   * @param build null for stock and for release 0.1.0
    * @param handover when and why it gave up the leadership within the last hour, or null
    */
-  public record Voter(int id, String kind, Lag lag, @Nullable String handover) {}
+  public record Voter(
+      int id, String kind, @Nullable String build, Lag lag, @Nullable String handover) {}
 
   /**
    * A registered broker.
    *
    * @param state {@code active}, {@code fenced} or {@code shutting-down}
    * @param suspicion why the controller suspects this active broker, or null
+   * @param kind as in {@link Voter}, like {@code build}
+   * @param offlineDirectories the ids of its failed log directories that still have replicas
    */
   public record BrokerStatus(
-      int id, String state, @Nullable String rack, Lag lag, @Nullable String suspicion) {
+      int id,
+      String state,
+      @Nullable String rack,
+      Lag lag,
+      @Nullable String suspicion,
+      String kind,
+      @Nullable String build,
+      Set<Uuid> offlineDirectories) {
     public boolean hasProblem() {
-      return !state.equals("active") || lag.lagging() || suspicion != null;
+      return !state.equals("active")
+          || lag.lagging()
+          || suspicion != null
+          || !offlineDirectories.isEmpty();
     }
   }
 
   /**
    * Partition counts. Replicas that a reassignment is adding do not make a partition
    * under-replicated.
+   *
+   * @param copyingReplicas the replicas that reassignments are adding and that are not in sync yet
    */
   public record Partitions(
-      int topicCount, int total, int offline, int underReplicated, int reassigning) {
+      int topicCount,
+      int total,
+      int offline,
+      int underReplicated,
+      int reassigning,
+      int copyingReplicas) {
     public static Partitions countPartitions(MetadataImage image) {
       int underReplicated = 0;
+      int copyingReplicas = 0;
       for (Topic topic : image.getTopics()) {
         for (int index = 0; index < topic.partitionCount(); index++) {
           Partition partition = topic.requirePartition(index);
+          for (int brokerId : partition.addingReplicas()) {
+            copyingReplicas += partition.isInIsr(brokerId) ? 0 : 1;
+          }
           underReplicated +=
               partition.isr().length
                       < partition.replicas().length - partition.addingReplicas().length
@@ -88,12 +119,14 @@ public record ClusterStatus(
           image.partitionCount(),
           image.countPartitions(PartitionCondition.LEADERLESS),
           underReplicated,
-          image.countPartitions(PartitionCondition.REASSIGNING));
+          image.countPartitions(PartitionCondition.REASSIGNING),
+          copyingReplicas);
     }
   }
 
+  /** Creates the status without suspicions, handovers and offline directories. */
   public static ClusterStatus create(DescribeQuorumResponse.Partition quorum, MetadataImage image) {
-    return create(quorum, image, _ -> null, _ -> null);
+    return create(quorum, image, _ -> null, _ -> null, Map.of());
   }
 
   /**
@@ -104,6 +137,15 @@ public record ClusterStatus(
       MetadataImage image,
       IntFunction<@Nullable String> suspicions,
       IntFunction<@Nullable String> handovers) {
+    return create(quorum, image, suspicions, handovers, findOfflineDirectories(image));
+  }
+
+  private static ClusterStatus create(
+      DescribeQuorumResponse.Partition quorum,
+      MetadataImage image,
+      IntFunction<@Nullable String> suspicions,
+      IntFunction<@Nullable String> handovers,
+      Map<Integer, Set<Uuid>> offlineDirectories) {
     // A node with a replaced disk appears twice; its latest fetch describes it.
     var replicas = new HashMap<Integer, ReplicaState>();
     Stream.concat(quorum.currentVoters().stream(), quorum.observers().stream())
@@ -120,7 +162,8 @@ public record ClusterStatus(
             .map(voter ->
                 new Voter(
                     voter.replicaId(),
-                    getKind(image, voter.replicaId()),
+                    getKind(findIncarnationId(image, voter.replicaId())),
+                    getBuild(findIncarnationId(image, voter.replicaId())),
                     computeLag(voter, quorum.highWatermark(), nowMs),
                     handovers.apply(voter.replicaId())))
             .toList(),
@@ -131,7 +174,10 @@ public record ClusterStatus(
                     getState(broker),
                     broker.rack(),
                     computeLag(replicas.get(broker.id()), quorum.highWatermark(), nowMs),
-                    suspicions.apply(broker.id())))
+                    suspicions.apply(broker.id()),
+                    getKind(broker.incarnationId()),
+                    getBuild(broker.incarnationId()),
+                    offlineDirectories.getOrDefault(broker.id(), Set.of())))
             .toList(),
         Partitions.countPartitions(image));
   }
@@ -171,12 +217,40 @@ public record ClusterStatus(
         timeMs < 0 || timeMs > LAG_THRESHOLD_MS);
   }
 
-  private static String getKind(MetadataImage image, int controllerId) {
+  private static Map<Integer, Set<Uuid>> findOfflineDirectories(MetadataImage image) {
+    var directoriesByBroker = new HashMap<Integer, Set<Uuid>>();
+    for (Topic topic : image.getTopics()) {
+      for (int index = 0; index < topic.partitionCount(); index++) {
+        Partition partition = topic.requirePartition(index);
+        for (int slot = 0; slot < partition.directories().size(); slot++) {
+          Broker broker = image.getBroker(partition.replicas()[slot]);
+          Uuid directoryId = partition.directories().get(slot);
+          if (broker != null && !broker.isDirectoryOnline(directoryId)) {
+            directoriesByBroker.computeIfAbsent(broker.id(), _ -> new TreeSet<>()).add(directoryId);
+          }
+        }
+      }
+    }
+    return directoriesByBroker;
+  }
+
+  private static @Nullable Uuid findIncarnationId(MetadataImage image, int controllerId) {
     RegisterControllerRecord registration = image.cluster().controllers().get(controllerId);
-    if (registration == null) {
+    return registration == null ? null : registration.incarnationId();
+  }
+
+  private static String getKind(@Nullable Uuid incarnationId) {
+    if (incarnationId == null) {
       return "unknown";
     }
-    return IncarnationIds.isFromTowline(registration.incarnationId()) ? "towline" : "stock";
+    return IncarnationIds.isFromTowline(incarnationId) ? "towline" : "stock";
+  }
+
+  private static @Nullable String getBuild(@Nullable Uuid incarnationId) {
+    return Optional.ofNullable(incarnationId)
+        .flatMap(IncarnationIds::findBuild)
+        .map(BuildId::toString)
+        .orElse(null);
   }
 
   private static String getState(Broker broker) {

@@ -2,11 +2,13 @@ package io.towline.server.inspect;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.protocol.Uuid;
 import io.towline.server.status.ClusterStatus;
 import io.towline.server.status.ClusterStatus.BrokerStatus;
 import io.towline.server.status.ClusterStatus.Lag;
 import io.towline.server.status.ClusterStatus.Partitions;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -23,12 +25,35 @@ class StatusCommandTest {
         .doesNotContain("  11     fenced");
   }
 
+  @Test
+  void showsBuildsOfflineDirectoriesAndReassignments() {
+    var lag = new Lag(0, 0, false);
+    List<BrokerStatus> brokers =
+        List.of(
+            new BrokerStatus(
+                1, "active", null, lag, null, "towline", "00abcd", Set.of(Uuid.METADATA_TOPIC_ID)),
+            new BrokerStatus(2, "active", null, lag, null, "stock", null, Set.of()));
+    assertThat(
+            StatusCommand.formatText(
+                new ClusterStatus(
+                    1, 1, 0, "4.4-IV2", List.of(), brokers, new Partitions(1, 9, 0, 0, 3, 4))))
+        .contains(
+            "2 registered, 1 active",
+            "offline directories [AAAAAAAAAAAAAAAAAAAAAQ]",
+            "Brokers on towline 00abcd: 1",
+            "Brokers on stock: 2",
+            "3 partitions left, 4 new replicas still copying");
+  }
+
   private static String formatWithFencedBrokers(int brokerCount) {
     List<BrokerStatus> brokers =
         IntStream.rangeClosed(1, brokerCount)
-            .mapToObj(id -> new BrokerStatus(id, "fenced", null, new Lag(0, 0, false), null))
+            .mapToObj(id ->
+                new BrokerStatus(
+                    id, "fenced", null, new Lag(0, 0, false), null, "stock", null, Set.of()))
             .toList();
     return StatusCommand.formatText(
-        new ClusterStatus(1, 1, 0, "4.4-IV2", List.of(), brokers, new Partitions(0, 0, 0, 0, 0)));
+        new ClusterStatus(
+            1, 1, 0, "4.4-IV2", List.of(), brokers, new Partitions(0, 0, 0, 0, 0, 0)));
   }
 }

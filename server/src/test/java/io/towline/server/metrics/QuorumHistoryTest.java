@@ -17,7 +17,7 @@ class QuorumHistoryTest {
     recordLeader(44_500, 2, 3, 0);
     assertThat(history.getElections())
         .extracting(QuorumHistory.Election::durationMs)
-        .containsExactly(37_000L, 0L);
+        .containsExactly(37_000L);
   }
 
   @Test
@@ -29,7 +29,14 @@ class QuorumHistoryTest {
     recordLeader(12_000, 1, 1, 0);
     assertThat(history.getElections())
         .extracting(QuorumHistory.Election::durationMs)
-        .containsExactly(10_000L, 0L);
+        .containsExactly(10_000L);
+  }
+
+  @Test
+  void omitsTheLeaderThatIsLearnedAtStartUp() {
+    recordLeader(100, -1, 7, 0);
+    recordLeader(3_000, 1, 9, 0);
+    assertThat(history.getElections()).isEmpty();
   }
 
   private void recordLeader(long timeMs, int leaderId, int epoch, long idleMs) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.protocol.Uuid;
 import io.towline.protocol.metadata.TopicRecord;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class JsonTest {
@@ -12,9 +13,9 @@ class JsonTest {
     assertThat(
             Json.format(
                 new ClusterStatus.BrokerStatus(
-                    1, "fenced", "a\"b", ClusterStatus.Lag.UNKNOWN, null)))
+                    1, "fenced", "a\"b", ClusterStatus.Lag.UNKNOWN, null, "stock", null, Set.of())))
         .isEqualTo(
-            "{\"id\":1,\"state\":\"fenced\",\"rack\":\"a\\\"b\",\"lag\":{\"recordCount\":-1,\"timeMs\":-1,\"lagging\":true},\"suspicion\":null}");
+            "{\"id\":1,\"state\":\"fenced\",\"rack\":\"a\\\"b\",\"lag\":{\"recordCount\":-1,\"timeMs\":-1,\"lagging\":true},\"suspicion\":null,\"kind\":\"stock\",\"build\":null,\"offlineDirectories\":[]}");
     assertThat(Json.format(new TopicRecord("t", Uuid.METADATA_TOPIC_ID)))
         .isEqualTo("{\"name\":\"t\",\"topicId\":\"AAAAAAAAAAAAAAAAAAAAAQ\"}");
   }

@@ -1,0 +1,71 @@
+package io.towline.server.http;
+
+import io.towline.config.NodeSettings.Role;
+import io.towline.network.RequestSender;
+import io.towline.protocol.message.common.ApiVersionsRequest;
+import io.towline.protocol.message.quorum.Listener;
+import io.towline.server.client.ToolClient;
+import io.towline.server.status.NodeComponents;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/**
+ * Checks which voters answer this node, since only a leader learns that from the Raft protocol. It
+ * sends requests only while a status page is open. Thread-safe.
+ */
+final class VoterProbes {
+  private static final int TIMEOUT_MS = 1500;
+  private static final long MAX_AGE_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** The {@code address} of a voter's controller listener, and whether it answered there. */
+  record Contact(String address, boolean reachable) {}
+
+  private final NodeComponents node;
+  private Map<Integer, Contact> contacts = Map.of();
+  private long probeNanos = System.nanoTime() - MAX_AGE_NANOS;
+
+  VoterProbes(NodeComponents node) {
+    this.node = node;
+  }
+
+  /** Returns the contacts by voter id. Blocks for {@link #TIMEOUT_MS} if a voter is silent. */
+  synchronized Map<Integer, Contact> getContacts() {
+    if (System.nanoTime() - probeNanos >= MAX_AGE_NANOS) {
+      String listenerName = node.network().listeners().getOutboundName(Role.CONTROLLER);
+      var probes = new HashMap<Integer, CompletableFuture<Contact>>();
+      node.raft()
+          .getStatus()
+          .voters()
+          .forEach((id, listeners) ->
+              listeners.stream()
+                  .filter(listener -> listener.name().equals(listenerName))
+                  .findFirst()
+                  .ifPresent(listener -> probes.put(id, probeVoter(listener))));
+      contacts =
+          probes.entrySet().stream()
+              .collect(Collectors.toMap(Map.Entry::getKey, probe -> probe.getValue().join()));
+      probeNanos = System.nanoTime();
+    }
+    return contacts;
+  }
+
+  private CompletableFuture<Contact> probeVoter(Listener listener) {
+    String address =
+        ToolClient.formatAddress(
+            InetSocketAddress.createUnresolved(listener.host(), listener.port()));
+    RequestSender sender =
+        node.network()
+            .createClient(Role.CONTROLLER, "towline-status")
+            .createSender(listener.host(), listener.port());
+    return sender
+        .send(ApiVersionsRequest.DEFAULT, TIMEOUT_MS)
+        .handle((_, failure) -> {
+          sender.close();
+          return new Contact(address, failure == null);
+        });
+  }
+}
