@@ -181,11 +181,9 @@ public final class DataPlane {
     int reassigningCount = 0;
     long logBytes = 0;
     long maxFollowerLag = 0;
-    var topicIds = new HashSet<Uuid>();
     for (PartitionReplica replica : replicas.getAll()) {
       logBytes += replica.getLog().getSizeBytes();
       maxFollowerLag = Math.max(maxFollowerLag, replica.getFollowerLag());
-      topicIds.add(replica.getId().topicId());
       Partition state =
           broker.getImage().getPartition(replica.getId().topicId(), replica.getId().index());
       if (state != null && replica.isLeader()) {
@@ -209,7 +207,7 @@ public final class DataPlane {
         fetchHandler.getSessionCount(),
         logBytes,
         maxFollowerLag,
-        broker.getTraffic().takeSnapshot(topicIds),
+        broker.getTraffic().takeSnapshot(replicas.getAll()),
         directories.getOnline().stream()
             .map(directory -> requireNonNull(directory.store()).getStatus())
             .toList());

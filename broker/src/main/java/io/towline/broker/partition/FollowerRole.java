@@ -54,7 +54,7 @@ final class FollowerRole {
     if (response.highWatermark() >= 0) {
       lag = Math.max(0, response.highWatermark() - log.getEndOffset());
     }
-    broker.getTraffic().recordReplication(batches);
+    broker.getTraffic().recordReplication(replica, batches);
     if (hasServedConsumer && log.getHighWatermark() != highWatermark) {
       replica.notifyWatchers(ReplicaWatcher.Change.COMMITTED);
     }

@@ -1,5 +1,6 @@
 package io.towline.broker.partition;
 
+import java.util.concurrent.atomic.AtomicLongArray;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.metadata.BrokerIds;
@@ -45,7 +46,7 @@ public final class PartitionReplica {
   private final ReplicaWaiters waiters;
   private final FollowerRole follower;
   private final List<ReplicaWatcher> watchers = new ArrayList<>(0);
-  private volatile ReplicaLog log;
+  private final AtomicLongArray pendingTraffic = TrafficCounters.createPendingCounts(); private volatile ReplicaLog log;
   private volatile TopicPolicy policy;
   private volatile int leaderEpoch = -1;
   private volatile boolean isAtMinIsr;
@@ -126,7 +127,9 @@ public final class PartitionReplica {
     return follower.getLag();
   }
 
-  boolean isLeaderIn(int epoch) {
+  AtomicLongArray getPendingTraffic() { return pendingTraffic; }
+
+boolean isLeaderIn(int epoch) {
     return isLeader() && leaderEpoch == epoch;
   }
 
@@ -195,7 +198,7 @@ public final class PartitionReplica {
 
   /** Stops using the log, and answers every waiting and later request with {@code error}. */
   public synchronized void close(ErrorCode error) {
-    closeError = error;
+    closeError = error; broker.getTraffic().recordClose(this);
     resignLeadership(error);
   }
 

@@ -1,5 +1,8 @@
 package io.towline.broker.partition;
 
+import java.util.HashSet;
+import java.util.Collection;
+import java.util.concurrent.atomic.AtomicLongArray;
 import io.towline.metadata.BrokerIds;
 import io.towline.metadata.Partition;
 import io.towline.protocol.ErrorCode;
@@ -15,92 +18,88 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
-/** Counts a broker's traffic and ISR changes, in total and by topic. Thread-safe. */
+/** Counts a broker's traffic and ISR changes, in total and by topic. A request adds only to its replica's array, which {@link #takeSnapshot} drains. Thread-safe. */
 public final class TrafficCounters {
   /** Further topics count only in the totals. */
   private static final int MAX_TOPIC_COUNT = 1000;
 
-  /** What is counted. */
-  public enum Kind {
-    PRODUCED_BATCHES,
-    PRODUCED_RECORDS,
-    PRODUCED_BYTES,
-    PRODUCE_ERRORS,
-    PRODUCE_FAILURES,
-    OVERSIZED_BYTES,
-    CONSUMED_BYTES,
-    FETCHED_PARTITIONS,
-    FETCH_ERRORS,
-    REPLICATION_BYTES_IN,
-    REPLICATION_BYTES_OUT,
-    ISR_SHRINKS,
-    ISR_EXPANSIONS
-  }
+  /** What is counted. The frequent kinds are first, so that they share a cache line. */
+public enum Kind { PRODUCED_BATCHES, PRODUCED_RECORDS, PRODUCED_BYTES, FETCHED_PARTITIONS, REPLICATION_BYTES_IN, REPLICATION_BYTES_OUT, CONSUMED_BYTES, PRODUCE_ERRORS, PRODUCE_FAILURES, OVERSIZED_BYTES, FETCH_ERRORS, ISR_SHRINKS, ISR_EXPANSIONS;
+
+private int getIndex() { return CLOSED_INDEX + 1 + ordinal(); } }
 
   /** Totals since start-up, and each topic's counts since its first traffic. */
   public record Snapshot(Map<Kind, Long> totals, Map<String, Map<Kind, Long>> topics) {}
 
-  private record TopicCounters(String name, Map<Kind, LongAdder> counters) {}
+  private record TopicCounts(String name, Map<Kind, Long> counts) {}
 
-  private final Map<Kind, LongAdder> totals = createCounters();
-  private final Map<Uuid, TopicCounters> topics = new ConcurrentHashMap<>();
+private static final List<Kind> KINDS = List.of(Kind.values());
 
-  /** Counts an acknowledged batch. */
+/** The element of a replica's array that is 1 once no snapshot will drain it. */
+private static final int CLOSED_INDEX = 0;
+
+/** For requests that name no local replica. */
+private final AtomicLongArray unassignedCounts = createPendingCounts();
+private final Map<Kind, Long> totals = new EnumMap<>(Kind.class);
+private final Map<Uuid, TopicCounts> topics = new HashMap<>();
+
+TrafficCounters() { KINDS.forEach(kind -> totals.put(kind, 0L)); }
+
+/** Counts an acknowledged batch. */
   public void recordProduce(PartitionReplica replica, int recordCount, int sizeBytes) {
-    TopicCounters topic = findTopic(replica);
-    addAmount(topic, Kind.PRODUCED_BATCHES, 1);
-    addAmount(topic, Kind.PRODUCED_RECORDS, recordCount);
-    addAmount(topic, Kind.PRODUCED_BYTES, sizeBytes);
+    addAmount(replica, Kind.PRODUCED_BATCHES, 1);
+    addAmount(replica, Kind.PRODUCED_RECORDS, recordCount);
+    addAmount(replica, Kind.PRODUCED_BYTES, sizeBytes);
   }
 
   public void recordProduceError(
       @Nullable PartitionReplica replica, ErrorCode error, int sizeBytes) {
-    TopicCounters topic = findTopic(replica);
-    addAmount(topic, Kind.PRODUCED_BATCHES, 1);
-    addAmount(topic, Kind.PRODUCE_ERRORS, 1);
+    addAmount(replica, Kind.PRODUCED_BATCHES, 1);
+    addAmount(replica, Kind.PRODUCE_ERRORS, 1);
     // Alerts on stock's count of failures expect it to ignore leader changes and these errors.
     switch (error) {
-      case MESSAGE_TOO_LARGE -> addAmount(topic, Kind.OVERSIZED_BYTES, sizeBytes);
+      case MESSAGE_TOO_LARGE -> addAmount(replica, Kind.OVERSIZED_BYTES, sizeBytes);
       case NOT_LEADER_OR_FOLLOWER,
           UNKNOWN_TOPIC_OR_PARTITION,
           UNKNOWN_TOPIC_ID,
           TOPIC_AUTHORIZATION_FAILED,
           RECORD_LIST_TOO_LARGE,
           CORRUPT_MESSAGE -> {}
-      default -> addAmount(topic, Kind.PRODUCE_FAILURES, 1);
+      default -> addAmount(replica, Kind.PRODUCE_FAILURES, 1);
     }
   }
 
   /** Counts one partition of a Fetch response. */
   public void recordFetch(
       @Nullable PartitionReplica replica, boolean isConsumer, ErrorCode error, int sizeBytes) {
-    TopicCounters topic = findTopic(replica);
-    addAmount(topic, Kind.FETCHED_PARTITIONS, 1);
+    addAmount(replica, Kind.FETCHED_PARTITIONS, 1);
     if (error == ErrorCode.KAFKA_STORAGE_ERROR) {
-      addAmount(topic, Kind.FETCH_ERRORS, 1);
+      addAmount(replica, Kind.FETCH_ERRORS, 1);
     } else if (isConsumer) {
-      addAmount(topic, Kind.CONSUMED_BYTES, sizeBytes);
+      addAmount(replica, Kind.CONSUMED_BYTES, sizeBytes);
     } else {
-      addAmount(null, Kind.REPLICATION_BYTES_OUT, sizeBytes);
+      addAmount(replica, Kind.REPLICATION_BYTES_OUT, sizeBytes);
     }
   }
 
-  /** Drops the counters of the topics outside {@code localTopicIds}, and returns the others. */
-  public Snapshot takeSnapshot(Set<Uuid> localTopicIds) {
-    topics.keySet().retainAll(localTopicIds);
-    var countsByTopic = new HashMap<String, Map<Kind, Long>>();
-    topics
-        .values()
-        .forEach(topic -> countsByTopic.put(topic.name(), sumCounters(topic.counters())));
-    return new Snapshot(sumCounters(totals), countsByTopic);
-  }
+  /** Returns the counts, and drops those of the topics that have none of {@code localReplicas}. */
+public Snapshot takeSnapshot(Collection<PartitionReplica> localReplicas) { var topicIds = new HashSet<Uuid>();
+for (PartitionReplica replica : localReplicas) { topicIds.add(replica.getId().topicId()); drainCounts(replica); }
+drainCounts(null);
+synchronized (this) { topics.keySet().retainAll(topicIds); var countsByTopic = new HashMap<String, Map<Kind, Long>>();
+topics.values().forEach(topic -> countsByTopic.put(topic.name(), Map.copyOf(topic.counts())));
+return new Snapshot(Map.copyOf(totals), countsByTopic); } }
 
-  void recordReplication(List<RecordBatch> batches) {
+static AtomicLongArray createPendingCounts() { return new AtomicLongArray(KINDS.size() + 1); }
+
+void recordClose(PartitionReplica replica) { replica.getPendingTraffic().set(CLOSED_INDEX, 1); drainCounts(replica); }
+
+void recordReplication(PartitionReplica replica, List<RecordBatch> batches) {
     long sizeBytes = 0;
     for (RecordBatch batch : batches) {
       sizeBytes += batch.sizeBytes();
     }
-    addAmount(null, Kind.REPLICATION_BYTES_IN, sizeBytes);
+    addAmount(replica, Kind.REPLICATION_BYTES_IN, sizeBytes);
   }
 
   /** A replica that a reassignment has removed is no shrink. */
@@ -116,36 +115,17 @@ public final class TrafficCounters {
     addAmount(null, Kind.ISR_EXPANSIONS, hasExpanded ? 1 : 0);
   }
 
-  private @Nullable TopicCounters findTopic(@Nullable PartitionReplica replica) {
-    if (replica == null) {
-      return null;
-    }
-    Uuid topicId = replica.getId().topicId();
-    TopicCounters topic = topics.get(topicId);
-    return topic != null || topics.size() >= MAX_TOPIC_COUNT
-        ? topic
-        : topics.computeIfAbsent(
-            topicId, _ -> new TopicCounters(replica.getTopic(), createCounters()));
-  }
+  private void addAmount(@Nullable PartitionReplica replica, Kind kind, long amount) { if (amount == 0) { return; }
+AtomicLongArray pending = getPendingCounts(replica); pending.addAndGet(kind.getIndex(), amount);
+if (pending.get(CLOSED_INDEX) != 0) { drainCounts(replica); } }
 
-  private void addAmount(@Nullable TopicCounters topic, Kind kind, long amount) {
-    Objects.requireNonNull(totals.get(kind)).add(amount);
-    if (topic != null) {
-      Objects.requireNonNull(topic.counters().get(kind)).add(amount);
-    }
-  }
+private AtomicLongArray getPendingCounts(@Nullable PartitionReplica replica) { return replica == null ? unassignedCounts : replica.getPendingTraffic(); }
 
-  private static Map<Kind, LongAdder> createCounters() {
-    var counters = new EnumMap<Kind, LongAdder>(Kind.class);
-    for (Kind kind : Kind.values()) {
-      counters.put(kind, new LongAdder());
-    }
-    return counters;
-  }
+private synchronized void drainCounts(@Nullable PartitionReplica replica) { AtomicLongArray pending = getPendingCounts(replica);
+for (Kind kind : KINDS) { if (pending.get(kind.getIndex()) == 0) { continue; }
+long amount = pending.getAndSet(kind.getIndex(), 0); totals.merge(kind, amount, Long::sum);
+if (replica != null && kind != Kind.REPLICATION_BYTES_IN && kind != Kind.REPLICATION_BYTES_OUT) { addToTopic(replica, kind, amount); } } }
 
-  private static Map<Kind, Long> sumCounters(Map<Kind, LongAdder> counters) {
-    var counts = new EnumMap<Kind, Long>(Kind.class);
-    counters.forEach((kind, counter) -> counts.put(kind, counter.sum()));
-    return counts;
-  }
+private void addToTopic(PartitionReplica replica, Kind kind, long amount) { Uuid topicId = replica.getId().topicId();
+if (topics.size() < MAX_TOPIC_COUNT || topics.containsKey(topicId)) { topics.computeIfAbsent(topicId, _ -> new TopicCounts(replica.getTopic(), new EnumMap<>(Kind.class))).counts().merge(kind, amount, Long::sum); } }
 }
