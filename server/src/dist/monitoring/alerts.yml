@@ -112,3 +112,31 @@ groups:
           severity: warning
         annotations:
           description: 'The certificate of listener {{ $labels.listener }} on {{ $labels.instance }} expires within 14 days.'
+      - alert: TowlineFrequentIsrShrinks
+        expr: increase(towline_broker_isr_shrinks_total[5m]) > 0
+        for: 30m
+        labels:
+          severity: warning
+        annotations:
+          description: 'ISRs on {{ $labels.instance }} have kept shrinking for 30 minutes.'
+      - alert: TowlineProduceFailures
+        expr: increase(towline_broker_produce_failures_total[2m]) > 0
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          description: '{{ $labels.instance }} keeps refusing batches.'
+      - alert: TowlineSlowDataDisk
+        expr: towline_broker_sync_time_seconds{percentile="99"} > 0.1
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          description: 'The 99th percentile of syncs in {{ $labels.directory }} on {{ $labels.instance }} is above 100 ms.'
+      - alert: TowlineUncleanablePartitions
+        expr: towline_broker_uncleanable_partitions > 0
+        for: 15m
+        labels:
+          severity: warning
+        annotations:
+          description: '{{ $value }} partitions on {{ $labels.instance }} cannot be compacted. See its log.'

@@ -28,11 +28,9 @@ import io.towline.config.resource.MemoryOwner;
 import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Partition;
-import io.towline.protocol.Uuid;
 import io.towline.storage.store.LogStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.HashSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,6 +1,5 @@
 package io.towline.broker.partition;
 
-import java.util.concurrent.atomic.AtomicLongArray;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.metadata.BrokerIds;
@@ -23,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.BiConsumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +46,8 @@ public final class PartitionReplica {
   private final ReplicaWaiters waiters;
   private final FollowerRole follower;
   private final List<ReplicaWatcher> watchers = new ArrayList<>(0);
-  private final AtomicLongArray pendingTraffic = TrafficCounters.createPendingCounts(); private volatile ReplicaLog log;
+  private final AtomicLongArray pendingTraffic = TrafficCounters.createPendingCounts();
+  private volatile ReplicaLog log;
   private volatile TopicPolicy policy;
   private volatile int leaderEpoch = -1;
   private volatile boolean isAtMinIsr;
@@ -127,9 +128,11 @@ public final class PartitionReplica {
     return follower.getLag();
   }
 
-  AtomicLongArray getPendingTraffic() { return pendingTraffic; }
+  AtomicLongArray getPendingTraffic() {
+    return pendingTraffic;
+  }
 
-boolean isLeaderIn(int epoch) {
+  boolean isLeaderIn(int epoch) {
     return isLeader() && leaderEpoch == epoch;
   }
 
@@ -198,7 +201,8 @@ boolean isLeaderIn(int epoch) {
 
   /** Stops using the log, and answers every waiting and later request with {@code error}. */
   public synchronized void close(ErrorCode error) {
-    closeError = error; broker.getTraffic().recordClose(this);
+    closeError = error;
+    broker.getTraffic().recordClose(this);
     resignLeadership(error);
   }
 

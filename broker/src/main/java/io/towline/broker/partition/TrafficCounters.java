@@ -1,51 +1,69 @@
 package io.towline.broker.partition;
 
-import java.util.HashSet;
-import java.util.Collection;
-import java.util.concurrent.atomic.AtomicLongArray;
 import io.towline.metadata.BrokerIds;
 import io.towline.metadata.Partition;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.record.RecordBatch;
+import java.util.Collection;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 
-/** Counts a broker's traffic and ISR changes, in total and by topic. A request adds only to its replica's array, which {@link #takeSnapshot} drains. Thread-safe. */
+/**
+ * Counts a broker's traffic and ISR changes, in total and by topic. A request adds only to its
+ * replica's array, which {@link #takeSnapshot} drains. Thread-safe.
+ */
 public final class TrafficCounters {
   /** Further topics count only in the totals. */
   private static final int MAX_TOPIC_COUNT = 1000;
 
   /** What is counted. The frequent kinds are first, so that they share a cache line. */
-public enum Kind { PRODUCED_BATCHES, PRODUCED_RECORDS, PRODUCED_BYTES, FETCHED_PARTITIONS, REPLICATION_BYTES_IN, REPLICATION_BYTES_OUT, CONSUMED_BYTES, PRODUCE_ERRORS, PRODUCE_FAILURES, OVERSIZED_BYTES, FETCH_ERRORS, ISR_SHRINKS, ISR_EXPANSIONS;
+  public enum Kind {
+    PRODUCED_BATCHES,
+    PRODUCED_RECORDS,
+    PRODUCED_BYTES,
+    FETCHED_PARTITIONS,
+    REPLICATION_BYTES_IN,
+    REPLICATION_BYTES_OUT,
+    CONSUMED_BYTES,
+    PRODUCE_ERRORS,
+    PRODUCE_FAILURES,
+    OVERSIZED_BYTES,
+    FETCH_ERRORS,
+    ISR_SHRINKS,
+    ISR_EXPANSIONS;
 
-private int getIndex() { return CLOSED_INDEX + 1 + ordinal(); } }
+    private int getIndex() {
+      return CLOSED_INDEX + 1 + ordinal();
+    }
+  }
 
   /** Totals since start-up, and each topic's counts since its first traffic. */
   public record Snapshot(Map<Kind, Long> totals, Map<String, Map<Kind, Long>> topics) {}
 
   private record TopicCounts(String name, Map<Kind, Long> counts) {}
 
-private static final List<Kind> KINDS = List.of(Kind.values());
+  private static final List<Kind> KINDS = List.of(Kind.values());
 
-/** The element of a replica's array that is 1 once no snapshot will drain it. */
-private static final int CLOSED_INDEX = 0;
+  /** The element of a replica's array that is 1 once no snapshot will drain it. */
+  private static final int CLOSED_INDEX = 0;
 
-/** For requests that name no local replica. */
-private final AtomicLongArray unassignedCounts = createPendingCounts();
-private final Map<Kind, Long> totals = new EnumMap<>(Kind.class);
-private final Map<Uuid, TopicCounts> topics = new HashMap<>();
+  /** For requests that name no local replica. */
+  private final AtomicLongArray unassignedCounts = createPendingCounts();
 
-TrafficCounters() { KINDS.forEach(kind -> totals.put(kind, 0L)); }
+  private final Map<Kind, Long> totals = new EnumMap<>(Kind.class);
+  private final Map<Uuid, TopicCounts> topics = new HashMap<>();
 
-/** Counts an acknowledged batch. */
+  TrafficCounters() {
+    KINDS.forEach(kind -> totals.put(kind, 0L));
+  }
+
+  /** Counts an acknowledged batch. */
   public void recordProduce(PartitionReplica replica, int recordCount, int sizeBytes) {
     addAmount(replica, Kind.PRODUCED_BATCHES, 1);
     addAmount(replica, Kind.PRODUCED_RECORDS, recordCount);
@@ -83,18 +101,31 @@ TrafficCounters() { KINDS.forEach(kind -> totals.put(kind, 0L)); }
   }
 
   /** Returns the counts, and drops those of the topics that have none of {@code localReplicas}. */
-public Snapshot takeSnapshot(Collection<PartitionReplica> localReplicas) { var topicIds = new HashSet<Uuid>();
-for (PartitionReplica replica : localReplicas) { topicIds.add(replica.getId().topicId()); drainCounts(replica); }
-drainCounts(null);
-synchronized (this) { topics.keySet().retainAll(topicIds); var countsByTopic = new HashMap<String, Map<Kind, Long>>();
-topics.values().forEach(topic -> countsByTopic.put(topic.name(), Map.copyOf(topic.counts())));
-return new Snapshot(Map.copyOf(totals), countsByTopic); } }
+  public Snapshot takeSnapshot(Collection<PartitionReplica> localReplicas) {
+    var topicIds = new HashSet<Uuid>();
+    for (PartitionReplica replica : localReplicas) {
+      topicIds.add(replica.getId().topicId());
+      drainCounts(replica);
+    }
+    drainCounts(null);
+    synchronized (this) {
+      topics.keySet().retainAll(topicIds);
+      var countsByTopic = new HashMap<String, Map<Kind, Long>>();
+      topics.values().forEach(topic -> countsByTopic.put(topic.name(), Map.copyOf(topic.counts())));
+      return new Snapshot(Map.copyOf(totals), countsByTopic);
+    }
+  }
 
-static AtomicLongArray createPendingCounts() { return new AtomicLongArray(KINDS.size() + 1); }
+  static AtomicLongArray createPendingCounts() {
+    return new AtomicLongArray(KINDS.size() + 1);
+  }
 
-void recordClose(PartitionReplica replica) { replica.getPendingTraffic().set(CLOSED_INDEX, 1); drainCounts(replica); }
+  void recordClose(PartitionReplica replica) {
+    replica.getPendingTraffic().set(CLOSED_INDEX, 1);
+    drainCounts(replica);
+  }
 
-void recordReplication(PartitionReplica replica, List<RecordBatch> batches) {
+  void recordReplication(PartitionReplica replica, List<RecordBatch> batches) {
     long sizeBytes = 0;
     for (RecordBatch batch : batches) {
       sizeBytes += batch.sizeBytes();
@@ -115,17 +146,45 @@ void recordReplication(PartitionReplica replica, List<RecordBatch> batches) {
     addAmount(null, Kind.ISR_EXPANSIONS, hasExpanded ? 1 : 0);
   }
 
-  private void addAmount(@Nullable PartitionReplica replica, Kind kind, long amount) { if (amount == 0) { return; }
-AtomicLongArray pending = getPendingCounts(replica); pending.addAndGet(kind.getIndex(), amount);
-if (pending.get(CLOSED_INDEX) != 0) { drainCounts(replica); } }
+  private void addAmount(@Nullable PartitionReplica replica, Kind kind, long amount) {
+    if (amount == 0) {
+      return;
+    }
+    AtomicLongArray pending = getPendingCounts(replica);
+    pending.addAndGet(kind.getIndex(), amount);
+    if (pending.get(CLOSED_INDEX) != 0) {
+      drainCounts(replica);
+    }
+  }
 
-private AtomicLongArray getPendingCounts(@Nullable PartitionReplica replica) { return replica == null ? unassignedCounts : replica.getPendingTraffic(); }
+  private AtomicLongArray getPendingCounts(@Nullable PartitionReplica replica) {
+    return replica == null ? unassignedCounts : replica.getPendingTraffic();
+  }
 
-private synchronized void drainCounts(@Nullable PartitionReplica replica) { AtomicLongArray pending = getPendingCounts(replica);
-for (Kind kind : KINDS) { if (pending.get(kind.getIndex()) == 0) { continue; }
-long amount = pending.getAndSet(kind.getIndex(), 0); totals.merge(kind, amount, Long::sum);
-if (replica != null && kind != Kind.REPLICATION_BYTES_IN && kind != Kind.REPLICATION_BYTES_OUT) { addToTopic(replica, kind, amount); } } }
+  private synchronized void drainCounts(@Nullable PartitionReplica replica) {
+    AtomicLongArray pending = getPendingCounts(replica);
+    for (Kind kind : KINDS) {
+      if (pending.get(kind.getIndex()) == 0) {
+        continue;
+      }
+      long amount = pending.getAndSet(kind.getIndex(), 0);
+      totals.merge(kind, amount, Long::sum);
+      if (replica != null
+          && kind != Kind.REPLICATION_BYTES_IN
+          && kind != Kind.REPLICATION_BYTES_OUT) {
+        addToTopic(replica, kind, amount);
+      }
+    }
+  }
 
-private void addToTopic(PartitionReplica replica, Kind kind, long amount) { Uuid topicId = replica.getId().topicId();
-if (topics.size() < MAX_TOPIC_COUNT || topics.containsKey(topicId)) { topics.computeIfAbsent(topicId, _ -> new TopicCounts(replica.getTopic(), new EnumMap<>(Kind.class))).counts().merge(kind, amount, Long::sum); } }
+  private void addToTopic(PartitionReplica replica, Kind kind, long amount) {
+    Uuid topicId = replica.getId().topicId();
+    if (topics.size() < MAX_TOPIC_COUNT || topics.containsKey(topicId)) {
+      topics
+          .computeIfAbsent(
+              topicId, _ -> new TopicCounts(replica.getTopic(), new EnumMap<>(Kind.class)))
+          .counts()
+          .merge(kind, amount, Long::sum);
+    }
+  }
 }
