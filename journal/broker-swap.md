@@ -29,7 +29,9 @@ ordinary recovery runs unchanged afterwards.
 
 Stock's compaction removes the last batches of a segment; Towline's recovery takes that for damage. Relaxing the rule would have lost
 its detection of a cut segment. Appending an empty batch can tear. So each gap gets a one-batch segment of its own, written atomically.
-After a crash, a gap above the recovery point of a log without any sign of compaction counts as a lost tail.
+After a crash, a gap above the recovery point counts as a lost tail, unless the segment before it starts below the cleaner's checkpoint
+or `.deleted` files show a recent pass. The first rule accepted every gap of a log that had ever been compacted, which hid the records
+that a power loss had removed from a newly rolled segment.
 
 ## The scan
 

@@ -87,6 +87,22 @@ class StockConversionTest {
   }
 
   @ParameterizedTest
+  @ValueSource(longs = {1, 3})
+  void fillsOnlyTheGapsAfterCompactedSegments(long compactedOffset) throws IOException {
+    createDirectory(0);
+    writeText(
+        DATA.resolve("cleaner-offset-checkpoint"), "0\n1\nevents 0 " + compactedOffset + "\n");
+    writeSegment(0, ".log", 0);
+    writeSegment(3, ".log", 3, 4);
+    writeSegment(8, ".log", 8);
+    try (LogStore store = openStore()) {
+      assertThat(readOffsets(store.getLogs().getFirst())).containsExactly(0L, 3L, 4L);
+      assertThat(store.getLogs().getFirst().getEndOffset()).isEqualTo(5);
+      assertThat(disk.list(DATA.resolve("events-0.1-stray"))).hasSize(1);
+    }
+  }
+
+  @ParameterizedTest
   @CsvSource({"false, is invalid at offset=0", "true, before Kafka 0.11"})
   void refusesASyncedSegmentThatItCannotRead(boolean isLegacy, String message) throws IOException {
     createDirectory(2);

@@ -134,7 +134,7 @@ public final class StockDirectory {
             .scanSegments(
                 startOffsets.getOrDefault(name, 0L),
                 wasShutDown ? Long.MAX_VALUE : recoveryPoints.getOrDefault(name, 0L),
-                compactedOffsets.containsKey(name));
+                compactedOffsets.getOrDefault(name, 0L));
     return new LogCheckpoint(
         identity,
         extent,

@@ -79,16 +79,16 @@ record StockPartition(Disk disk, Path directory) {
    * Checks every batch, saves the indexes and returns the extent of the valid prefix.
    *
    * @param recoveryPoint the offset below which stock has synced the log
-   * @param isCompacted whether stock has completed a compaction of the log
+   * @param compactedOffset stock has compacted the segments that start below this offset
    */
-  Revision scanSegments(long checkpointedStartOffset, long recoveryPoint, boolean isCompacted)
+  Revision scanSegments(long checkpointedStartOffset, long recoveryPoint, long compactedOffset)
       throws IOException {
     NavigableMap<Long, Path> replaced = listFiles(".log.deleted");
     var loader = new LogLoader(disk, directory, true, 0);
     // Any other gap may be an unsynced end of a segment that a power loss has removed.
     loader.setGapFiller((previous, endOffset) ->
         endOffset <= recoveryPoint
-                || isCompacted
+                || previous.getBaseOffset() < compactedOffset
                 || replaced.ceilingKey(previous.getBaseOffset()) != null
             ? writeFiller(previous, endOffset, loader.getEpochs().getLastEpoch())
             : null);
