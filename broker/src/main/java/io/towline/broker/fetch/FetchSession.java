@@ -58,7 +58,7 @@ final class FetchSession implements FollowerSession {
   private final ChangeQueue changes = new ChangeQueue(this::resumePoll);
   private final DeadlineTimer timer = new DeadlineTimer(this::resumePoll);
   private final RoundTrip roundTrip = new RoundTrip();
-  private final Runnable cancellation = this::endPoll;
+  private final Runnable cancellation = this::interruptPoll;
   private int nextEpoch = 1;
   private @Nullable Poll poll;
 
@@ -136,11 +136,9 @@ final class FetchSession implements FollowerSession {
     continueRequest(error, fetcher);
   }
 
-  /** Answers the waiting request, so that its sender can change the session. */
+  /** Answers the waiting request before its deadline, on the calling thread. */
   void interruptPoll() {
-    synchronized (this) {
-      poll = poll == null ? null : new Poll(poll.request, poll.fetcher, Long.MIN_VALUE);
-    }
+    expirePoll();
     resumePoll();
   }
 
@@ -150,13 +148,14 @@ final class FetchSession implements FollowerSession {
    */
   synchronized void shortenPolls() {
     shortPollsUntilMs = replicas.getBroker().getScheduler().getNowMs() + SHORT_POLL_PERIOD_MS;
-    interruptPoll();
+    expirePoll();
+    schedulePoll();
   }
 
   /** Reconsiders the partitions whose errors are withheld, after a change of the metadata. */
   synchronized void retryWithheldEntries() {
-    if (poll != null && !candidates.isEmpty()) {
-      poll.fetcher.scheduler().execute(this::resumePoll);
+    if (!candidates.isEmpty()) {
+      schedulePoll();
     }
   }
 
@@ -165,8 +164,8 @@ final class FetchSession implements FollowerSession {
     roundTrip.start(callback);
     if (isClosed) {
       roundTrip.finish();
-    } else if (poll != null) {
-      poll.fetcher.scheduler().execute(this::resumePoll);
+    } else {
+      schedulePoll();
     }
   }
 
@@ -271,11 +270,15 @@ final class FetchSession implements FollowerSession {
     }
   }
 
-  private void endPoll() {
-    synchronized (this) {
-      poll = poll == null ? null : new Poll(poll.request, poll.fetcher, Long.MIN_VALUE);
+  private synchronized void expirePoll() {
+    poll = poll == null ? null : new Poll(poll.request, poll.fetcher, Long.MIN_VALUE);
+  }
+
+  /** Resumes the waiting request on its event loop, outside the caller's locks. */
+  private void schedulePoll() {
+    if (poll != null) {
+      poll.fetcher.scheduler().execute(this::resumePoll);
     }
-    resumePoll();
   }
 
   private void resumePoll() {
@@ -291,7 +294,6 @@ final class FetchSession implements FollowerSession {
       if (scheduler.getNowMs() < poll.deadlineMs
           && !roundTrip.needsResponse()
           && !isSatisfied(plans, poll.request.minBytes())) {
-
         timer.arm(scheduler, poll.deadlineMs);
         changes.park(scheduler);
         return;

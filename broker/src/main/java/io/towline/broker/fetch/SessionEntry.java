@@ -111,7 +111,7 @@ final class SessionEntry implements ReplicaWatcher {
       return attachReplica(replicas)
           .recordFollowerFetch(followerId, brokerEpoch, position, reportedHighWatermark);
     } catch (ApiException e) {
-      // The response carries the error, which plan() finds again.
+      // The response carries the error, which planRead finds again.
       return false;
     }
   }
