@@ -107,7 +107,7 @@ final class ScriptedCluster {
             .setBrokerId(id)
             .setBrokerEpoch(epoch)
             .setRack("rack-" + id)
-            .setIncarnationId(IncarnationIds.generate(new Random(epoch)))
+            .setIncarnationId(IncarnationIds.generateWithLeases(new Random(epoch)))
             .setFenced(false)
             .setEndPoints(
                 List.of(
