@@ -38,6 +38,7 @@ public final class TrafficCounters {
     ISR_SHRINKS,
     ISR_EXPANSIONS;
 
+    @SuppressWarnings("EnumOrdinal") // The index is never stored or sent.
     private int getIndex() {
       return CLOSED_INDEX + 1 + ordinal();
     }
