@@ -27,6 +27,21 @@ are about 1% of that, and below the spread between runs. No test explored their 
 
 `ThreadScheduling` moved to the load generator, which is unchanged. Its two keys are accepted and logged as without effect.
 
+## Cost
+
+300 simulated brokers on loopback, voters on 14 cores; three alternating runs, the first two on a contended host. Milliseconds. The change was not timed
+by itself on real brokers.
+
+| Build | Steady commit p50 | Its p99 | Steady propagation p99 | Burst | Its probe p99 |
+|---|---|---|---|---|---|
+| Before (43d68fe) | 3.4; 3.1; 1.8 | 8.2; 7.8; 6.2 | 12.5; 11.7; 9.9 | 496; 555; 406 | 96; 68; 52 |
+| After (1109122) | 3.9; 3.5; 2.3 | 11.0; 9.2; 7.8 | 14.4; 13.5; 10.9 | 481; 325; 333 | 82; 68; 67 |
+| After, without `-XX:+UseTransparentHugePages` | 3.7; 3.5; 2.7 | 8.8; 8.1; 7.4 | 13.0; 12.0; 11.1 | 457; 440; 442 | 71; 86; 93 |
+
+A commit takes 0.5 ms longer at the median and 1.6 ms at p99. Bursts lose nothing.
+
+No JVM flag was removed. Most bound the footprint ([jvm-options.md](jvm-options.md)). Huge pages are inconclusive above, and were not timed on a broker's data path.
+
 ## Testing the interleavings
 
 `SerialExecutorTest` runs three scenarios under Lincheck's model checker, which needs no instrumented JDK. A fourth replaces `closeAfter` with
