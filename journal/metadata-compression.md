@@ -51,3 +51,10 @@ On 99 real Towline brokers, compression alone shortened a rebalance from 5.5 s t
 nothing, since they are limited by applying. It is therefore on while every registered node is Towline. It does not wait for a backlog: the
 first batch of a burst is then small too, and compressing costs the leader about 1 ms for 1,000 records. The linger is gone, because
 [completions now share batches](controller-admission.md).
+
+## Thresholds in bytes
+
+Compression by default made snapshots rare: 725,000 quota records took 2.5 MB, far below the threshold of 20 MiB, and a restarted
+broker replayed them all. The snapshot scheduler bounds replay work, so it now counts uncompressed bytes, after the listeners have run.
+The replay queue, the forwarder's retained batches, retention and the snapshot refresh bound memory, disk space or traffic, for
+which the stored size is right. The early snapshot offer counts records.

@@ -76,7 +76,6 @@ public final class LogFollower implements RaftListener {
         builder = pendingImage.toBuilder();
         builder.setEndOffset(batch.endOffset());
       }
-      snapshots.countBatch(batch);
     }
     image = builder.build();
     lastBatch = committed.getLast();
@@ -87,6 +86,8 @@ public final class LogFollower implements RaftListener {
     ownBatches.forEach(batch -> listener.handleBatchCommit(batch.leaderEpoch(), batch.endOffset()));
     lostEpochs.forEach(listener::handleBatchLoss);
     lostEpochs.clear();
+    // Counting decompresses each batch, so it follows the listeners.
+    committed.forEach(snapshots::countBatch);
     // During start-up a snapshot would be out of date at once, and would slow the replay.
     if (isCaughtUp) {
       snapshots.startSnapshotIfDue(image, committed.getLast());

@@ -52,7 +52,8 @@ public final class SnapshotScheduler {
     if (uncoveredBytes == 0) {
       firstUncoveredTimestampMs = batch.maxTimestamp();
     }
-    uncoveredBytes += batch.sizeBytes();
+    // maxBytes bounds the work of a replay, which compression does not reduce.
+    uncoveredBytes += batch.measureUncompressedBytes();
   }
 
   void handleSnapshotLoad() {

@@ -18,12 +18,14 @@ import io.towline.protocol.metadata.MetadataRecord;
 import io.towline.protocol.metadata.NoOpRecord;
 import io.towline.protocol.metadata.ProducerIdsRecord;
 import io.towline.protocol.metadata.TopicRecord;
+import io.towline.protocol.record.Compression;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.raft.LogPosition;
 import io.towline.raft.ReplicatedLog;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -42,6 +44,21 @@ class LogFollowerTest {
   private long endOffset;
   private long timestampMs;
   private boolean isDiskFull;
+
+  @Test
+  void countsTheUncompressedSizeOfABatchTowardASnapshot() {
+    var records = new MetadataRecord[100];
+    Arrays.fill(records, VERSION);
+    RecordBatch plain = RecordBatch.wrap(encodeNext(1, records));
+    RecordBatch compressed = plain.recompress(Compression.ZSTD, plain.sizeBytes());
+
+    for (int maxBytes : List.of(plain.sizeBytes() + 1, plain.sizeBytes())) {
+      createFollower(
+              Map.of("metadata.log.max.record.bytes.between.snapshots", String.valueOf(maxBytes)))
+          .handleCommit(compressed.toBuffer(), endOffset);
+      assertThat(snapshots).hasSize(maxBytes == plain.sizeBytes() ? 1 : 0);
+    }
+  }
 
   // KAFKA-14618
   @Test

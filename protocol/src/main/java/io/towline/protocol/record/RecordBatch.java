@@ -111,6 +111,12 @@ public final class RecordBatch {
     return PREFIX_BYTES + buffer.getInt(start + LENGTH_INDEX);
   }
 
+  /** Returns the size that the batch has without compression, which takes a decompression. */
+  public int measureUncompressedBytes() {
+    return HEADER_BYTES
+        + compression().decompress(sliceFrom(HEADER_BYTES), DEFAULT_MAX_DECOMPRESSED_BYTES).remaining();
+  }
+
   public boolean isComplete() {
     return sizeBytes() <= buffer.limit() - start;
   }
