@@ -43,3 +43,13 @@ A replica rebuilt its state from the log, so after retention or DeleteRecords a 
 A checkpoint now saves the state whenever the start offset has moved, and a leader sends the state of the deleted records with the
 OFFSET_OUT_OF_RANGE that restarts a follower. Appending empty batches would have moved the end offset. DescribeProducers
 describes the log end, which may be truncated.
+
+Saving at the next checkpoint was too late. In a fault run, retention deleted a producer's last batches, all brokers were killed
+before they had saved the state, and the producer's retries, about 100 s after its first attempts, stored 157 records again.
+The earlier test had requested a checkpoint before its kill.
+
+| Option | Verdict |
+|---|---|
+| Sync the state file before each removal | Followers and DeleteRecords remove on threads that do no I/O |
+| Log the state at the end offset | A truncation or a lost tail invalidates it |
+| **Log the state at the new start offset, ahead of the removal** | No further sync, and it describes only committed records. Chosen |

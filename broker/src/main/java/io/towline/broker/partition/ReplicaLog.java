@@ -31,8 +31,8 @@ import org.slf4j.LoggerFactory;
 public final class ReplicaLog {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaLog.class);
 
-  /** Bounds the producer state that a leader sends to a follower, by its size in memory. */
-  private static final int MAX_TRANSFER_BYTES = 32 << 20;
+  /** Bounds the producer state of deleted records that is saved or sent, by its size in memory. */
+  private static final int MAX_START_STATE_BYTES = 32 << 20;
 
   private final LogStore store;
   private final PartitionLog log;
@@ -130,7 +130,8 @@ public final class ReplicaLog {
       log.append(tail);
     }
     log.setHighWatermark(source.log.getHighWatermark());
-    advanceStartOffset(source.log.getStartOffset());
+    deletePrefix(
+        source.log.getStartOffset(), source.encodeStateBefore(source.log.getStartOffset()));
     // The source keeps a state that matches its own end, in case a crash leaves it as the longer
     // copy.
     producers = source.producers;
@@ -165,6 +166,12 @@ public final class ReplicaLog {
             getLastStableOffset(), producers.getTransactions().getAborted());
       }
     });
+    log.getStartState()
+        .setEncoder(startOffset -> {
+          synchronized (lock) {
+            return encodeStateBefore(startOffset);
+          }
+        });
     log.setStateSupplier(() -> {
       synchronized (lock) {
         return new StateSnapshot(
@@ -184,9 +191,7 @@ public final class ReplicaLog {
    * OFFSET_OUT_OF_RANGE, with which other implementations ignore records.
    */
   Records encodeDeletedProducers(long startOffset) {
-    byte[] state =
-        ProducerSnapshots.encodeProducers(
-            producers.copyBefore(startOffset, new MemoryPool(MAX_TRANSFER_BYTES)));
+    byte[] state = encodeStateBefore(startOffset);
     return state.length == 0
         ? Records.EMPTY
         : new Records.Memory(
@@ -195,8 +200,20 @@ public final class ReplicaLog {
 
   void advanceStartOffset(long offset) {
     if (offset > log.getStartOffset()) {
+      deletePrefix(offset, encodeStateBefore(offset));
+    }
+  }
+
+  private void deletePrefix(long offset, byte[] state) {
+    synchronized (log) {
+      log.getStartState().saveState(offset, state);
       log.deletePrefix(offset);
     }
+  }
+
+  private byte[] encodeStateBefore(long offset) {
+    return ProducerSnapshots.encodeProducers(
+        producers.copyBefore(offset, new MemoryPool(MAX_START_STATE_BYTES)));
   }
 
   /** Returns the largest epoch up to {@code epoch} in a leader's log and its end, if defined. */
@@ -307,12 +324,13 @@ public final class ReplicaLog {
       boolean canRestart =
           leaderStartOffset > log.getEndOffset() || (isEmpty && leaderStartOffset >= 0);
       if (canRestart) {
-        restartAt(leaderStartOffset);
+        clearProducers();
         for (RecordBatch batch : batches) {
           RecordCursor cursor = batch.openCursor();
           cursor.next();
           ProducerSnapshots.decode(cursor.requireValue(), leaderStartOffset, producers);
         }
+        restartAt(leaderStartOffset);
       }
       return canRestart;
     }
@@ -396,7 +414,12 @@ public final class ReplicaLog {
           log.getHighWatermark() - 1);
     }
     if (!keepsRecords) {
-      restartAt(offset);
+      if (offset == log.getStartOffset()) {
+        restartWithProducers(offset);
+      } else {
+        clearProducers();
+        restartAt(offset);
+      }
       return true;
     }
     long endOffset = log.getEndOffset();
@@ -432,10 +455,12 @@ public final class ReplicaLog {
   /** Restarts at an {@code offset} up to which this log has matched the leader's. */
   private void restartWithProducers(long offset) {
     ProducerStates previous = producers;
-    restartAt(offset);
+    clearProducers();
     producers = previous.copyBefore(offset, producerPool);
+    restartAt(offset);
   }
 
+  /** Requires that {@code producers} is the state at {@code offset}. */
   private void restartAt(long offset) {
     LOG.info(
         "Restarting {} at offset {} to match its leader; it held offsets {} to {}",
@@ -443,9 +468,16 @@ public final class ReplicaLog {
         offset,
         log.getStartOffset(),
         log.getEndOffset());
-    log.restartAt(offset);
+    byte[] state = encodeStateBefore(offset);
+    synchronized (log) {
+      log.getStartState().saveState(offset, state);
+      log.restartAt(offset);
+    }
     log.setHighWatermark(offset);
     rebuild = null;
+  }
+
+  private void clearProducers() {
     producerPool.release(producers.getSizeBytes() + producers.recountTransactionBytes());
     producers = new ProducerStates(producerPool);
   }

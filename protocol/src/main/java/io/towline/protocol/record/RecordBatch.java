@@ -114,7 +114,9 @@ public final class RecordBatch {
   /** Returns the size that the batch has without compression, which takes a decompression. */
   public int measureUncompressedBytes() {
     return HEADER_BYTES
-        + compression().decompress(sliceFrom(HEADER_BYTES), DEFAULT_MAX_DECOMPRESSED_BYTES).remaining();
+        + compression()
+            .decompress(sliceFrom(HEADER_BYTES), DEFAULT_MAX_DECOMPRESSED_BYTES)
+            .remaining();
   }
 
   public boolean isComplete() {

@@ -89,6 +89,38 @@ class ProducerStateTest {
     assertThat(cluster.writeAndCommit(createBatch(1, 1, 0))).isEqualTo(3);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "retention, false", "retention, true",
+    "leader, false", "leader, true",
+    "new replica, false", "new replica, true"
+  })
+  void recognizesTheRetryOfADeletedBatchAfterPowerLosses(String deletionSource, boolean checkpoints)
+      throws IOException {
+    ScriptedBroker second = cluster.getBroker(2);
+    cluster.writeAndCommit(createBatch(1, 0, 0));
+    if (deletionSource.equals("retention")) {
+      // Retention stops at the high watermark, which a follower learns from its next response.
+      cluster.runFor(ScriptedCluster.FETCH_TIMEOUT_MS);
+      second.getReplica(0).getStore().applyRetention(Long.MAX_VALUE);
+    } else {
+      deleteRecords(1);
+    }
+    if (deletionSource.equals("new replica")) {
+      electFrom(deletionSource);
+    }
+    cluster.writeAndCommit(Batches.createBatch("b", "c"));
+    if (checkpoints) {
+      second.getReplica(0).getStore().checkpoint();
+    }
+
+    for (int restartCount = 0; restartCount < 2; restartCount++) {
+      assertThat(electFrom("replay").getReplica(0).getLog().getStartOffset()).isEqualTo(1);
+      assertThat(cluster.writeAndCommit(createBatch(1, 0, 0))).isZero();
+    }
+    assertThat(cluster.writeAndCommit(createBatch(1, 1, 0))).isEqualTo(3);
+  }
+
   private void writeWithManyProducers() {
     ScriptedBroker leader = cluster.getBroker(cluster.getPartition().leader());
     var results =

@@ -29,8 +29,11 @@ public final class Retention {
     }
     Map<Segment, FileAge> fileAges = policy.retentionMs() < 0 ? Map.of() : readFileAges(log, nowMs);
     long lastStableOffset = log.getTransactionOutcomes().lastStableOffset();
+    long startOffset;
+    long truncationCount;
     synchronized (log) {
-      long startOffset = log.getStartOffset();
+      truncationCount = log.getSegments().getTruncationCount();
+      startOffset = log.getStartOffset();
       long remainingBytes = log.getSizeBytes();
       for (Segment segment : log.getSegments().copySegments()) {
         if (segment.getSizeBytes() == 0
@@ -48,11 +51,19 @@ public final class Retention {
       if (startOffset <= log.getStartOffset()) {
         return false;
       }
+    }
+    byte[] state = log.getStartState().encodeState(startOffset);
+    synchronized (log) {
+      if (startOffset <= log.getStartOffset()
+          || truncationCount != log.getSegments().getTruncationCount()) {
+        return false;
+      }
       LOG.info(
           "Retention deletes offsets {} to {} of {}",
           log.getStartOffset(),
           startOffset,
           log.getDirectory());
+      log.getStartState().saveState(startOffset, state);
       log.deletePrefix(startOffset);
       return true;
     }

@@ -39,6 +39,7 @@ public final class PartitionLog extends Log {
 
   final LogIdentity identity;
   final RecoveryFiles recoveryFiles = new RecoveryFiles(this);
+  private final StartState startState = new StartState(this);
   private volatile LogPolicy policy = LogPolicy.RETAIN_ALL;
   private volatile long highWatermark;
   private volatile LogOrigin origin = LogOrigin.OWN;
@@ -96,6 +97,10 @@ public final class PartitionLog extends Log {
 
   public RecoveryFiles getRecoveryFiles() {
     return recoveryFiles;
+  }
+
+  public StartState getStartState() {
+    return startState;
   }
 
   public Uuid getTopicId() {
@@ -235,6 +240,13 @@ public final class PartitionLog extends Log {
     reportCachedBytes(0);
     store = null;
     restartAt(getEndOffset());
+  }
+
+  void addWalEntry(WalEntry entry) {
+    LogOwner owner = store;
+    if (owner != null) {
+      owner.getWriteAheadLog().add(entry, null);
+    }
   }
 
   boolean isDetached() {

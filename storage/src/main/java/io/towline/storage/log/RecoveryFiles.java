@@ -26,9 +26,10 @@ public final class RecoveryFiles {
       PartitionLog log,
       LogFlusher.@Nullable Changes changes,
       @Nullable StateSnapshot state,
-      long removalVersion) {
+      long removalVersion,
+      boolean hasStartState) {
     public boolean hasWrites() {
-      return changes != null && !changes.writes().isEmpty();
+      return hasStartState || (changes != null && !changes.writes().isEmpty());
     }
   }
 
@@ -67,6 +68,9 @@ public final class RecoveryFiles {
 
   void loadState() throws IOException {
     Optional<StateSnapshot> state = StateFile.load(log);
+    if (state.isEmpty()) {
+      state = log.getStartState().loadFile();
+    }
     synchronized (log) {
       recoveredState = state.orElse(null);
       savedStartOffset = log.getStartOffset();
@@ -111,7 +115,8 @@ public final class RecoveryFiles {
         // A log whose records were deleted before its first write has no directory yet.
         log.writer.prepareDirectory(false);
       }
-      return new PendingCheckpoint(log, changes, state, removalVersion);
+      boolean hasStartState = changes != null && log.getStartState().writeFile();
+      return new PendingCheckpoint(log, changes, state, removalVersion, hasStartState);
     } finally {
       isCheckpointing = false;
       log.writeLock.unlock();

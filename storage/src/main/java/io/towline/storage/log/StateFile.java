@@ -41,7 +41,9 @@ final class StateFile {
       // epoch describes only deleted records, which were committed.
       if (epoch == EpochCache.NO_EPOCH
           ? endOffset == log.getStartOffset()
-          : endOffset <= log.getEndOffset() && log.getEpochs().getEpochAt(endOffset - 1) == epoch) {
+          : endOffset >= log.getStartOffset()
+              && endOffset <= log.getEndOffset()
+              && log.getEpochs().getEpochAt(endOffset - 1) == epoch) {
         return Optional.of(new StateSnapshot(endOffset, reader.readBytes(false)));
       }
     }

@@ -26,6 +26,7 @@ final class LogReplay {
   private final boolean wasClosed;
   private LogOrigin origin;
   private final List<WalEntry> changes = new ArrayList<>();
+  private final List<ByteBuffer> startStates = new ArrayList<>();
   private CompactionProgress compaction;
   private RecoveryFiles.@Nullable PendingCheckpoint checkpoint;
 
@@ -63,7 +64,11 @@ final class LogReplay {
   }
 
   void addAppend(WalEntry.Append append) {
-    changes.add(append);
+    if (append.version() == WalEntry.START_STATE_VERSION) {
+      startStates.add(append.batches());
+    } else {
+      changes.add(append);
+    }
   }
 
   void addRemoval(WalEntry.Remove removal) {
@@ -121,6 +126,8 @@ final class LogReplay {
       log.restartAt(startOffset);
     }
     log.deletePrefix(startOffset);
+    startStates.forEach(log.getStartState()::restoreContent);
+    startStates.clear();
     changes.clear();
     batches.clear();
     checkpoint = log.getRecoveryFiles().beginCheckpoint();

@@ -34,7 +34,7 @@ record StockPartition(Disk disk, Path directory) {
 
   private static final Pattern OFFSET_FILE_NAME = Pattern.compile("(0\\d{19})(\\..+)");
   private static final Pattern TOWLINE_FILE_NAME =
-      Pattern.compile("towline-state|\\d{20}\\.towline-index");
+      Pattern.compile("towline-(start-)?state|\\d{20}\\.towline-index");
 
   /** The length of the smallest message in format 0. */
   private static final int MIN_LEGACY_LENGTH = 14;

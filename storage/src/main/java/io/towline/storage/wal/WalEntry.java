@@ -13,6 +13,12 @@ public sealed interface WalEntry {
   byte REMOVE = 3;
   byte FLUSH = 4;
 
+  /**
+   * The version of an {@link Append} that holds a log's start state in place of batches. Release
+   * 0.1.0 skips such an entry, but would fail on a new type.
+   */
+  long START_STATE_VERSION = -1;
+
   record Create(LogIdentity identity) implements WalEntry {}
 
   record Delete(long logId) implements WalEntry {}

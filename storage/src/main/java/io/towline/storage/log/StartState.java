@@ -1,0 +1,95 @@
+package io.towline.storage.log;
+
+import io.towline.storage.disk.ChecksummedFile;
+import io.towline.storage.disk.Disk;
+import io.towline.storage.wal.WalEntry;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state that follows from the records below a log's start offset. No replay can restore it, so
+ * it precedes their removal in the write-ahead log, and the next checkpoint moves it to a file. Its
+ * content is the int64 start offset, then the state. See journal/producer-state.md.
+ */
+public final class StartState {
+  private static final String FILE_NAME = "towline-start-state";
+
+  private final PartitionLog log;
+  private volatile LongFunction<byte[]> encoder = _ -> new byte[0];
+
+  // Guarded by the log's monitor.
+  private @Nullable ByteBuffer unwrittenContent;
+
+  StartState(PartitionLog log) {
+    this.log = log;
+  }
+
+  public void setEncoder(LongFunction<byte[]> newEncoder) {
+    encoder = newEncoder;
+  }
+
+  /** Returns the state at {@code startOffset}. The caller must hold none of the store's locks. */
+  public byte[] encodeState(long startOffset) {
+    return encoder.apply(startOffset);
+  }
+
+  /** The caller holds the log's monitor until the log starts at {@code startOffset}. */
+  public void saveState(long startOffset, byte[] state) {
+    if (state.length > 0) {
+      var content =
+          ByteBuffer.allocate(Long.BYTES + state.length).putLong(startOffset).put(state).flip();
+      unwrittenContent = content.duplicate();
+      log.addWalEntry(
+          new WalEntry.Append(log.identity.logId(), WalEntry.START_STATE_VERSION, content));
+    }
+  }
+
+  /** Adopts {@code content} from the write-ahead log, if it belongs to the log's start offset. */
+  public void restoreContent(ByteBuffer content) {
+    synchronized (log) {
+      if (content.getLong(content.position()) == log.getStartOffset()) {
+        unwrittenContent = content;
+      }
+    }
+  }
+
+  /** Updates the file without a sync, and returns whether it changed. Requires the write lock. */
+  boolean writeFile() throws IOException {
+    ByteBuffer content;
+    synchronized (log) {
+      if (unwrittenContent == null) {
+        return false;
+      }
+      content = unwrittenContent;
+      unwrittenContent = null;
+    }
+    // A crash can tear the file, so the write-ahead log must durably hold the content first.
+    log.beforeWrite(/* removes= */ true);
+    log.writer.prepareDirectory(false);
+    ChecksummedFile.writeUnsynced(
+        log.files.getDisk(),
+        log.directory.resolve(FILE_NAME),
+        ChecksummedFile.encode(writer -> writer.writeRaw(content)));
+    return true;
+  }
+
+  /** Returns the state in the file, if it belongs to the log's start offset. */
+  Optional<StateSnapshot> loadFile() throws IOException {
+    Disk disk = log.files.getDisk();
+    Path path = log.directory.resolve(FILE_NAME);
+    if (!disk.exists(path)) {
+      return Optional.empty();
+    }
+    var reader = ChecksummedFile.read(disk, path).orElse(null);
+    if (reader == null || reader.readLong() != log.getStartOffset()) {
+      return Optional.empty();
+    }
+    var state = new byte[reader.remaining()];
+    reader.readSlice(state.length).get(state);
+    return Optional.of(new StateSnapshot(log.getStartOffset(), state));
+  }
+}
