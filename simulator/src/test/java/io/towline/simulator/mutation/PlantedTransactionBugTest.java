@@ -22,6 +22,25 @@ class PlantedTransactionBugTest {
     }
   }
 
+  /** Returns the first 20 failures, since an unfenced producer often breaks another rule first. */
+  public static final class MultipleFailureSearch implements Supplier<String> {
+    @Override
+    public String get() {
+      return PlantedBug.findFailures("transactions", ClusterScenario.createWithTransactions(), 1_000, 20);
+    }
+  }
+
+  @Test
+  void catchesAPlantedFencingBug(@TempDir Path directory) throws Exception {
+    var bug =
+        new PlantedBug(
+            "give a new producer the epoch of the old one",
+            "Fencing:",
+            new Mutation(
+                TransactionShard.class, "isRepeated && id.producer.epoch() < Short.MAX_VALUE", "true"));
+    PlantedBug.assertCaught(List.of(bug), MultipleFailureSearch.class, directory);
+  }
+
   @Test
   void catchesEveryPlantedCoordinatorBug(@TempDir Path directory) throws Exception {
     List<PlantedBug> bugs =
@@ -44,13 +63,7 @@ class PlantedTransactionBugTest {
                 "load pending offsets as committed",
                 "Aborted read:|Atomicity:",
                 new Mutation(LatestRecords.class, "batch.isTransactional()", "false")),
-            new PlantedBug(
-                "give a new producer the epoch of the old one",
-                "Fencing:",
-                new Mutation(
-                    TransactionShard.class,
-                    "isRepeated && id.producer.epoch() < Short.MAX_VALUE",
-                    "true")),
+            
             new PlantedBug(
                 "skip the missing markers after a failover",
                 "no transaction hangs|Atomicity:|Aborted read:",
