@@ -23,7 +23,8 @@ record PlantedBug(String name, String expectedFailure, Mutation... mutations) {
   }
 
   /** Returns the first {@code maxFailureCount} failures among {@code seedCount} seeds. */
-  static String findFailures(String scenarioName, Scenario scenario, int seedCount, int maxFailureCount) {
+  static String findFailures(
+      String scenarioName, Scenario scenario, int seedCount, int maxFailureCount) {
     return SeedRunner.run(scenario, 0, seedCount, 1, maxFailureCount).failures().stream()
         .map(failure -> SimulatorCommand.describeFailure(scenarioName, failure))
         .collect(Collectors.joining());

@@ -26,7 +26,8 @@ class PlantedTransactionBugTest {
   public static final class MultipleFailureSearch implements Supplier<String> {
     @Override
     public String get() {
-      return PlantedBug.findFailures("transactions", ClusterScenario.createWithTransactions(), 1_000, 20);
+      return PlantedBug.findFailures(
+          "transactions", ClusterScenario.createWithTransactions(), 1_000, 20);
     }
   }
 
@@ -37,7 +38,9 @@ class PlantedTransactionBugTest {
             "give a new producer the epoch of the old one",
             "Fencing:",
             new Mutation(
-                TransactionShard.class, "isRepeated && id.producer.epoch() < Short.MAX_VALUE", "true"));
+                TransactionShard.class,
+                "isRepeated && id.producer.epoch() < Short.MAX_VALUE",
+                "true"));
     PlantedBug.assertCaught(List.of(bug), MultipleFailureSearch.class, directory);
   }
 
@@ -63,7 +66,6 @@ class PlantedTransactionBugTest {
                 "load pending offsets as committed",
                 "Aborted read:|Atomicity:",
                 new Mutation(LatestRecords.class, "batch.isTransactional()", "false")),
-            
             new PlantedBug(
                 "skip the missing markers after a failover",
                 "no transaction hangs|Atomicity:|Aborted read:",

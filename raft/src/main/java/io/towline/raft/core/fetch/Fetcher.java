@@ -40,6 +40,7 @@ public final class Fetcher {
   private final CommitDelivery delivery;
   private final SnapshotDownload download;
   private @Nullable Follower lastFollower;
+  private long lastObserverFetchMs = Long.MAX_VALUE;
 
   public Fetcher(ReplicaContext context, Replica replica, CommitDelivery delivery) {
     this.context = context;
@@ -125,11 +126,18 @@ public final class Fetcher {
 
   /**
    * A leader offers a snapshot in place of its log only to a sender without a high watermark. This
-   * node can load one at any time, so it reports none while it is an observer that is far behind.
+   * node can load one at any time, so it reports none while it is an observer that may be far
+   * behind. After a pause it cannot know: one compressed response can hold 300,000 records.
    */
   private long getReportedHighWatermark(Follower follower) {
+    if (context.isVoter()) {
+      return log.getHighWatermark();
+    }
+    long nowMs = context.clock().getMonotonicMs();
+    boolean wasPaused = nowMs - OBSERVER_SUSPICION_MS > lastObserverFetchMs;
+    lastObserverFetchMs = nowMs;
     long lagRecordCount = follower.getLeaderHighWatermark() - log.getEnd().endOffset();
-    return FetchPolicy.canSnapshotBeCheaper(lagRecordCount) && !context.isVoter()
+    return wasPaused || FetchPolicy.canSnapshotBeCheaper(lagRecordCount)
         ? -1
         : log.getHighWatermark();
   }
