@@ -183,6 +183,9 @@ One `KILL_ALL_AND_RESTORE` on each role of 51e5617 gave two leaders in an epoch,
 | dfe21c4 | 3; 5 dynamic with quorum changes; 3 and 2 stock | Towline | 2; 2; 1 | Pass |
 | dfe21c4 | 5 | Stock | 1 | Pass |
 | Upgrade from 51e5617 | 3; 5, each in both orders | Towline | | Pass. With brokers first, the old controllers refused 96 and 49 placements |
+| Upgrade from 51e5617 to 390c9021 | 3; 5 with brokers first; 3 dynamic and secured, with brokers first | Towline | | Pass. With brokers first, 32 and 100 refused placements were counted for the old controllers |
+| The same | 3 | Stock | | The first run timed out, because the harness restarted a stock broker and polled `/ready` on it. Passes with stock nodes skipped; 13 out-of-range answers of stock brokers were counted |
+
 
 Stock brokers failed two rules that no controller decides. After a kill of all, a new coordinator had the whole log but answered
 from its older high watermark, once. And 61 reads showed records of the expiring topic at a second offset; the one that we

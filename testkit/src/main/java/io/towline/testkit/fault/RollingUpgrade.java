@@ -12,7 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
-/** Restarts one node at a time on this checkout's build, as docs/deployment.md describes. */
+/** Restarts each Towline node in turn on this checkout's build, as docs/deployment.md describes. */
 record RollingUpgrade(boolean startsWithBrokers) implements Schedule {
   /** How long each mix of versions serves the load. */
   private static final Duration STEP_INTERVAL = Duration.ofSeconds(5);
@@ -27,8 +27,10 @@ record RollingUpgrade(boolean startsWithBrokers) implements Schedule {
     return List.of(() -> {
       for (List<Node> nodes : startsWithBrokers ? roles.reversed() : roles) {
         for (Node node : nodes) {
-          Waits.sleep(STEP_INTERVAL);
-          upgradeNode(node, control, history);
+          if (!node.getDistribution().isStock()) {
+            Waits.sleep(STEP_INTERVAL);
+            upgradeNode(node, control, history);
+          }
         }
       }
       Waits.sleep(STEP_INTERVAL);
