@@ -194,6 +194,45 @@ traced was acknowledged 43 s after it was sent. Both are now counted for stock b
 `RandomFaultTest` divides the faults among its three runs. Beside 51e5617's on the same loaded machine, they took 573 s against
 478 s. A fourth run on stock brokers took 123 s more and was left out.
 
+## Transactions and stock brokers on separate machines
+
+Two runs on 18 virtual machines, one for each server and recorder, each had two clusters. A fault counts once for each node,
+except for a partition or a slowdown of a whole cluster. Each power loss also deleted the witness. For a power loss of a whole role,
+its processes were paused together, and then lost power one by one.
+
+| | 42d6cdf | 42d6cdf | 0aca365 | 0aca365 |
+|---|---|---|---|---|
+| Towline voters | 5 | 3 | 5, dynamic | 3 |
+| Four brokers | Towline, follower reads | Stock, two swapped under load | Towline | Stock |
+| Power loss of all | Voters; brokers | Voters | Nodes at once | Voters |
+| Power loss; kill; clean stop; pause | 11; 7; 1; 5 | 5; 10; 1; 2 | 11; 3; 0; 4 | 6; 3; 0; 2 |
+| Restored volume; wiped disk | 4; 2 | 4; 2 | 1; 2 | 2; 2 |
+| Partition; slow disk or link | 4; 3 | 4; 3 | 2; 1 | 2; 1 |
+| All faults | 37 | 31 | 24 | 18 |
+| Acknowledged records | 665,039 | 669,912 | 188,979 | 196,236 |
+| Transactions that took effect | 11,535 | 6,047 | 2,694 | 1,177 |
+| Wrong answers of stock brokers | | **5,297** | | **1,056** |
+| Longest gap: records; quota changes | 13 s; 14 s | 8 s; 31 s | 22 s; **245 s** | 3 s; 31 s |
+| Result | Pass | Pass | Pass | Pass |
+
+The last five of the first run's eleven minutes had no faults. No node exited by itself. A script that shares no code with the
+harness and exempts nothing found no lost record of the plain topic, no record at two offsets and no epoch with two leaders. In each
+cluster, a new consumer also read every acknowledged record of the plain topic while one broker was down. Three pauses of 8 s on
+followers forced no election.
+
+**Stock brokers answer wrongly under Towline controllers too.** They gave outdated end offsets, OFFSET_OUT_OF_RANGE and sequence
+errors. The history does not name the broker that returned a committed offset, so the harness would also excuse a Towline coordinator
+of a mixed cluster. All 155 such reads were made while a stock coordinator was cut off and had a successor.
+
+**Stock's admin client can stop connecting.** After the power loss of all nodes, one client's calls timed out for 245 s, while other
+clients' changes succeeded. It resumed 300 s after its start, so we infer that its periodic metadata refresh ended this. That was
+within the two minutes of `recovery` only by chance. With 40 such clients on each cluster and another pause and power loss of all
+nodes, 37 stalled on Towline brokers and 35 on stock brokers: "Timed out waiting to send the call". The two debug logs that we
+read show no attempt to connect. They had the harness's timeouts; the defaults were not tried.
+
+`safe-to-stop` refused the second swap, because the load has topics with one replica. Both swaps therefore ran late: one
+after a partition, and one after a kill of all brokers, on a restored volume. No history covers a power loss of all stock brokers.
+
 ## Mistakes in the checks
 
 - A second mapping of promises to rules found none for a partition's leadership, its end offset, a record's value or a voter
