@@ -50,6 +50,9 @@ class TransactionTakeoverTest {
             .setProperty("min.insync.replicas", "1")
             .setProperty("offsets.topic.num.partitions", "1")
             .setProperty("transaction.state.log.num.partitions", "1")
+            // Otherwise the Towline broker adds replicas, which can replace a concurrent move.
+            .setProperty("offsets.topic.replication.factor", "1")
+            .setProperty("transaction.state.log.replication.factor", "1")
             .format()) {
       cluster.getControllers().forEach(Node::start);
       for (Node broker : cluster.getBrokers()) {
