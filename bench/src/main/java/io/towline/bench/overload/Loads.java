@@ -74,11 +74,11 @@ final class Loads {
       case "new-producers" -> prepareNewProducers();
       case "short-lived-clients" -> {
         String topic = createTopic(3);
-        yield new Load(Duration.ofMillis(100), () -> {}, () -> writeRecords(topic, 3, 3, 100));
+        yield new Load(getInterval("short.lived.clients.per.second"), () -> {}, () -> writeRecords(topic, 3, 3, 100));
       }
       case "topic-churn" ->
           new Load(
-              Duration.ofSeconds(1),
+              getInterval("churned.topics.per.second"),
               () -> {},
               () ->
                   cluster
@@ -89,6 +89,10 @@ final class Loads {
       case "topic-deletion" -> prepareTopicDeletion();
       default -> throw new IllegalArgumentException("loads has the unknown name " + name);
     };
+  }
+
+  private Duration getInterval(String rateKey) {
+    return Duration.ofSeconds(1).dividedBy(workload.getInt(rateKey));
   }
 
   private Load prepareSkewedSizes(int requestsPerSecond) throws Exception {

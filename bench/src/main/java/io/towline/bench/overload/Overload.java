@@ -28,17 +28,17 @@ public final class Overload {
       if (workload.getInt("soak.minutes") > 0) {
         Soak.run(workload, nodes.getCluster(), loads, producer);
       } else {
-        measureLoads(workload, nodes.getCluster(), loads, producer);
+        measureLoads(workload, nodes.getCluster(), loads, producer, directory);
       }
     }
   }
 
   private static void measureLoads(
-      WorkloadProperties workload, Cluster cluster, Loads loads, SteadyProducer producer)
+      WorkloadProperties workload, Cluster cluster, Loads loads, SteadyProducer producer, Path directory)
       throws Exception {
     producer.measureLatencies(Duration.ofSeconds(workload.getInt("warmup.seconds")));
     System.out.println(
-        "| Load | Quiet p99, ms | Loaded p99, ms | Ratio | Loaded maximum, ms |\n|---|---|---|---|---|");
+        "| Load | Quiet p99, ms | Loaded p99, ms | Ratio | Loaded maximum, ms | Load steps |\n|---|---|---|---|---|---|");
     for (String name : workload.getList("loads")) {
       try (Load load = loads.prepareLoad(name)) {
         SteadyProducer.Latencies quiet =
@@ -49,12 +49,15 @@ public final class Overload {
         cluster.requireNoCrash();
         System.out.printf(
             Locale.ROOT,
-            "| %s | %.1f | %.1f | %.1f | %.0f |%n",
+            "| %s | %.1f | %.1f | %.1f | %.0f | %d |%n",
             name,
-            quiet.p99Ms(),
-            loaded.p99Ms(),
-            loaded.p99Ms() / quiet.p99Ms(),
-            loaded.maxMs());
+            quiet.getQuantileMs(0.99),
+            loaded.getQuantileMs(0.99),
+            loaded.getQuantileMs(0.99) / quiet.getQuantileMs(0.99),
+            loaded.getQuantileMs(1),
+            load.getStepCount());
+        quiet.writeTo(directory.resolve(name + "-quiet-ms.txt"));
+        loaded.writeTo(directory.resolve(name + "-loaded-ms.txt"));
       }
     }
   }

@@ -1,5 +1,9 @@
 package io.towline.bench.overload;
 
+import java.util.Locale;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.io.IOException;
 import io.towline.testkit.Cluster;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,7 +26,17 @@ final class SteadyProducer implements AutoCloseable {
   private static final int RECORD_BYTES = 200;
 
   /** The times from a record's intended send to its acknowledgement. */
-  record Latencies(double p99Ms, double maxMs) {}
+  record Latencies(List<Double> valuesMs) {
+    double getQuantileMs(double fraction) {
+      return valuesMs.stream().sorted().toList().get((int) ((valuesMs.size() - 1) * fraction));
+    }
+
+    /** Writes one value per line, in the order of sending. */
+    void writeTo(Path file) throws IOException {
+      Files.write(
+          file, valuesMs.stream().map(value -> String.format(Locale.ROOT, "%.2f", value)).toList());
+    }
+  }
 
   private final KafkaProducer<byte[], byte[]> producer;
   private final int recordsPerSecond;
@@ -66,9 +80,7 @@ final class SteadyProducer implements AutoCloseable {
     for (Future<?> result : results) {
       result.get();
     }
-    Arrays.sort(latenciesMs);
-    return new Latencies(
-        latenciesMs[(int) (latenciesMs.length * 0.99)], latenciesMs[latenciesMs.length - 1]);
+    return new Latencies(Arrays.stream(latenciesMs).boxed().toList());
   }
 
   @Override
