@@ -123,6 +123,8 @@ final class ProducerStates {
       sizeBytes -= entry.estimateBytes();
       pool.release(entry.estimateBytes());
     }
+    // Removal through an iterator never shrinks the table. The slack avoids a rehash per review.
+    entries.trim(entries.size() + entries.size() / 4);
     return sizeBytes;
   }
 
