@@ -74,7 +74,10 @@ final class Loads {
       case "new-producers" -> prepareNewProducers();
       case "short-lived-clients" -> {
         String topic = createTopic(3);
-        yield new Load(getInterval("short.lived.clients.per.second"), () -> {}, () -> writeRecords(topic, 3, 3, 100));
+        yield new Load(
+            getInterval("short.lived.clients.per.second"),
+            () -> {},
+            () -> writeRecords(topic, 3, 3, 100));
       }
       case "topic-churn" ->
           new Load(

@@ -34,7 +34,11 @@ public final class Overload {
   }
 
   private static void measureLoads(
-      WorkloadProperties workload, Cluster cluster, Loads loads, SteadyProducer producer, Path directory)
+      WorkloadProperties workload,
+      Cluster cluster,
+      Loads loads,
+      SteadyProducer producer,
+      Path directory)
       throws Exception {
     producer.measureLatencies(Duration.ofSeconds(workload.getInt("warmup.seconds")));
     System.out.println(

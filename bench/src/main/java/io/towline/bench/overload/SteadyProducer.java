@@ -1,14 +1,14 @@
 package io.towline.bench.overload;
 
-import java.util.Locale;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.io.IOException;
 import io.towline.testkit.Cluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;

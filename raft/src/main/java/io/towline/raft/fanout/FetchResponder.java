@@ -135,7 +135,7 @@ final class FetchResponder implements ObserverLoop.Responder {
         && offersSnapshot(reply.response())
         && snapshotRefresh.deferOffer(
             latest,
-            view.log().tail().getSizeBytes(latest.id().endOffset(), view.highWatermark()),
+            FetchPolicy.estimateCommittedBytes(view, latest.id().endOffset()),
             MonotonicClock.getMs());
   }
 

@@ -98,6 +98,21 @@ class ReplicationTest {
     assertThat(follower.getReportedHighWatermark()).isEqualTo(50);
   }
 
+  @Test
+  void retainsOnlyTheLatestMinutesOfASlowlyGrowingLogInMemory() {
+    ScriptedReplica leader = startLeader(false);
+    for (int second = 0; second < 1200; second++) {
+      leader.getCore().append(2, createBatch(0, 0));
+      leader.poll();
+      leader.acknowledge(SECOND, leader.getView().log().endOffset());
+      leader.runFor(1000);
+    }
+    long endOffset = leader.getView().log().endOffset();
+    assertThat(endOffset).isEqualTo(1203);
+    assertThat(leader.getView().log().tail().contains(endOffset - 300)).isTrue();
+    assertThat(leader.getView().log().tail().contains(endOffset - 610)).isFalse();
+  }
+
   /** KAFKA-12619. */
   @Test
   void doesNotCommitEarlierEpochBeforeItsOwnRecord() {

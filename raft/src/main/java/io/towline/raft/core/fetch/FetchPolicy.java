@@ -60,6 +60,14 @@ public final class FetchPolicy {
         == ErrorCode.NONE;
   }
 
+  /** Returns about the size of the committed log from {@code offset}, which the tail may lack. */
+  public static long estimateCommittedBytes(QuorumView view, long offset) {
+    long tailBytes = view.log().tail().getSizeBytes(offset, view.highWatermark());
+    return view.log().tail().contains(offset)
+        ? tailBytes
+        : Math.max(tailBytes, (view.highWatermark() - offset) * ESTIMATED_RECORD_BYTES);
+  }
+
   /** Returns whether a snapshot can be cheaper than the next {@code recordCount} records. */
   static boolean canSnapshotBeCheaper(long recordCount) {
     return recordCount * ESTIMATED_RECORD_BYTES > MIN_SNAPSHOT_SAVING_BYTES;

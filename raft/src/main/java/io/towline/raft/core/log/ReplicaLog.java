@@ -11,6 +11,7 @@ import io.towline.raft.core.model.RaftConfig;
 import io.towline.raft.core.model.SnapshotFile;
 import io.towline.raft.core.model.VoterHistory;
 import io.towline.raft.core.runtime.DiskQueue;
+import io.towline.raft.core.runtime.ReplicaClock;
 import io.towline.storage.EpochCache;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -27,10 +28,14 @@ import org.slf4j.LoggerFactory;
 public final class ReplicaLog {
   private static final long SNAPSHOT_BYTES_PER_TAIL = 16 << 20;
 
+  /** A committed batch leaves the tail after one to two intervals: no live replica lags so far. */
+  private static final long TAIL_EXPIRY_INTERVAL_MS = 300_000;
+
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaLog.class);
 
   private final RaftConfig config;
   private final DiskQueue disk;
+  private final ReplicaClock clock;
 
   /** The log end at start-up if a forced recovery of this node wrote the last batch. */
   private @Nullable LogPosition forcedEnd;
@@ -40,13 +45,18 @@ public final class ReplicaLog {
   private long highWatermark = -1;
   private long durableOffset;
   private int pendingWriteCount;
+  private long nextExpiryMs;
+
+  /** The high watermark at the previous expiry, below which the next one evicts. */
+  private long nextExpiryOffset;
 
   /** Counts truncations, so that an earlier append does not report removed records as durable. */
   private int generation;
 
-  public ReplicaLog(RaftConfig config, DiskQueue disk, StoredState stored) {
+  public ReplicaLog(RaftConfig config, DiskQueue disk, ReplicaClock clock, StoredState stored) {
     this.config = config;
     this.disk = disk;
+    this.clock = clock;
     view = stored.log();
     durableOffset = view.endOffset();
     voterHistory = readSnapshotVoters(stored.snapshotControlBatches());
@@ -224,12 +234,23 @@ public final class ReplicaLog {
     return config.tailMaxBytes() * factor;
   }
 
+  /** Returns the tail without its expired batches, so that its size follows the rate of changes. */
+  private LogTail expireTail() {
+    if (clock.getNowMs() < nextExpiryMs) {
+      return view.tail();
+    }
+    long expiredOffset = Math.min(nextExpiryOffset, durableOffset);
+    nextExpiryMs = clock.getNowMs() + TAIL_EXPIRY_INTERVAL_MS;
+    nextExpiryOffset = highWatermark;
+    return view.tail().evictBefore(expiredOffset);
+  }
+
   private void addBatch(RecordBatch batch) {
     if (batch.isControl()) {
       voterHistory = VoterRecords.apply(voterHistory, batch, batch.lastOffset());
     }
     LogTail tail =
-        view.tail()
+        expireTail()
             .evict(getTailMaxBytes(), durableOffset)
             .append(batch.baseOffset(), batch.endOffset(), batch.toBuffer());
     view =

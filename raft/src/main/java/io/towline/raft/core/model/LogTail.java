@@ -106,6 +106,11 @@ public final class LogTail {
     return first == fromIndex ? this : copy(first, toIndex);
   }
 
+  /** Returns the batches that end above {@code offset}. */
+  public LogTail evictBefore(long offset) {
+    return copy(findIndex(offset), toIndex);
+  }
+
   private LogTail copy(int from, int to) {
     var copied = new Entry[Math.max(MIN_CAPACITY, 2 * (to - from))];
     System.arraycopy(entries, from, copied, 0, to - from);

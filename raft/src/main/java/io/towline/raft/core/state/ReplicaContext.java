@@ -39,7 +39,7 @@ public record ReplicaContext(
         disk,
         new Outbox(effects, disk, config.timeouts().requestMs()),
         new QuorumRequests(config),
-        new ReplicaLog(config, disk, stored));
+        new ReplicaLog(config, disk, clock, stored));
   }
 
   public RequestTracker createTracker(OutboundRequest.Lane lane) {
