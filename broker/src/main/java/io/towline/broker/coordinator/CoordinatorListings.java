@@ -147,7 +147,7 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
                     entry ->
                         entry.getKey() == broker.getId()
                             ? coordinator.collectAll(entry.getValue(), query)
-                            : askSuccessor(
+                            : querySuccessor(
                                     entry.getKey(),
                                     peerRequest.apply(createSelectors(entry.getValue())),
                                     peerErrorCode)
@@ -213,7 +213,7 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
     return indexes.stream().map(index -> PARTITION_PREFIX + index).toList();
   }
 
-  private <R extends Response> CompletableFuture<R> askSuccessor(
+  private <R extends Response> CompletableFuture<R> querySuccessor(
       int leaderId, Request<R> request, ToIntFunction<R> errorCode) {
     RequestSender sender = findSender(leaderId);
     if (sender == null) {

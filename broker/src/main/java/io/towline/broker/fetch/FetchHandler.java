@@ -53,23 +53,23 @@ public final class FetchHandler {
     followerSessions = new FollowerSessions(replicas);
   }
 
-  static void sendError(Fetcher fetcher, ErrorCode error) {
+  static void sendError(FetchOrigin fetcher, ErrorCode error) {
     fetcher
         .responder()
         .accept(
             new FetchResponse(0, error.code(), FetchSession.NO_SESSION_ID, List.of(), List.of()));
   }
 
-  public void handle(FetchRequest request, Fetcher fetcher) {
+  public void handle(FetchRequest request, FetchOrigin fetcher) {
     if (request.getSenderId() >= 0
         && !fetcher.caller().authorizeCluster(AclOperation.CLUSTER_ACTION)) {
       var denial = ReadBounds.ofError(ErrorCode.TOPIC_AUTHORIZATION_FAILED);
-      respondAtOnce(request, fetcher, (key, position) -> ReadPlan.ofRefusal(key, position, denial));
+      respondImmediately(request, fetcher, (key, position) -> ReadPlan.ofRefusal(key, position, denial));
       return;
     }
     if (request.getSenderId() == FetchRequest.ANY_REPLICA_READER_ID
         && fetcher.caller().isAllowedOnCluster(AclOperation.CLUSTER_ACTION)) {
-      respondAtOnce(request, fetcher, this::planReadInAnyRole);
+      respondImmediately(request, fetcher, this::planReadInAnyRole);
       return;
     }
     FetchSession session = sessions.get(request.sessionId());
@@ -121,9 +121,9 @@ public final class FetchHandler {
     return sessions.size();
   }
 
-  private void respondAtOnce(
+  private void respondImmediately(
       FetchRequest request,
-      Fetcher fetcher,
+      FetchOrigin fetcher,
       BiFunction<SessionEntry.Key, FetchRequest.Partition, ReadPlan> planner) {
     var plans = new ArrayList<ReadPlan>();
     for (FetchRequest.Topic topic : request.topics()) {
@@ -161,7 +161,7 @@ public final class FetchHandler {
         && session.getSizeBytes() <= maxPartitionCount * SessionEntry.estimateBytes("");
   }
 
-  private FetchSession createSession(FetchRequest request, Fetcher fetcher) {
+  private FetchSession createSession(FetchRequest request, FetchOrigin fetcher) {
     Broker follower = findFollower(request);
     boolean isFollower = follower != null;
     boolean isFull =

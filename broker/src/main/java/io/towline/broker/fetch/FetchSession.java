@@ -35,7 +35,7 @@ final class FetchSession implements FollowerSession {
 
   private static final long SHORT_POLL_PERIOD_MS = 1_000;
 
-  private record Poll(FetchRequest request, Fetcher fetcher, long deadlineMs) {}
+  private record Poll(FetchRequest request, FetchOrigin fetcher, long deadlineMs) {}
 
   private final int id;
   private final int followerId;
@@ -49,7 +49,7 @@ final class FetchSession implements FollowerSession {
 
   private final Map<SessionEntry.Key, SessionEntry> entries = new HashMap<>();
 
-  /** The entries that may have news, with those that were served longest ago first. */
+  /** The entries that may have records, offsets or an error to report, least recently served first. */
   private final Set<SessionEntry> candidates = new LinkedHashSet<>();
 
   /** A follower's entries that the next request reports to their leaders although it omits them. */
@@ -71,7 +71,7 @@ final class FetchSession implements FollowerSession {
   FetchSession(
       int id,
       FetchRequest request,
-      Fetcher fetcher,
+      FetchOrigin fetcher,
       Replicas replicas,
       ResponseReader reader,
       MemoryPool memory) {
@@ -107,7 +107,7 @@ final class FetchSession implements FollowerSession {
   }
 
   /** Handles the request that creates the session. */
-  void handleFull(FetchRequest request, Fetcher fetcher) {
+  void handleFull(FetchRequest request, FetchOrigin fetcher) {
     ErrorCode error;
     synchronized (this) {
       error = isClosed ? ErrorCode.FETCH_SESSION_ID_NOT_FOUND : ErrorCode.NONE;
@@ -118,7 +118,7 @@ final class FetchSession implements FollowerSession {
     continueRequest(error, fetcher);
   }
 
-  void handleIncremental(FetchRequest request, Fetcher fetcher) {
+  void handleIncremental(FetchRequest request, FetchOrigin fetcher) {
     ErrorCode error = ErrorCode.NONE;
     synchronized (this) {
       if (isClosed) {
@@ -188,7 +188,7 @@ final class FetchSession implements FollowerSession {
     updateSize();
     roundTrip.finish();
     if (poll != null) {
-      Fetcher fetcher = poll.fetcher;
+      FetchOrigin fetcher = poll.fetcher;
       poll = null;
       fetcher
           .scheduler()
@@ -196,11 +196,11 @@ final class FetchSession implements FollowerSession {
     }
   }
 
-  private static boolean usesTopicIds(Fetcher fetcher) {
+  private static boolean usesTopicIds(FetchOrigin fetcher) {
     return fetcher.version() >= 13;
   }
 
-  private void continueRequest(ErrorCode error, Fetcher fetcher) {
+  private void continueRequest(ErrorCode error, FetchOrigin fetcher) {
     if (error == ErrorCode.NONE) {
       resumePoll();
     } else {
@@ -208,7 +208,7 @@ final class FetchSession implements FollowerSession {
     }
   }
 
-  private void startPoll(FetchRequest request, Fetcher fetcher) {
+  private void startPoll(FetchRequest request, FetchOrigin fetcher) {
     changes.drainTo(candidates);
     updateEntries(request);
     if (followerId >= 0) {

@@ -91,7 +91,7 @@ public final class ResponseReader {
         && RecordBatch.split(lastBuffer).getLast().endOffset() < offset;
   }
 
-  void respond(int sessionId, List<ReadPlan> plans, FetchRequest request, Fetcher fetcher) {
+  void respond(int sessionId, List<ReadPlan> plans, FetchRequest request, FetchOrigin fetcher) {
     new Assembly(sessionId, plans, request, fetcher).run(false);
   }
 
@@ -102,7 +102,7 @@ public final class ResponseReader {
     private final boolean readsCommitted;
     private final boolean isConsumer;
     private final boolean acceptsFollower;
-    private final Fetcher fetcher;
+    private final FetchOrigin fetcher;
     private final Map<SessionEntry.Key, FetchResponse.Topic> topics = new LinkedHashMap<>();
     private List<FetchResponse.NodeEndpoint> endpoints = List.of();
     private int nextIndex;
@@ -112,7 +112,7 @@ public final class ResponseReader {
     /** Those of the records that were read for the plan at {@code nextIndex}. */
     private List<FetchResponse.AbortedTransaction> abortedTransactions = List.of();
 
-    Assembly(int sessionId, List<ReadPlan> plans, FetchRequest request, Fetcher fetcher) {
+    Assembly(int sessionId, List<ReadPlan> plans, FetchRequest request, FetchOrigin fetcher) {
       this.sessionId = sessionId;
       this.plans = plans;
       this.fetcher = fetcher;

@@ -128,7 +128,7 @@ final class SessionEntry implements ReplicaWatcher {
    *     A follower that gets it needs two more round trips to leave and rejoin the session
    */
   @Nullable ReadPlan planRead(
-      Replicas replicas, Fetcher fetcher, FetchRequest request, boolean canWithhold) {
+      Replicas replicas, FetchOrigin fetcher, FetchRequest request, boolean canWithhold) {
     ReadPlan plan = createPlan(replicas, fetcher, request);
     if (plan == null || !canWithhold || !METADATA_ERRORS.contains(plan.bounds().error())) {
       refusedSinceMs = NOT_REFUSED;
@@ -143,7 +143,7 @@ final class SessionEntry implements ReplicaWatcher {
         : plan;
   }
 
-  private @Nullable ReadPlan createPlan(Replicas replicas, Fetcher fetcher, FetchRequest request) {
+  private @Nullable ReadPlan createPlan(Replicas replicas, FetchOrigin fetcher, FetchRequest request) {
     try {
       // A denial comes before any error that would show whether the topic exists.
       if (followerId < 0
@@ -156,8 +156,8 @@ final class SessionEntry implements ReplicaWatcher {
       boolean acceptsFollower = replicas.getBroker().getFollowerReads().appliesTo(request);
       ReadBounds bounds =
           acceptsFollower
-              ? current.getConsumerBoundsInAnyRole(position)
-              : current.getReadBounds(followerId, position);
+              ? current.startConsumerReadInAnyRole(position)
+              : current.startRead(followerId, position);
       if (acceptsFollower && !bounds.isRefusal()) {
         int preferredId =
             current.findPreferredReplica(

@@ -1,7 +1,7 @@
 package io.towline.broker.manager;
 
 import io.towline.broker.produce.ProduceHandler;
-import io.towline.broker.produce.Producer;
+import io.towline.broker.produce.ProduceOrigin;
 import io.towline.network.Exchange;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.data.ProduceRequest;
@@ -39,7 +39,7 @@ final class ProduceEndpoint {
     }
     handler.handle(
         exchange.request(),
-        new Producer(
+        new ProduceOrigin(
             exchange.caller(),
             exchange.version(),
             exchange.listenerName(),

@@ -8,7 +8,7 @@ import io.towline.broker.directory.LogDirectories;
 import io.towline.broker.directory.LogDirsHandler;
 import io.towline.broker.fetch.ConsumerConfirmations;
 import io.towline.broker.fetch.FetchHandler;
-import io.towline.broker.fetch.Fetcher;
+import io.towline.broker.fetch.FetchOrigin;
 import io.towline.broker.fetch.OffsetLookups;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
@@ -230,7 +230,7 @@ public final class ReplicaManager implements Closeable {
       confirmations.set(new ConsumerConfirmations());
     }
     var fetcher =
-        new Fetcher(
+        new FetchOrigin(
             exchange.caller(),
             exchange.version(),
             exchange.listenerName(),

@@ -64,7 +64,7 @@ final class FollowerRole {
   /**
    * Only a leader may refuse a position, because a consumer then resets it or reports data loss.
    */
-  ReadBounds getConsumerBounds(FetchRequest.Partition position) {
+  ReadBounds startConsumerRead(FetchRequest.Partition position) {
     if (isCurrent()) {
       hasServedConsumer = true;
       ReadBounds bounds =

@@ -116,8 +116,8 @@ public final class LeaderRole {
     return result;
   }
 
-  /** See {@link PartitionReplica#getReadBounds}. */
-  ReadBounds getReadBounds(int followerId, FetchRequest.Partition position) {
+  /** See {@link PartitionReplica#startRead}. */
+  ReadBounds startRead(int followerId, FetchRequest.Partition position) {
     if (followerId >= 0) {
       FollowerProgress follower = leadership.findFollower(followerId);
       if (follower == null) {
@@ -136,7 +136,7 @@ public final class LeaderRole {
     return replica.getReplicaLog().getReadBounds(position, leaderEpoch, followerId >= 0);
   }
 
-  /** Records a fetch for which {@link #getReadBounds} gives no refusal. */
+  /** Records a fetch for which {@link #startRead} gives no refusal. */
   boolean recordFollowerFetch(
       int followerId, long brokerEpoch, FetchRequest.Partition position, long knownHighWatermark) {
     FollowerProgress follower = requireNonNull(leadership.findFollower(followerId));

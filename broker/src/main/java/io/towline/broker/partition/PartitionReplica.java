@@ -286,20 +286,20 @@ public final class PartitionReplica {
     return requireLeadership(request.expectedLeaderEpoch()).appendMarker(marker, request);
   }
 
-  /** Returns what a fetch at {@code position} by broker {@code followerId}, or -1, may read. */
-  public synchronized ReadBounds getReadBounds(int followerId, FetchRequest.Partition position) {
+  /** Records a fetch at {@code position} by broker {@code followerId}, or -1, and returns what it may read. */
+  public synchronized ReadBounds startRead(int followerId, FetchRequest.Partition position) {
     ErrorCode error = checkLeadership(position.currentLeaderEpoch());
     return error == ErrorCode.NONE
-        ? requireNonNull(leader).getReadBounds(followerId, position)
+        ? requireNonNull(leader).startRead(followerId, position)
         : ReadBounds.ofError(error);
   }
 
-  /** Returns what a consumer may read at {@code position} if it accepts a follower. */
-  public synchronized ReadBounds getConsumerBoundsInAnyRole(FetchRequest.Partition position) {
+  /** Like {@link #startRead}, for a consumer that accepts a follower. */
+  public synchronized ReadBounds startConsumerReadInAnyRole(FetchRequest.Partition position) {
     int epoch = position.currentLeaderEpoch();
     return isFollowing(epoch == ANY_EPOCH ? leaderEpoch : epoch)
-        ? follower.getConsumerBounds(position)
-        : getReadBounds(-1, position);
+        ? follower.startConsumerRead(position)
+        : startRead(-1, position);
   }
 
   /** Returns the follower to which this leader sends a consumer in {@code rack}, or -1. */
@@ -330,7 +330,7 @@ public final class PartitionReplica {
   public synchronized boolean recordFollowerFetch(
       int followerId, long brokerEpoch, FetchRequest.Partition position, long knownHighWatermark) {
     // A diverged offset counts other records than the leader's.
-    return !getReadBounds(followerId, position).isRefusal()
+    return !startRead(followerId, position).isRefusal()
         && requireNonNull(leader)
             .recordFollowerFetch(followerId, brokerEpoch, position, knownHighWatermark);
   }

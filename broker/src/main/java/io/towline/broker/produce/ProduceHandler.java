@@ -81,11 +81,11 @@ public final class ProduceHandler {
     return false;
   }
 
-  public void handle(ProduceRequest request, Producer producer) {
+  public void handle(ProduceRequest request, ProduceOrigin producer) {
     new Operation(request, producer).start();
   }
 
-  private void checkBacklog(LogStore store, Producer producer) {
+  private void checkBacklog(LogStore store, ProduceOrigin producer) {
     if (!store.isOverloaded()) {
       overloadStartsMs.remove(store);
       return;
@@ -105,7 +105,7 @@ public final class ProduceHandler {
    */
   private final class Operation {
     private final ProduceRequest request;
-    private final Producer producer;
+    private final ProduceOrigin producer;
     private final List<ProduceResponse.Topic> topics;
     private final List<ProduceResponse.NodeEndpoint> endpoints = new ArrayList<>(0);
     private final List<Append> appends;
@@ -113,7 +113,7 @@ public final class ProduceHandler {
     private Executor executor;
     private int pendingCount = 1;
 
-    Operation(ProduceRequest request, Producer producer) {
+    Operation(ProduceRequest request, ProduceOrigin producer) {
       this.request = request;
       this.producer = producer;
       topics = new ArrayList<>(request.topicData().size());

@@ -7,7 +7,7 @@ import java.util.function.Consumer;
 /** Asks a producer's transaction coordinator whether a partition is part of its transaction. */
 public interface TransactionVerifier {
   /**
-   * The question about one partition.
+   * The verification of one partition.
    *
    * @param verifyOnly false if the coordinator is to add the partition, as Produce 12 and later and
    *     TxnOffsetCommit 5 and later imply

@@ -24,7 +24,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
- * Sends a partition leader's questions to the transaction coordinator, which may be in this broker.
+ * Sends a partition leader's queries to the transaction coordinator, which may be in this broker.
  * Thread-safe.
  */
 final class CoordinatorVerifier implements TransactionVerifier {
@@ -64,7 +64,7 @@ final class CoordinatorVerifier implements TransactionVerifier {
         key,
         new Waiter(
             new NamedPartition(query.topic(), query.partitionIndex()), executor, callback))) {
-      executor.execute(() -> askCoordinator(key, takeWaiters(key)));
+      executor.execute(() -> queryCoordinator(key, takeWaiters(key)));
     }
   }
 
@@ -79,7 +79,7 @@ final class CoordinatorVerifier implements TransactionVerifier {
     return requireNonNull(unsent.remove(key));
   }
 
-  private void askCoordinator(ProducerKey key, List<Waiter> waiters) {
+  private void queryCoordinator(ProducerKey key, List<Waiter> waiters) {
     var transaction =
         new Transaction(
             key.transactionalId,

@@ -51,7 +51,7 @@ public final class TransactionApis {
       ApiRegistry registry, ProducerIdAllocator producerIds, CoordinatorLookup lookup) {
     new ProducerHandlers(additions.coordinator(), additions, producerIds, lookup)
         .registerApis(registry);
-    new TransactionAdminHandlers(additions.coordinator()).registerApis(registry);
+    new DescribeTransactionsHandler(additions.coordinator()).registerApis(registry);
   }
 
   /**

@@ -25,7 +25,7 @@ public final class LatestRecords {
       TransactionMarker marker = TransactionMarker.parse(batch);
       if (marker != null) {
         pending.endTransaction(
-            batch.producerId(), marker.isCommit(), (key, value) -> getValues(key).put(key, value));
+            batch.producerId(), marker.isCommit(), (key, value) -> getOrCreateValues(key).put(key, value));
       }
       return;
     }
@@ -38,12 +38,12 @@ public final class LatestRecords {
       // Keys and values are copied, because a slice would keep its whole read buffer in memory.
       if (value == null) {
         pending.removeKey(key);
-        getValues(key).remove(key);
+        getOrCreateValues(key).remove(key);
       } else if (batch.isTransactional()) {
         pending.addWrite(batch.producerId(), copyBuffer(key), copyBuffer(value));
       } else {
         pending.removeKey(key);
-        getValues(key).put(copyBuffer(key), copyBuffer(value));
+        getOrCreateValues(key).put(copyBuffer(key), copyBuffer(value));
       }
     }
   }
@@ -64,7 +64,7 @@ public final class LatestRecords {
     });
   }
 
-  private Map<ByteBuffer, ByteBuffer> getValues(ByteBuffer key) {
+  private Map<ByteBuffer, ByteBuffer> getOrCreateValues(ByteBuffer key) {
     return valuesByType.computeIfAbsent(getTypeCode(key), _ -> new LinkedHashMap<>());
   }
 

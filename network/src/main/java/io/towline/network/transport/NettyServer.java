@@ -97,8 +97,8 @@ final class NettyServer implements Server {
         new Route<>(
             api,
             handler,
-            counters.getRequestCounters(api.key(), /* isFromFollower= */ false),
-            counters.getRequestCounters(api.key(), api.key() == ApiKey.FETCH));
+            counters.getOrCreateRequestCounters(api.key(), /* isFromFollower= */ false),
+            counters.getOrCreateRequestCounters(api.key(), api.key() == ApiKey.FETCH));
   }
 
   @Override

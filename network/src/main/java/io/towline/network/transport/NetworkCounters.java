@@ -19,7 +19,7 @@ final class NetworkCounters {
 
   private record RequestKind(ApiKey api, boolean isFromFollower) {}
 
-  RequestCounters getRequestCounters(ApiKey api, boolean isFromFollower) {
+  RequestCounters getOrCreateRequestCounters(ApiKey api, boolean isFromFollower) {
     return requests.computeIfAbsent(
         new RequestKind(api, isFromFollower),
         kind -> new RequestCounters(kind.api(), kind.isFromFollower()));

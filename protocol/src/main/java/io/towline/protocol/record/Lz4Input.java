@@ -79,21 +79,21 @@ final class Lz4Input extends BlockInput {
     }
     int sizeBytes = length;
     if (blockHeader < 0) {
-      source.get(start, getBlock(length), 0, length); // The highest bit marks a stored block.
+      source.get(start, ensureBlockCapacity(length), 0, length); // The highest bit marks a stored block.
     } else {
       sizeBytes = decompressBlock(start, length);
     }
     requireValid(sizeBytes <= maxBlockBytes, "decompressed block size");
     remainingContentBytes -= sizeBytes;
     if (contentHash != null) {
-      contentHash.update(getBlock(0), 0, sizeBytes);
+      contentHash.update(ensureBlockCapacity(0), 0, sizeBytes);
     }
     return sizeBytes;
   }
 
   /** A block does not declare its decompressed size, so a failure is retried with more space. */
   private int decompressBlock(int start, int length) {
-    for (byte[] target = getBlock(length); ; ) {
+    for (byte[] target = ensureBlockCapacity(length); ; ) {
       try {
         return DECOMPRESSOR.decompress(
             source.array(), source.arrayOffset() + start, length, target, 0);
@@ -101,7 +101,7 @@ final class Lz4Input extends BlockInput {
         if (target.length >= Math.min(maxBlockBytes, MAX_RATIO * length)) {
           throw e;
         }
-        target = getBlock(Math.min(maxBlockBytes, GROWTH_FACTOR * target.length));
+        target = ensureBlockCapacity(Math.min(maxBlockBytes, GROWTH_FACTOR * target.length));
       }
     }
   }

@@ -42,6 +42,6 @@ final class SnappyInput extends BlockInput {
       throw new DecompressionLimitException(maxBytes);
     }
     return Snappy.uncompress(
-        block.array(), block.arrayOffset(), block.limit(), getBlock((int) sizeBytes), 0);
+        block.array(), block.arrayOffset(), block.limit(), ensureBlockCapacity((int) sizeBytes), 0);
   }
 }

@@ -7,7 +7,7 @@ import io.towline.broker.directory.DataDirectory;
 import io.towline.broker.directory.LogDirectories;
 import io.towline.broker.fetch.ConsumerConfirmations;
 import io.towline.broker.fetch.FetchHandler;
-import io.towline.broker.fetch.Fetcher;
+import io.towline.broker.fetch.FetchOrigin;
 import io.towline.broker.fetch.OffsetLookups;
 import io.towline.broker.forward.Forwarder;
 import io.towline.broker.lifecycle.BrokerLifecycle;
@@ -19,7 +19,7 @@ import io.towline.broker.manager.Environment;
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.Scheduler;
-import io.towline.broker.produce.Producer;
+import io.towline.broker.produce.ProduceOrigin;
 import io.towline.broker.replication.Peers;
 import io.towline.config.Config;
 import io.towline.config.resource.MemoryPool;
@@ -108,7 +108,7 @@ final class SimulatedBroker implements MetadataListener, Peers {
                         .getProduceHandler()
                         .handle(
                             (ProduceRequest) call.getRequest(),
-                            new Producer(
+                            new ProduceOrigin(
                                 Messages.CALLER,
                                 call.getVersion(),
                                 LISTENER_NAME,
@@ -213,7 +213,7 @@ final class SimulatedBroker implements MetadataListener, Peers {
     FetchHandler handler = requireNonNull(plane).getFetchHandler();
     handler.handle(
         request,
-        new Fetcher(
+        new FetchOrigin(
             Messages.CALLER,
             call.getVersion(),
             LISTENER_NAME,

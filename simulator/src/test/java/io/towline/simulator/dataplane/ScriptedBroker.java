@@ -5,12 +5,12 @@ import static java.util.Objects.requireNonNull;
 import io.towline.broker.directory.DataDirectory;
 import io.towline.broker.directory.LogDirectories;
 import io.towline.broker.fetch.ConsumerConfirmations;
-import io.towline.broker.fetch.Fetcher;
+import io.towline.broker.fetch.FetchOrigin;
 import io.towline.broker.manager.DataPlane;
 import io.towline.broker.manager.Environment;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.Scheduler;
-import io.towline.broker.produce.Producer;
+import io.towline.broker.produce.ProduceOrigin;
 import io.towline.broker.replication.Peers;
 import io.towline.config.Config;
 import io.towline.config.resource.MemoryPool;
@@ -200,7 +200,7 @@ final class ScriptedBroker {
         .handle(
             new ProduceRequest(
                 "billing", (short) acks, ScriptedCluster.PRODUCE_TIMEOUT_MS, List.of(topic)),
-            new Producer(
+            new ProduceOrigin(
                 CALLER,
                 (short) version,
                 LISTENER,
@@ -223,7 +223,7 @@ final class ScriptedBroker {
         .getFetchHandler()
         .handle(
             request,
-            new Fetcher(
+            new FetchOrigin(
                 caller,
                 (short) 17,
                 LISTENER,

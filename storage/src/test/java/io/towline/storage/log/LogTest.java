@@ -33,7 +33,7 @@ class LogTest {
   @TempDir Path directory;
 
   @Test
-  void readsSeveralLargeCachedBatchesAtOnce() throws IOException {
+  void readsSeveralLargeCachedBatchesInOneCall() throws IOException {
     try (Log log = TestLogs.openLog(directory)) {
       for (int index = 0; index < 3; index++) {
         TestLogs.append(log, 0, index + "=" + "v".repeat(300_000));

@@ -15,7 +15,7 @@ import java.util.function.Consumer;
  *     the thread that replaces {@code executor}
  * @param responder called once
  */
-public record Producer(
+public record ProduceOrigin(
     Caller caller,
     short version,
     String listenerName,
@@ -25,7 +25,7 @@ public record Producer(
     Consumer<Consumer<Executor>> bulkExecutor,
     Consumer<ProduceResponse> responder) {
   /** Creates an origin that has one thread for all work, and whose memory is not counted. */
-  public Producer(
+  public ProduceOrigin(
       Caller caller,
       short version,
       String listenerName,

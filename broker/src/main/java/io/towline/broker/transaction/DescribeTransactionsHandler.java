@@ -14,7 +14,7 @@ import io.towline.protocol.message.transaction.DescribeTransactionsResponseBuild
 import java.util.concurrent.CompletableFuture;
 
 /** Serves DescribeTransactions. */
-record TransactionAdminHandlers(TransactionCoordinator coordinator) {
+record DescribeTransactionsHandler(TransactionCoordinator coordinator) {
   void registerApis(ApiRegistry registry) {
     registry.register(
         DescribeTransactionsRequest.class,

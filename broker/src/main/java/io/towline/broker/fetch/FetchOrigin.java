@@ -13,7 +13,7 @@ import java.util.function.Consumer;
  * @param confirmations shared by the requests of its connection
  * @param responder called once, from any thread
  */
-public record Fetcher(
+public record FetchOrigin(
     Caller caller,
     short version,
     String listenerName,
