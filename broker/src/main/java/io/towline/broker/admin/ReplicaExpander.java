@@ -15,6 +15,7 @@ import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Partition;
 import io.towline.metadata.Topic;
 import io.towline.network.Futures;
+import io.towline.protocol.ControllerResponse;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.topic.AlterPartitionReassignmentsRequest;
@@ -114,7 +115,7 @@ final class ReplicaExpander implements AutoCloseable {
     Futures.handleResult(
         forwarder.sendAsBroker(
             new AlterPartitionReassignmentsRequest(TIMEOUT_MS, true, changes),
-            response -> response.errorCode() == ErrorCode.NOT_CONTROLLER.code()),
+            ControllerResponse::isNotController),
         (response, failure) -> {
           Optional<String> problem =
               response == null ? Optional.of(String.valueOf(failure)) : findError(response);

@@ -4,6 +4,7 @@ import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.PartitionId;
 import io.towline.network.Futures;
 import io.towline.node.ControllerChannel;
+import io.towline.protocol.ControllerResponse;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.cluster.AssignReplicasToDirsRequest;
@@ -75,7 +76,7 @@ public final class DirectoryReports {
     Futures.handleResult(
         controller.send(
             new AssignReplicasToDirsRequest(broker.getId(), broker.getEpoch(), directories),
-            response -> response.errorCode() == ErrorCode.NOT_CONTROLLER.code(),
+            ControllerResponse::isNotController,
             TIMEOUT_MS),
         (response, _) -> broker.getScheduler().execute(() -> handleResponse(sent, response)));
   }

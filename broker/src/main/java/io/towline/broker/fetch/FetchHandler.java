@@ -64,7 +64,8 @@ public final class FetchHandler {
     if (request.getSenderId() >= 0
         && !fetcher.caller().authorizeCluster(AclOperation.CLUSTER_ACTION)) {
       var denial = ReadBounds.ofError(ErrorCode.TOPIC_AUTHORIZATION_FAILED);
-      respondImmediately(request, fetcher, (key, position) -> ReadPlan.ofRefusal(key, position, denial));
+      respondImmediately(
+          request, fetcher, (key, position) -> ReadPlan.ofRefusal(key, position, denial));
       return;
     }
     if (request.getSenderId() == FetchRequest.ANY_REPLICA_READER_ID

@@ -49,7 +49,9 @@ final class FetchSession implements FollowerSession {
 
   private final Map<SessionEntry.Key, SessionEntry> entries = new HashMap<>();
 
-  /** The entries that may have records, offsets or an error to report, least recently served first. */
+  /**
+   * The entries that may have records, offsets or an error to report, least recently served first.
+   */
   private final Set<SessionEntry> candidates = new LinkedHashSet<>();
 
   /** A follower's entries that the next request reports to their leaders although it omits them. */

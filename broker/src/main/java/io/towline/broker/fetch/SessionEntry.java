@@ -143,7 +143,8 @@ final class SessionEntry implements ReplicaWatcher {
         : plan;
   }
 
-  private @Nullable ReadPlan createPlan(Replicas replicas, FetchOrigin fetcher, FetchRequest request) {
+  private @Nullable ReadPlan createPlan(
+      Replicas replicas, FetchOrigin fetcher, FetchRequest request) {
     try {
       // A denial comes before any error that would show whether the topic exists.
       if (followerId < 0

@@ -19,6 +19,7 @@ import io.towline.node.follower.MetadataListener;
 import io.towline.protocol.Api;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ApiKey;
+import io.towline.protocol.ControllerResponse;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
@@ -231,7 +232,7 @@ public final class Forwarder implements AutoCloseable {
             envelope,
             request,
             RequestCost.classifyRequest(request, envelope.requestData().length, commits.getImage()),
-            response -> response.errorCode() == ErrorCode.NOT_CONTROLLER.code()));
+            ControllerResponse::isNotController));
   }
 
   private static <R extends Response> ByteBuffer encodeRequest(

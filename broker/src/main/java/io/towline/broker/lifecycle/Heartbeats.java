@@ -6,6 +6,7 @@ import io.towline.network.Futures;
 import io.towline.node.ControllerChannel;
 import io.towline.node.LeadershipLease;
 import io.towline.node.QuorumLink;
+import io.towline.protocol.ControllerResponse;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.cluster.BrokerHeartbeatRequest;
@@ -154,8 +155,7 @@ public final class Heartbeats implements AutoCloseable {
             report.findCordonedDirectoryIds());
     long sentMs = link.getNowMs();
     Futures.handleResult(
-        channel.send(
-            request, answer -> answer.errorCode() == ErrorCode.NOT_CONTROLLER.code(), intervalMs),
+        channel.send(request, ControllerResponse::isNotController, intervalMs),
         (response, failure) -> {
           isInFlight = false;
           lastResultMs = link.getNowMs();

@@ -12,6 +12,7 @@ import io.towline.network.Futures;
 import io.towline.node.ControllerChannel;
 import io.towline.node.QuorumLink;
 import io.towline.node.RegistrationOrder;
+import io.towline.protocol.ControllerResponse;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.cluster.BrokerRegistrationRequest;
@@ -83,7 +84,7 @@ public final class Registrar {
       Futures.handleResult(
           channel.send(
               request,
-              response -> response.errorCode() == ErrorCode.NOT_CONTROLLER.code(),
+              ControllerResponse::isNotController,
               (int) Math.max(deadlineMs - link.getNowMs(), RETRY_BACKOFF_MS)),
           (response, failure) -> {
             if (response != null) {

@@ -5,6 +5,7 @@ import io.towline.metadata.BrokerIds;
 import io.towline.metadata.Partition;
 import io.towline.network.Futures;
 import io.towline.node.ControllerChannel;
+import io.towline.protocol.ControllerResponse;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.cluster.AlterPartitionRequest;
@@ -39,7 +40,7 @@ record ControllerProbe(LocalBroker broker, ControllerChannel controller) {
     Futures.handleResult(
         controller.send(
             createRequest(epochs),
-            response -> response.errorCode() == ErrorCode.NOT_CONTROLLER.code(),
+            ControllerResponse::isNotController,
             LeadershipConfirmer.TIMEOUT_MS),
         (response, _) -> {
           Map<PartitionId, Verdict> verdicts = response == null ? Map.of() : readVerdicts(response);

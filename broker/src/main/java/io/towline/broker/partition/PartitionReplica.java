@@ -286,7 +286,10 @@ public final class PartitionReplica {
     return requireLeadership(request.expectedLeaderEpoch()).appendMarker(marker, request);
   }
 
-  /** Records a fetch at {@code position} by broker {@code followerId}, or -1, and returns what it may read. */
+  /**
+   * Records a fetch at {@code position} by broker {@code followerId}, or -1, and returns what it
+   * may read.
+   */
   public synchronized ReadBounds startRead(int followerId, FetchRequest.Partition position) {
     ErrorCode error = checkLeadership(position.currentLeaderEpoch());
     return error == ErrorCode.NONE

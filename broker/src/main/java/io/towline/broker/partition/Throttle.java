@@ -1,26 +1,35 @@
 package io.towline.broker.partition;
 
-/** A token bucket for replication bytes that holds one second of its rate. Thread-safe. */
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.towline.node.TokenBucket;
+
+/** Limits the rate of replication bytes. Thread-safe. */
 public final class Throttle {
+  private static final int BURST_SECONDS = 1;
+
   private final Scheduler scheduler;
+
+  @GuardedBy("this")
+  private final TokenBucket bucket;
+
+  @GuardedBy("this")
   private long bytesPerSecond = Long.MAX_VALUE;
-  private double availableBytes;
-  private long refillMs;
 
   Throttle(Scheduler scheduler) {
     this.scheduler = scheduler;
-    refillMs = scheduler.getNowMs();
+    bucket = new TokenBucket((double) bytesPerSecond, BURST_SECONDS, getNowNanos());
   }
 
   public synchronized void setRate(long newBytesPerSecond) {
-    refill();
     bytesPerSecond = Math.max(1, newBytesPerSecond);
+    bucket.setRate((double) bytesPerSecond, getNowNanos());
   }
 
   /** Returns the time until more bytes may be transferred, which is 0 if they may be now. */
   public synchronized long getDelayMs() {
-    refill();
-    return availableBytes >= 0 ? 0 : (long) Math.ceil(-availableBytes * 1000 / bytesPerSecond);
+    return bucket.getDelayMs(getNowNanos());
   }
 
   /** Lowers {@code maxBytes} so that one transfer does not overdraw the bucket by much. */
@@ -29,15 +38,10 @@ public final class Throttle {
   }
 
   public synchronized void recordBytes(int byteCount) {
-    refill();
-    availableBytes -= byteCount;
+    bucket.takeTokens(byteCount, getNowNanos());
   }
 
-  private void refill() {
-    long nowMs = scheduler.getNowMs();
-    availableBytes =
-        Math.min(
-            (double) bytesPerSecond, availableBytes + (nowMs - refillMs) / 1000.0 * bytesPerSecond);
-    refillMs = nowMs;
+  private long getNowNanos() {
+    return MILLISECONDS.toNanos(scheduler.getNowMs());
   }
 }

@@ -4,6 +4,7 @@ import io.towline.broker.partition.LocalBroker;
 import io.towline.network.Caller;
 import io.towline.network.Futures;
 import io.towline.node.ControllerChannel;
+import io.towline.protocol.ControllerResponse;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.acl.AclOperation;
 import io.towline.protocol.acl.ResourceType;
@@ -79,7 +80,7 @@ public final class ProducerIdAllocator {
       Futures.handleResult(
           controller.send(
               new AllocateProducerIdsRequest(broker.getId(), broker.getEpoch()),
-              response -> response.errorCode() == ErrorCode.NOT_CONTROLLER.code(),
+              ControllerResponse::isNotController,
               TIMEOUT_MS),
           (block, _) -> broker.getScheduler().execute(() -> acceptBlock(block)));
     }

@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the quota that applies to a client and accounts for its use. Thread-safe. */
 final class QuotaTracker {
-  /** Clients choose their ids, so the number of buckets needs a bound. */
-  private static final int MAX_BUCKETS = 200_000;
+  /** Clients choose their ids, so the number of meters needs a bound. */
+  private static final int MAX_METER_COUNT = 200_000;
 
   private static final long EVICTION_INTERVAL_NANOS = SECONDS.toNanos(1);
   private static final int MAX_REPORTED_ACCOUNTS = 1000;
@@ -49,7 +49,7 @@ final class QuotaTracker {
   record Account(Kind kind, @Nullable String userOrAddress, @Nullable String clientId) {}
 
   private final double burstSeconds;
-  private final Map<Account, TokenBucket> buckets = new ConcurrentHashMap<>();
+  private final Map<Account, QuotaMeter> meters = new ConcurrentHashMap<>();
   private final AtomicLong lastEvictionNanos = new AtomicLong();
   private final Map<Kind, Long> throttleCounts = new ConcurrentHashMap<>();
 
@@ -86,7 +86,7 @@ final class QuotaTracker {
       return 0;
     }
     int throttleMs =
-        getBucket(limit.account(), nowNanos).charge(units, limit.ratePerSecond(), nowNanos);
+        getOrCreateMeter(limit, nowNanos).chargeUnits(units, limit.ratePerSecond(), nowNanos);
     if (throttleMs > 0 && units > 0) {
       throttleCounts.merge(limit.account().kind(), 1L, Long::sum);
     }
@@ -98,7 +98,7 @@ final class QuotaTracker {
         Arrays.stream(Kind.values())
             .collect(
                 Collectors.toMap(kind -> kind.key, kind -> throttleCounts.getOrDefault(kind, 0L))),
-        buckets.entrySet().stream()
+        meters.entrySet().stream()
             .filter(entry ->
                 isReported(entry.getKey())
                     && entry.getValue().isChargedSince(nowNanos - REPORTING_WINDOW_NANOS))
@@ -117,19 +117,20 @@ final class QuotaTracker {
         && (account.clientId() == null || account.clientId().length() <= MAX_REPORTED_NAME_LENGTH);
   }
 
-  private TokenBucket getBucket(Account account, long nowNanos) {
-    TokenBucket bucket = buckets.get(account);
-    if (bucket != null) {
-      return bucket;
+  private QuotaMeter getOrCreateMeter(Limit limit, long nowNanos) {
+    Account account = limit.account();
+    QuotaMeter meter = meters.get(account);
+    if (meter != null) {
+      return meter;
     }
-    if (buckets.size() >= MAX_BUCKETS
+    if (meters.size() >= MAX_METER_COUNT
         && Math.abs(nowNanos - lastEvictionNanos.get()) > EVICTION_INTERVAL_NANOS) {
       lastEvictionNanos.set(nowNanos);
-      buckets.values().removeIf(candidate -> candidate.isFull(nowNanos));
+      meters.values().removeIf(candidate -> candidate.isBucketFull(nowNanos));
     }
-    // Past the bound, further clients share one bucket rather than escape their quota.
-    return buckets.computeIfAbsent(
-        buckets.size() < MAX_BUCKETS ? account : new Account(account.kind(), "", ""),
-        _ -> new TokenBucket(burstSeconds, nowNanos));
+    // Past the bound, further clients share one meter rather than escape their quota.
+    return meters.computeIfAbsent(
+        meters.size() < MAX_METER_COUNT ? account : new Account(account.kind(), "", ""),
+        _ -> new QuotaMeter(limit.ratePerSecond(), burstSeconds, nowNanos));
   }
 }

@@ -57,11 +57,10 @@ public final class IsrProposals {
   }
 
   private static boolean isNotController(AlterPartitionResponse response) {
-    short code = ErrorCode.NOT_CONTROLLER.code();
-    return response.errorCode() == code
+    return response.isNotController()
         || response.topics().stream()
             .flatMap(topic -> topic.partitions().stream())
-            .anyMatch(partition -> partition.errorCode() == code);
+            .anyMatch(partition -> partition.errorCode() == ErrorCode.NOT_CONTROLLER.code());
   }
 
   private static AlterPartitionRequest.Partition encodeProposal(Pending pending) {

@@ -6,6 +6,7 @@ import io.towline.node.ControllerChannel;
 import io.towline.node.QuorumLink;
 import io.towline.node.follower.MetadataListener;
 import io.towline.node.follower.MetadataUpdate;
+import io.towline.protocol.ControllerResponse;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.cluster.ControllerRegistrationRequest;
@@ -58,10 +59,7 @@ public final class ControllerRegistrar implements MetadataListener {
         && isAttemptRunning.compareAndSet(false, true)) {
       var _ =
           channel
-              .send(
-                  request,
-                  response -> response.errorCode() == ErrorCode.NOT_CONTROLLER.code(),
-                  REQUEST_TIMEOUT_MS)
+              .send(request, ControllerResponse::isNotController, REQUEST_TIMEOUT_MS)
               .whenComplete(this::handleResult);
     }
   }

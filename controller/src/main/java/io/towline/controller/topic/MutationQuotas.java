@@ -1,9 +1,12 @@
 package io.towline.controller.topic;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.towline.config.Config;
 import io.towline.controller.operation.ChangeSet;
 import io.towline.controller.operation.RequestContext;
 import io.towline.metadata.ClientQuota;
+import io.towline.node.TokenBucket;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import java.util.LinkedHashMap;
@@ -17,45 +20,37 @@ import org.jspecify.annotations.Nullable;
 public final class MutationQuotas {
   private static final String QUOTA_KEY = "controller_mutation_rate";
   private static final int MAX_BUCKET_COUNT = 10_000;
-  private static final double MS_PER_SECOND = 1_000;
 
   /** Who shares a bucket; a part is null if the quota does not distinguish by it. */
   private record Owner(@Nullable String user, @Nullable String clientId) {}
 
-  private static final class Bucket {
-    double tokens = Double.MAX_VALUE;
-    long refillMs;
-  }
-
   /** The quota of one request. */
   static final class Account {
-    private final Bucket bucket;
-    private final double ratePerSecond;
+    private final TokenBucket bucket;
+    private final long nowNanos;
     private final boolean isStrict;
 
-    private Account(Bucket bucket, double ratePerSecond, boolean isStrict) {
+    private Account(TokenBucket bucket, long nowNanos, boolean isStrict) {
       this.bucket = bucket;
-      this.ratePerSecond = ratePerSecond;
+      this.nowNanos = nowNanos;
       this.isStrict = isStrict;
     }
 
     /** Spends {@code partitionCount} tokens, or throws if the bucket is already overdrawn. */
     void charge(int partitionCount) {
-      if (isStrict && bucket.tokens < 0) {
+      if (isStrict && getThrottleTimeMs() > 0) {
         throw new ApiException(ErrorCode.THROTTLING_QUOTA_EXCEEDED);
       }
-      bucket.tokens -= partitionCount;
+      bucket.takeTokens(partitionCount, nowNanos);
     }
 
     int getThrottleTimeMs() {
-      return bucket.tokens >= 0
-          ? 0
-          : (int) Math.ceil(-bucket.tokens / ratePerSecond * MS_PER_SECOND);
+      return bucket.getDelayMs(nowNanos);
     }
   }
 
   private final long burstSeconds;
-  private final LinkedHashMap<Owner, Bucket> buckets = new LinkedHashMap<>();
+  private final LinkedHashMap<Owner, TokenBucket> buckets = new LinkedHashMap<>();
 
   public MutationQuotas(Config config) {
     burstSeconds =
@@ -72,19 +67,20 @@ public final class MutationQuotas {
     String user = context.caller().principal().name();
     String clientId = Objects.requireNonNullElse(context.clientId(), "");
     ClientQuota quota = ClientQuota.find(changes.getImage().quotas(), user, clientId, QUOTA_KEY);
+    long nowNanos = MILLISECONDS.toNanos(changes.getMonotonicMs());
     if (quota == null) {
-      return new Account(new Bucket(), 1, false);
+      return new Account(
+          new TokenBucket(Double.MAX_VALUE, burstSeconds, nowNanos), nowNanos, false);
     }
     var owner = new Owner(quota.user(), quota.clientId());
-    Bucket bucket = Objects.requireNonNullElseGet(buckets.get(owner), Bucket::new);
+    TokenBucket bucket =
+        Objects.requireNonNullElseGet(
+            buckets.get(owner), () -> new TokenBucket(quota.value(), burstSeconds, nowNanos));
     buckets.putLast(owner, bucket);
     if (buckets.size() > MAX_BUCKET_COUNT) {
       buckets.pollFirstEntry();
     }
-    double elapsedSeconds = Math.max(0, changes.getMonotonicMs() - bucket.refillMs) / MS_PER_SECOND;
-    bucket.tokens =
-        Math.min(quota.value() * burstSeconds, bucket.tokens + quota.value() * elapsedSeconds);
-    bucket.refillMs = changes.getMonotonicMs();
-    return new Account(bucket, quota.value(), context.version() >= strictSinceVersion);
+    bucket.setRate(quota.value(), nowNanos);
+    return new Account(bucket, nowNanos, context.version() >= strictSinceVersion);
   }
 }

@@ -25,7 +25,9 @@ public final class LatestRecords {
       TransactionMarker marker = TransactionMarker.parse(batch);
       if (marker != null) {
         pending.endTransaction(
-            batch.producerId(), marker.isCommit(), (key, value) -> getOrCreateValues(key).put(key, value));
+            batch.producerId(),
+            marker.isCommit(),
+            (key, value) -> getOrCreateValues(key).put(key, value));
       }
       return;
     }

@@ -12,11 +12,10 @@ public enum PatternType {
 
   /** Returns the constant for {@code code}, or {@link #UNKNOWN}. */
   public static PatternType fromCode(int code) {
-    return code >= 0 && code < BY_CODE.length ? BY_CODE[code] : UNKNOWN;
+    return AclCodes.getConstant(BY_CODE, code);
   }
 
-  @SuppressWarnings("EnumOrdinal") // The constants are declared in wire order.
   public byte code() {
-    return (byte) ordinal();
+    return AclCodes.getCode(this);
   }
 }

@@ -31,12 +31,11 @@ public enum ResourceType {
 
   /** Returns the constant for {@code code}, or {@link #UNKNOWN}. */
   public static ResourceType fromCode(int code) {
-    return code >= 0 && code < BY_CODE.length ? BY_CODE[code] : UNKNOWN;
+    return AclCodes.getConstant(BY_CODE, code);
   }
 
-  @SuppressWarnings("EnumOrdinal") // The constants are declared in wire order.
   public byte code() {
-    return (byte) ordinal();
+    return AclCodes.getCode(this);
   }
 
   /** The operations that apply to resources of this type. */

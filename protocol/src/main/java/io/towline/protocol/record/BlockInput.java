@@ -23,7 +23,10 @@ abstract class BlockInput extends InputStream {
     this.meter = meter;
   }
 
-  /** Decompresses the next block into {@link #ensureBlockCapacity}, and returns its size, or -1 at the end. */
+  /**
+   * Decompresses the next block into {@link #ensureBlockCapacity}, and returns its size, or -1 at
+   * the end.
+   */
   abstract int readBlock() throws IOException;
 
   /** Returns the array for the next block, which has at least {@code minBytes}. */

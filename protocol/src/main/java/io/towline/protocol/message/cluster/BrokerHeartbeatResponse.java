@@ -1,8 +1,8 @@
 package io.towline.protocol.message.cluster;
 
 import io.towline.protocol.ApiKey;
+import io.towline.protocol.ControllerResponse;
 import io.towline.protocol.Field;
-import io.towline.protocol.Response;
 import io.towline.protocol.Schema;
 
 /** A broker's state after its heartbeat. */
@@ -13,4 +13,4 @@ public record BrokerHeartbeatResponse(
     boolean isCaughtUp,
     @Field(defaultValue = "true") boolean isFenced,
     boolean shouldShutDown)
-    implements Response {}
+    implements ControllerResponse {}

@@ -1,8 +1,8 @@
 package io.towline.protocol.message.common;
 
 import io.towline.protocol.ApiKey;
+import io.towline.protocol.ControllerResponse;
 import io.towline.protocol.Field;
-import io.towline.protocol.Response;
 import io.towline.protocol.Schema;
 import org.jspecify.annotations.Nullable;
 
@@ -10,4 +10,4 @@ import org.jspecify.annotations.Nullable;
 @Schema(api = ApiKey.ENVELOPE, flexibleSince = 0)
 public record EnvelopeResponse(
     @Field(defaultValue = "null") byte @Nullable [] responseData, short errorCode)
-    implements Response {}
+    implements ControllerResponse {}

@@ -1,8 +1,8 @@
 package io.towline.protocol.message.topic;
 
 import io.towline.protocol.ApiKey;
+import io.towline.protocol.ControllerResponse;
 import io.towline.protocol.Field;
-import io.towline.protocol.Response;
 import io.towline.protocol.Schema;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +15,7 @@ public record AlterPartitionReassignmentsResponse(
     short errorCode,
     @Nullable String errorMessage,
     List<Topic> responses)
-    implements Response {
+    implements ControllerResponse {
   /** The results for one topic. */
   public record Topic(String name, List<Partition> partitions) {}
 

@@ -1,0 +1,53 @@
+package io.towline.broker.quota;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.towline.node.TokenBucket;
+
+/** The token bucket and the usage totals of one quota account. Thread-safe. */
+final class QuotaMeter {
+  @GuardedBy("this")
+  private final TokenBucket bucket;
+
+  @GuardedBy("this")
+  private long chargeTimeNanos;
+
+  @GuardedBy("this")
+  private double totalUnits;
+
+  @GuardedBy("this")
+  private long throttleCount;
+
+  @GuardedBy("this")
+  private long totalThrottleMs;
+
+  QuotaMeter(double ratePerSecond, double burstSeconds, long nowNanos) {
+    bucket = new TokenBucket(ratePerSecond, burstSeconds, nowNanos);
+  }
+
+  /**
+   * Charges {@code units}, or refunds them if negative, and returns the throttle time in
+   * milliseconds.
+   */
+  synchronized int chargeUnits(double units, double ratePerSecond, long nowNanos) {
+    bucket.setRate(ratePerSecond, nowNanos);
+    bucket.takeTokens(units, nowNanos);
+    int throttleMs = bucket.getDelayMs(nowNanos);
+    chargeTimeNanos = nowNanos;
+    totalUnits += units;
+    throttleCount += throttleMs > 0 ? 1 : 0;
+    totalThrottleMs += throttleMs;
+    return throttleMs;
+  }
+
+  synchronized boolean isChargedSince(long timeNanos) {
+    return chargeTimeNanos - timeNanos >= 0;
+  }
+
+  synchronized QuotaStatus.Usage getUsage() {
+    return new QuotaStatus.Usage(Math.round(totalUnits), throttleCount, totalThrottleMs);
+  }
+
+  synchronized boolean isBucketFull(long nowNanos) {
+    return bucket.isFull(nowNanos);
+  }
+}
