@@ -70,7 +70,14 @@ public record Setting<T>(
    * whose role does not use the key starts with it.
    */
   public static Setting<Integer> defineDuration(String name, int defaultMs, String description) {
-    return defineInt(name, defaultMs, Integer.MIN_VALUE, description + DURATION_RULE)
+    return defineDuration(name, defaultMs, Integer.MIN_VALUE, description);
+  }
+
+  /** Defines such a duration, and refuses values below {@code minimumMs}. */
+  public static Setting<Integer> defineDuration(
+      String name, int defaultMs, int minimumMs, String description) {
+    String rule = minimumMs < 0 ? DURATION_RULE : " Zero selects the default.";
+    return defineInt(name, defaultMs, minimumMs, description + rule)
         .map(valueMs -> valueMs > 0 ? valueMs : defaultMs);
   }
 

@@ -19,6 +19,7 @@ import io.towline.controller.suspicion.Suspicion;
 import io.towline.metadata.MetadataImage;
 import io.towline.network.Authorizer;
 import io.towline.network.Exchange;
+import io.towline.network.Futures;
 import io.towline.network.Network;
 import io.towline.network.Server;
 import io.towline.node.ActiveControllerChannel;
@@ -97,7 +98,7 @@ public final class ControllerServer implements AutoCloseable {
     thread = new ControllerThread(core.getEngine());
     queueTimeMs = core.getEngine().getStatistics().queueTimeMs.getIntervalHistogram();
     processingTimeMicros = thread.getProcessingTimeMicros().getIntervalHistogram();
-    histogramTimeMs = ControllerThread.getMonotonicMs() - HISTOGRAM_INTERVAL_MS;
+    histogramTimeMs = MonotonicClock.getMs() - HISTOGRAM_INTERVAL_MS;
     exitDetector =
         config.get(ClusterSettings.FAST_FENCING)
             ? new BrokerExitDetector(
@@ -126,7 +127,7 @@ public final class ControllerServer implements AutoCloseable {
         .addValue(
             identity.nodeId(),
             Handovers.STATUS_KEY,
-            () -> raft.getStatus().handovers().describeRecent(MonotonicClock.getMs()));
+            () -> raft.getStatus().handovers().describeLastHandover(MonotonicClock.getMs()));
     var describeHandler =
         new DescribeControllersHandler(
             identity.clusterId(), publisher::getImage, () -> raft.getStatus().leaderId());
@@ -160,7 +161,7 @@ public final class ControllerServer implements AutoCloseable {
 
   public synchronized ControllerStatus getStatus() {
     EngineStatistics statistics = core.getEngine().getStatistics();
-    long nowMs = ControllerThread.getMonotonicMs();
+    long nowMs = MonotonicClock.getMs();
     if (nowMs - histogramTimeMs >= HISTOGRAM_INTERVAL_MS) {
       histogramTimeMs = nowMs;
       queueTimeMs = statistics.queueTimeMs.getIntervalHistogram();
@@ -196,7 +197,7 @@ public final class ControllerServer implements AutoCloseable {
     server.register(
         handler.getRequestType(),
         exchange -> {
-          long nowMs = ControllerThread.getMonotonicMs();
+          long nowMs = MonotonicClock.getMs();
           RequestContext context = createContext(exchange);
           R localResponse = handler.answerLocally(exchange.request(), context);
           if (localResponse != null) {
@@ -212,8 +213,10 @@ public final class ControllerServer implements AutoCloseable {
           }
           Thread.startVirtualThread(() -> {
             RequestHandler<Q, R> prepared = preparation.get();
-            eventLoop.execute(() ->
-                submitRequest(prepared, exchange, context, ControllerThread.getMonotonicMs()));
+            // A DNS lookup can outlast the shutdown of eventLoop.
+            Futures.tryExecute(
+                eventLoop,
+                () -> submitRequest(prepared, exchange, context, MonotonicClock.getMs()));
           });
         });
   }
@@ -286,8 +289,8 @@ public final class ControllerServer implements AutoCloseable {
 
     @Override
     public void handleBatchCommit(int epoch, long endOffset) {
-      thread.execute(() ->
-          core.getEngine().handleBatchCommit(epoch, endOffset, ControllerThread.getMonotonicMs()));
+      thread.execute(
+          () -> core.getEngine().handleBatchCommit(epoch, endOffset, MonotonicClock.getMs()));
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.towline.controller;
 import io.towline.controller.engine.ControllerEngine;
 import io.towline.controller.operation.Instants;
 import io.towline.network.SerialExecutor;
+import io.towline.raft.MonotonicClock;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -25,12 +26,8 @@ final class ControllerThread implements Executor, AutoCloseable {
     this.engine = engine;
   }
 
-  static long getMonotonicMs() {
-    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
-  }
-
   static Instants readClocks() {
-    return new Instants(getMonotonicMs(), System.currentTimeMillis());
+    return new Instants(MonotonicClock.getMs(), System.currentTimeMillis());
   }
 
   void start() {

@@ -11,6 +11,7 @@ import io.towline.metadata.MetadataImage;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.metadata.NoOpRecord;
 import io.towline.protocol.record.RecordBatch;
+import io.towline.raft.MonotonicClock;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -102,7 +103,7 @@ class ControllerThreadTest {
   private Thread sendAfterPause(int index) {
     LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(2_000_000));
     var operation = new TestOperation(index % 2 == 0);
-    thread.execute(() -> engine.submit(operation, ControllerThread.getMonotonicMs()));
+    thread.execute(() -> engine.submit(operation, MonotonicClock.getMs()));
     operation.result.join();
     return operation.executingThread.join();
   }
@@ -156,8 +157,8 @@ class ControllerThreadTest {
       endOffset += RecordBatch.wrap(batch).recordCount();
       long batchEndOffset = endOffset;
       commitThread.execute(() ->
-          thread.execute(() ->
-              engine.handleBatchCommit(epoch, batchEndOffset, ControllerThread.getMonotonicMs())));
+          thread.execute(
+              () -> engine.handleBatchCommit(epoch, batchEndOffset, MonotonicClock.getMs())));
     }
   }
 }

@@ -75,6 +75,11 @@ public record Broker(
     return null;
   }
 
+  /** Returns whether this broker can be elected for a replica in {@code directoryId}. */
+  public boolean canLeadReplica(Uuid directoryId) {
+    return isActive() && isDirectoryOnline(directoryId);
+  }
+
   public boolean isDirectoryOnline(Uuid directoryId) {
     return directoryId.equals(DirectoryIds.MIGRATING)
         || directoryId.equals(DirectoryIds.UNASSIGNED)

@@ -8,11 +8,12 @@ import java.util.regex.Pattern;
 /** The rules for topic names. */
 public final class TopicNames {
   public static final String CONSUMER_OFFSETS = "__consumer_offsets";
+  public static final String TRANSACTION_STATE = "__transaction_state";
   public static final String SHARE_GROUP_STATE = "__share_group_state";
 
   private static final Pattern LEGAL_NAME = Pattern.compile("[A-Za-z0-9._-]{1,249}");
   private static final Set<String> INTERNAL_TOPICS =
-      Set.of(CONSUMER_OFFSETS, "__transaction_state", SHARE_GROUP_STATE);
+      Set.of(CONSUMER_OFFSETS, TRANSACTION_STATE, SHARE_GROUP_STATE);
 
   private TopicNames() {}
 

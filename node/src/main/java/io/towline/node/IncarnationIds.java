@@ -50,8 +50,8 @@ public final class IncarnationIds {
   }
 
   /**
-   * Returns whether a broker with {@code incarnationId} runs release 0.1.0, which takes aborted
-   * records for committed ones.
+   * Returns whether a broker with {@code incarnationId} runs release 0.1.0, which treats aborted
+   * records as committed.
    */
   public static boolean lacksTransactions(Uuid incarnationId) {
     return isFromTowline(incarnationId) && !supportsLeases(incarnationId);

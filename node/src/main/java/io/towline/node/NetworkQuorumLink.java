@@ -7,13 +7,13 @@ import io.towline.config.NodeSettings;
 import io.towline.network.Futures;
 import io.towline.network.Network;
 import io.towline.network.RequestSender;
+import io.towline.raft.MonotonicClock;
 import io.towline.raft.RaftNode;
 import io.towline.raft.RaftStatus;
 import io.towline.raft.core.state.Leader;
 import java.net.InetSocketAddress;
 import java.util.Optional;
 import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 
 /** The {@link QuorumLink} of a server process, on {@code eventLoop}. */
 public record NetworkQuorumLink(Network network, RaftNode raft, EventLoop eventLoop)
@@ -33,7 +33,7 @@ public record NetworkQuorumLink(Network network, RaftNode raft, EventLoop eventL
 
   @Override
   public long getNowMs() {
-    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    return MonotonicClock.getMs();
   }
 
   @Override

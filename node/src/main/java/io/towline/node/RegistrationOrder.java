@@ -20,7 +20,7 @@ public final class RegistrationOrder {
   }
 
   /** Returns whether {@code request} may be older than the registration with {@code epoch}. */
-  public static boolean mayPrecede(BrokerRegistrationRequest request, long epoch) {
+  public static boolean isPossiblyStale(BrokerRegistrationRequest request, long epoch) {
     long value = request.previousBrokerEpoch();
     // The encoding is its own inverse. Brokers without leases do not use it.
     long knownEpoch = value >= 0 ? value : encodeObservedEpoch(value);

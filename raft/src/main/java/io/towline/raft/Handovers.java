@@ -12,7 +12,7 @@ import java.util.Map;
 public record Handovers(Map<Cause, Integer> counts, String lastReason, long lastMonotonicMs) {
   public static final Handovers NONE = new Handovers(Map.of(), "", 0);
 
-  /** The status value that holds {@link #describeRecent}. */
+  /** The status value that holds {@link #describeLastHandover}. */
   public static final String STATUS_KEY = "towline.status.handover";
 
   private static final long MAX_DESCRIBED_AGE_MS = 3_600_000;
@@ -35,7 +35,7 @@ public record Handovers(Map<Cause, Integer> counts, String lastReason, long last
   }
 
   /** Describes the last handover, or returns an empty string if there was none for an hour. */
-  public String describeRecent(long monotonicMs) {
+  public String describeLastHandover(long monotonicMs) {
     long ageMs = monotonicMs - lastMonotonicMs;
     return counts.isEmpty() || ageMs > MAX_DESCRIBED_AGE_MS
         ? ""

@@ -36,10 +36,12 @@ public final class QuorumSettings {
           0,
           "The longest delay before a voter campaigns after the leader resigns.");
 
+  /** Stock before 4.4 parses a negative value, but no node of any role can run with one. */
   public static final Setting<Integer> FETCH_TIMEOUT_MS =
       Setting.defineDuration(
           "controller.quorum.fetch.timeout.ms",
           2000,
+          /* minimumMs= */ 0,
           "The longest time that a follower waits for its leader. A leader that no majority fetches from for 1.5 times as long resigns.");
 
   public static final Setting<Integer> REQUEST_TIMEOUT_MS =

@@ -4,14 +4,10 @@ import io.towline.config.Config;
 import io.towline.config.ConfigException;
 import io.towline.config.NodeSettings;
 import io.towline.storage.MetaProperties;
-import io.towline.storage.StorageSettings;
 import io.towline.storage.disk.LocalDisk;
 import io.towline.storage.stock.DirectoryHandover;
-import io.towline.storage.witness.MemoryWitnesses;
-import io.towline.storage.witness.WitnessLocation;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -42,7 +38,7 @@ public final class NodeDirectories implements Closeable {
 
     // Reading first gives an unformatted directory its own message, and leaves no lock file in it.
     MetaProperties.readAll(LocalDisk.INSTANCE, directories, nodeId);
-    prepareWitnessDirectories(config);
+    WitnessDirectories.prepareDirectories(config);
     for (Path directory : directories) {
       locks.add(LocalDisk.INSTANCE.lockDirectory(directory));
     }
@@ -60,44 +56,6 @@ public final class NodeDirectories implements Closeable {
     return NodeSettings.getLogDirectories(config).stream()
         .filter(directory -> DirectoryHandover.isOwnedByStock(LocalDisk.INSTANCE, directory))
         .toList();
-  }
-
-  /** Creates what the node's witnesses need, and throws unless this user can write them. */
-  public static void prepareWitnessDirectories(Config config) throws IOException {
-    for (WitnessLocation location : requireWritableWitnessLocations(config)) {
-      if (location instanceof WitnessLocation.Memory) {
-        MemoryWitnesses.createRoot();
-      }
-    }
-  }
-
-  /** Returns each directory's witness location if this user can write them. Changes nothing. */
-  public static List<WitnessLocation> requireWritableWitnessLocations(Config config)
-      throws IOException {
-    var locations = new ArrayList<WitnessLocation>();
-    for (Path directory : NodeSettings.getAllDirectories(config)) {
-      WitnessLocation location = WitnessLocation.choose(config, directory);
-      requireWritable(config, location.directory().toAbsolutePath());
-      locations.add(location);
-    }
-    // A path that is unusable on any device is a mistake, even though memory would replace it.
-    config
-        .find(StorageSettings.WITNESS_DIR)
-        .ifPresent(directory -> requireWritable(config, directory.toAbsolutePath()));
-    return locations;
-  }
-
-  private static void requireWritable(Config config, Path directory) {
-    Path existingPath = directory;
-    while (!Files.exists(existingPath)) {
-      existingPath = Objects.requireNonNull(existingPath.getParent());
-    }
-    if (!Files.isDirectory(existingPath) || !Files.isWritable(existingPath)) {
-      throw config.createError(
-          StorageSettings.WITNESS_DIR,
-          "user %s cannot write %s. Create it for that user, or choose another directory."
-              .formatted(System.getProperty("user.name"), directory));
-    }
   }
 
   MetaProperties getMetadataIdentity() {

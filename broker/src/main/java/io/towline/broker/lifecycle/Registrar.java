@@ -128,7 +128,7 @@ public final class Registrar {
     /** Names the registration in the metadata, and returns whether that has changed the request. */
     private boolean updateObservedEpoch() {
       Broker registered = metadata.get().getBroker(request.brokerId());
-      if (registered == null || !RegistrationOrder.mayPrecede(request, registered.epoch())) {
+      if (registered == null || !RegistrationOrder.isPossiblyStale(request, registered.epoch())) {
         return false;
       }
       request =

@@ -53,8 +53,8 @@ final class RegistrarTest {
 
     BrokerRegistrationRequest retry = answerRegistration(ErrorCode.NONE);
     assertThat(retry.previousBrokerEpoch()).isNegative();
-    assertThat(RegistrationOrder.mayPrecede(retry, 8)).isFalse();
-    assertThat(RegistrationOrder.mayPrecede(retry, 9)).isTrue();
+    assertThat(RegistrationOrder.isPossiblyStale(retry, 8)).isFalse();
+    assertThat(RegistrationOrder.isPossiblyStale(retry, 9)).isTrue();
   }
 
   @Test

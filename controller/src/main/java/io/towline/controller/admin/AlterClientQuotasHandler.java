@@ -115,7 +115,7 @@ final class AlterClientQuotasHandler
     requireValidRequest(
         RequestItems.groupByKey(operations, Operation::key).size() == operations.size(),
         "The request lists a quota key more than once.");
-    Map<String, ValueRange> ranges = getKeysOf(entity, image.quotas().containsKey(entity));
+    Map<String, ValueRange> ranges = selectValueRanges(entity, image.quotas().containsKey(entity));
     Map<String, Double> current = image.quotas().getOrDefault(entity, Collections.emptySortedMap());
     List<ClientQuotaRecord> records = new ArrayList<>();
     for (Operation operation : operations) {
@@ -132,7 +132,7 @@ final class AlterClientQuotasHandler
     return records;
   }
 
-  private Map<String, ValueRange> getKeysOf(QuotaEntity entity, boolean isStored) {
+  private Map<String, ValueRange> selectValueRanges(QuotaEntity entity, boolean isStored) {
     Set<String> types = new HashSet<>();
     for (QuotaEntityPart part : entity.parts()) {
       String name = part.entityName();

@@ -103,7 +103,7 @@ public final class BrokerRegistrationHandler
               .build());
       return new BrokerRegistrationResponse(0, ErrorCode.NONE.code(), previous.epoch());
     }
-    if (previous != null && RegistrationOrder.mayPrecede(request, previous.epoch())) {
+    if (previous != null && RegistrationOrder.isPossiblyStale(request, previous.epoch())) {
       throw new ApiException(ErrorCode.STALE_BROKER_EPOCH);
     }
     long epoch = Math.max(image.endOffset(), previous == null ? 0 : previous.epoch() + 1);

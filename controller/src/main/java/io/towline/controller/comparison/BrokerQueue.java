@@ -21,7 +21,7 @@ final class BrokerQueue {
   private static final long MIN_BACKOFF_MS = 50;
   private static final int MAX_BACKOFF_EXPONENT = 5;
 
-  /** A starting broker refuses for a few seconds, which is no reason for a warning. */
+  /** More than the requests that fail while a broker starts. */
   private static final int FAILURES_PER_WARNING = 16;
 
   private final BrokerChannel channel;
@@ -45,7 +45,7 @@ final class BrokerQueue {
   void addProbe(LogProbe probe) {
     if (!probe.isQueued) {
       probe.isQueued = true;
-      (probe.getQueryEpoch() == LogEnd.NO_EPOCH ? offsetQueries : epochQueries).add(probe);
+      (probe.getQueryEpoch() == LogProbe.NO_EPOCH ? offsetQueries : epochQueries).add(probe);
     }
   }
 
@@ -53,7 +53,7 @@ final class BrokerQueue {
     if (isRequestInFlight || nowMs < nextRequestMs) {
       return;
     }
-    // The kinds alternate, so that a partition that always fails does not block the other kind.
+    // epochQueries and offsetQueries alternate, so that failures in one do not starve the other.
     wasLastRequestFetch =
         offsetQueries.isEmpty() || (!epochQueries.isEmpty() && !wasLastRequestFetch);
     List<LogProbe> probes = pollProbes(wasLastRequestFetch ? epochQueries : offsetQueries);

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.towline.controller.partition.PartitionKey;
 import io.towline.metadata.Broker;
+import io.towline.raft.LogPosition;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * that, and asks ListOffsets if the log has no epoch at all.
  */
 final class LogProbe {
+  /** The epoch of a log, or of a prefix of it, that has no record. */
+  static final int NO_EPOCH = -1;
+
   /** The last epoch is usually just below the leaderless one, so bisection starts after these. */
   private static final int LINEAR_STEP_COUNT = 3;
 
@@ -35,11 +39,11 @@ final class LogProbe {
   /** The highest epoch that the broker has not refused. */
   private int maxEpoch;
 
-  private int answeredEpoch = LogEnd.NO_EPOCH;
-  private @Nullable LogEnd answeredEnd;
+  private int answeredEpoch = NO_EPOCH;
+  private @Nullable LogPosition answeredEnd;
   private long highWatermark;
-  private int requestedPrefixEpoch = LogEnd.NO_EPOCH;
-  private Map<Integer, LogEnd> prefixEnds = Map.of();
+  private int requestedPrefixEpoch = NO_EPOCH;
+  private Map<Integer, LogPosition> prefixEnds = Map.of();
 
   LogProbe(PartitionKey key, String topicName, int leaderEpoch, Broker broker) {
     this.key = key;
@@ -54,27 +58,27 @@ final class LogProbe {
     return answeredEnd != null && answeredEpoch == maxEpoch;
   }
 
-  LogEnd getEnd() {
+  LogPosition getEnd() {
     return requireNonNull(answeredEnd);
   }
 
   /** Returns an offset below which the log's records are known to be committed. */
   long getHighWatermark() {
     // Only committed records are deleted.
-    return getEnd().epoch() == LogEnd.NO_EPOCH ? getEnd().offset() : highWatermark;
+    return getEnd().epoch() == NO_EPOCH ? getEnd().endOffset() : highWatermark;
   }
 
   /** Returns the end of the records up to {@code epoch}, or null after requesting it. */
-  @Nullable LogEnd requestPrefixEnd(int epoch) {
-    LogEnd end = prefixEnds.get(epoch);
-    if (end == null && requestedPrefixEpoch == LogEnd.NO_EPOCH) {
+  @Nullable LogPosition requestPrefixEnd(int epoch) {
+    LogPosition end = prefixEnds.get(epoch);
+    if (end == null && requestedPrefixEpoch == NO_EPOCH) {
       requestedPrefixEpoch = epoch;
     }
     return end;
   }
 
   boolean needsAnswer() {
-    return !isCancelled && (!isEndKnown() || requestedPrefixEpoch != LogEnd.NO_EPOCH);
+    return !isCancelled && (!isEndKnown() || requestedPrefixEpoch != NO_EPOCH);
   }
 
   /** Returns the epoch to ask for, or {@code NO_EPOCH} to ask for the end offset. */
@@ -88,12 +92,12 @@ final class LogProbe {
   }
 
   /** Records the answer to {@link #getQueryEpoch}. */
-  void recordEnd(LogEnd end, long reportedHighWatermark) {
+  void recordEnd(LogPosition end, long reportedHighWatermark) {
     highWatermark = Math.max(highWatermark, reportedHighWatermark);
     if (isEndKnown()) {
       prefixEnds = new HashMap<>(prefixEnds);
       prefixEnds.put(requestedPrefixEpoch, end);
-      requestedPrefixEpoch = LogEnd.NO_EPOCH;
+      requestedPrefixEpoch = NO_EPOCH;
     } else {
       answeredEpoch = getQueryEpoch();
       answeredEnd = end;

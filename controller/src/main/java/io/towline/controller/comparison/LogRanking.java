@@ -2,6 +2,7 @@ package io.towline.controller.comparison;
 
 import io.towline.metadata.BrokerIds;
 import io.towline.metadata.Partition;
+import io.towline.raft.LogPosition;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -42,28 +43,28 @@ final class LogRanking {
   }
 
   private static Verdict compareLogs(LogProbe later, LogProbe earlier, int[] completeIds) {
-    LogEnd earlierEnd = earlier.getEnd();
+    LogPosition earlierEnd = earlier.getEnd();
     if (later.getEnd().epoch() == earlierEnd.epoch()
-        || later.getHighWatermark() >= earlierEnd.offset()) {
+        || later.getHighWatermark() >= earlierEnd.endOffset()) {
       return Verdict.SUPERSEDES;
     }
-    long commonEndOffset = later.getEnd().offset();
-    if (earlierEnd.epoch() != LogEnd.NO_EPOCH) {
-      LogEnd prefixEnd = later.requestPrefixEnd(earlierEnd.epoch());
+    long commonEndOffset = later.getEnd().endOffset();
+    if (earlierEnd.epoch() != LogProbe.NO_EPOCH) {
+      LogPosition prefixEnd = later.requestPrefixEnd(earlierEnd.epoch());
       if (prefixEnd == null) {
         return Verdict.UNKNOWN;
       }
       if (prefixEnd.compareTo(earlierEnd) >= 0) {
         return Verdict.SUPERSEDES;
       }
-      LogEnd earlierPrefixEnd =
+      LogPosition earlierPrefixEnd =
           prefixEnd.epoch() == earlierEnd.epoch()
               ? earlierEnd
               : earlier.requestPrefixEnd(prefixEnd.epoch());
       if (earlierPrefixEnd == null) {
         return Verdict.UNKNOWN;
       }
-      commonEndOffset = Math.min(prefixEnd.offset(), earlierPrefixEnd.offset());
+      commonEndOffset = Math.min(prefixEnd.endOffset(), earlierPrefixEnd.endOffset());
     }
     // The logs differ from commonEndOffset on, so at most one has committed records there.
     if (later.getHighWatermark() > commonEndOffset) {

@@ -56,7 +56,9 @@ public final class NetworkBrokerChannel implements BrokerChannel {
             .toList();
     if (endpoints.isEmpty()) {
       return CompletableFuture.failedFuture(
-          new IOException("this controller has credentials for none of its listeners"));
+          new IOException(
+              "this controller has credentials for none of the listeners "
+                  + broker.endpoints().stream().map(RegisteredEndpoint::name).toList()));
     }
     RegisteredEndpoint endpoint = endpoints.get(Math.floorMod(listenerIndex, endpoints.size()));
     RequestSender sender =

@@ -34,9 +34,7 @@ final class PartitionComparison {
     cancelProbes();
     for (int brokerId : partition.replicas()) {
       Broker broker = image.getBroker(brokerId);
-      if (broker != null
-          && broker.isActive()
-          && broker.isDirectoryOnline(partition.getDirectory(brokerId))) {
+      if (broker != null && broker.canLeadReplica(partition.getDirectory(brokerId))) {
         updated.add(getOrCreateProbe(image, partition, broker));
       }
     }
@@ -57,7 +55,7 @@ final class PartitionComparison {
       }
       completeCount += BrokerIds.contains(completeIds, probe.brokerId) ? 1 : 0;
     }
-    // An unclean election needs the ranking too, so its questions are asked in any case.
+    // LogRanking requests prefix ends, which an unclean election also needs, so it always runs.
     int brokerId = LogRanking.findLatestLog(probes, completeIds);
     return completeCount >= MIN_COMPLETE_REPLICA_COUNT
             || probes.size() == partition.replicas().length

@@ -9,6 +9,7 @@ import io.towline.protocol.message.data.ListOffsetsResponse;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchRequestBuilder;
 import io.towline.protocol.message.fetch.FetchResponse;
+import io.towline.raft.LogPosition;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -96,7 +97,7 @@ final class ProbeBatch {
             removeProbe(
                 topicIdsByName.getOrDefault(topic.name(), Uuid.ZERO), result.partitionIndex());
         if (probe != null && result.errorCode() == ErrorCode.NONE.code() && result.offset() >= 0) {
-          probe.recordEnd(new LogEnd(LogEnd.NO_EPOCH, result.offset()), result.offset());
+          probe.recordEnd(new LogPosition(result.offset(), LogProbe.NO_EPOCH), result.offset());
           answerCount++;
         } else {
           lastError = ErrorCode.forCode(result.errorCode());
@@ -110,7 +111,7 @@ final class ProbeBatch {
     FetchResponse.DivergingEpoch end = result.divergingEpoch();
     if (error == ErrorCode.NONE && end.endOffset() >= 0) {
       probe.recordEnd(
-          new LogEnd(end.epoch(), end.endOffset()),
+          new LogPosition(end.endOffset(), end.epoch()),
           Math.max(result.highWatermark(), result.logStartOffset()));
       answerCount++;
     } else if (error == ErrorCode.OFFSET_OUT_OF_RANGE && !probe.isEndKnown()) {

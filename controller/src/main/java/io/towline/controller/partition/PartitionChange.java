@@ -43,7 +43,7 @@ final class PartitionChange {
   private int[] departingBrokerIds = BrokerIds.NONE;
   private int preferredLeaderId = NO_BROKER;
   private int untrustedBrokerId = NO_BROKER;
-  private boolean mayEmptyIsr;
+  private boolean allowsEmptyIsr;
   private boolean isUncleanElection;
   private int movedBrokerId = NO_BROKER;
   private Uuid movedDirectoryId = DirectoryIds.UNASSIGNED;
@@ -114,7 +114,7 @@ final class PartitionChange {
    * @param leavesLastIsr whether it also leaves an ISR of one if the ELR feature is off
    */
   PartitionChange setUntrustedBroker(int brokerId, boolean leavesLastIsr) {
-    mayEmptyIsr = leavesLastIsr && !allowsLastLeader();
+    allowsEmptyIsr = leavesLastIsr && !allowsLastLeader();
     untrustedBrokerId = brokerId;
     return this;
   }
@@ -127,7 +127,7 @@ final class PartitionChange {
     }
     updateElr();
     int leader = electLeader(election);
-    if (isr.length == 0 && !isElrEnabled && !mayEmptyIsr) {
+    if (isr.length == 0 && !isElrEnabled && !allowsEmptyIsr) {
       // Without an ELR, only the last ISR remembers who has every acknowledged record.
       isr = current.isr();
     }
@@ -293,7 +293,7 @@ final class PartitionChange {
       return false;
     }
     Broker broker = image.getBroker(brokerId);
-    return broker != null && broker.isActive() && broker.isDirectoryOnline(getDirectory(brokerId));
+    return broker != null && broker.canLeadReplica(getDirectory(brokerId));
   }
 
   /**

@@ -139,8 +139,7 @@ public final class SuspectPartitions {
     Broker broker = image.getBroker(brokerId);
     return partition.isInIsr(brokerId)
         && broker != null
-        && broker.isActive()
-        && broker.isDirectoryOnline(partition.getDirectory(brokerId));
+        && broker.canLeadReplica(partition.getDirectory(brokerId));
   }
 
   private void appendChange(ChangeSet changes, PartitionEntry entry, int leaderId, int[] isr) {

@@ -11,8 +11,9 @@ import java.util.Map;
  * while the partition was below its minimum ISR. Each has every committed record unless its disk
  * lost some.
  *
- * <p>Only the active controller's memory holds this: a stock controller would take any id in {@code
- * lastKnownElr} for the last leader. After a failover, a comparison needs more replicas instead.
+ * <p>Only the active controller's memory holds this: a stock controller would treat any id in
+ * {@code lastKnownElr} as the last leader. After a failover, a comparison needs more replicas
+ * instead.
  */
 final class UnverifiedReplicas {
   /** Valid while the partition equals {@code state}, so a ClearElrRecord invalidates it. */

@@ -1,5 +1,6 @@
 package io.towline.controller.topic;
 
+import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataView;
 import io.towline.metadata.config.TopicConfigs;
 import io.towline.node.IncarnationIds;
@@ -20,12 +21,16 @@ public final class TieredTopics {
    */
   public static void validateChange(
       MetadataView image, Map<String, String> previous, Map<String, String> next) {
-    if (TopicConfigs.isTiered(next)
-        && !TopicConfigs.isTiered(previous)
-        && IncarnationIds.listStockBrokerIds(image).size() < image.getBrokers().size()) {
-      throw new ApiException(
-          ErrorCode.INVALID_CONFIG,
-          "remote.storage.enable=true needs stock brokers only, but a Towline broker is registered.");
+    if (!TopicConfigs.isTiered(next) || TopicConfigs.isTiered(previous)) {
+      return;
+    }
+    for (Broker broker : image.getBrokers()) {
+      if (IncarnationIds.isFromTowline(broker.incarnationId())) {
+        throw new ApiException(
+            ErrorCode.INVALID_CONFIG,
+            "remote.storage.enable=true needs stock brokers only, but a Towline broker is registered (node.id=%d)."
+                .formatted(broker.id()));
+      }
     }
   }
 }

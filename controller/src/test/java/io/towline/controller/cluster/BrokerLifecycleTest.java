@@ -257,7 +257,7 @@ class BrokerLifecycleTest {
   }
 
   @Test
-  void brokerThatLeadsNothingShutsDownAtOnce() {
+  void brokerThatLeadsNothingShutsDownImmediately() {
     controller.createTopic("a", 2, 1);
     assertThat(requestShutdown(1).shouldShutDown()).isTrue();
     assertThat(controller.getPartition("a").isr()).containsExactly(2);

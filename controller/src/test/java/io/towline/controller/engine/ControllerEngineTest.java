@@ -247,7 +247,7 @@ class ControllerEngineTest {
   }
 
   @Test
-  void fullQueueRefusesAtOnce() {
+  void fullQueueRefusesImmediately() {
     var request = new ListPartitionReassignmentsRequest(0, null);
     var accepted =
         IntStream.range(0, ControllerEngine.MAX_QUEUE_LENGTH)

@@ -58,7 +58,7 @@ final class DeposedWritesTest {
   }
 
   @Test
-  void redirectsARequestOfANodeAtOnce() {
+  void redirectsARequestOfANodeImmediately() {
     var registration = controller.submit(controller.beginRegistration(3).build());
     controller.poll();
     controller.resignLeadership();

@@ -26,23 +26,15 @@ final class ReleaseRules {
       requireValidConfig(
           hasOnlyBrokersUpTo(metadata, LAST_OF_3_9),
           name + " can be set only while every registered broker runs Kafka 3.9 or earlier.");
-    } else if (name.equals(TopicConfigs.SEGMENT_BYTES.name())
-        && TopicConfigs.SEGMENT_BYTES.parse(text) < MIN_SEGMENT_BYTES) {
-      requireValidConfig(
-          hasOnlyBrokersUpTo(metadata, LAST_OF_4_0),
-          "%s must be at least %d unless every registered broker runs Kafka 4.0 or earlier."
-              .formatted(name, MIN_SEGMENT_BYTES));
+    } else if (name.equals(TopicConfigs.SEGMENT_BYTES.name())) {
+      validateSegmentBytes(metadata, name, text, LAST_OF_4_0, "4.0");
     }
   }
 
   /** Throws {@link ApiException} unless brokers may get the already parsed value. */
   static void validateBrokerValue(MetadataView metadata, String name, String text) {
-    if (name.equals("log.segment.bytes")
-        && TopicConfigs.SEGMENT_BYTES.parse(text) < MIN_SEGMENT_BYTES) {
-      requireValidConfig(
-          hasOnlyBrokersUpTo(metadata, LAST_OF_3_9),
-          "%s must be at least %d unless every registered broker runs Kafka 3.9 or earlier."
-              .formatted(name, MIN_SEGMENT_BYTES));
+    if (name.equals("log.segment.bytes")) {
+      validateSegmentBytes(metadata, name, text, LAST_OF_3_9, "3.9");
     }
   }
 
@@ -55,6 +47,19 @@ final class ReleaseRules {
       requireValidConfig(
           !hasOnlyBrokersUpTo(metadata, LAST_OF_3_9), "match must not be empty for Kafka 3.9.");
     }
+  }
+
+  private static void validateSegmentBytes(
+      MetadataView metadata,
+      String name,
+      String text,
+      MetadataVersion lastUnlimitedVersion,
+      String releaseName) {
+    int sizeBytes = TopicConfigs.SEGMENT_BYTES.parse(text);
+    requireValidConfig(
+        sizeBytes >= MIN_SEGMENT_BYTES || hasOnlyBrokersUpTo(metadata, lastUnlimitedVersion),
+        "%s=%d must be at least %d unless every registered broker runs Kafka %s or earlier."
+            .formatted(name, sizeBytes, MIN_SEGMENT_BYTES, releaseName));
   }
 
   private static boolean hasOnlyBrokersUpTo(MetadataView metadata, MetadataVersion version) {

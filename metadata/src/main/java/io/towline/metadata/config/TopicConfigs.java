@@ -128,6 +128,7 @@ public final class TopicConfigs {
                   "0.5",
                   Double::valueOf,
                   "The uncompacted fraction at which a partition is due for compaction."),
+              // Stock's range check accepts NaN.
               ratio -> ratio.isNaN() || (ratio >= 0 && ratio <= 1),
               "expected a number from 0 to 1"),
           "log.cleaner.min.cleanable.ratio");

@@ -142,7 +142,7 @@ public final class RaftCore extends AbstractReplica {
 
   @Override
   public void handleRequest(InboundRequest inbound) {
-    if (!confirmation.tryHold(inbound)) {
+    if (!confirmation.tryHoldRequest(inbound)) {
       dispatchRequest(inbound);
     }
   }

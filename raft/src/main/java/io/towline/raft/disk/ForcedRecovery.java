@@ -78,7 +78,7 @@ public final class ForcedRecovery {
         tasks.add(new DiskTask.Append(batch.toBuffer(), new LogPosition(endOffset, epoch)));
       }
       tasks.add(new DiskTask.SetWitnessStatus(Witness.Status.CURRENT));
-      new DiskWorker(directory, stored, true).execute(tasks);
+      new DiskWorker(directory, stored, /* canVote= */ true).execute(tasks);
     }
   }
 }

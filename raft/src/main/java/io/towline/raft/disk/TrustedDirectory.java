@@ -24,13 +24,13 @@ public final class TrustedDirectory {
       Disk disk, DirectoryConfig directoryConfig, RaftConfig config) throws IOException {
     try (var directory = MetadataDirectory.open(disk, directoryConfig, config)) {
       StoredState stored = directory.storedState();
-      if (stored.log().endOffset() == 0
-          || WitnessCheck.getRecoveryStatus(stored) == Witness.Status.INCOMPLETE) {
+      Witness.Status status = WitnessCheck.getRecoveryStatus(stored);
+      if (stored.log().endOffset() == 0 || status == Witness.Status.INCOMPLETE) {
         throw new ConfigException(
-            "%s cannot be trusted: its log is empty or has lost records. Start the other voters, or see towline quorum recover."
-                .formatted(directoryConfig.metadataDirectory()));
+            "%s cannot be trusted: its log is empty or has lost records (endOffset=%d, status=%s). Start the other voters, or see towline quorum recover."
+                .formatted(directoryConfig.metadataDirectory(), stored.log().endOffset(), status));
       }
-      new DiskWorker(directory, stored, true)
+      new DiskWorker(directory, stored, /* canVote= */ true)
           .execute(List.of(new DiskTask.SetWitnessStatus(Witness.Status.CURRENT)));
       return stored;
     }

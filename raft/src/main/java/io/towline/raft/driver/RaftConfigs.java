@@ -3,7 +3,6 @@ package io.towline.raft.driver;
 import io.towline.config.Config;
 import io.towline.config.ConfigException;
 import io.towline.config.NodeSettings;
-import io.towline.config.Setting;
 import io.towline.network.Listeners;
 import io.towline.raft.QuorumSettings;
 import io.towline.raft.core.model.Endpoint;
@@ -61,7 +60,7 @@ public final class RaftConfigs {
         canVote ? config.get(QuorumSettings.TAIL_BYTES) : 0,
         new RaftConfig.Timeouts(
             config.get(QuorumSettings.ELECTION_TIMEOUT_MS),
-            getFetchTimeoutMs(config),
+            config.get(QuorumSettings.FETCH_TIMEOUT_MS),
             config.get(QuorumSettings.ELECTION_BACKOFF_MAX_MS),
             config.get(QuorumSettings.REQUEST_TIMEOUT_MS),
             config.get(QuorumSettings.RETRY_BACKOFF_MS),
@@ -73,12 +72,5 @@ public final class RaftConfigs {
 
   private static Endpoint toEndpoint(String listenerName, InetSocketAddress address) {
     return new Endpoint(listenerName, address.getHostString(), address.getPort());
-  }
-
-  /** Stock before 4.4 parses a negative value, but no node of any role can run with one. */
-  private static int getFetchTimeoutMs(Config config) {
-    Setting<Integer> setting = QuorumSettings.FETCH_TIMEOUT_MS;
-    var _ = config.find(Setting.defineInt(setting.name(), null, 0, setting.description()));
-    return config.get(setting);
   }
 }

@@ -90,16 +90,16 @@ public final class RaftDriver implements RaftNode {
             RoleName.UNATTACHED,
             new ElectionState(stored.election().epoch(), ElectionState.NO_LEADER, null),
             List.of(),
-            false,
-            false,
-            -1,
+            /* isLeaderAvailable= */ false,
+            /* hasLeaderContact= */ false,
+            /* highWatermark= */ -1,
             stored.log(),
             VoterHistory.createStatic(raftConfig.staticVoters()),
-            false,
+            /* isCaughtUp= */ false,
             RecoveryPhase.VERIFYING,
-            null,
-            false,
-            false);
+            /* recoveryStatus= */ null,
+            /* canReportLog= */ false,
+            /* isElectionStalled= */ false);
     diskThread =
         new DiskThread(
             new DiskWorker(directory, stored, raftConfig.canVote()),

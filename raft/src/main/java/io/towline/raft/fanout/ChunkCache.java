@@ -1,5 +1,6 @@
 package io.towline.raft.fanout;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Map;
@@ -21,9 +22,16 @@ final class ChunkCache {
   /** A shorter chunk would cost each later reader a round trip for few bytes. */
   private static final int MIN_CACHED_BYTES = CHUNK_BYTES / 8;
 
+  @GuardedBy("this")
   private final TreeMap<Long, BatchBuffer> chunksByOffset = new TreeMap<>();
+
+  @GuardedBy("this")
   private final ArrayDeque<BatchBuffer> chunksByAge = new ArrayDeque<>();
+
+  @GuardedBy("this")
   private long sizeBytes;
+
+  @GuardedBy("this")
   private boolean wasUsed;
 
   /** Returns what {@link BatchBuffer#slice} does, or null if no chunk has {@code fromOffset}. */
@@ -68,6 +76,7 @@ final class ChunkCache {
     return true;
   }
 
+  @GuardedBy("this")
   private void evictAbove(long limitBytes) {
     while (sizeBytes > limitBytes) {
       BatchBuffer oldest = chunksByAge.removeFirst();

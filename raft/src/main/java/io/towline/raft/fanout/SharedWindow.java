@@ -1,5 +1,6 @@
 package io.towline.raft.fanout;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.raft.core.model.LogTail;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,7 @@ final class SharedWindow {
   /** A new buffer repeats this much of the old one, for observers that are slightly behind. */
   private static final int OVERLAP_BYTES = 2 << 20;
 
+  @GuardedBy("this")
   private @Nullable BatchBuffer buffer;
 
   /**

@@ -1,5 +1,6 @@
 package io.towline.raft.fanout;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.raft.core.model.SnapshotFile;
 import org.jspecify.annotations.Nullable;
 
@@ -20,8 +21,14 @@ final class SnapshotRefresh {
   private static final long MIN_LOG_BYTES = 1 << 20;
 
   private final Runnable snapshotRequester;
+
+  @GuardedBy("this")
   private @Nullable SnapshotFile countedSnapshot;
+
+  @GuardedBy("this")
   private long periodEndMs;
+
+  @GuardedBy("this")
   private int offerCount;
 
   SnapshotRefresh(Runnable snapshotRequester) {

@@ -89,7 +89,7 @@ public final class HttpEndpoints implements AutoCloseable {
                 HttpURLConnection.HTTP_OK,
                 "application/json",
                 Json.MAPPER.writeValueAsBytes(
-                    NodeReport.create(node, history, probes.getContacts())));
+                    NodeReport.create(node, history, probes.refreshContacts())));
         case "/metrics" -> formatMetrics();
         case "/live" -> {
           // Any answer shows that the Raft thread runs. Liveness never depends on a leader.

@@ -1,5 +1,6 @@
 package io.towline.server.http;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.config.NodeSettings.Role;
 import io.towline.network.RequestSender;
 import io.towline.protocol.message.common.ApiVersionsRequest;
@@ -25,15 +26,22 @@ final class VoterProbes {
   record Contact(String address, boolean reachable) {}
 
   private final NodeComponents node;
+
+  @GuardedBy("this")
   private Map<Integer, Contact> contacts = Map.of();
+
+  @GuardedBy("this")
   private long probeNanos = System.nanoTime() - MAX_AGE_NANOS;
 
   VoterProbes(NodeComponents node) {
     this.node = node;
   }
 
-  /** Returns the contacts by voter id. Blocks for {@link #TIMEOUT_MS} if a voter is silent. */
-  synchronized Map<Integer, Contact> getContacts() {
+  /**
+   * Probes the voters unless the last result is younger than {@link #MAX_AGE_NANOS}, and returns
+   * the contacts by voter id. Blocks for {@link #TIMEOUT_MS} if a voter is silent.
+   */
+  synchronized Map<Integer, Contact> refreshContacts() {
     if (System.nanoTime() - probeNanos >= MAX_AGE_NANOS) {
       String listenerName = node.network().listeners().getOutboundName(Role.CONTROLLER);
       var probes = new HashMap<Integer, CompletableFuture<Contact>>();

@@ -15,6 +15,7 @@ import io.towline.protocol.message.common.ApiVersionsRequestBuilder;
 import io.towline.protocol.message.common.ApiVersionsResponse;
 import io.towline.server.NodeDirectories;
 import io.towline.server.SettingCatalog;
+import io.towline.server.WitnessDirectories;
 import io.towline.server.WitnessNotice;
 import io.towline.server.client.QuorumClient;
 import io.towline.server.client.RequestException;
@@ -107,7 +108,7 @@ public final class PreflightCommand implements Callable<Integer> {
   }
 
   private void checkWitness(Config config) throws IOException {
-    NodeDirectories.requireWritableWitnessLocations(config);
+    WitnessDirectories.requireWritableLocations(config);
     for (WitnessNotice notice : WitnessNotice.listAll(config)) {
       if (notice.isWarning()) {
         findings.reportWarning(notice.text());

@@ -41,12 +41,15 @@ public final class QuorumOptions {
           "A Kafka client's properties for --bootstrap-controller: security.protocol, ssl.* and sasl.*.")
   private @Nullable Path clientConfigFile;
 
+  private @Nullable Config nodeConfig;
+
   public QuorumClient connect() {
     if (nodeConfigFile != null && clientConfigFile != null) {
       throw new ConfigException("Give either --config or --command-config.");
     }
     if (nodeConfigFile != null) {
-      return connectAsNode(nodeConfigFile);
+      nodeConfig = ConfigFile.load(nodeConfigFile);
+      return connectAsNode(nodeConfig);
     }
     if (!addressTexts.isEmpty()) {
       return new QuorumClient(
@@ -59,12 +62,12 @@ public final class QuorumOptions {
       throw new ConfigException(
           "Name the quorum with --bootstrap-controller HOST:PORT or --config FILE.");
     }
-    return connectAsNode(LOCAL_CLUSTER_CONFIG);
+    return connectAsNode(ConfigFile.load(LOCAL_CLUSTER_CONFIG));
   }
 
-  /** Returns the contents of {@code --config}, or null. */
+  /** Returns the {@code --config} that {@link #connect} has loaded, or null. */
   public @Nullable Config findNodeConfig() {
-    return nodeConfigFile == null ? null : ConfigFile.load(nodeConfigFile);
+    return nodeConfig;
   }
 
   /** Returns the controllers that a node's configuration lists. */
@@ -82,8 +85,7 @@ public final class QuorumOptions {
     return addresses;
   }
 
-  private QuorumClient connectAsNode(Path file) {
-    Config config = ConfigFile.load(file);
+  private QuorumClient connectAsNode(Config config) {
     List<InetSocketAddress> addresses =
         addressTexts.isEmpty() ? getControllerAddresses(config) : parseAddresses();
     return new QuorumClient(ToolClient.openWithNodeConfig(config), addresses);

@@ -1,5 +1,6 @@
 package io.towline.server.local;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.protocol.Uuid;
 import io.towline.server.cli.CommandException;
 import io.towline.server.client.BrokerClient;
@@ -24,6 +25,8 @@ public final class LocalCluster implements AutoCloseable {
   private static final int STOP_TIMEOUT_S = 30;
 
   private final ClusterLayout layout;
+
+  @GuardedBy("this")
   private final Map<Integer, Process> processes = new HashMap<>();
 
   /**
@@ -147,7 +150,8 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private void stopNodes(List<Integer> nodeIds) {
-    List<Process> stopping = nodeIds.stream().map(processes::get).filter(Objects::nonNull).toList();
+    List<Process> stopping =
+        nodeIds.stream().map(getProcesses()::get).filter(Objects::nonNull).toList();
     stopping.forEach(process -> process.toHandle().destroy());
     for (Process process : stopping) {
       process

@@ -4,6 +4,7 @@ import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.filter.Filter;
 import ch.qos.logback.core.spi.FilterReply;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.util.HashMap;
 import java.util.Map;
 import org.slf4j.LoggerFactory;
@@ -19,7 +20,10 @@ final class RateLimitFilter extends Filter<ILoggingEvent> {
   static final long WINDOW_MS = 10_000;
   private static final int MAX_STATEMENTS = 1024;
 
+  @GuardedBy("this")
   private final Map<String, Integer> lineCounts = new HashMap<>();
+
+  @GuardedBy("this")
   private long windowStartMs;
 
   @Override
@@ -42,6 +46,7 @@ final class RateLimitFilter extends Filter<ILoggingEvent> {
         : FilterReply.DENY;
   }
 
+  @GuardedBy("this")
   private void startWindow() {
     var previousCounts = new HashMap<>(lineCounts);
     lineCounts.clear();

@@ -174,7 +174,7 @@ final class ControllerMetrics {
   }
 
   /**
-   * Omits outdated gauges, which would win a {@code max} over all nodes. Stock's MBeans always
+   * Omits outdated gauges, which would distort a {@code max} over all nodes. Stock's MBeans always
    * exist.
    */
   private record ClusterCounts(Samples samples, boolean isCurrent) {

@@ -1,5 +1,6 @@
 package io.towline.server.metrics;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.config.Config;
 import io.towline.config.resource.MemoryOwner;
 import io.towline.config.resource.MemoryPool;
@@ -23,9 +24,16 @@ public final class NodeMetrics {
   private final QuorumHistory history;
   private final boolean hasStaticVoters;
   private final boolean showsTopics;
+
+  @GuardedBy("this")
   private final RecentActivity recent = new RecentActivity(System.nanoTime());
+
   private final long startTimeMs = System.currentTimeMillis();
+
+  @GuardedBy("this")
   private @Nullable Samples latestSamples;
+
+  @GuardedBy("this")
   private long collectionNanos;
 
   public NodeMetrics(
@@ -44,6 +52,7 @@ public final class NodeMetrics {
     return latestSamples;
   }
 
+  @GuardedBy("this")
   private Samples collectSamples() {
     var samples = new Samples();
     QuorumObservation quorum = QuorumObservation.observeQuorum(node);
@@ -76,6 +85,7 @@ public final class NodeMetrics {
     return samples;
   }
 
+  @GuardedBy("this")
   private void addNetwork(Samples samples, NetworkStatus status) {
     new RequestMetrics(samples, recent).addRequests(status.requests());
     samples.addGauge("connections", "Open inbound connections.", status.openConnectionCount());

@@ -1,5 +1,6 @@
 package io.towline.server.metrics;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.raft.LatencyListener;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -34,9 +35,16 @@ public final class QuorumHistory implements LatencyListener {
 
   private final RecentLatencies commits = new RecentLatencies();
   private final RecentLatencies syncs = new RecentLatencies();
+
+  @GuardedBy("this")
   private final ArrayDeque<Election> elections = new ArrayDeque<>();
+
   private final LongSupplier nanoClock;
+
+  @GuardedBy("this")
   private OptionalLong leaderLossNanos = OptionalLong.empty();
+
+  @GuardedBy("this")
   private int lastLeaderEpoch = -1;
 
   public QuorumHistory(LongSupplier nanoClock) {

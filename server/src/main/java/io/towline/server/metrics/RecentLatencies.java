@@ -1,5 +1,6 @@
 package io.towline.server.metrics;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.List;
@@ -12,6 +13,8 @@ final class RecentLatencies {
   private static final int INTERVAL_COUNT = 12;
 
   private final Recorder recorder = new Recorder(SIGNIFICANT_DIGITS);
+
+  @GuardedBy("this")
   private final ArrayDeque<Histogram> intervals =
       new ArrayDeque<>(List.of(new Histogram(SIGNIFICANT_DIGITS)));
 

@@ -8,7 +8,7 @@ import io.towline.network.Listeners;
 import io.towline.raft.core.model.RaftConfig;
 import io.towline.raft.disk.DirectoryConfig;
 import io.towline.raft.driver.RaftConfigs;
-import io.towline.server.NodeDirectories;
+import io.towline.server.WitnessDirectories;
 import io.towline.storage.MetaProperties;
 import io.towline.storage.disk.LocalDisk;
 import java.io.Closeable;
@@ -30,7 +30,7 @@ record StoppedController(DirectoryConfig directoryConfig, RaftConfig raftConfig,
             MetaProperties.readAll(
                     LocalDisk.INSTANCE, List.of(directory), config.get(NodeSettings.NODE_ID))
                 .get(directory));
-    NodeDirectories.prepareWitnessDirectories(config);
+    WitnessDirectories.prepareDirectories(config);
     return new StoppedController(
         DirectoryConfig.create(config),
         RaftConfigs.create(config, identity, new Listeners(config)),

@@ -138,7 +138,7 @@ final class SimulatedCluster {
   }
 
   /** Returns false for a quarter of the controllers, which brokers must treat like stock ones. */
-  boolean enforcesEpochFence(int controllerId) {
+  boolean getOrDrawFenceSupport(int controllerId) {
     return fenceSupport.computeIfAbsent(controllerId, _ -> scheduler.getRandom().nextInt(4) > 0);
   }
 

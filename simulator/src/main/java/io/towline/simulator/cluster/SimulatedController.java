@@ -77,7 +77,7 @@ final class SimulatedController implements MetadataListener, BrokerChannel {
             cluster.getScheduler().getRandom());
     core.getHandlers().forEach(this::registerHandler);
     host.getServer().addHandler(EnvelopeRequest.class, this::handleEnvelope);
-    enforcesFence = cluster.enforcesEpochFence(host.getNode().getId());
+    enforcesFence = cluster.getOrDrawFenceSupport(host.getNode().getId());
     RandomGenerator random = cluster.getScheduler().getRandom();
     var link = new SimulatedLink(host, thread);
     registrar =

@@ -100,9 +100,9 @@ final class TransactionClients {
     scheduler.countEvent(name);
   }
 
-  TransactionalProducer startProducer(String name) {
+  TransactionalProducer startProducer(String transactionalId) {
     runningProducerCount++;
-    var producer = new TransactionalProducer(this, name, scheduler.getRandom());
+    var producer = new TransactionalProducer(this, transactionalId, scheduler.getRandom());
     producer.start();
     return producer;
   }

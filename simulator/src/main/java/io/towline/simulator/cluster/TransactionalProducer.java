@@ -28,23 +28,24 @@ final class TransactionalProducer {
   private static final int PRODUCE_TIMEOUT_MS = 800;
 
   private final TransactionClients clients;
-  private final String name;
+  private final String transactionalId;
   private final RandomGenerator random;
   private long producerId = -1;
   private short epoch;
   private @Nullable TransactionalProducer successor;
 
-  TransactionalProducer(TransactionClients clients, String name, RandomGenerator random) {
+  TransactionalProducer(
+      TransactionClients clients, String transactionalId, RandomGenerator random) {
     this.clients = clients;
-    this.name = name;
+    this.transactionalId = transactionalId;
     this.random = random;
   }
 
   void start() {
     clients.callCoordinator(
         TransactionCoordinator.TOPIC,
-        name,
-        new InitProducerIdRequest(name, random.nextInt(500, 8_000), -1, (short) -1),
+        transactionalId,
+        new InitProducerIdRequest(transactionalId, random.nextInt(500, 8_000), -1, (short) -1),
         InitProducerIdResponse::errorCode,
         continueWith(response -> {
           producerId = response.producerId();
@@ -63,7 +64,7 @@ final class TransactionalProducer {
         clients
             .getHistory()
             .beginTransaction(
-                name,
+                transactionalId,
                 IntStream.range(0, TransactionClients.PARTITION_COUNT)
                     .filter(index -> index != skippedIndex)
                     .boxed()
@@ -102,7 +103,7 @@ final class TransactionalProducer {
     clients.callLeader(
         TransactionClients.TOPIC_NAME,
         index,
-        new ProduceRequest(name, (short) -1, PRODUCE_TIMEOUT_MS, List.of(topic)),
+        new ProduceRequest(transactionalId, (short) -1, PRODUCE_TIMEOUT_MS, List.of(topic)),
         response -> response.responses().getFirst().partitionResponses().getFirst().errorCode(),
         continueWith(_ -> writeRecord(transaction, writtenCount + 1)));
   }
@@ -115,8 +116,9 @@ final class TransactionalProducer {
             List.of(new TxnOffsetCommitRequest.Partition(0, transaction.number, -1, null)));
     clients.callCoordinator(
         GroupCoordinator.TOPIC,
-        name,
-        new TxnOffsetCommitRequest(name, name, producerId, epoch, -1, "", null, List.of(topic)),
+        transactionalId,
+        new TxnOffsetCommitRequest(
+            transactionalId, transactionalId, producerId, epoch, -1, "", null, List.of(topic)),
         response -> response.topics().getFirst().partitions().getFirst().errorCode(),
         continueWith(_ -> endTransaction(transaction)));
   }
@@ -126,8 +128,8 @@ final class TransactionalProducer {
     transaction.isFenced = successor != null && successor.producerId >= 0;
     clients.callCoordinator(
         TransactionCoordinator.TOPIC,
-        name,
-        new EndTxnRequest(name, producerId, epoch, transaction.isCommitRequested),
+        transactionalId,
+        new EndTxnRequest(transactionalId, producerId, epoch, transaction.isCommitRequested),
         EndTxnResponse::errorCode,
         continueWith(response -> {
           clients.countEvent(
@@ -160,7 +162,7 @@ final class TransactionalProducer {
 
   private void startSuccessor() {
     if (successor == null && !clients.isStopped()) {
-      successor = clients.startProducer(name);
+      successor = clients.startProducer(transactionalId);
     }
   }
 }

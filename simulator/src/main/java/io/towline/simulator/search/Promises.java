@@ -26,7 +26,8 @@ record Promises(long electedEpochs, LogPosition commitPoint) {
     }
     long epochBit = 1L << view.epoch();
     if (isElected && (electedEpochs & epochBit) != 0) {
-      throw new SafetyViolation("One leader: epoch %d has a second one".formatted(view.epoch()));
+      throw new SafetyViolation(
+          "One leader: node %d is the second leader of epoch %d".formatted(nodeId, view.epoch()));
     }
     boolean mustHoldCommitPoint =
         isElected

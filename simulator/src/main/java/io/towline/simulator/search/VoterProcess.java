@@ -42,7 +42,7 @@ final class VoterProcess implements RaftEffects, RaftListener {
 
   private static final int TIMEOUT_MS = LONG_TIMER_MS / 4;
 
-  /** The core takes a larger step of its clock for a pause, and does not count it. */
+  /** ReplicaClock treats a larger step as a pause, and does not advance its timers by it. */
   private static final int CLOCK_STEP_MS = 50;
 
   private final RaftConfig config;
@@ -62,7 +62,7 @@ final class VoterProcess implements RaftEffects, RaftListener {
     config = createConfig(nodeId);
     store = new ImageStore(image);
     StoredState stored = image.toStoredState();
-    diskWorker = new DiskWorker(store, stored, true);
+    diskWorker = new DiskWorker(store, stored, /* canVote= */ true);
     core = new RaftCore(config, stored, this, this, new ObserverRegistry(), 0, 0, 0);
   }
 

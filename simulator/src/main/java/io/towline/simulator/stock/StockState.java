@@ -173,14 +173,14 @@ final class StockState {
         election,
         leaderEndpoints,
         /* isLeaderAvailable= */ true,
-        false,
+        /* hasLeaderContact= */ false,
         role == RoleName.LEADER ? leaderHighWatermark : log.getHighWatermark(),
         log.getView(),
         log.getVoterHistory(),
         hasFetched || leaderHighWatermark >= 0,
         RecoveryPhase.CURRENT,
-        null,
-        true,
-        false);
+        /* recoveryStatus= */ null,
+        /* canReportLog= */ true,
+        /* isElectionStalled= */ false);
   }
 }

@@ -26,17 +26,17 @@ class FollowerReadTest {
 
   @Test
   void redirectsOnlyToAnInSyncFollowerInTheConsumersRack() {
-    FetchResponse.Partition redirection = fetchNow(1, "rack-2", 0);
+    FetchResponse.Partition redirection = fetchPartition(1, "rack-2", 0);
     assertThat(redirection.preferredReadReplica()).isEqualTo(2);
     assertThat(Batches.readValues(redirection)).isEmpty();
-    assertThat(fetchNow(1, "rack-2", 5).errorCode())
+    assertThat(fetchPartition(1, "rack-2", 5).errorCode())
         .isEqualTo(ErrorCode.OFFSET_OUT_OF_RANGE.code());
     cluster.getBroker(2).isIsolated = true;
     cluster.electLeader(1, 1, 3);
     for (String rack : new String[] {"", "rack-1", "rack-2", "other"}) {
-      assertThat(Batches.readValues(fetchNow(1, rack, 0))).containsExactly("a");
+      assertThat(Batches.readValues(fetchPartition(1, rack, 0))).containsExactly("a");
     }
-    assertRefused(fetchNow(2, "rack-2", 0));
+    assertRefused(fetchPartition(2, "rack-2", 0));
   }
 
   @Test
@@ -58,19 +58,19 @@ class FollowerReadTest {
     transactions.abortTransaction(1, 0);
     cluster.writeAndCommit("b");
     transactions.writeRecord(1, 0, 1, "open");
-    assertThat(ScriptedTransactions.listCommittedValues(fetchNow(2, "rack-2", 1)))
+    assertThat(ScriptedTransactions.listCommittedValues(fetchPartition(2, "rack-2", 1)))
         .doesNotContain("aborted");
-    assertThat(ScriptedTransactions.listCommittedValues(fetchNow(2, "rack-2", 3)))
+    assertThat(ScriptedTransactions.listCommittedValues(fetchPartition(2, "rack-2", 3)))
         .containsExactly("b");
   }
 
   @Test
   void leavesPositionsOutsideItsLogAndConsumersWithoutARackToTheLeader() {
-    assertRefused(fetchNow(2, "", 0));
-    assertRefused(fetchNow(2, "rack-2", 5));
+    assertRefused(fetchPartition(2, "", 0));
+    assertRefused(fetchPartition(2, "rack-2", 5));
     cluster.getBroker(1).getReplica(0).deleteRecords(1);
     cluster.runFor(ScriptedCluster.EXCHANGE_MS);
-    assertRefused(fetchNow(2, "rack-2", 0));
+    assertRefused(fetchPartition(2, "rack-2", 0));
   }
 
   @Test
@@ -90,7 +90,7 @@ class FollowerReadTest {
     cluster.getBroker(3).isIsolated = true;
     cluster.electLeader(1, 1, 2);
     cluster.writeAndCommit("lost");
-    assertThat(Batches.readValues(fetchNow(2, "rack-2", 1))).containsExactly("lost");
+    assertThat(Batches.readValues(fetchPartition(2, "rack-2", 1))).containsExactly("lost");
     // Broker 3 answers for its other partitions.
     ScriptedBroker follower = cluster.getBroker(2);
     follower
@@ -100,14 +100,14 @@ class FollowerReadTest {
         .getFollowerReads()
         .recordResponse(3, follower.getScheduler().getNowMs());
     cluster.electLeader(3, 2, 3);
-    assertRefused(fetchNow(2, "rack-2", 1));
+    assertRefused(fetchPartition(2, "rack-2", 1));
   }
 
   private static void assertRefused(FetchResponse.Partition response) {
     assertThat(ErrorCode.forCode(response.errorCode())).isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER);
   }
 
-  private FetchResponse.Partition fetchNow(int brokerId, String rack, long offset) {
+  private FetchResponse.Partition fetchPartition(int brokerId, String rack, long offset) {
     return cluster.awaitResponse(startPoll(brokerId, rack, offset));
   }
 

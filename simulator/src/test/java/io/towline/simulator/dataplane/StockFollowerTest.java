@@ -61,7 +61,7 @@ class StockFollowerTest {
   }
 
   @Test
-  void endsPollsEarlyOnlyForAWhileAfterAnElection() {
+  void endsPollsEarlyOnlyDirectlyAfterAnElection() {
     cluster.electLeader(1, 1, 2);
     cluster.runFor(200);
     responses.clear();

@@ -94,7 +94,7 @@ class TombstoneReplicationTest {
   }
 
   @Test
-  void sparesAReplicaTheFullCopyAfterAShortOutage() throws IOException {
+  void avoidsAFullCopyAfterAShortOutage() throws IOException {
     writeBatch("key=1");
     third.losePower();
     cluster.electLeader(1, 1, 2);

@@ -66,7 +66,7 @@ class ElectionTest {
   }
 
   @Test
-  void electsLongestLogAtOnceWhenLowestIdLags() {
+  void electsLongestLogImmediatelyWhenLowestIdLags() {
     var quorum = new ScriptedQuorum(ClusterSpec.create(3));
     QuorumNode leader = quorum.getLeader();
     quorum.network.block(message ->

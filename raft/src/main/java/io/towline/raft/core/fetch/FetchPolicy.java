@@ -162,7 +162,8 @@ public final class FetchPolicy {
     if (view.recoveryPhase() == RecoveryPhase.VERIFYING) {
       return rejectRequest(ErrorCode.BROKER_NOT_AVAILABLE);
     }
-    // A surveying peer must not take this node's epoch for one that covers all of its promises.
+    // A recovering node may have voted above view.epoch(), so its error code keeps the sender's
+    // EpochSurvey from counting this answer as Evidence.CURRENT.
     boolean isRecovering = view.recoveryPhase().isRecovering();
     ErrorCode reported = isRecovering ? ErrorCode.BROKER_NOT_AVAILABLE : error;
     FetchResponse response = assembleResponse(view, call, reported, Records.EMPTY, null, null);

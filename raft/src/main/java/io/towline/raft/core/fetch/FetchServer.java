@@ -167,9 +167,9 @@ public final class FetchServer {
   }
 
   /**
-   * Returns how long a voter's Fetch may wait. An idle response that comes early tells the voter
-   * that it may suspect silence early, so each voter gets one at the first opportunity. A busy
-   * leader repeats it, because the voter may not have read it.
+   * Returns how long a voter's Fetch may wait. An empty response before {@code maxWaitMs} makes the
+   * voter use {@code suspicionMs} instead of {@code fetchMs}, so each voter gets one as soon as
+   * possible. A busy leader repeats it, because the voter may not have read it.
    */
   private int getVoterWaitMs(
       VoterProgress voter, FetchCall call, QuorumView view, FetchDecision decision) {

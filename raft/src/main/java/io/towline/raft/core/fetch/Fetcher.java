@@ -102,6 +102,7 @@ public final class Fetcher {
   }
 
   private void sendFetch(Follower follower) {
+    long nowMs = context.clock().getMonotonicMs();
 
     FetchRequest request =
         context
@@ -110,9 +111,12 @@ public final class Fetcher {
                 replica.getFetchKey(),
                 replica.getEpoch(),
                 log.getEnd(),
-                getReportedHighWatermark(follower));
+                getReportedHighWatermark(follower, nowMs));
+    if (!context.isVoter()) {
+      lastObserverFetchMs = nowMs;
+    }
     // A response before this time is not the expiry of the requested wait.
-    long earlyUntilMs = context.clock().getMonotonicMs() + request.maxWaitMs() - EXPIRY_MARGIN_MS;
+    long earlyUntilMs = nowMs + request.maxWaitMs() - EXPIRY_MARGIN_MS;
     follower
         .getFetches()
         .send(
@@ -127,15 +131,14 @@ public final class Fetcher {
   /**
    * A leader offers a snapshot in place of its log only to a sender without a high watermark. This
    * node can load one at any time, so it reports none while it is an observer that may be far
-   * behind. After a pause it cannot know: one compressed response can hold 300,000 records.
+   * behind. After a pause its {@code leaderHighWatermark} is stale, and the next compressed
+   * response could hold 300,000 records.
    */
-  private long getReportedHighWatermark(Follower follower) {
+  private long getReportedHighWatermark(Follower follower, long nowMs) {
     if (context.isVoter()) {
       return log.getHighWatermark();
     }
-    long nowMs = context.clock().getMonotonicMs();
     boolean wasPaused = nowMs - OBSERVER_SUSPICION_MS > lastObserverFetchMs;
-    lastObserverFetchMs = nowMs;
     long lagRecordCount = follower.getLeaderHighWatermark() - log.getEnd().endOffset();
     return wasPaused || FetchPolicy.canSnapshotBeCheaper(lagRecordCount)
         ? -1

@@ -29,7 +29,7 @@ public final class LeaderConfirmation {
   }
 
   /** Returns whether {@code inbound} must wait, in which case {@link #poll} releases it. */
-  public boolean tryHold(InboundRequest inbound) {
+  public boolean tryHoldRequest(InboundRequest inbound) {
     if (!needsConfirmation(inbound) || !(replica.getRole() instanceof Leader leader)) {
       return false;
     }
@@ -47,7 +47,10 @@ public final class LeaderConfirmation {
     }
   }
 
-  /** A replica may not fetch while it waits for an answer, and takes none of these as final. */
+  /**
+   * A replica's request is exempt: the confirmation can need a Fetch that it sends only after the
+   * response, and it tolerates a stale response.
+   */
   private static boolean needsConfirmation(InboundRequest inbound) {
     boolean isAnsweredLocally =
         switch (inbound.request()) {

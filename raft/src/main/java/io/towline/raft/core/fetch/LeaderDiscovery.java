@@ -30,10 +30,11 @@ public final class LeaderDiscovery {
   private static final int INTERVAL_MS = 100;
   private static final int FIRST_RETRY_MS = 2;
 
-  /** The voters that share a rack with a silent leader are silent too. */
+  /**
+   * The delay before the next voter is asked. It is short because the first one may have failed
+   * together with the leader.
+   */
   private static final int FIRST_RESPONSE_WAIT_MS = 10;
-
-  private static final int FIRST_BOOTSTRAP_ID = -2;
 
   private record Target(int nodeId, Endpoint endpoint) {}
 
@@ -104,7 +105,7 @@ public final class LeaderDiscovery {
     List<Endpoint> servers = context.config().bootstrapServers();
     for (int index = 0; index < servers.size(); index++) {
       if (knownEndpoints.add(servers.get(index))) {
-        targets.add(new Target(FIRST_BOOTSTRAP_ID - index, servers.get(index)));
+        targets.add(new Target(OutboundRequest.FIRST_BOOTSTRAP_ID - index, servers.get(index)));
       }
     }
     return targets;

@@ -1,12 +1,15 @@
 package io.towline.raft.core.handover;
 
-/** Bounds the rate of one node's handovers, whatever its measurements say. */
+/** Bounds the rate of one node's handovers, independently of the measured delays. */
 final class HandoverBackoff {
   private static final long MIN_DELAY_MS = 60_000;
   private static final long MAX_DELAY_MS = 3_840_000;
   private static final int DELAY_FACTOR = 4;
 
-  /** An election can return the leadership to this node, which must then be able to give it up. */
+  /**
+   * An election can make this node the leader again during {@code delayMs}, so its next handover
+   * waits for only this fraction of it.
+   */
   private static final int HANDOVER_DELAY_DIVISOR = 16;
 
   private long lastHandoverMs;

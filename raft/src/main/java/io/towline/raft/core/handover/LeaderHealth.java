@@ -81,6 +81,7 @@ public final class LeaderHealth {
     long nowMs = context.clock().getNowMs();
     if (nowMs >= nextCheckMs) {
       nextCheckMs = nowMs + CHECK_INTERVAL_MS;
+      contacts.expireContacts(context.clock().getMonotonicMs());
       if (replica.getRole() instanceof Leader leader) {
         checkAsLeader(leader, nowMs);
       } else {
@@ -119,7 +120,7 @@ public final class LeaderHealth {
       survey = null;
       return;
     }
-    // A stock leader, which never shows the idle cadence, would not read the count.
+    // hasSeenIdleCadence() is false under a stock leader, which ignores observerCount.
     long sinceMs = context.clock().getMonotonicMs() - MAX_OBSERVER_REQUEST_AGE_MS;
     int observerCount =
         follower.hasSeenIdleCadence() ? contacts.countObservers(replica.getEpoch(), sinceMs) : 0;

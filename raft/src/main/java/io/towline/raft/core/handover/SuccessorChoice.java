@@ -60,19 +60,21 @@ final class SuccessorChoice {
 
   /** Observers that have stopped ask no other voter, so they cause no handover. */
   private Optional<Decision> checkObservers(long nowMs) {
-    Offer best =
+    Offer bestOffer =
         offers.values().stream()
             .filter(offer -> offer.observerCount > 0)
             .max(Comparator.comparingInt(Offer::observerCount))
             .orElse(null);
     int fetchingCount =
-        best == null
+        bestOffer == null
             ? 0
             : contacts.countObservers(
                 epoch, context.clock().getMonotonicMs() - ObserverContacts.ABSENCE_TIMEOUT_MS);
-    // Observers that wait in the queue of a saturated leader ask other voters too, but they return.
+    // Observers of a saturated leader also ask other voters, but they raise returnCount.
     long returnCount = contacts.getReturnCount();
-    if (best == null || best.observerCount <= fetchingCount || returnCount != lastReturnCount) {
+    if (bestOffer == null
+        || bestOffer.observerCount <= fetchingCount
+        || returnCount != lastReturnCount) {
       lastReturnCount = returnCount;
       lastReachableMs = nowMs;
       return Optional.empty();
@@ -82,8 +84,9 @@ final class SuccessorChoice {
     }
     String reason =
         "%d brokers fetch from it, and %d ask voter %d for the leader"
-            .formatted(fetchingCount, best.observerCount, best.voterId);
-    return Optional.of(new Decision(Handovers.Cause.UNREACHABLE_FOR_BROKERS, best.voterId, reason));
+            .formatted(fetchingCount, bestOffer.observerCount, bestOffer.voterId);
+    return Optional.of(
+        new Decision(Handovers.Cause.UNREACHABLE_FOR_BROKERS, bestOffer.voterId, reason));
   }
 
   private Optional<Decision> checkLink(long roundTripMs) {
@@ -101,12 +104,12 @@ final class SuccessorChoice {
   }
 
   /**
-   * A disk that is only slow is no reason: the leader commits on its followers' disks, and its
-   * successor would need the same ones.
+   * A write shorter than {@code diskStallMs} causes no handover: the leader commits on its
+   * followers' disks, and its successor would need the same ones.
    */
   private Optional<Decision> checkDisk() {
     long stallMs = context.disk().getStallMs();
-    // If the others have committed past this disk, theirs are not stalled as well.
+    // A high watermark above the local durable offset shows that a majority's disks work.
     return stallMs >= context.config().timeouts().diskStallMs()
             && leader.getHighWatermark() > context.log().getDurableOffset()
         ? Optional.of(

@@ -122,7 +122,10 @@ public final class DiskWorker {
     isLogDirty = false;
   }
 
-  /** The first records of a recovery that began with an empty log do not make that log intact. */
+  /**
+   * Sets INCOMPLETE before an empty UNVERIFIED log gets its first records. Otherwise a restart
+   * would treat the partial copy as an intact log.
+   */
   private void markPartialCopy() throws IOException {
     if (witness.status() == Witness.Status.UNVERIFIED && wasLogEmpty) {
       setStatus(Witness.Status.INCOMPLETE);

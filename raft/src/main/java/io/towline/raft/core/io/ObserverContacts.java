@@ -33,9 +33,13 @@ public final class ObserverContacts {
     }
   }
 
+  /** Removes the contacts that are older than {@link #RETENTION_MS}. */
+  public void expireContacts(long nowMs) {
+    contacts.values().removeIf(contact -> nowMs - contact.timeMs > RETENTION_MS);
+  }
+
   /** Counts the observers with a request in {@code epoch} since {@code sinceMs}. */
   public int countObservers(int epoch, long sinceMs) {
-    contacts.values().removeIf(contact -> contact.timeMs < sinceMs - RETENTION_MS);
     return (int)
         contacts.values().stream()
             .filter(contact -> contact.epoch == epoch && contact.timeMs >= sinceMs)

@@ -12,6 +12,9 @@ import io.towline.raft.core.model.Endpoint;
  */
 public record OutboundRequest(
     long id, int nodeId, Endpoint endpoint, Lane lane, Request<?> request, int timeoutMs) {
+  /** Bootstrap servers have no known node id, so their requests use ids from this one downward. */
+  public static final int FIRST_BOOTSTRAP_ID = -2;
+
   /** A held Fetch blocks its connection, so elections use another one. */
   public enum Lane {
     FETCH,

@@ -26,7 +26,10 @@ final class Coverage {
   private final Replica replica;
   private final boolean isWitnessInMemory;
 
-  /** Until then a survey waits for every voter, which assumes less and costs no election. */
+  /**
+   * Until this time a survey waits for every voter, because an incomplete one raises the epoch
+   * floor by 1, which forces an election.
+   */
   private final long absenceDeadlineMs;
 
   Coverage(ReplicaContext context, Replica replica, boolean isWitnessInMemory) {
@@ -41,7 +44,7 @@ final class Coverage {
   /** Returns whether {@code answers}, by voter id, cover every majority. */
   boolean isSufficient(IntFunction<Evidence> answers) {
     if (isComplete(answers)) {
-      // Only a minority loses data at a time, unless the answers themselves show otherwise.
+      // Assumes that only a minority has lost data, unless a majority reports NO_HISTORY.
       return hasIntactVoterInEveryMajority(answers);
     }
     VoterSet voterSet = context.getVoterSet();
@@ -50,11 +53,12 @@ final class Coverage {
         context.log().getVoterHistory().kraftVersion() > 0
             ? Math.ceilDiv(voterSet.size(), 2)
             : voterSet.getMajoritySize();
-    int outsideCount = voterSet.size() - quorumSize;
-    // A reboot erases a witness in memory, so of two intact logs one is taken to be no old copy.
+    int maxAbsentCount = voterSet.size() - quorumSize;
+    // After a reboot, a voter with its witness in memory is INTACT at best. At most one INTACT log
+    // is assumed to be an old copy, so one more answer is required.
     return hasAbsenceTimeoutExpired()
-        && (countVoters(answers, Evidence.CURRENT) > outsideCount
-            || (isWitnessInMemory && countVoters(answers, Evidence.INTACT) > outsideCount + 1));
+        && (countVoters(answers, Evidence.CURRENT) > maxAbsentCount
+            || (isWitnessInMemory && countVoters(answers, Evidence.INTACT) > maxAbsentCount + 1));
   }
 
   boolean hasAbsenceTimeoutExpired() {

@@ -67,7 +67,7 @@ final class LogSurvey {
     smallQuorumCheck = new SmallQuorumCheck(context, replica, coverage);
     prober = new Prober(context, replica, this::recordProbeAnswer);
     preVotes = context.createTracker(OutboundRequest.Lane.CONTROL);
-    if (replica.isLogIntact() && context.log().isEndForced()) {
+    if (isLocalLogForced()) {
       forcedEnd = context.log().getEnd();
     }
     // No record exists before the first election.
@@ -131,7 +131,7 @@ final class LogSurvey {
       // The operator has stopped every voter.
       leaderlessIds.addAll(voterIds);
       if (vote.replicaEpoch() > epochFloor) {
-        forcedEnd = getLater(forcedEnd, getLogEnd(vote));
+        forcedEnd = getMaxPosition(forcedEnd, getLogEnd(vote));
       }
     }
   }
@@ -144,7 +144,7 @@ final class LogSurvey {
     }
     // If every voter reported an empty log, they would start a new history.
     if (!replica.isLogIntact()
-        && !replica.mayBeNew()
+        && !replica.hasEmptyUnverifiedLog()
         && !isForced()
         && !epochs.isSufficient()
         && !coverage.hasIntactVoterInEveryMajority(this::getEvidence)) {
@@ -160,7 +160,7 @@ final class LogSurvey {
     return coverage.isComplete(this::getEvidence)
         ? "waiting for a leader, because the quorum has a history up to %s but voters %s have no records, so committed ones may be lost; if their disks cannot come back, run towline quorum recover on the voter with the latest log"
             .formatted(
-                getLater(getHighestBound(), context.log().getEnd()),
+                getMaxPosition(getHighestBound(), context.log().getEnd()),
                 coverage.listIdsBelow(this::getEvidence, Evidence.INTACT))
         : "waiting for a leader, or the log ends of voters %s; if they cannot report them, %s"
             .formatted(
@@ -176,7 +176,7 @@ final class LogSurvey {
 
   private @Nullable LogPosition findLogFloor() {
     LogPosition highest = getHighestBound();
-    boolean isNewQuorum = replica.mayBeNew() && highest.endOffset() == 0;
+    boolean isNewQuorum = replica.hasEmptyUnverifiedLog() && highest.endOffset() == 0;
     return coverage.isSufficient(this::getEvidence)
             || (coverage.isComplete(this::getEvidence) && (isForced() || isNewQuorum))
         ? highest
@@ -210,7 +210,7 @@ final class LogSurvey {
     preVotes.send(
         voterId,
         endpoint,
-        replica.isLogIntact() && context.log().isEndForced()
+        isLocalLogForced()
             ? context.requests().buildForcedPreVote(voter.key(), replica.getEpoch(), logEnd)
             : context.requests().buildVote(voter.key(), replica.getEpoch(), logEnd, true),
         VoteResponse.class,
@@ -247,7 +247,7 @@ final class LogSurvey {
       recordLogEndBound(voterId, answer.hint().epoch(), logEnd);
     }
     if (logEnd != null && answer.hasVoterIds(context.getVoterSet())) {
-      sameVotersEnd = getLater(sameVotersEnd, logEnd);
+      sameVotersEnd = getMaxPosition(sameVotersEnd, logEnd);
     }
   }
 
@@ -260,19 +260,23 @@ final class LogSurvey {
     return bound.endOffset() > 0 ? Evidence.INTACT : Evidence.NO_HISTORY;
   }
 
+  private boolean isLocalLogForced() {
+    return replica.isLogIntact() && context.log().isEndForced();
+  }
+
   private boolean isForced() {
     return forcedEnd.endOffset() > 0;
   }
 
   private LogPosition getHighestBound() {
-    return logEndBounds.values().stream().reduce(forcedEnd, LogSurvey::getLater);
+    return logEndBounds.values().stream().reduce(forcedEnd, LogSurvey::getMaxPosition);
   }
 
   private static LogPosition getLogEnd(VoteRequest.Partition vote) {
     return new LogPosition(vote.lastOffset(), vote.lastOffsetEpoch());
   }
 
-  private static LogPosition getLater(LogPosition first, LogPosition second) {
+  private static LogPosition getMaxPosition(LogPosition first, LogPosition second) {
     return Collections.max(List.of(first, second));
   }
 }

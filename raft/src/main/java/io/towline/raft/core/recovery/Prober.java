@@ -34,7 +34,7 @@ final class Prober {
 
   /** Probes the other voters whose id satisfies {@code isDue}. */
   void probeVoters(IntPredicate isDue) {
-    // An election shows that voters have recovered, so their answers have changed.
+    // A new leaderId means that voters have recovered, so they are probed again without delay.
     if (lastLeaderId != replica.getElection().leaderId()) {
       lastLeaderId = replica.getElection().leaderId();
       requests.clearDelays();

@@ -64,7 +64,7 @@ public final class Recovery {
         logs.recordVoteRequest(vote);
         yield logs.canSupport(vote);
       }
-      // Another input since the last poll may have shown a loss.
+      // Replica.beginRecovery can change the phase before the next poll updates state.
       case Current _ -> replica.getRecoveryPhase() == RecoveryPhase.CURRENT;
     };
   }

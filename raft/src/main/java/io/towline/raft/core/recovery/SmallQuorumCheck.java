@@ -1,6 +1,7 @@
 package io.towline.raft.core.recovery;
 
 import io.towline.raft.LogPosition;
+import io.towline.raft.core.io.OutboundRequest;
 import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.state.Replica;
 import io.towline.raft.core.state.ReplicaContext;
@@ -14,7 +15,6 @@ import java.util.TreeMap;
  * committed with it, unknown to the other member, so no survey of the voters shows that.
  */
 final class SmallQuorumCheck {
-  private static final int FIRST_BOOTSTRAP_ID = -2;
 
   private final ReplicaContext context;
   private final Replica replica;
@@ -35,16 +35,20 @@ final class SmallQuorumCheck {
         context.log().getVoterHistory().kraftVersion() > 0
             && voterCount <= 2
             && context.isVoter()
-            && !replica.mayBeNew();
-    // Without proof of a loss, growth is suspected only if more controllers are configured.
+            && !replica.hasEmptyUnverifiedLog();
+    // An added voter is expected to be a bootstrap server, so only a longer list is probed.
     List<Endpoint> servers = context.config().bootstrapServers();
     if (isSmall && servers.size() > voterCount) {
-      servers.forEach(
-          server -> unconfirmedServers.put(FIRST_BOOTSTRAP_ID - unconfirmedServers.size(), server));
+      servers.forEach(server ->
+          unconfirmedServers.put(
+              OutboundRequest.FIRST_BOOTSTRAP_ID - unconfirmedServers.size(), server));
     }
   }
 
-  /** The timeout lets a leader that no configuration names announce itself. */
+  /**
+   * The absence timeout gives a leader outside {@code bootstrapServers} time to send
+   * BeginQuorumEpoch.
+   */
   boolean hasPassed() {
     return !isSmall
         || (replica.isLogIntact()

@@ -64,8 +64,7 @@ final class ElectionWriter {
       if (context.config().canVote()) {
         context.outbox().persist(task);
       } else {
-        // A broker promises nothing, so its first Fetch from a new leader does not wait for its
-        // disk.
+        // A broker neither votes nor acknowledges, so its next Fetch need not wait for this write.
         context.disk().submit(task);
       }
     }

@@ -122,7 +122,7 @@ public final class Replica {
   }
 
   /** Returns whether nothing shows that this recovering node has ever had a record. */
-  public boolean mayBeNew() {
+  public boolean hasEmptyUnverifiedLog() {
     return recoveryCause == Witness.Status.UNVERIFIED && log.getEnd().endOffset() == 0;
   }
 

@@ -89,7 +89,7 @@ public final class VoterProgress {
     this.nextAnnouncementMs = nextAnnouncementMs;
   }
 
-  /** Returns when the voter must next get a response that moves nothing. */
+  /** Returns when the voter must next get a response without records or a new high watermark. */
   public long getNextIdleResponseMs() {
     return nextIdleResponseMs;
   }

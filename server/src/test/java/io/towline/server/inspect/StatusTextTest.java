@@ -12,7 +12,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class StatusCommandTest {
+class StatusTextTest {
   @Test
   void listsTenUnhealthyBrokers() {
     assertThat(formatWithFencedBrokers(10)).contains("  10     fenced").doesNotContain("more");
@@ -34,7 +34,7 @@ class StatusCommandTest {
                 1, "active", null, lag, null, "towline", "00abcd", Set.of(Uuid.METADATA_TOPIC_ID)),
             new BrokerStatus(2, "active", null, lag, null, "stock", null, Set.of()));
     assertThat(
-            StatusCommand.formatText(
+            StatusText.formatStatus(
                 new ClusterStatus(
                     1, 1, 0, "4.4-IV2", List.of(), brokers, new Partitions(1, 9, 0, 0, 3, 4))))
         .contains(
@@ -52,7 +52,7 @@ class StatusCommandTest {
                 new BrokerStatus(
                     id, "fenced", null, new Lag(0, 0, false), null, "stock", null, Set.of()))
             .toList();
-    return StatusCommand.formatText(
+    return StatusText.formatStatus(
         new ClusterStatus(
             1, 1, 0, "4.4-IV2", List.of(), brokers, new Partitions(0, 0, 0, 0, 0, 0)));
   }
