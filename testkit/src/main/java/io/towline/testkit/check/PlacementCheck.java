@@ -19,7 +19,8 @@ final class PlacementCheck {
     for (Placement placement : placements) {
       if (placement.isRefused()) {
         report.addWrongAnswer(
-            versions.areControllersCurrent(placement.startMicros()),
+            !versions.hasStockQuorumLeader(placement.startMicros(), placement.endMicros())
+                && !versions.hasEarlierReleaseController(placement.startMicros()),
             "topic creation needs only one live broker",
             placement);
       } else if (stops.stream()

@@ -24,27 +24,27 @@ final class RecordCheck {
   private final PartitionHistory partition;
   private final NavigableMap<Long, RecordId> recordsByOffset = new TreeMap<>();
   private final Map<RecordId, Long> offsetsByRecord = new HashMap<>();
+  private final Map<RecordId, Long> firstOffsetsByRecord = new HashMap<>();
   private final Set<RecordId> confirmedRecords = new HashSet<>();
 
   /** A stock broker forgets a batch after five later ones, or when retention deletes it. */
-  private final boolean recognizesEveryRetry;
+  private final RecordOrigins origins;
 
-  private RecordCheck(Report report, PartitionHistory partition, boolean recognizesEveryRetry) {
-    this.recognizesEveryRetry = recognizesEveryRetry;
+  private RecordCheck(Report report, PartitionHistory partition, RecordOrigins origins) {
+    this.origins = origins;
     this.report = report;
     this.partition = partition;
   }
 
-  static void checkHistory(History history, Report report) {
+  static void checkHistory(History history, RecordOrigins origins, Report report) {
     long endMicros =
         history.selectEvents(Completion.class).stream()
             .mapToLong(Completion::timeMicros)
             .findAny()
             .orElse(Long.MAX_VALUE);
-    boolean recognizesEveryRetry = history.getSetup().stockBrokerIds().isEmpty();
     PartitionHistory.splitHistory(history)
-        .forEach(partition ->
-            new RecordCheck(report, partition, recognizesEveryRetry).checkPartition(endMicros));
+        .forEach(
+            partition -> new RecordCheck(report, partition, origins).checkPartition(endMicros));
     report.addRequiredCount(
         "acknowledged records",
         history.selectEvents(Produced.class).stream().filter(Produced::acknowledged).count());
@@ -52,6 +52,7 @@ final class RecordCheck {
 
   private void checkPartition(long endMicros) {
     locateRecords();
+    checkDuplicates();
     checkProducerOrder();
     var cleanup = new CleanupCheck(partition, offsetsByRecord, endMicros);
     cleanup.checkRemovals(report);
@@ -94,12 +95,21 @@ final class RecordCheck {
     if (otherRecord != null && !otherRecord.equals(id)) {
       report.addViolation("one record per offset", evidence, otherRecord);
     }
-    long otherOffset = offsetsByRecord.getOrDefault(id, offset);
-    if (otherOffset != offset) {
-      report.addWrongAnswer(
-          recognizesEveryRetry, "one offset per record", evidence, "also at offset " + otherOffset);
-    }
-    offsetsByRecord.put(id, Math.max(offset, otherOffset));
+    offsetsByRecord.merge(id, offset, Math::max);
+    firstOffsetsByRecord.merge(id, offset, Math::min);
+  }
+
+  private void checkDuplicates() {
+    recordsByOffset.forEach((offset, id) -> {
+      long firstOffset = firstOffsetsByRecord.getOrDefault(id, offset);
+      if (firstOffset < offset) {
+        report.addWrongAnswer(
+            !origins.isAppendedByStock(partition.name(), offset),
+            "one offset per record",
+            formatLocation(id, offset),
+            "also at offset " + firstOffset);
+      }
+    });
   }
 
   private void checkAbsentRecord(RecordId id, CleanupCheck cleanup) {
@@ -117,7 +127,7 @@ final class RecordCheck {
       Long lastSequence = lastSequences.put(id.producerId(), id.sequence());
       if (lastSequence != null && lastSequence > id.sequence()) {
         report.addWrongAnswer(
-            recognizesEveryRetry,
+            !origins.isAppendedByStock(partition.name(), offset),
             "producer order",
             formatLocation(id, offset),
             "after " + lastSequence);

@@ -15,15 +15,19 @@ final class RegisterCheck {
   private RegisterCheck() {}
 
   static void checkHistory(History history, Report report) {
-    boolean hasStockBrokers = !history.getSetup().stockBrokerIds().isEmpty();
+    var versions = new NodeVersions(history);
     var writesByRegister = history.groupEvents(RegisterWrite.class, RegisterWrite::register);
     history
         .groupEvents(RegisterRead.class, RegisterRead::register)
         .forEach((register, reads) -> {
           List<RegisterWrite> writes = writesByRegister.getOrDefault(register, List.of());
-          // A new stock coordinator answers from its outdated high watermark, but loses nothing.
+          // A new or deposed stock coordinator answers from outdated state, but loses nothing.
           reads.forEach(read ->
-              checkRead(read, !hasStockBrokers || read.equals(reads.getLast()), writes, report));
+              checkRead(
+                  read,
+                  !versions.isStock(read.brokerId()) || read.equals(reads.getLast()),
+                  writes,
+                  report));
           String kind = getKind(register);
           report.addCount(kind + " reads", reads.size());
           report.addCount(

@@ -37,10 +37,11 @@ public final class Report {
     TopicCheck.checkHistory(history, report);
     QuorumLogCheck.checkHistory(history, report);
     BrokerViewCheck.checkHistory(history, report);
-    RecordCheck.checkHistory(history, report);
+    var origins = new RecordOrigins(history);
+    RecordCheck.checkHistory(history, origins, report);
     EndOffsetCheck.checkHistory(history, report);
     StaleReadCheck.checkHistory(history, report);
-    RetryCheck.checkHistory(history, report);
+    RetryCheck.checkHistory(history, origins, report);
     PlacementCheck.checkHistory(history, report);
     RegisterCheck.checkHistory(history, report);
     TransactionCheck.checkHistory(history, report);

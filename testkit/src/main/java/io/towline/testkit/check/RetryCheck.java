@@ -12,7 +12,7 @@ final class RetryCheck {
 
   private RetryCheck() {}
 
-  static void checkHistory(History history, Report report) {
+  static void checkHistory(History history, RecordOrigins origins, Report report) {
     var versions = new NodeVersions(history);
     var firstReplies = new HashMap<BatchId, BatchReply>();
     long retryCount = 0;
@@ -28,8 +28,11 @@ final class RetryCheck {
       if (first != null) {
         retryCount++;
         if (first.offset() != reply.offset()) {
+          // The broker that answers can have replicated the second copy from a former leader.
+          long secondOffset = Math.max(first.offset(), reply.offset());
           report.addWrongAnswer(
-              versions.isCurrent(reply.brokerId(), reply.startMicros()),
+              !origins.isAppendedByStock(reply.partition(), secondOffset)
+                  && !versions.isEarlierRelease(reply.brokerId(), reply.startMicros()),
               "retry is stored once",
               first,
               reply);

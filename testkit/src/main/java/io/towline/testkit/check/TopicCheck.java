@@ -40,14 +40,14 @@ final class TopicCheck {
    */
   private TopicCheck(
       List<TopicOperation> operations,
-      Set<Integer> stockControllerIds,
+      NodeVersions versions,
       Predicate<TopicOperation> runsAtMostOnce) {
     for (TopicOperation operation : operations) {
       boolean isRead = operation.validateOnly() || operation.outcome() != Outcome.SUCCESS;
       boolean mayBeFromStock =
           operation.forwarded()
-              ? !stockControllerIds.isEmpty()
-              : stockControllerIds.contains(operation.nodeId());
+              ? versions.hasStockQuorumLeader(operation.startMicros(), operation.endMicros())
+              : versions.isStock(operation.nodeId());
       if (!operation.outcome().isAnswer()) {
         if (operation.outcome() == Outcome.UNKNOWN || !runsAtMostOnce.test(operation)) {
           addOptionalAttempt(operation, Long.MAX_VALUE);
@@ -67,18 +67,15 @@ final class TopicCheck {
   }
 
   static void checkHistory(History history, Report report) {
-    Set<Integer> stockControllerIds = history.getSetup().stockControllerIds();
     var versions = new NodeVersions(history);
     Predicate<TopicOperation> isCurrent =
         operation -> versions.isCurrent(operation.nodeId(), operation.startMicros());
     history
         .groupEvents(TopicOperation.class, TopicOperation::topic)
         .forEach((_, operations) -> {
-          if (!new TopicCheck(operations, stockControllerIds, isCurrent)
-              .findOrder(new BitSet(), 0)) {
+          if (!new TopicCheck(operations, versions, isCurrent).findOrder(new BitSet(), 0)) {
             boolean isExplainedByResend =
-                new TopicCheck(operations, stockControllerIds, _ -> false)
-                    .findOrder(new BitSet(), 0);
+                new TopicCheck(operations, versions, _ -> false).findOrder(new BitSet(), 0);
             report.addViolation(
                 isExplainedByResend ? "request takes effect at most once" : "linearizable metadata",
                 operations.toArray());

@@ -46,8 +46,8 @@ final class TransactionCheck {
         .filter(offset -> offset.transactionNumber() > 0)
         .forEach(offset -> check.addEffect(offset.transactionNumber(), offset));
     // A deposed stock coordinator answers from its outdated state.
-    boolean isRecencyPromised = history.getSetup().stockBrokerIds().isEmpty();
-    offsets.forEach(offset -> check.checkOffset(offset, isRecencyPromised));
+    var versions = new NodeVersions(history);
+    offsets.forEach(offset -> check.checkOffset(offset, !versions.isStock(offset.brokerId())));
     List<FinalOffsets> hanging =
         finalOffsets.stream().filter(end -> end.lastStableOffset() < end.highWatermark()).toList();
     hanging.forEach(end -> report.addViolation("no hanging transaction", end));

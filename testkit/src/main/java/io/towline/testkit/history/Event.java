@@ -154,6 +154,7 @@ public sealed interface Event {
       String reader,
       String partition,
       long offset,
+      int leaderEpoch,
       int producerId,
       long sequence,
       String key,
@@ -179,8 +180,8 @@ public sealed interface Event {
       long endMicros)
       implements Event {}
 
-  /** A read of the value that {@link RegisterWrite} sets. */
-  record RegisterRead(String register, String value, long startMicros, long endMicros)
+  /** A read of the value that {@link RegisterWrite} sets. {@code brokerId} is -1 if unknown. */
+  record RegisterRead(String register, String value, int brokerId, long startMicros, long endMicros)
       implements Event {
     /** The value of a register that was never written. */
     public static final String UNSET = "unset";
@@ -228,7 +229,8 @@ public sealed interface Event {
    * The stable offset of the group named {@code transactionalId}, or 0. Its last read follows all
    * transactions.
    */
-  record TransactionalOffset(String transactionalId, long transactionNumber, long startMicros)
+  record TransactionalOffset(
+      String transactionalId, long transactionNumber, int brokerId, long startMicros)
       implements Event {}
 
   /** A partition's offsets once they are equal, or long after every transaction's timeout. */

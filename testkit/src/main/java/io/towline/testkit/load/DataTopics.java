@@ -70,6 +70,7 @@ final class DataTopics {
               reader,
               new TopicPartition(record.topic(), record.partition()).toString(),
               record.offset(),
+              record.leaderEpoch().orElse(-1),
               Integer.parseInt(fields[0]),
               Long.parseLong(fields[1]),
               record.key(),

@@ -86,6 +86,7 @@ final class Reassigner implements Client {
                 new RegisterRead(
                     "replicas/" + partition,
                     replicas.toString(),
+                    /* brokerId= */ -1,
                     startMicros,
                     history.getTimeMicros()));
           }

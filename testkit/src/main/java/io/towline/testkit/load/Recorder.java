@@ -40,6 +40,7 @@ public final class Recorder implements AutoCloseable {
   private final Optional<TransactionLoad> transactionLoad;
   private final List<GroupProgress> groups =
       GROUP_PROTOCOLS.stream().map(GroupProgress::new).toList();
+  private final List<String> groupIds = new ArrayList<>();
   private final List<SequenceReader> sequenceReaders = new ArrayList<>();
   private final List<OffsetReader> offsetReaders = new ArrayList<>();
 
@@ -74,12 +75,15 @@ public final class Recorder implements AutoCloseable {
     logStartReader = new LogStartReader(target, history);
     quorumChanger =
         changesQuorum ? Optional.of(new QuorumChanger(target, history)) : Optional.empty();
-    target
-        .brokers()
-        .keySet()
-        .forEach(id -> sequenceReaders.add(new SequenceReader(id, target, history)));
-    groups.forEach(
-        group -> offsetReaders.add(new OffsetReader(group.getGroupId(), target, history)));
+
+    groups.forEach(group -> groupIds.add(group.getGroupId()));
+    if (usesTransactions) {
+      groupIds.addAll(TransactionLoad.TRANSACTIONAL_IDS);
+    }
+    for (int id : target.brokers().keySet()) {
+      sequenceReaders.add(new SequenceReader(id, target, history));
+      offsetReaders.add(new OffsetReader(id, groupIds, target, history));
+    }
     finalClients.addAll(List.of(sequenceWriter, reassigner, tailReader, logStartReader));
     quorumChanger.ifPresent(finalClients::add);
     finalClients.addAll(sequenceReaders);
@@ -124,12 +128,16 @@ public final class Recorder implements AutoCloseable {
         groups.forEach(group -> group.waitUntilRead(partition, endOffset));
       }
       memberThreads.stopClients();
-      offsetReaders.forEach(reader -> Waits.waitUntil("committed offsets", reader::recordOffsets));
       var finalReader = new RecordReader(Consumed.FINAL_READER, target, history);
       finalClients.add(finalReader);
       finalReader.readToEnd();
       Waits.waitUntil("log start offsets", logStartReader::recordLogStarts);
       transactionLoad.ifPresent(TransactionLoad::recordFinalState);
+      for (String groupId : groupIds) {
+        Waits.waitUntil(
+            "the committed offsets of group " + groupId,
+            () -> offsetReaders.stream().anyMatch(reader -> reader.recordOffsets(groupId)));
+      }
       history.append(new Completion(history.getTimeMicros()));
     } catch (AssertionError e) {
       history.appendFailure("final reads", e + ", cause: " + e.getCause());
@@ -141,7 +149,7 @@ public final class Recorder implements AutoCloseable {
     loadThreads.close();
     memberThreads.close();
     finalClients.forEach(Client::close);
-    transactionLoad.ifPresent(Client::close);
+    transactionLoad.ifPresent(TransactionLoad::close);
   }
 
   /** Waits until every controller is a voter that has fetched what is committed now. */

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.towline.testkit.Waits;
 import io.towline.testkit.history.Event.FinalOffsets;
-import io.towline.testkit.history.Event.TransactionalOffset;
 import io.towline.testkit.history.Event.TransactionalWrite;
 import io.towline.testkit.history.HistoryWriter;
 import java.time.Duration;
@@ -18,24 +17,20 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
-import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 
-/**
- * Starts the transactional clients and records their final reads. As a client, it reads the offsets
- * that they commit.
- */
-final class TransactionLoad implements Client {
+/** Starts the transactional clients and records their final reads. */
+final class TransactionLoad implements AutoCloseable {
   private static final String PLAIN_TOPIC = "ledger";
   private static final int PARTITION_COUNT = 4;
-  private static final List<String> TRANSACTIONAL_IDS = List.of("billing", "payroll", "shipping");
   private static final Duration INTERVAL = Duration.ofMillis(100);
+
+  /** Each producer commits offsets for the group that has the name of its transactional id. */
+  static final List<String> TRANSACTIONAL_IDS = List.of("billing", "payroll", "shipping");
 
   static final List<String> TOPICS = List.of(PLAIN_TOPIC, TransactionalWrite.COMPACTED_TOPIC);
   static final List<TopicPartition> PARTITIONS =
@@ -82,15 +77,6 @@ final class TransactionLoad implements Client {
     String rack = Target.getRack(target.brokers().keySet().iterator().next());
     readers.add(new CommittedReader("tail in " + rack, rack, target, history));
     readers.forEach(threads::startSharedClient);
-    threads.startSharedClient(this);
-  }
-
-  @Override
-  public void runStep() throws InterruptedException {
-    for (String id : TRANSACTIONAL_IDS) {
-      recordOffset(id);
-    }
-    Waits.sleep(INTERVAL);
   }
 
   @Override
@@ -125,28 +111,6 @@ final class TransactionLoad implements Client {
     for (CommittedReader reader : readers) {
       reader.readUpTo(readEndOffsets);
     }
-    TRANSACTIONAL_IDS.forEach(
-        id -> Waits.waitUntil("a stable offset of group " + id, () -> recordOffset(id)));
-  }
-
-  private boolean recordOffset(String groupId) throws InterruptedException {
-    TopicPartition partition = PARTITIONS.getFirst();
-    long startMicros = history.getTimeMicros();
-    var call =
-        admin.listConsumerGroupOffsets(
-            Map.of(groupId, new ListConsumerGroupOffsetsSpec().topicPartitions(List.of(partition))),
-            new ListConsumerGroupOffsetsOptions().requireStable(true));
-    Map<TopicPartition, OffsetAndMetadata> offsets =
-        AdminCalls.waitForResult(call.partitionsToOffsetAndMetadata(groupId), history)
-            .orElse(Map.of());
-    // The client omits a partition with a pending commit, and maps one without any commit to null.
-    if (!offsets.containsKey(partition)) {
-      return false;
-    }
-    OffsetAndMetadata offset = offsets.get(partition);
-    history.append(
-        new TransactionalOffset(groupId, offset == null ? 0 : offset.offset(), startMicros));
-    return true;
   }
 
   private Map<TopicPartition, Long> listOffsets(IsolationLevel isolationLevel) {

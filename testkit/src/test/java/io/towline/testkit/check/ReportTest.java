@@ -63,7 +63,7 @@ class ReportTest {
           createConsumed(FINAL, PLAIN, 0, 0),
           new EndOffset(PLAIN, 101, 2, 1, 0, 10),
           new RegisterWrite("offset/0", "1", true, true, 0, 10),
-          new RegisterRead("offset/0", "1", 20, 30),
+          new RegisterRead("offset/0", "1", 101, 20, 30),
           new Placement("t", false, 0, 10),
           new OffsetProbe(PLAIN, 101, 0, false, 10),
           new BatchReply(PLAIN, 101, 0, 0, false, 0, 0),
@@ -199,14 +199,103 @@ class ReportTest {
             findViolationsWithStockBroker(
                 new EndOffset(PLAIN, 105, 1, 0, 1, 5),
                 new OffsetProbe(PLAIN, 105, 0, true, 20),
-                new BatchReply(PLAIN, 105, 0, 1, true, -1, 20),
-                createConsumed(FINAL, PLAIN, 0, 1)))
+                new BatchReply(PLAIN, 105, 0, 1, true, -1, 20)))
         .isEmpty();
-    var staleRead = new RegisterRead("offset/0", RegisterRead.UNSET, 40, 50);
-    assertThat(findViolationsWithStockBroker(staleRead, new RegisterRead("offset/0", "1", 60, 70)))
+    var staleRead = new RegisterRead("offset/0", RegisterRead.UNSET, 105, 40, 50);
+    assertThat(
+            findViolationsWithStockBroker(
+                staleRead, new RegisterRead("offset/0", "1", 101, 60, 70)))
         .isEmpty();
     assertThat(findViolationsWithStockBroker(staleRead, createProduced(PLAIN, 1, 1)))
         .containsExactly("acknowledged record survives", "read returns the latest write");
+  }
+
+  @Test
+  void rejectsOutdatedOffsetOfTowlineCoordinatorBesideStockBrokers() {
+    for (int brokerId : List.of(101, -1)) {
+      assertThat(
+              findViolationsWithStockBroker(
+                  new RegisterRead("offset/0", RegisterRead.UNSET, brokerId, 40, 50),
+                  new RegisterRead("offset/0", "1", 105, 60, 70)))
+          .containsExactly("read returns the latest write");
+    }
+  }
+
+  @Test
+  void attributesDuplicateToStockOnlyIfStockLedItsEpoch() {
+    String rule = "one offset per record";
+    Consumed copy = createFinalRecord(0, 1, 3);
+    assertThat(findViolationsWithStockBroker(copy, createLeaderReply(105, 3))).isEmpty();
+    assertThat(findViolationsWithStockBroker(copy, createLeaderReply(101, 3)))
+        .containsExactly(rule);
+    assertThat(findViolationsWithStockBroker(copy, createLeaderReply(105, 4)))
+        .containsExactly(rule);
+    assertThat(
+            findViolationsWithStockBroker(
+                createProduced(PLAIN, 0, 2),
+                copy,
+                createFinalRecord(0, 2, 4),
+                createLeaderReply(105, 4)))
+        .containsExactly(rule);
+  }
+
+  @Test
+  void attributesSecondOffsetOfRetryToTheLeaderThatAppendedIt() {
+    Consumed copy = createFinalRecord(0, 1, 3);
+    assertThat(
+            findViolationsWithStockBroker(
+                copy, createLeaderReply(105, 3), new BatchReply(PLAIN, 101, 0, 0, false, 1, 20)))
+        .isEmpty();
+    assertThat(
+            findViolationsWithStockBroker(
+                copy, createLeaderReply(101, 3), new BatchReply(PLAIN, 105, 0, 0, false, 1, 20)))
+        .contains("retry is stored once");
+  }
+
+  @Test
+  void attributesUnreadOffsetToStockOnlyIfStockLedEveryPossibleEpoch() {
+    var events =
+        new ArrayList<Event>(
+            List.of(
+                new Setup(Set.of(), Set.of(101, 105), Set.of(105)),
+                createFinalRecord(0, 0, 3),
+                createFinalRecord(2, 2, 5),
+                createLeaderReply(105, 3),
+                createLeaderReply(105, 5)));
+    assertThat(new RecordOrigins(new History(events)).isAppendedByStock(PLAIN, 1)).isFalse();
+    events.add(createLeaderReply(105, 4));
+    var origins = new RecordOrigins(new History(events));
+    assertThat(origins.isAppendedByStock(PLAIN, 1)).isTrue();
+    assertThat(origins.isAppendedByStock(PLAIN, 3)).isFalse();
+  }
+
+  @Test
+  void rejectsReorderingByTowlineLeaderBesideStockBrokers() {
+    assertThat(
+            findViolationsWithStockBroker(
+                createProduced(PLAIN, 2, 1),
+                createFinalRecord(2, 1, 2),
+                createProduced(PLAIN, 1, 2),
+                createFinalRecord(1, 2, 2)))
+        .containsExactly("producer order");
+  }
+
+  @Test
+  void attributesForwardedRefusalToStockOnlyWhileStockActsAsLeader() {
+    long timeMicros = 10 * SECOND;
+    var events = new ArrayList<>(VALID_EVENTS);
+    events.add(new Placement("u", true, timeMicros, timeMicros));
+    events.add(
+        new TopicOperation("t", GROW, 3, false, 101, true, NO_SUCH_TOPIC, timeMicros, timeMicros));
+    String[] rules = {"linearizable metadata", "topic creation needs only one live broker"};
+    QuorumFetch stockElection = createLeaderClaim(5, 5, 2, 5 * SECOND);
+    assertThat(findViolations(events)).containsExactly(rules);
+    assertThat(findViolations(events, createLeaderClaim(5, 5, 2, 20 * SECOND)))
+        .containsExactly(rules);
+    assertThat(findViolations(events, stockElection, createLeaderClaim(1, 1, 3, 6 * SECOND)))
+        .isEmpty();
+    assertThat(findViolations(events, stockElection, createLeaderClaim(5, 1, 3, 6 * SECOND)))
+        .containsExactly(rules);
   }
 
   @Test
@@ -330,8 +419,8 @@ class ReportTest {
         createProduced(COMPACTED, 0, 0),
         new Produced(COMPACTED, 0, 1, "other", false, true, 1, 0, 0),
         createConsumed(FINAL, COMPACTED, 0, 0),
-        new Consumed(FINAL, COMPACTED, 1, 0, 1, "other", false),
-        new Consumed("tail", COMPACTED, 1, 0, 1, "other", false));
+        new Consumed(FINAL, COMPACTED, 1, 2, 0, 1, "other", false),
+        new Consumed("tail", COMPACTED, 1, 2, 0, 1, "other", false));
   }
 
   @Test
@@ -388,14 +477,14 @@ class ReportTest {
   void rejectsLostOrInventedRegisterValue() {
     String rule = "read returns the latest write";
     var second = new RegisterWrite("offset/0", "2", true, true, 40, 50);
-    assertValid(second, new RegisterRead("offset/0", "1", 45, 60));
-    assertViolation(rule, second, new RegisterRead("offset/0", "1", 55, 60));
-    assertViolation(rule, second, new RegisterRead("offset/0", "2", 20, 30));
-    assertViolation(rule, new RegisterRead("offset/0", RegisterRead.UNSET, 20, 30));
+    assertValid(second, new RegisterRead("offset/0", "1", 101, 45, 60));
+    assertViolation(rule, second, new RegisterRead("offset/0", "1", 101, 55, 60));
+    assertViolation(rule, second, new RegisterRead("offset/0", "2", 101, 20, 30));
+    assertViolation(rule, new RegisterRead("offset/0", RegisterRead.UNSET, 101, 20, 30));
     assertValid(
         new RegisterWrite("offset/0", "3", false, false, 20, 30),
         second,
-        new RegisterRead("offset/0", "3", 55, 60));
+        new RegisterRead("offset/0", "3", 101, 55, 60));
   }
 
   private static void assertValid(Event... events) {
@@ -431,6 +520,19 @@ class ReportTest {
         leaderId, leaderId, epoch, fetchOffset, highWatermark, List.of(batch), -1, -1, 0);
   }
 
+  private static QuorumFetch createLeaderClaim(
+      int nodeId, int leaderId, int epoch, long timeMicros) {
+    return new QuorumFetch(nodeId, leaderId, epoch, 0, -1, List.of(), -1, -1, timeMicros);
+  }
+
+  private static EndOffset createLeaderReply(int brokerId, int leaderEpoch) {
+    return new EndOffset(PLAIN, brokerId, leaderEpoch, 3, 20, 30);
+  }
+
+  private static Consumed createFinalRecord(long sequence, long offset, int leaderEpoch) {
+    return new Consumed(FINAL, PLAIN, offset, leaderEpoch, 0, sequence, "key", false);
+  }
+
   private static Produced createProduced(String partition, long sequence, long offset) {
     return new Produced(partition, 0, sequence, "key", false, true, offset, 0, 0);
   }
@@ -441,6 +543,6 @@ class ReportTest {
 
   private static Consumed createConsumed(
       String reader, String partition, long sequence, long offset) {
-    return new Consumed(reader, partition, offset, 0, sequence, "key", false);
+    return new Consumed(reader, partition, offset, 2, 0, sequence, "key", false);
   }
 }

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Each history extends a valid one. Transaction N writes offset N of two partitions, and ends at
- * time N.
+ * time N. Broker 105 is stock.
  */
 class TransactionCheckTest {
   private static final String PLAIN = "ledger-0";
@@ -96,6 +96,13 @@ class TransactionCheckTest {
   }
 
   @Test
+  void acceptsAnOutdatedOffsetOfAStockCoordinatorExceptInTheFinalRead() {
+    var outdated = new TransactionalOffset("billing", 0, 105, 100);
+    assertThat(findViolations(outdated, createOffset(1))).isEmpty();
+    assertThat(findViolations(outdated)).containsExactly(ATOMICITY);
+  }
+
+  @Test
   void reportsAHangingTransaction() {
     assertThat(findViolations(new FinalOffsets(COMPACTED, 2, 9)))
         .containsExactly("no hanging transaction");
@@ -105,12 +112,12 @@ class TransactionCheckTest {
     var events =
         new ArrayList<Event>(
             List.of(
-                new Setup(Set.of(), Set.of(101), Set.of()),
+                new Setup(Set.of(), Set.of(101, 105), Set.of(105)),
                 createTransaction(1, COMMITTED, false),
                 createTransaction(2, ABORTED, false),
                 createRead("tail", 1, 0),
                 createRead("tail", 1, 1),
-                new TransactionalOffset("billing", 1, 2),
+                new TransactionalOffset("billing", 1, 101, 2),
                 new FinalOffsets(PLAIN, 9, 9)));
     events.addAll(List.of(added));
     var report = new Report();
@@ -133,6 +140,6 @@ class TransactionCheckTest {
   }
 
   private static TransactionalOffset createOffset(long number) {
-    return new TransactionalOffset("billing", number, 100);
+    return new TransactionalOffset("billing", number, 101, 100);
   }
 }

@@ -1,0 +1,55 @@
+package io.towline.testkit.check;
+
+import io.towline.testkit.history.Event.Consumed;
+import io.towline.testkit.history.Event.EndOffset;
+import io.towline.testkit.history.Event.Setup;
+import io.towline.testkit.history.History;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * Tells which offsets a stock broker assigned. Consumers see each record's leader epoch, and a
+ * leader names its epoch when it lists an end offset.
+ */
+final class RecordOrigins {
+  private record PartitionEpoch(String partition, int leaderEpoch) {}
+
+  private final boolean areAllBrokersStock;
+  private final Set<PartitionEpoch> stockEpochs = new HashSet<>();
+  private final Map<String, NavigableMap<Long, Integer>> epochsByPartition = new HashMap<>();
+
+  RecordOrigins(History history) {
+    Setup setup = history.getSetup();
+    areAllBrokersStock = setup.stockBrokerIds().containsAll(setup.brokerIds());
+    for (EndOffset reply : history.selectEvents(EndOffset.class)) {
+      if (setup.stockBrokerIds().contains(reply.brokerId())) {
+        stockEpochs.add(new PartitionEpoch(reply.partition(), reply.leaderEpoch()));
+      }
+    }
+    for (Consumed record : history.selectEvents(Consumed.class)) {
+      getEpochsByOffset(record.partition()).put(record.offset(), record.leaderEpoch());
+    }
+  }
+
+  /** Returns false unless the history proves that a stock leader appended {@code offset}. */
+  boolean isAppendedByStock(String partition, long offset) {
+    // The epoch of a record that no consumer has read is between those of its neighbors.
+    Map.Entry<Long, Integer> previous = getEpochsByOffset(partition).floorEntry(offset);
+    Map.Entry<Long, Integer> next = getEpochsByOffset(partition).ceilingEntry(offset);
+    return areAllBrokersStock
+        || (previous != null
+            && next != null
+            && previous.getValue() <= next.getValue()
+            && IntStream.rangeClosed(previous.getValue(), next.getValue())
+                .allMatch(epoch -> stockEpochs.contains(new PartitionEpoch(partition, epoch))));
+  }
+
+  private NavigableMap<Long, Integer> getEpochsByOffset(String partition) {
+    return epochsByPartition.computeIfAbsent(partition, _ -> new TreeMap<>());
+  }
+}
