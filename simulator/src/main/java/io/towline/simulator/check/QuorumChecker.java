@@ -86,13 +86,25 @@ public final class QuorumChecker {
     if (stored.witness() == null && stored.log().endOffset() == 0) {
       recoveredIds.remove(nodeId);
     }
+    // A new directory is marked INCOMPLETE until it has recovered, but is never behind its witness.
+    StoredState checked = recoveredIds.contains(nodeId) ? stored : clearWitnessStatus(stored);
     if (!hasHadDiskFault(nodeId)
-        && WitnessCheck.getRecoveryStatus(stored) == Witness.Status.INCOMPLETE
-        && recoveredIds.contains(nodeId)) {
+        && WitnessCheck.getRecoveryStatus(checked) == Witness.Status.INCOMPLETE) {
       throw new IllegalStateException(
           "Recovery: node %d has had no disk fault, but %s"
               .formatted(nodeId, WitnessCheck.findRecoveryReason(stored)));
     }
+  }
+
+  private static StoredState clearWitnessStatus(StoredState stored) {
+    Witness witness = stored.witness();
+    return new StoredState(
+        stored.election(),
+        stored.log(),
+        stored.snapshotControlBatches(),
+        stored.logControlBatches(),
+        witness == null ? null : witness.withStatus(Witness.Status.UNVERIFIED),
+        stored.isWitnessInMemory());
   }
 
   public boolean hasHadDiskFault(int nodeId) {

@@ -19,13 +19,8 @@ import java.util.stream.Collectors;
 record PlantedBug(String name, String expectedFailure, Mutation... mutations) {
   /** Returns the first failure among {@code seedCount} seeds, or an empty string. */
   static String findFailure(String scenarioName, Scenario scenario, int seedCount) {
-    return findFailures(scenarioName, scenario, seedCount, 1);
-  }
 
-  /** Returns the first {@code maxFailureCount} failures among {@code seedCount} seeds. */
-  static String findFailures(
-      String scenarioName, Scenario scenario, int seedCount, int maxFailureCount) {
-    return SeedRunner.run(scenario, 0, seedCount, 1, maxFailureCount).failures().stream()
+    return SeedRunner.run(scenario, 0, seedCount, 1, 1).failures().stream()
         .map(failure -> SimulatorCommand.describeFailure(scenarioName, failure))
         .collect(Collectors.joining());
   }

@@ -2,6 +2,8 @@ package io.towline.simulator.mutation;
 
 import io.towline.coordinator.record.LatestRecords;
 import io.towline.coordinator.transaction.TransactionShard;
+import io.towline.simulator.Scenario;
+import io.towline.simulator.check.SafetyViolation;
 import io.towline.simulator.cluster.ClusterScenario;
 import java.nio.file.Path;
 import java.util.List;
@@ -22,12 +24,21 @@ class PlantedTransactionBugTest {
     }
   }
 
-  /** Returns the first 20 failures, since an unfenced producer often breaks another rule first. */
-  public static final class MultipleFailureSearch implements Supplier<String> {
+  /** Skips the seeds in which two producers of one epoch first commit each other's records. */
+  public static final class FencingSearch implements Supplier<String> {
     @Override
     public String get() {
-      return PlantedBug.findFailures(
-          "transactions", ClusterScenario.createWithTransactions(), 1_000, 20);
+      Scenario scenario =
+          (scheduler, isTracing) -> {
+            try {
+              ClusterScenario.createWithTransactions().run(scheduler, isTracing);
+            } catch (SafetyViolation e) {
+              if (!String.valueOf(e.getMessage()).matches("(Aborted read|Atomicity):.*")) {
+                throw e;
+              }
+            }
+          };
+      return PlantedBug.findFailure("transactions", scenario, 1_000);
     }
   }
 
@@ -41,7 +52,7 @@ class PlantedTransactionBugTest {
                 TransactionShard.class,
                 "isRepeated && id.producer.epoch() < Short.MAX_VALUE",
                 "true"));
-    PlantedBug.assertCaught(List.of(bug), MultipleFailureSearch.class, directory);
+    PlantedBug.assertCaught(List.of(bug), FencingSearch.class, directory);
   }
 
   @Test
