@@ -296,7 +296,11 @@ final class FetchSession implements FollowerSession {
       if (scheduler.getNowMs() < poll.deadlineMs
           && !roundTrip.needsResponse()
           && !isSatisfied(plans, poll.request.minBytes())) {
-        timer.arm(scheduler, poll.deadlineMs);
+        long wakeupMs = poll.deadlineMs;
+        for (SessionEntry entry : candidates) {
+          wakeupMs = Math.min(wakeupMs, entry.getWithholdingEndMs());
+        }
+        timer.arm(scheduler, wakeupMs);
         changes.park(scheduler);
         return;
       }

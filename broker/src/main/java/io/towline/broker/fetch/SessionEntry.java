@@ -121,6 +121,11 @@ final class SessionEntry implements ReplicaWatcher {
     return isErrorWithheld;
   }
 
+  /** Returns when the withheld error is due, or {@link Long#MAX_VALUE} if there is none. */
+  long getWithholdingEndMs() {
+    return isErrorWithheld ? refusedSinceMs + MAX_WITHHOLDING_MS : Long.MAX_VALUE;
+  }
+
   /**
    * Returns what a response would say about this partition now, or null if nothing changed.
    *

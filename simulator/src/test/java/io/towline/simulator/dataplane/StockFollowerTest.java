@@ -3,6 +3,7 @@ package io.towline.simulator.dataplane;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.protocol.ErrorCode;
 import io.towline.broker.partition.ConfirmedLeaders;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.network.Futures;
@@ -74,19 +75,37 @@ class StockFollowerTest {
     assertThat(responses).isEmpty();
   }
 
-  private void pollPartition(int partition, int sessionId, int sessionEpoch) {
+  @Test
+  void reportsAWithheldErrorBeforeThePollEnds() {
+    cluster.runFor(2_000);
+    int leaderEpoch = leader.getReplica(0).getLeaderEpoch();
+    FetchRequest full = new FetchRequestBuilder(buildPoll(0, leaderEpoch, 0, 0)).setMaxWaitMs(0).build();
+    int sessionId = cluster.awaitResponse(leader.fetch(full, ScriptedBroker.CALLER)).sessionId();
+    var response = leader.fetch(buildPoll(0, leaderEpoch + 1, sessionId, 1), ScriptedBroker.CALLER);
+    cluster.runFor(200);
+    assertThat(response).isNotDone();
+    cluster.runFor(100);
+    assertThat(response).isDone();
+    assertThat(response.join().responses().getFirst().partitions().getFirst().errorCode())
+        .isEqualTo(ErrorCode.UNKNOWN_LEADER_EPOCH.code());
+  }
+
+  private FetchRequest buildPoll(int partition, int leaderEpoch, int sessionId, int sessionEpoch) {
     FetchRequest.Partition position =
         new FetchRequestBuilder.Partition(Batches.createPosition(partition, 0))
-            .setCurrentLeaderEpoch(leader.getReplica(partition).getLeaderEpoch())
+            .setCurrentLeaderEpoch(leaderEpoch)
             .build();
-    FetchRequest request =
-        Batches.buildFetch(cluster.getTopicId(), position)
+    return Batches.buildFetch(cluster.getTopicId(), position)
             .setReplicaState(new FetchRequest.ReplicaState(2, BROKER_EPOCH))
             .setSessionId(sessionId)
             .setSessionEpoch(sessionEpoch)
             .setMinBytes(1)
             .setMaxWaitMs(10_000)
             .build();
+  }
+
+  private void pollPartition(int partition, int sessionId, int sessionEpoch) {
+    FetchRequest request = buildPoll(partition, leader.getReplica(partition).getLeaderEpoch(), sessionId, sessionEpoch);
     Futures.handleResult(
         leader.fetch(request, ScriptedBroker.CALLER),
         (result, _) -> {
