@@ -81,6 +81,7 @@ public final class ControllerCore {
     failureDetector =
         new FailureDetector(
             config.get(ClusterSettings.SUSPICION_TIMEOUT_MS), engine, electionRules);
+    electionRules.setResponsiveness(failureDetector::getResponsiveness);
     handlers =
         List.of(
             new BrokerRegistrationHandler(clusterId, quorum.kraftVersion(), sessions, elections),

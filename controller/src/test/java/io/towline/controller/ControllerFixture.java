@@ -3,6 +3,10 @@ package io.towline.controller;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.protocol.message.topic.AlterPartitionReassignmentsRequest;
+import io.towline.protocol.message.topic.ElectLeadersRequest;
+import io.towline.node.BrokerCondition;
+import java.util.HashMap;
 import io.towline.config.Config;
 import io.towline.controller.engine.RequestOperation;
 import io.towline.controller.engine.Task;
@@ -74,6 +78,9 @@ public final class ControllerFixture {
   private long nowMs = 1_000_000;
   private long wallClockMs = 1_700_000_000_000L;
   private int epoch;
+
+  /** What the heartbeats of {@link #beginHeartbeat} report, by broker id. */
+  public final Map<Integer, BrokerCondition> conditions = new HashMap<>();
 
   public ControllerFixture() {
     this(MetadataVersion.LATEST, Map.of());
@@ -270,7 +277,8 @@ public final class ControllerFixture {
 
   /** Starts a heartbeat of a broker that has applied the whole log. */
   public BrokerHeartbeatRequestBuilder beginHeartbeat(int brokerId) {
-    return new BrokerHeartbeatRequestBuilder()
+    BrokerCondition condition = conditions.get(brokerId);
+return new BrokerHeartbeatRequestBuilder().setOfflineLogDirs(condition == null ? List.of() : condition.appendTo(List.of()))
         .setBrokerId(brokerId)
         .setBrokerEpoch(getBroker(brokerId).epoch())
         .setCurrentMetadataOffset(image.endOffset() - 1);
@@ -352,7 +360,29 @@ public final class ControllerFixture {
     return ErrorCode.forCode(call(request).topics().getFirst().partitions().getFirst().errorCode());
   }
 
-  public Broker getBroker(int brokerId) {
+    public void reassignPartition(String topicName, int... replicas) {
+    var partition = new AlterPartitionReassignmentsRequest.Partition(0, replicas);
+    call(
+        new AlterPartitionReassignmentsRequest(
+            0,
+            true,
+            List.of(new AlterPartitionReassignmentsRequest.Topic(topicName, List.of(partition)))));
+  }
+
+  public ErrorCode electLeader(int type, String topicName) {
+    var request =
+        new ElectLeadersRequest(
+            (byte) type, List.of(new ElectLeadersRequest.Topic(topicName, new int[] {0})), 0);
+    return ErrorCode.forCode(
+        call(request)
+            .replicaElectionResults()
+            .getFirst()
+            .partitionResult()
+            .getFirst()
+            .errorCode());
+  }
+
+public Broker getBroker(int brokerId) {
     return requireNonNull(image.getBroker(brokerId));
   }
 

@@ -97,6 +97,14 @@ public record Partition(
     return addingReplicas.length > 0 || removingReplicas.length > 0;
   }
 
+  /** Returns whether a reassignment needs {@code brokerId} in the ISR for its next step. */
+  public boolean isAwaitedByReassignment(int brokerId) {
+    return BrokerIds.contains(addingReplicas(), brokerId)
+        || (isReassigning()
+            && !BrokerIds.contains(removingReplicas(), brokerId)
+            && BrokerIds.containsAll(isr(), addingReplicas()));
+  }
+
   /** Returns whether {@code elr} or {@code lastKnownElr} has a member. */
   public boolean hasElr() {
     return elr.length > 0 || lastKnownElr.length > 0;

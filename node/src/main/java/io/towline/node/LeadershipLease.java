@@ -1,5 +1,7 @@
 package io.towline.node;
 
+import io.towline.protocol.Uuid;
+import java.util.List;
 import io.towline.protocol.message.cluster.BrokerHeartbeatResponse;
 
 /**
@@ -9,13 +11,19 @@ import io.towline.protocol.message.cluster.BrokerHeartbeatResponse;
  * <p>It is granted in heartbeat responses, to brokers for which {@link
  * IncarnationIds#supportsLeases} holds. {@code throttleTimeMs} is the delay until the next
  * heartbeat, and {@code isCaughtUp} renews the lease for {@value #HEARTBEATS_PER_LEASE} such
- * delays. A controller that never suspects answers with a delay of 0.
+ * delays. A controller that never suspects answers with a delay of 0, which counts as a long lease of
+ * {@value #INTERVALS_PER_LONG_LEASE} heartbeat intervals. A heartbeat with a {@link
+ * BrokerCondition} shows that the broker holds no long lease.
  */
 public final class LeadershipLease {
   private static final int HEARTBEATS_PER_LEASE = 5;
 
+  /** With the default settings, a long lease ends 3 s before the broker's session. */
+  private static final int INTERVALS_PER_LONG_LEASE = 3;
+
   private volatile long expiryMs = Long.MAX_VALUE;
-  private volatile boolean isRenewalSuspended;
+  private volatile boolean hasSuspectingController;
+  private volatile BrokerCondition condition = BrokerCondition.NORMAL;
 
   /** Returns {@code response} with a lease of {@code durationMs} at most, or with its refusal. */
   public static BrokerHeartbeatResponse encodeLease(
@@ -31,25 +39,36 @@ public final class LeadershipLease {
   /**
    * Applies the successful response to a heartbeat that was first sent at {@code sentMs}.
    *
-   * @return the delay until the next heartbeat, which is {@code maxDelayMs} at most
+   * @param intervalMs the value of {@code broker.heartbeat.interval.ms}
+   * @return the delay until the next heartbeat, which is {@code intervalMs} at most
    */
-  public int applyResponse(BrokerHeartbeatResponse response, long sentMs, int maxDelayMs) {
+  public int applyResponse(BrokerHeartbeatResponse response, long sentMs, int intervalMs) {
     int delayMs = response.throttleTimeMs();
-    if (delayMs <= 0) {
-      expiryMs = Long.MAX_VALUE;
-      return maxDelayMs;
+    hasSuspectingController = delayMs > 0;
+    if (!hasSuspectingController) {
+      expiryMs = sentMs + (response.isFenced() ? 0 : (long) intervalMs * INTERVALS_PER_LONG_LEASE);
+      return intervalMs;
     }
     boolean isGranted = response.isCaughtUp() && !response.isFenced();
     expiryMs = sentMs + (isGranted ? (long) delayMs * HEARTBEATS_PER_LEASE : 0);
-    return isRenewalSuspended ? maxDelayMs : Math.min(delayMs, maxDelayMs);
+    return Math.min(delayMs, intervalMs);
+  }
+
+  /** Ends the lease, which is unlimited until the broker first contacts a controller. */
+  public void invalidate() {
+    expiryMs = Long.MIN_VALUE;
   }
 
   public boolean isValid(long nowMs) {
     return nowMs < expiryMs;
   }
 
-  /** While suspended, the broker keeps its session, and the controller moves its leaderships. */
-  public void setRenewalSuspended(boolean isSuspended) {
-    isRenewalSuspended = isSuspended;
+  public void setCondition(BrokerCondition next) {
+    condition = next;
+  }
+
+  /** Returns the next heartbeat's {@code offlineLogDirs}. */
+  public List<Uuid> appendCondition(List<Uuid> offlineDirectoryIds) {
+    return hasSuspectingController ? condition.appendTo(offlineDirectoryIds) : offlineDirectoryIds;
   }
 }

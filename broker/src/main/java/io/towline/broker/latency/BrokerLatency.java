@@ -2,16 +2,14 @@ package io.towline.broker.latency;
 
 /** The recent latency of one broker, over all partitions that this broker leads. Thread-safe. */
 final class BrokerLatency {
-  /** The time constant of {@link #overdueMs}, which is also its value for a constant delay. */
-  private static final double DECAY_MS = 3_000;
+  
 
   /** A broker is slow once it has been overdue for about a third of the recent time. */
-  private static final double SLOW_OVERDUE_MS = 900;
+  static final double SLOW_OVERDUE_MS = 900;
 
   private static final double RECOVERED_OVERDUE_MS = 200;
 
-  /** Bounds the time from the end of a long fault until the recovery, to 6 s. */
-  private static final double MAX_OVERDUE_MS = 1_500;
+  
 
   /** How many times the typical broker's overdue time a slow one has. */
   private static final double SLOW_RATIO = 4;
@@ -25,16 +23,16 @@ final class BrokerLatency {
   private static final int MEAN_SAMPLE_COUNT = 8;
 
   /** The recent time in which some record waited for this broker for longer than it should. */
-  private double overdueMs;
+  private final RecentDuration overdue;
 
   private double meanMs;
-  private long decayedAtMs;
+  
   private long countedUntilMs = Long.MIN_VALUE / 2;
   private long lastSampleMs = Long.MIN_VALUE / 2;
   private volatile boolean isSlow;
 
   BrokerLatency(long nowMs) {
-    decayedAtMs = nowMs;
+    overdue = new RecentDuration(nowMs);
   }
 
   boolean isSlow() {
@@ -46,15 +44,11 @@ final class BrokerLatency {
   }
 
   synchronized double getOverdueMs(long nowMs) {
-    if (nowMs > decayedAtMs) {
-      overdueMs *= StrictMath.exp((double) (decayedAtMs - nowMs) / DECAY_MS);
-      decayedAtMs = nowMs;
-    }
-    return overdueMs;
+    return overdue.getMs(nowMs);
   }
 
   synchronized boolean hasRecentSample(long nowMs) {
-    return (double) (nowMs - lastSampleMs) < DECAY_MS;
+    return (double) (nowMs - lastSampleMs) < RecentDuration.DECAY_MS;
   }
 
   /** Adds a wait of {@code latencyMs} that has ended at {@code nowMs}. */
@@ -63,14 +57,17 @@ final class BrokerLatency {
     lastSampleMs = nowMs;
     if (isOverdue && nowMs > countedUntilMs) {
       // The waits of several partitions overlap, and each instant counts once.
-      long addedMs = Math.min(latencyMs, nowMs - countedUntilMs);
-      overdueMs = Math.min(MAX_OVERDUE_MS, getOverdueMs(nowMs) + (double) addedMs);
+      overdue.addMs(Math.min(latencyMs, nowMs - countedUntilMs), nowMs);
       countedUntilMs = nowMs;
     }
   }
 
-  /** Compares this broker with the typical one, and returns whether {@link #isSlow} has changed. */
-  boolean updateSlowness(double typicalMeanMs, double typicalOverdueMs, long nowMs) {
+  /**
+   * Compares this broker with the typical one, and returns whether {@link #isSlow} has changed.
+   *
+   * @param isClusterSlow whether the typical broker is slow too, or was until recently
+   */
+  boolean updateSlowness(double typicalMeanMs, double typicalOverdueMs, boolean isClusterSlow, long nowMs) {
     boolean wasSlow = isSlow;
     if (wasSlow) {
       isSlow =
@@ -78,7 +75,7 @@ final class BrokerLatency {
     } else {
       // Saturated disks differ severalfold from second to second, so none of them is an outlier.
       isSlow =
-          typicalMeanMs <= LatencyMonitor.MIN_OVERDUE_LATENCY_MS
+          !isClusterSlow
               && meanMs > SLOW_MEAN_RATIO * typicalMeanMs
               && getOverdueMs(nowMs) > Math.max(SLOW_OVERDUE_MS, SLOW_RATIO * typicalOverdueMs);
     }

@@ -1,5 +1,6 @@
 package io.towline.broker.latency;
 
+import io.towline.node.BrokerCondition;
 import io.towline.node.LeadershipLease;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +26,13 @@ public final class LatencyMonitor {
   /** A longer gap between two checks means that this process was paused. */
   private static final long MAX_CHECK_GAP_MS = 125;
 
-  static final int MIN_OVERDUE_LATENCY_MS = 60;
+  private static final int MIN_OVERDUE_LATENCY_MS = 60;
+
+  /** Exceeds the 6 s for which a leader remembers that a broker was slow. */
+  static final long RECOVERY_MS = 8_000;
+
+  /** Shorter slowness of the typical follower comes from a burst, or a pause of this broker. */
+  private static final long MIN_CLUSTER_SLOWNESS_MS = 1_000;
 
   /** A wait is overdue at this multiple of the typical follower's mean latency. */
   private static final int OVERDUE_RATIO = 3;
@@ -47,6 +54,7 @@ public final class LatencyMonitor {
   private final long minStallMs;
   private final LeadershipLease lease;
   private final BrokerLatency localDisk;
+  private final SchedulingDelay schedulingDelay;
   private final Map<Integer, BrokerLatency> followers = new ConcurrentSkipListMap<>();
 
   /** It holds each leader with a waiting probe once, so idle partitions cost nothing. */
@@ -57,7 +65,9 @@ public final class LatencyMonitor {
   private volatile long overdueLatencyMs = MIN_OVERDUE_LATENCY_MS;
   private volatile long adaptiveStallMs;
   private volatile long localStallMs = Long.MIN_VALUE;
-  private boolean isHandingOver;
+  private long clusterFastMs;
+  private long clusterSlowUntilMs = Long.MIN_VALUE;
+  private BrokerCondition condition = BrokerCondition.NORMAL;
 
   /** Creates a monitor for which no wait below {@code minStallMs} is a stall; 0 disables it. */
   public LatencyMonitor(int localId, long minStallMs, LeadershipLease lease, long nowMs) {
@@ -65,8 +75,10 @@ public final class LatencyMonitor {
     this.minStallMs = minStallMs;
     this.lease = lease;
     localDisk = new BrokerLatency(nowMs);
+    schedulingDelay = new SchedulingDelay(nowMs);
     lastCheckMs = nowMs;
-    resumeMs = nowMs;
+    clusterFastMs = nowMs;
+resumeMs = nowMs;
   }
 
   public boolean isEnabled() {
@@ -92,6 +104,7 @@ public final class LatencyMonitor {
     if (nowMs - lastCheckMs > MAX_CHECK_GAP_MS) {
       resumeMs = nowMs;
     }
+    schedulingDelay.addSample(nowMs - lastCheckMs - CHECK_INTERVAL_MS, nowMs);
     lastCheckMs = nowMs;
     compareBrokers(nowMs);
     for (int count = reviews.size(); count > 0; count--) {
@@ -100,12 +113,11 @@ public final class LatencyMonitor {
         reviews.add(review);
       }
     }
-    if (isHandingOver != (localDisk.isSlow() || localStallMs >= nowMs)) {
-      isHandingOver = !isHandingOver;
-      lease.setRenewalSuspended(isHandingOver);
-      if (isHandingOver) {
-        LOG.warn("Giving up leaderships: this broker syncs much more slowly than its followers");
-      }
+    BrokerCondition next = computeCondition(nowMs);
+    if (next != condition) {
+      LOG.info("The condition of this broker changes from {} to {}", condition, next);
+      condition = next;
+      lease.setCondition(next);
     }
   }
 
@@ -136,6 +148,16 @@ public final class LatencyMonitor {
     }
   }
 
+  private BrokerCondition computeCondition(long nowMs) {
+    if (localStallMs >= nowMs) {
+      return BrokerCondition.SLOW_DISK;
+    }
+    if (schedulingDelay.isCpuBound(nowMs)) {
+      return BrokerCondition.CPU_BOUND;
+    }
+    return localDisk.isSlow() ? BrokerCondition.SLOW_DISK : BrokerCondition.NORMAL;
+  }
+
   private void compareBrokers(long nowMs) {
     List<BrokerLatency> active =
         followers.values().stream().filter(follower -> follower.hasRecentSample(nowMs)).toList();
@@ -144,9 +166,10 @@ public final class LatencyMonitor {
         getTypicalValue(active.stream().mapToDouble(follower -> follower.getOverdueMs(nowMs)));
     overdueLatencyMs = Math.max(MIN_OVERDUE_LATENCY_MS, (long) (OVERDUE_RATIO * meanMs));
     adaptiveStallMs = (long) Math.max(STALL_MEAN_RATIO * meanMs, STALL_RATIO * overdueMs);
-    localDisk.updateSlowness(meanMs, overdueMs, nowMs);
+    boolean isClusterSlow = updateClusterSlowness(meanMs, nowMs);
+    localDisk.updateSlowness(meanMs, overdueMs, isClusterSlow, nowMs);
     followers.forEach((brokerId, follower) -> {
-      if (follower.updateSlowness(meanMs, overdueMs, nowMs)) {
+      if (follower.updateSlowness(meanMs, overdueMs, isClusterSlow, nowMs)) {
         LOG.info(
             "Follower {} is {}: it syncs a record in {} ms, and the typical follower in {} ms",
             brokerId,
@@ -155,6 +178,18 @@ public final class LatencyMonitor {
             Math.round(meanMs));
       }
     });
+  }
+
+  /** Returns whether the typical follower is slow, or others may still be recovering with it. */
+  private boolean updateClusterSlowness(double typicalMeanMs, long nowMs) {
+    if (typicalMeanMs <= MIN_OVERDUE_LATENCY_MS) {
+      clusterFastMs = nowMs;
+      return nowMs < clusterSlowUntilMs;
+    }
+    if (nowMs - clusterFastMs > MIN_CLUSTER_SLOWNESS_MS) {
+      clusterSlowUntilMs = nowMs + RECOVERY_MS;
+    }
+    return true;
   }
 
   /** Returns the lower tercile. The median would fail when one of two other racks is slow. */

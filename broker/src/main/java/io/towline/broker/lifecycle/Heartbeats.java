@@ -87,6 +87,7 @@ public final class Heartbeats implements AutoCloseable {
     intervalMs = config.get(LifecycleSettings.HEARTBEAT_INTERVAL_MS);
     lastAnswerMs = link.getNowMs();
     lastResultMs = lastAnswerMs - MIN_INTERVAL_MS;
+    lease.invalidate();
   }
 
   public void setGoal(Goal next) {
@@ -151,7 +152,7 @@ public final class Heartbeats implements AutoCloseable {
             report.getMetadataOffset(),
             requested == Goal.FENCED,
             requested == Goal.SHUT_DOWN,
-            report.getOfflineDirectoryIds(),
+            lease.appendCondition(report.getOfflineDirectoryIds()),
             report.findCordonedDirectoryIds());
     long sentMs = link.getNowMs();
     Futures.handleResult(
@@ -202,7 +203,7 @@ public final class Heartbeats implements AutoCloseable {
     }
     boolean isInTransition =
         requested == Goal.SHUT_DOWN || (requested == Goal.UNFENCED && isFenced);
-    return lease.applyResponse(
-        response, sentMs, isInTransition ? TRANSITION_INTERVAL_MS : intervalMs);
+    int delayMs = lease.applyResponse(response, sentMs, intervalMs);
+    return isInTransition ? Math.min(delayMs, TRANSITION_INTERVAL_MS) : delayMs;
   }
 }

@@ -49,7 +49,7 @@ final class Leadership {
   private @Nullable IsrProposal proposal;
   private long nextProposalMs = Long.MIN_VALUE;
   private long proposalBackoffMs;
-  private int[] addingReplicas = BrokerIds.NONE;
+  private @Nullable Partition reassigningState;
 
   Leadership(LocalBroker broker, int epoch, long epochStartOffset) {
     this.broker = broker;
@@ -86,7 +86,7 @@ final class Leadership {
                     findFollower(id),
                     () -> new FollowerProgress(id, broker.getLatencies().createProbe(id))))
             .toArray(FollowerProgress[]::new);
-    addingReplicas = state.addingReplicas();
+    reassigningState = state.isReassigning() ? state : null;
     commitIsr(state.isr(), state.partitionEpoch());
     if (state.partitionEpoch() == partitionEpoch) {
       electable = mergeIds(state.isr(), state.elr());
@@ -319,8 +319,7 @@ final class Leadership {
 
   /** A rebalance itself slows brokers down, and a move ends only once its replicas are in sync. */
   private boolean delaysReassignment(int brokerId) {
-    return BrokerIds.contains(addingReplicas, brokerId)
-        || (addingReplicas.length > 0 && BrokerIds.containsAll(isr, addingReplicas));
+    return reassigningState != null && reassigningState.isAwaitedByReassignment(brokerId);
   }
 
   private long getFastestLatencyMs(long nowMs) {
@@ -338,7 +337,7 @@ final class Leadership {
   private boolean isReplicatingTail(FollowerProgress follower, long leaderEndOffset, long nowMs) {
     return isInIsr(follower.brokerId)
         ? follower.endOffset != FollowerProgress.UNKNOWN
-        : addingReplicas.length == 0
+        : reassigningState == null
             && (follower.endOffset == leaderEndOffset
                 || nowMs - follower.caughtUpMs <= JOIN_WINDOW_MS);
   }

@@ -101,7 +101,7 @@ public final class BrokerHeartbeatHandler
         new BrokerHeartbeatResponse(
             0, ErrorCode.NONE.code(), isCaughtUp, result.isFenced(), shouldShutDown);
     return failureDetector.recordHeartbeat(
-        changes, result, request.currentMetadataOffset(), response);
+        changes, result, request, response);
   }
 
   @Override

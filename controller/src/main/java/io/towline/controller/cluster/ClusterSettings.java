@@ -20,7 +20,17 @@ public final class ClusterSettings {
           "towline.controller.suspicion.timeout.ms",
           600,
           0,
-          "The time without a heartbeat after which a Towline broker loses its leaderships and ISR memberships, without being fenced. It sends five heartbeats in that time. 0 disables all suspicion of brokers.");
+          "The time without a heartbeat after which a Towline broker loses its leaderships and ISR memberships, without being fenced. It sends five heartbeats in that time. It is at least 50, and the same on all controllers; 0 disables all suspicion of brokers.").map(ClusterSettings::validateSuspicionTimeout);
+
+  /** A lease is encoded in fifths of this timeout, and 0 ms would mean a long lease. */
+  private static final int MIN_SUSPICION_TIMEOUT_MS = 50;
 
   private ClusterSettings() {}
+
+  private static int validateSuspicionTimeout(int timeoutMs) {
+    if (timeoutMs != 0 && timeoutMs < MIN_SUSPICION_TIMEOUT_MS) {
+      throw new IllegalArgumentException("expected 0, or at least " + MIN_SUSPICION_TIMEOUT_MS);
+    }
+    return timeoutMs;
+  }
 }

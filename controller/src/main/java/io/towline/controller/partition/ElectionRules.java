@@ -1,5 +1,7 @@
 package io.towline.controller.partition;
 
+import java.util.function.IntFunction;
+import io.towline.node.Responsiveness;
 import io.towline.config.Config;
 import io.towline.metadata.Configs;
 import io.towline.metadata.MetadataView;
@@ -20,6 +22,7 @@ public final class ElectionRules {
   private final UnverifiedReplicas unverifiedReplicas = new UnverifiedReplicas();
   private ToIntBiFunction<PartitionKey, MetadataView> latestLogFinder =
       (_, _) -> Partition.NO_LEADER;
+  private IntFunction<Responsiveness> responsiveness = _ -> Responsiveness.NORMAL;
   private @Nullable Configs cachedConfigs;
   private String cachedTopicName = "";
   private int cachedMinIsr;
@@ -41,6 +44,16 @@ public final class ElectionRules {
   /** Sets the source of the broker with a leaderless partition's latest log, or -1 if unknown. */
   public void setLatestLogFinder(ToIntBiFunction<PartitionKey, MetadataView> finder) {
     latestLogFinder = finder;
+  }
+
+  /** Sets the source of each broker's responsiveness, by broker id. */
+  public void setResponsiveness(IntFunction<Responsiveness> source) {
+    responsiveness = source;
+  }
+
+  /** Returns whether a suspicion would move the leadership from {@code candidateId} straight back. */
+  boolean isLessResponsive(int candidateId, int leaderId) {
+    return responsiveness.apply(leaderId).isBetterThan(responsiveness.apply(candidateId));
   }
 
   int findLatestLog(PartitionKey key, MetadataView image) {

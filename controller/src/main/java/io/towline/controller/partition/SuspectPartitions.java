@@ -70,8 +70,9 @@ public final class SuspectPartitions {
       if (topic == null
           || partition == null
           || !partition.hasReplica(brokerId)
-          || partition.replicas()[0] != next.preferredLeaderId()) {
-        // An operator has deleted or reassigned the partition.
+          || partition.replicas()[0] != next.preferredLeaderId()
+ || partition.hasPreferredLeader()) {
+        // A return must not undo an operator's reassignment or election.
         iterator.remove();
       } else if (isElectable(image, partition, brokerId)) {
         var entry = new PartitionEntry(topic, next.index(), partition);
@@ -105,7 +106,7 @@ public final class SuspectPartitions {
   private boolean isExcluded(
       MetadataView image, Topic topic, Partition partition, int leaderId, int brokerId) {
     Responsiveness state = suspects.getResponsiveness(brokerId);
-    if (state == Responsiveness.NORMAL) {
+    if (state == Responsiveness.NORMAL || (state == Responsiveness.SLOW && partition.isAwaitedByReassignment(brokerId))) {
       return false;
     }
     // A stock leader's high watermark waits for an unfenced replica also outside the ISR.

@@ -1,5 +1,6 @@
 package io.towline.controller.suspicion;
 
+import io.towline.node.BrokerCondition;
 import io.towline.controller.partition.SuspectPartitions.MovedLeadership;
 import io.towline.metadata.BrokerIds;
 import io.towline.metadata.MetadataView;
@@ -47,6 +48,11 @@ final class BrokerHealth {
   long heartbeatMs;
   long leaseStartMs;
 
+  /** Whether the broker may hold a long lease from a controller that suspects no one. */
+  boolean mayHoldLongLease;
+
+  BrokerCondition condition = BrokerCondition.NORMAL;
+
   /** A lease requires this applied offset, before which the broker may have lost leaderships. */
   long minLeaseOffset;
 
@@ -84,12 +90,17 @@ final class BrokerHealth {
   }
 
   /** Returns how many leaders have recently removed this broker and not proposed it again. */
-  int countRemovals(long nowMs) {
+  private int countRemovals(long nowMs) {
     removalTimesMs.values().removeIf(removalMs -> nowMs - removalMs > MAX_REMOVAL_AGE_MS);
     return removalTimesMs.size();
   }
 
-  /** Returns those of these leaders that have had the time to propose it again. */
+  /** Returns whether the broker itself, or at least {@code minRemovalCount} leaders, find it slow. */
+  boolean looksSlow(int minRemovalCount, long nowMs) {
+    return condition == BrokerCondition.SLOW_DISK || countRemovals(nowMs) >= minRemovalCount;
+  }
+
+  /** Returns those leaders of {@link #countRemovals} that have had the time to propose it again. */
   List<Integer> listExcludingLeaders(boolean isAfterBurst, long nowMs) {
     long minAgeMs = isAfterBurst ? MIN_REMOVAL_AGE_AFTER_BURST_MS : MIN_REMOVAL_AGE_MS;
     return removalTimesMs.entrySet().stream()

@@ -1,5 +1,9 @@
 package io.towline.controller.suspicion;
 
+import static java.util.Objects.requireNonNull;
+import io.towline.protocol.message.cluster.BrokerHeartbeatRequest;
+import io.towline.metadata.MetadataView;
+import io.towline.node.BrokerCondition;
 import io.towline.controller.engine.ControllerEngine;
 import io.towline.controller.engine.Task;
 import io.towline.controller.operation.ChangeSet;
@@ -23,8 +27,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Suspects a broker that is silent, because its heartbeats have stopped, or slow, because several
- * leaders keep it out of their ISRs. It covers only brokers that honor a {@link LeadershipLease}.
+ * Suspects a broker that is silent, because its heartbeats have stopped, or slow, because it
+ * reports a slow disk or several leaders keep it out of their ISRs. It covers only brokers that honor a {@link LeadershipLease}.
  * The state is deterministic and lasts for one term. See journal/silent-and-slow-brokers.md.
  */
 public final class FailureDetector implements Suspects {
@@ -52,6 +56,7 @@ public final class FailureDetector implements Suspects {
   private final LongAdder suspicionCount = new LongAdder();
   private ControllerHealth controller = new ControllerHealth(0, 0);
   private ReplicaBursts bursts = new ReplicaBursts();
+  private ClusterOverload overload = new ClusterOverload();
   private long nextScanMs;
   private volatile Map<Integer, Suspicion> suspicions = Map.of();
 
@@ -86,22 +91,28 @@ public final class FailureDetector implements Suspects {
     suspicions = Map.of();
     controller = new ControllerHealth(timeoutMs / 2, nowMs);
     bursts = new ReplicaBursts();
+    overload = new ClusterOverload();
     nextScanMs = nowMs;
   }
 
   /** Records a heartbeat of {@code broker}, and returns {@code response} with its lease. */
   public BrokerHeartbeatResponse recordHeartbeat(
-      ChangeSet changes, Broker broker, long appliedOffset, BrokerHeartbeatResponse response) {
+      ChangeSet changes, Broker broker, BrokerHeartbeatRequest request, BrokerHeartbeatResponse response) {
     if (timeoutMs == 0 || !IncarnationIds.supportsLeases(broker.incarnationId())) {
       return response;
     }
     long nowMs = changes.getMonotonicMs();
     BrokerHealth health = getHealth(changes, broker);
     health.heartbeatMs = nowMs;
+    BrokerCondition condition = BrokerCondition.findIn(request.offlineLogDirs());
+    if (condition != null) {
+      health.condition = condition;
+      health.mayHoldLongLease = false;
+    }
     boolean isGranted =
         broker.isActive()
             && health.findSuspicion() == null
-            && appliedOffset >= health.minLeaseOffset
+            && request.currentMetadataOffset() >= health.minLeaseOffset
             && controller.isCommitting(nowMs);
     if (isGranted) {
       health.leaseStartMs = nowMs;
@@ -145,8 +156,15 @@ public final class FailureDetector implements Suspects {
     health.heartbeatMs = changes.getMonotonicMs();
     health.leaseStartMs = changes.getMonotonicMs();
     health.minLeaseOffset = changes.getImage().endOffset() - 1;
+    health.mayHoldLongLease = !areAllControllersSuspecting(changes.getImage());
     brokers.put(broker.id(), health);
     return health;
+  }
+
+  private static boolean areAllControllersSuspecting(MetadataView image) {
+    var controllers = image.cluster().controllers();
+    return controllers.size() > 0
+        && controllers.streamValues().allMatch(node -> IncarnationIds.findBuild(node.incarnationId()).isPresent());
   }
 
   private void checkBrokers(ChangeSet changes) {
@@ -159,7 +177,7 @@ public final class FailureDetector implements Suspects {
             .filter(health ->
                 nowMs - health.heartbeatMs > timeoutMs / 2
                     || health.findSuspicion() != null
-                    || health.countRemovals(nowMs) >= minRemovalCount)
+                    || health.looksSlow(minRemovalCount, nowMs))
             .count();
     boolean isReliable =
         controller.checkReliability(changes, 2 * unresponsiveCount >= monitored.size());
@@ -170,13 +188,22 @@ public final class FailureDetector implements Suspects {
       bursts.recordImage(changes.getCommittedImage(), nowMs);
       monitored.stream()
           .filter(health ->
-              health.findSuspicion() == null && health.countRemovals(nowMs) >= minRemovalCount)
+              health.findSuspicion() == null && health.looksSlow(minRemovalCount, nowMs))
           .forEach(health -> health.discardObsoleteRemovals(changes.getImage()));
     }
+    overload.recordSlowBrokers(
+        monitored.stream()
+            .filter(health -> nowMs - health.heartbeatMs <= timeoutMs / 2 && health.looksSlow(minRemovalCount, nowMs))
+            .map(health -> requireNonNull(changes.getImage().getBroker(health.brokerId)))
+            .toList(),
+        monitored.size(),
+        nowMs);
     var current = new TreeMap<Integer, Suspicion>();
     for (BrokerHealth health : monitored) {
       Responsiveness previous = health.getResponsiveness();
-      updateSuspicion(health, isReliable, minRemovalCount, nowMs);
+      if (!health.mayHoldLongLease) {
+updateSuspicion(health, isReliable, minRemovalCount, nowMs);
+}
       if (isScanDue
           && health.getResponsiveness() == Responsiveness.SLOW
           && health.tryReadmit(changes.getImage(), nowMs)) {
@@ -226,9 +253,14 @@ public final class FailureDetector implements Suspects {
       health.setSuspicion(new Suspicion(Responsiveness.SLOW, reason), nowMs);
     } else if (state == Responsiveness.NORMAL
         && isReliable
-        && health.countRemovals(nowMs) >= minRemovalCount) {
+        && !overload.isOverloaded(nowMs)
+ && health.condition != BrokerCondition.CPU_BOUND
+ && health.looksSlow(minRemovalCount, nowMs)) {
       List<Integer> leaderIds = health.listExcludingLeaders(bursts.hasRecentBurst(nowMs), nowMs);
-      if (leaderIds.size() >= minRemovalCount) {
+      if (health.condition == BrokerCondition.SLOW_DISK) {
+        String reason = "its disk syncs much more slowly than its followers";
+        suspectBroker(health, new Suspicion(Responsiveness.SLOW, reason), nowMs);
+      } else if (leaderIds.size() >= minRemovalCount) {
         String reason = "it replicates slowly from brokers %s".formatted(leaderIds);
         suspectBroker(health, new Suspicion(Responsiveness.SLOW, reason), nowMs);
       }

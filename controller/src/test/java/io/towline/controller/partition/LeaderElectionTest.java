@@ -43,19 +43,6 @@ class LeaderElectionTest {
             partition.leaderRecoveryState());
   }
 
-  private ErrorCode electLeader(int type, String topicName) {
-    var request =
-        new ElectLeadersRequest(
-            (byte) type, List.of(new ElectLeadersRequest.Topic(topicName, new int[] {0})), 0);
-    return ErrorCode.forCode(
-        controller
-            .call(request)
-            .replicaElectionResults()
-            .getFirst()
-            .partitionResult()
-            .getFirst()
-            .errorCode());
-  }
 
   @Test
   void replicasThatLeaveBelowTheMinimumIsrStayEligible() {
@@ -83,7 +70,7 @@ class LeaderElectionTest {
     controller.killBrokers(3, 1, 2);
     controller.startBrokers(1, 2, 3);
     assertThat(describePartition()).isEqualTo("leader=-1 isr=[] elr=[] last=[2] recovery=0");
-    assertThat(electLeader(1, "a")).isEqualTo(ErrorCode.NONE);
+    assertThat(controller.electLeader(1, "a")).isEqualTo(ErrorCode.NONE);
     assertThat(describePartition()).isEqualTo("leader=2 isr=[2] elr=[] last=[] recovery=1");
   }
 
@@ -195,13 +182,13 @@ class LeaderElectionTest {
 
   @Test
   void electLeadersReportsWhyItCannotElect() {
-    assertThat(electLeader(0, "unknown")).isEqualTo(ErrorCode.UNKNOWN_TOPIC_OR_PARTITION);
-    assertThat(electLeader(0, "a")).isEqualTo(ErrorCode.ELECTION_NOT_NEEDED);
-    assertThat(electLeader(2, "a")).isEqualTo(ErrorCode.INVALID_REQUEST);
+    assertThat(controller.electLeader(0, "unknown")).isEqualTo(ErrorCode.UNKNOWN_TOPIC_OR_PARTITION);
+    assertThat(controller.electLeader(0, "a")).isEqualTo(ErrorCode.ELECTION_NOT_NEEDED);
+    assertThat(controller.electLeader(2, "a")).isEqualTo(ErrorCode.INVALID_REQUEST);
     controller.killBrokers(1);
-    assertThat(electLeader(0, "a")).isEqualTo(ErrorCode.PREFERRED_LEADER_NOT_AVAILABLE);
+    assertThat(controller.electLeader(0, "a")).isEqualTo(ErrorCode.PREFERRED_LEADER_NOT_AVAILABLE);
     controller.killBrokers(2, 3);
-    assertThat(electLeader(1, "a")).isEqualTo(ErrorCode.ELIGIBLE_LEADERS_NOT_AVAILABLE);
+    assertThat(controller.electLeader(1, "a")).isEqualTo(ErrorCode.ELIGIBLE_LEADERS_NOT_AVAILABLE);
   }
 
   @Test

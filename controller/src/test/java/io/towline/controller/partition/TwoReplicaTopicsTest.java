@@ -21,9 +21,9 @@ class TwoReplicaTopicsTest {
     controller.createTopic("b", 1, 2, 3);
     assertThat(getOverrides("a")).containsEntry(MIN_ISR, "1");
     assertThat(getOverrides("b")).isEmpty();
-    reassignPartition("a", 1, 3);
+    controller.reassignPartition("a", 1, 3);
     assertThat(getOverrides("a")).containsEntry(MIN_ISR, "1");
-    reassignPartition("a", 1, 2, 3);
+    controller.reassignPartition("a", 1, 2, 3);
     assertThat(getOverrides("a")).isEmpty();
   }
 
@@ -31,7 +31,7 @@ class TwoReplicaTopicsTest {
   void clearsTheElrWhenItLowersTheMinimum() {
     controller.createTopic("a", 1, 2, 3);
     controller.killBrokers(3, 2);
-    reassignPartition("a", 1, 2);
+    controller.reassignPartition("a", 1, 2);
     assertThat(getOverrides("a")).containsEntry(MIN_ISR, "1");
     assertThat(controller.getPartition("a").elr()).isEmpty();
   }
@@ -48,12 +48,4 @@ class TwoReplicaTopicsTest {
     return controller.getImage().configs().get(ConfigResource.ofTopic(topicName));
   }
 
-  private void reassignPartition(String topicName, int... replicas) {
-    var partition = new AlterPartitionReassignmentsRequest.Partition(0, replicas);
-    controller.call(
-        new AlterPartitionReassignmentsRequest(
-            0,
-            true,
-            List.of(new AlterPartitionReassignmentsRequest.Topic(topicName, List.of(partition)))));
-  }
 }

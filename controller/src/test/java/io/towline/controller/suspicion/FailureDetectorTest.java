@@ -2,6 +2,19 @@ package io.towline.controller.suspicion;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
+import java.util.Arrays;
+import java.util.Map;
+import io.towline.controller.cluster.ClusterSettings;
+import io.towline.metadata.feature.MetadataVersion;
+import io.towline.metadata.PartitionCondition;
+import io.towline.protocol.metadata.RegisterControllerRecordBuilder;
+import io.towline.protocol.metadata.RegisterControllerRecord;
+import io.towline.node.BrokerCondition;
 import io.towline.controller.ControllerFixture;
 import io.towline.metadata.ConfigResource;
 import io.towline.node.IncarnationIds;
@@ -21,6 +34,7 @@ import org.junit.jupiter.api.Test;
 class FailureDetectorTest {
   private static final int[] ALL_IDS = {1, 2, 3, 4, 5};
   private static final int[] OTHER_IDS = {2, 3, 4, 5};
+  private static final int PREFERRED = 0;
   private static final int SILENCE_MS = 700;
 
   private final ControllerFixture controller = new ControllerFixture();
@@ -29,6 +43,7 @@ class FailureDetectorTest {
 
   FailureDetectorTest() {
     for (int brokerId : ALL_IDS) {
+ controller.conditions.put(brokerId, BrokerCondition.NORMAL);
       startBroker(brokerId, IncarnationIds.generateWithLeases(random));
     }
     controller.createTopic("led", 1, 2, 3);
@@ -80,9 +95,96 @@ class FailureDetectorTest {
 
   @Test
   void suspectsABrokerThatWasSilentBeforeTheFailover() {
-    controller.startNewEpoch();
+    controller.startNewEpoch(buildController(1000, IncarnationIds.generate(random)));
     controller.runFor(SILENCE_MS + 100, OTHER_IDS);
     assertPartition("led", 2, 2, 3);
+  }
+
+  @Test
+  void suspectsNoBrokerThatMayHoldAStockControllersLease() {
+    controller.startNewEpoch(
+        buildController(1000, IncarnationIds.generate(random)), buildController(1001, Uuid.generate(random)));
+    controller.runFor(3_000, OTHER_IDS);
+    // The response to this heartbeat may be lost.
+    controller.conditions.remove(1);
+    sendHeartbeat(1);
+    controller.runFor(3_000, OTHER_IDS);
+    assertPartition("led", 1, 1, 2, 3);
+
+    controller.conditions.put(1, BrokerCondition.NORMAL);
+    sendHeartbeat(1);
+    controller.runFor(SILENCE_MS, OTHER_IDS);
+    assertPartition("led", 2, 2, 3);
+  }
+
+  @Test
+  void refusesATimeoutThatNoLeaseCanEncode() {
+    assertThatThrownBy(() -> new ControllerFixture(MetadataVersion.LATEST, Map.of(ClusterSettings.SUSPICION_TIMEOUT_MS.name(), "4")))
+        .hasMessageContaining("expected 0, or at least 50");
+  }
+
+  @Test
+  void suspectsABrokerThatReportsASlowDisk() {
+    suspectForSlowDisk();
+    assertThat(Suspicion.formatReasons(detector.getSuspicions()))
+        .isEqualTo("1 its disk syncs much more slowly than its followers");
+    assertPartition("led", 2, 2, 3);
+  }
+
+  @Test
+  void suspectsNoSlowBrokerWhileItIsCpuBound() {
+    controller.conditions.put(1, BrokerCondition.CPU_BOUND);
+    proposeIsr("followed", 2, 3);
+    proposeIsr("also-followed", 3, 4);
+    controller.runFor(10_000, ALL_IDS);
+    assertThat(detector.getSuspicionCount()).isZero();
+
+    controller.conditions.put(1, BrokerCondition.NORMAL);
+    controller.runFor(100, ALL_IDS);
+    assertThat(detector.getSuspicions()).containsOnlyKeys(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 2, 2", "3, 2, 0", "4, 1, 4"})
+  void suspectsManySlowBrokersOnlyIfTheyShareARack(int slowCount, int rackCount, int expectedCount) {
+    for (int brokerId = 6; brokerId <= 12; brokerId++) {
+      startBroker(brokerId, IncarnationIds.generateWithLeases(random), "rack-" + brokerId % rackCount);
+      controller.conditions.put(brokerId, brokerId < 6 + slowCount ? BrokerCondition.SLOW_DISK : BrokerCondition.NORMAL);
+    }
+    int[] brokerIds = IntStream.rangeClosed(1, 12).toArray();
+    Arrays.stream(brokerIds).forEach(this::sendHeartbeat);
+    controller.runFor(3_000, brokerIds);
+    assertThat(detector.getSuspicionCount()).isEqualTo(expectedCount);
+  }
+
+  @Test
+  void completesReassignmentsThatWaitForASlowSuspect() {
+    controller.createTopic("moved", 2, 3, 4);
+    suspectForSlowDisk();
+    controller.reassignPartition("moved", 2, 3, 1);
+    controller.reassignPartition("followed", 2, 1);
+    assertThat(proposeIsr("moved", 2, 3, 4, 1)).isEqualTo(ErrorCode.NONE);
+    assertThat(proposeIsr("followed", 2, 3, 1)).isEqualTo(ErrorCode.NONE);
+    assertThat(controller.getImage().countPartitions(PartitionCondition.REASSIGNING)).isZero();
+    controller.runFor(500, ALL_IDS);
+    assertPartition("moved", 2, 2, 3);
+  }
+
+  @Test
+  void refusesAnElectionThatTheSuspicionWouldUndo() {
+    controller.createTopic("pair", 1, 2);
+    suspectForSlowDisk();
+    assertThat(controller.electLeader(PREFERRED, "pair")).isEqualTo(ErrorCode.PREFERRED_LEADER_NOT_AVAILABLE);
+    assertPartition("pair", 2, 1, 2);
+  }
+
+  @Test
+  void returnsNoLeadershipFromThePreferredLeader() {
+    controller.reassignPartition("led", 2, 1, 3);
+    controller.runFor(SILENCE_MS, OTHER_IDS);
+    assertThat(controller.electLeader(PREFERRED, "led")).isEqualTo(ErrorCode.ELECTION_NOT_NEEDED);
+    runWithProposals(7_000);
+    assertPartition("led", 2, 2, 3, 1);
   }
 
   @Test
@@ -220,11 +322,26 @@ class FailureDetectorTest {
     assertThat(response).isCompletedWithValueMatching(result -> !result.isCaughtUp());
   }
 
+  private static RegisterControllerRecord buildController(int nodeId, Uuid incarnationId) {
+    return new RegisterControllerRecordBuilder().setControllerId(nodeId).setIncarnationId(incarnationId).build();
+  }
+
+  private void suspectForSlowDisk() {
+    controller.conditions.put(1, BrokerCondition.SLOW_DISK);
+    controller.runFor(1_200, ALL_IDS);
+  }
+
+  
+
   private void startBroker(int brokerId, Uuid incarnationId) {
+    startBroker(brokerId, incarnationId, null);
+  }
+
+  private void startBroker(int brokerId, Uuid incarnationId, @Nullable String rack) {
     long observedEpoch = controller.getImage().endOffset();
     controller.startBroker(
         controller
-            .beginRegistration(brokerId)
+            .beginRegistration(brokerId).setRack(rack)
             .setIncarnationId(incarnationId)
             .setPreviousBrokerEpoch(RegistrationOrder.encodeObservedEpoch(observedEpoch))
             .build());

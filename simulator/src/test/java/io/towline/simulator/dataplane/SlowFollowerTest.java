@@ -4,6 +4,9 @@ import static io.towline.simulator.dataplane.Batches.createBatch;
 import static io.towline.simulator.dataplane.Batches.readValues;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.jspecify.annotations.Nullable;
+import java.util.List;
+import io.towline.node.BrokerCondition;
 import io.towline.node.LeadershipLease;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.cluster.BrokerHeartbeatResponseBuilder;
@@ -136,7 +139,7 @@ class SlowFollowerTest {
     // Syncs of up to 500 ms exceed the stall timeout, and three of them stay below MAX_LAG_MS.
     runLoad(60_000, 250, leader, second, third);
     assertThat(cluster.getPartition().partitionEpoch()).isEqualTo(partitionEpoch);
-    assertThat(renewLease()).isLessThan(LEASE_MS);
+    assertThat(renewLease()).isEqualTo(BrokerCondition.NORMAL);
   }
 
   @Test
@@ -152,15 +155,15 @@ class SlowFollowerTest {
   }
 
   @Test
-  void stopsRenewingItsLeaseWhileItsOwnDiskIsSlow() {
+  void reportsThatItsOwnDiskIsSlow() {
     runLoad(3_000, 100, leader);
-    assertThat(renewLease()).isEqualTo(HEARTBEAT_INTERVAL_MS);
+    assertThat(renewLease()).isEqualTo(BrokerCondition.SLOW_DISK);
     runLoad(7_000, 1);
-    assertThat(renewLease()).isLessThan(LEASE_MS);
+    assertThat(renewLease()).isEqualTo(BrokerCondition.NORMAL);
 
     leader.isDiskStalled = true;
     runLoad(1_200, 1);
-    assertThat(renewLease()).isEqualTo(HEARTBEAT_INTERVAL_MS);
+    assertThat(renewLease()).isEqualTo(BrokerCondition.SLOW_DISK);
   }
 
   @Test
@@ -191,18 +194,16 @@ class SlowFollowerTest {
     assertThat(cluster.getPartition().isr()).containsExactly(expectedIsr);
   }
 
-  /** Returns the delay until the leader's next heartbeat. */
-  private int renewLease() {
+  /** Returns what the leader's next heartbeat reports. */
+ private @Nullable BrokerCondition renewLease() {
     var response = new BrokerHeartbeatResponseBuilder().setIsFenced(false).build();
-    return leader
-        .getPlane()
-        .getReplicas()
-        .getBroker()
-        .getLease()
+    LeadershipLease lease = leader.getPlane().getReplicas().getBroker().getLease();
+ lease
         .applyResponse(
             LeadershipLease.encodeLease(response, LEASE_MS, true),
             leader.getScheduler().getNowMs(),
             HEARTBEAT_INTERVAL_MS);
+ return BrokerCondition.findIn(lease.appendCondition(List.of()));
   }
 
   /** Produces steadily, while each sync on {@code slowBrokers} takes about {@code meanSyncMs}. */

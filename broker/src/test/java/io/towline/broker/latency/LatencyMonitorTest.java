@@ -1,0 +1,75 @@
+package io.towline.broker.latency;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.node.BrokerCondition;
+import io.towline.node.LeadershipLease;
+import io.towline.node.Responsiveness;
+import io.towline.protocol.message.cluster.BrokerHeartbeatResponseBuilder;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** Broker 0 leads, and brokers 1 to 3 follow. */
+final class LatencyMonitorTest {
+  private final LeadershipLease lease = new LeadershipLease();
+  private final LatencyMonitor monitor = new LatencyMonitor(0, 300, lease, 0);
+  private final List<LatencyProbe> probes =
+      IntStream.range(0, 4).mapToObj(monitor::createProbe).toList();
+  private final long[] appendTimesMs = new long[probes.size()];
+  private long nowMs;
+
+  LatencyMonitorTest() {
+    lease.applyResponse(
+        LeadershipLease.encodeLease(new BrokerHeartbeatResponseBuilder().build(), 600, true), 0, 2_000);
+  }
+
+  @Test
+  void attributesSlowSyncsToTheProcessorIfTimersAreLateToo() {
+    runLoad(5_000, 20, 100, 2, 2, 2);
+    assertThat(findCondition()).isEqualTo(BrokerCondition.CPU_BOUND);
+    runLoad(10_000, 0, 100, 2, 2, 2);
+    assertThat(findCondition()).isEqualTo(BrokerCondition.SLOW_DISK);
+  }
+
+  @Test
+  void takesOccasionalPausesForNoContention() {
+    for (int count = 0; count < 10; count++) {
+      nowMs += 150;
+      runLoad(3_000, 0, 2, 2, 2, 2);
+      assertThat(findCondition()).isEqualTo(BrokerCondition.NORMAL);
+    }
+  }
+
+  @Test
+  void findsNoOutlierWhileEquallySlowDisksRecoverOneByOne() {
+    runLoad(10_000, 0, 200, 200, 200, 200);
+    runLoad(5_000, 0, 200, 200, 2, 2);
+    assertThat(findCondition()).isEqualTo(BrokerCondition.NORMAL);
+    assertThat(probes.get(1).getResponsiveness(2, nowMs)).isEqualTo(Responsiveness.NORMAL);
+    runLoad(5_000, 0, 200, 200, 2, 2);
+    assertThat(probes.get(1).getResponsiveness(2, nowMs)).isEqualTo(Responsiveness.SLOW);
+  }
+
+  private @Nullable BrokerCondition findCondition() {
+    return BrokerCondition.findIn(lease.appendCondition(List.of()));
+  }
+
+  /** Appends continuously, while each broker syncs in its entry of {@code latenciesMs}. */
+  private void runLoad(int durationMs, int timerDelayMs, int... latenciesMs) {
+    for (int elapsedMs = 1; elapsedMs <= durationMs; elapsedMs++) {
+      nowMs++;
+      for (int brokerId = 0; brokerId < probes.size(); brokerId++) {
+        if (nowMs - appendTimesMs[brokerId] >= latenciesMs[brokerId]) {
+          probes.get(brokerId).recordProgress(1, nowMs);
+          probes.get(brokerId).recordAppend(0, nowMs);
+          appendTimesMs[brokerId] = nowMs;
+        }
+      }
+      if (elapsedMs % (LatencyMonitor.CHECK_INTERVAL_MS + timerDelayMs) == 0) {
+        monitor.checkLatencies(nowMs);
+      }
+    }
+  }
+}

@@ -1,0 +1,33 @@
+package io.towline.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.protocol.message.cluster.BrokerHeartbeatResponse;
+import io.towline.protocol.message.cluster.BrokerHeartbeatResponseBuilder;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class LeadershipLeaseTest {
+  private static final int INTERVAL_MS = 2_000;
+  private static final BrokerHeartbeatResponse STOCK_RESPONSE =
+      new BrokerHeartbeatResponseBuilder().setIsFenced(false).setIsCaughtUp(true).build();
+
+  private final LeadershipLease lease = new LeadershipLease();
+
+  @Test
+  void expiresThreeIntervalsAfterAStockControllersResponse() {
+    assertThat(lease.applyResponse(STOCK_RESPONSE, 0, INTERVAL_MS)).isEqualTo(INTERVAL_MS);
+    assertThat(lease.isValid(3 * INTERVAL_MS - 1)).isTrue();
+    assertThat(lease.isValid(3 * INTERVAL_MS)).isFalse();
+  }
+
+  @Test
+  void reportsAConditionOnlyWithoutALongLease() {
+    lease.applyResponse(LeadershipLease.encodeLease(STOCK_RESPONSE, 600, true), 0, INTERVAL_MS);
+    assertThat(BrokerCondition.findIn(lease.appendCondition(List.of()))).isEqualTo(BrokerCondition.NORMAL);
+    assertThat(lease.isValid(600)).isFalse();
+
+    lease.applyResponse(STOCK_RESPONSE, 0, INTERVAL_MS);
+    assertThat(lease.appendCondition(List.of())).isEmpty();
+  }
+}
