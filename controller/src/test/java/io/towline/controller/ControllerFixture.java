@@ -3,10 +3,6 @@ package io.towline.controller;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.towline.protocol.message.topic.AlterPartitionReassignmentsRequest;
-import io.towline.protocol.message.topic.ElectLeadersRequest;
-import io.towline.node.BrokerCondition;
-import java.util.HashMap;
 import io.towline.config.Config;
 import io.towline.controller.engine.RequestOperation;
 import io.towline.controller.engine.Task;
@@ -30,6 +26,7 @@ import io.towline.network.Authorizer;
 import io.towline.network.Caller;
 import io.towline.network.Endpoint;
 import io.towline.network.SecurityProtocol;
+import io.towline.node.BrokerCondition;
 import io.towline.protocol.Api;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Principal;
@@ -40,7 +37,9 @@ import io.towline.protocol.message.cluster.AlterPartitionRequest;
 import io.towline.protocol.message.cluster.BrokerHeartbeatRequestBuilder;
 import io.towline.protocol.message.cluster.BrokerRegistrationRequest;
 import io.towline.protocol.message.cluster.BrokerRegistrationRequestBuilder;
+import io.towline.protocol.message.topic.AlterPartitionReassignmentsRequest;
 import io.towline.protocol.message.topic.CreateTopicsRequest;
+import io.towline.protocol.message.topic.ElectLeadersRequest;
 import io.towline.protocol.metadata.MetadataRecord;
 import io.towline.protocol.metadata.NoOpRecord;
 import io.towline.protocol.metadata.RegisteredEndpoint;
@@ -50,6 +49,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -278,7 +278,8 @@ public final class ControllerFixture {
   /** Starts a heartbeat of a broker that has applied the whole log. */
   public BrokerHeartbeatRequestBuilder beginHeartbeat(int brokerId) {
     BrokerCondition condition = conditions.get(brokerId);
-return new BrokerHeartbeatRequestBuilder().setOfflineLogDirs(condition == null ? List.of() : condition.appendTo(List.of()))
+    return new BrokerHeartbeatRequestBuilder()
+        .setOfflineLogDirs(condition == null ? List.of() : condition.appendTo(List.of()))
         .setBrokerId(brokerId)
         .setBrokerEpoch(getBroker(brokerId).epoch())
         .setCurrentMetadataOffset(image.endOffset() - 1);
@@ -360,7 +361,7 @@ return new BrokerHeartbeatRequestBuilder().setOfflineLogDirs(condition == null ?
     return ErrorCode.forCode(call(request).topics().getFirst().partitions().getFirst().errorCode());
   }
 
-    public void reassignPartition(String topicName, int... replicas) {
+  public void reassignPartition(String topicName, int... replicas) {
     var partition = new AlterPartitionReassignmentsRequest.Partition(0, replicas);
     call(
         new AlterPartitionReassignmentsRequest(
@@ -374,15 +375,10 @@ return new BrokerHeartbeatRequestBuilder().setOfflineLogDirs(condition == null ?
         new ElectLeadersRequest(
             (byte) type, List.of(new ElectLeadersRequest.Topic(topicName, new int[] {0})), 0);
     return ErrorCode.forCode(
-        call(request)
-            .replicaElectionResults()
-            .getFirst()
-            .partitionResult()
-            .getFirst()
-            .errorCode());
+        call(request).replicaElectionResults().getFirst().partitionResult().getFirst().errorCode());
   }
 
-public Broker getBroker(int brokerId) {
+  public Broker getBroker(int brokerId) {
     return requireNonNull(image.getBroker(brokerId));
   }
 

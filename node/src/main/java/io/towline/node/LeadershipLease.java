@@ -1,8 +1,8 @@
 package io.towline.node;
 
 import io.towline.protocol.Uuid;
-import java.util.List;
 import io.towline.protocol.message.cluster.BrokerHeartbeatResponse;
+import java.util.List;
 
 /**
  * The time during which the controller does not replace a partition leader on suspicion.
@@ -11,8 +11,8 @@ import io.towline.protocol.message.cluster.BrokerHeartbeatResponse;
  * <p>It is granted in heartbeat responses, to brokers for which {@link
  * IncarnationIds#supportsLeases} holds. {@code throttleTimeMs} is the delay until the next
  * heartbeat, and {@code isCaughtUp} renews the lease for {@value #HEARTBEATS_PER_LEASE} such
- * delays. A controller that never suspects answers with a delay of 0, which counts as a long lease of
- * {@value #INTERVALS_PER_LONG_LEASE} heartbeat intervals. A heartbeat with a {@link
+ * delays. A controller that never suspects answers with a delay of 0, which counts as a long lease
+ * of {@value #INTERVALS_PER_LONG_LEASE} heartbeat intervals. A heartbeat with a {@link
  * BrokerCondition} shows that the broker holds no long lease.
  */
 public final class LeadershipLease {

@@ -24,7 +24,8 @@ final class LeadershipLeaseTest {
   @Test
   void reportsAConditionOnlyWithoutALongLease() {
     lease.applyResponse(LeadershipLease.encodeLease(STOCK_RESPONSE, 600, true), 0, INTERVAL_MS);
-    assertThat(BrokerCondition.findIn(lease.appendCondition(List.of()))).isEqualTo(BrokerCondition.NORMAL);
+    assertThat(BrokerCondition.findIn(lease.appendCondition(List.of())))
+        .isEqualTo(BrokerCondition.NORMAL);
     assertThat(lease.isValid(600)).isFalse();
 
     lease.applyResponse(STOCK_RESPONSE, 0, INTERVAL_MS);

@@ -1,6 +1,7 @@
 package io.towline.bench.fleet;
 
 import io.towline.bench.harness.WorkloadProperties;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -21,12 +22,7 @@ public final class Fleet {
           .write(outputDirectory, ".*");
       return;
     }
-    var workload =
-        new WorkloadProperties(
-            "fleet-defaults.properties",
-            "(producer|admin)\\.set\\..+|\\w+\\.(launcher|(controller|broker)\\.set\\..+)",
-            Path.of(arguments[0]),
-            remainingArguments);
+    var workload = loadWorkload(Path.of(arguments[0]), remainingArguments);
     if (workload.getString("bootstrap.servers").isEmpty()) {
       runLocalClusters(workload, outputDirectory);
     } else {
@@ -36,6 +32,14 @@ public final class Fleet {
     }
     RunFiles.summarizeRuns(List.of(outputDirectory)).write(outputDirectory, ".*");
     System.exit(0);
+  }
+
+  static WorkloadProperties loadWorkload(Path file, List<String> overrides) throws IOException {
+    return new WorkloadProperties(
+        "fleet-defaults.properties",
+        "(producer|admin)\\.set\\..+|\\w+\\.(launcher|(controller|broker)\\.set\\..+)",
+        file,
+        overrides);
   }
 
   private static void runLocalClusters(WorkloadProperties workload, Path outputDirectory)

@@ -87,12 +87,17 @@ final class Producers {
             .mapToLong(draw -> (long) (partitionCount * Math.pow(draw, 3)))
             .mapToObj(rank -> topics.getPartition((int) (rank * RANK_STRIDE % partitionCount)))
             .toList();
-    double meanIntervalMs = 1000 / target.workload.getDouble("records.per.producer.second");
+    double initialRate = target.workload.getDouble("records.per.producer.second");
+    double rateIncreasePerMs = target.workload.getDouble("rate.increase.per.second") / 1000;
     try (var producer = target.createProducer(target.workload.getSection("producer.set."))) {
       partitions.forEach(partition -> producer.partitionsFor(partition.topic()));
-      for (double dueMs = (double) System.currentTimeMillis();
+      double startMs = (double) System.currentTimeMillis();
+      for (double dueMs = startMs;
           !threads.isStopping();
-          dueMs += random.nextExponential() * meanIntervalMs) {
+          dueMs +=
+              random.nextExponential()
+                  * 1000
+                  / (initialRate + rateIncreasePerMs * (dueMs - startMs))) {
         long intendedMs = (long) dueMs;
         long recordId = random.nextLong();
         Threads.sleepUntil(intendedMs);

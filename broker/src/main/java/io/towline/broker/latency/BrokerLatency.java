@@ -2,14 +2,11 @@ package io.towline.broker.latency;
 
 /** The recent latency of one broker, over all partitions that this broker leads. Thread-safe. */
 final class BrokerLatency {
-  
 
   /** A broker is slow once it has been overdue for about a third of the recent time. */
   static final double SLOW_OVERDUE_MS = 900;
 
   private static final double RECOVERED_OVERDUE_MS = 200;
-
-  
 
   /** How many times the typical broker's overdue time a slow one has. */
   private static final double SLOW_RATIO = 4;
@@ -26,7 +23,7 @@ final class BrokerLatency {
   private final RecentDuration overdue;
 
   private double meanMs;
-  
+
   private long countedUntilMs = Long.MIN_VALUE / 2;
   private long lastSampleMs = Long.MIN_VALUE / 2;
   private volatile boolean isSlow;
@@ -67,7 +64,8 @@ final class BrokerLatency {
    *
    * @param isClusterSlow whether the typical broker is slow too, or was until recently
    */
-  boolean updateSlowness(double typicalMeanMs, double typicalOverdueMs, boolean isClusterSlow, long nowMs) {
+  boolean updateSlowness(
+      double typicalMeanMs, double typicalOverdueMs, boolean isClusterSlow, long nowMs) {
     boolean wasSlow = isSlow;
     if (wasSlow) {
       isSlow =

@@ -78,7 +78,7 @@ public final class LatencyMonitor {
     schedulingDelay = new SchedulingDelay(nowMs);
     lastCheckMs = nowMs;
     clusterFastMs = nowMs;
-resumeMs = nowMs;
+    resumeMs = nowMs;
   }
 
   public boolean isEnabled() {

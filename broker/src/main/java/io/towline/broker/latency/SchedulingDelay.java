@@ -2,7 +2,8 @@ package io.towline.broker.latency;
 
 /**
  * Tells CPU contention from a slow disk or link, neither of which delays an event loop's timer.
- * Unlike the kernel's counters, the timer also shows stolen time, pauses and the loop's own backlog.
+ * Unlike the kernel's counters, the timer also shows stolen time, pauses and the loop's own
+ * backlog.
  */
 final class SchedulingDelay {
   /** A shorter delay is normal on a busy broker, and cannot add up to an overdue record. */

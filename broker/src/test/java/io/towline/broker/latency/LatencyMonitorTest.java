@@ -22,7 +22,9 @@ final class LatencyMonitorTest {
 
   LatencyMonitorTest() {
     lease.applyResponse(
-        LeadershipLease.encodeLease(new BrokerHeartbeatResponseBuilder().build(), 600, true), 0, 2_000);
+        LeadershipLease.encodeLease(new BrokerHeartbeatResponseBuilder().build(), 600, true),
+        0,
+        2_000);
   }
 
   @Test

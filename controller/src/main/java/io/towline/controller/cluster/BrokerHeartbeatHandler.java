@@ -100,8 +100,7 @@ public final class BrokerHeartbeatHandler
     var response =
         new BrokerHeartbeatResponse(
             0, ErrorCode.NONE.code(), isCaughtUp, result.isFenced(), shouldShutDown);
-    return failureDetector.recordHeartbeat(
-        changes, result, request, response);
+    return failureDetector.recordHeartbeat(changes, result, request, response);
   }
 
   @Override

@@ -17,10 +17,11 @@ public final class ClusterSettings {
 
   public static final Setting<Integer> SUSPICION_TIMEOUT_MS =
       Setting.defineInt(
-          "towline.controller.suspicion.timeout.ms",
-          600,
-          0,
-          "The time without a heartbeat after which a Towline broker loses its leaderships and ISR memberships, without being fenced. It sends five heartbeats in that time. It is at least 50, and the same on all controllers; 0 disables all suspicion of brokers.").map(ClusterSettings::validateSuspicionTimeout);
+              "towline.controller.suspicion.timeout.ms",
+              600,
+              0,
+              "The time without a heartbeat after which a Towline broker loses its leaderships and ISR memberships, without being fenced. It sends five heartbeats in that time. It is at least 50, and the same on all controllers; 0 disables all suspicion of brokers.")
+          .map(ClusterSettings::validateSuspicionTimeout);
 
   /** A lease is encoded in fifths of this timeout, and 0 ms would mean a long lease. */
   private static final int MIN_SUSPICION_TIMEOUT_MS = 50;

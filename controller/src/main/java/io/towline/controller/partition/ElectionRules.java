@@ -1,7 +1,5 @@
 package io.towline.controller.partition;
 
-import java.util.function.IntFunction;
-import io.towline.node.Responsiveness;
 import io.towline.config.Config;
 import io.towline.metadata.Configs;
 import io.towline.metadata.MetadataView;
@@ -9,7 +7,9 @@ import io.towline.metadata.Partition;
 import io.towline.metadata.Topic;
 import io.towline.metadata.config.EffectiveConfigs;
 import io.towline.metadata.config.TopicConfigs;
+import io.towline.node.Responsiveness;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntFunction;
 import java.util.function.ToIntBiFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +51,9 @@ public final class ElectionRules {
     responsiveness = source;
   }
 
-  /** Returns whether a suspicion would move the leadership from {@code candidateId} straight back. */
+  /**
+   * Returns whether a suspicion would move the leadership from {@code candidateId} straight back.
+   */
   boolean isLessResponsive(int candidateId, int leaderId) {
     return responsiveness.apply(leaderId).isBetterThan(responsiveness.apply(candidateId));
   }

@@ -216,7 +216,9 @@ final class PartitionChange {
     int[] candidates = isr.length > 0 ? isr : elr;
     int leader;
     int preferredId = preferredLeaderId == NO_BROKER ? replicas[0] : preferredLeaderId;
-    if (election == Election.PREFERRED && isElectable(preferredId, candidates) && !(current.hasLeader() && rules.isLessResponsive(preferredId, current.leader()))) {
+    if (election == Election.PREFERRED
+        && isElectable(preferredId, candidates)
+        && !(current.hasLeader() && rules.isLessResponsive(preferredId, current.leader()))) {
       leader = preferredId;
     } else {
       leader =

@@ -71,7 +71,7 @@ public final class SuspectPartitions {
           || partition == null
           || !partition.hasReplica(brokerId)
           || partition.replicas()[0] != next.preferredLeaderId()
- || partition.hasPreferredLeader()) {
+          || partition.hasPreferredLeader()) {
         // A return must not undo an operator's reassignment or election.
         iterator.remove();
       } else if (isElectable(image, partition, brokerId)) {
@@ -106,7 +106,8 @@ public final class SuspectPartitions {
   private boolean isExcluded(
       MetadataView image, Topic topic, Partition partition, int leaderId, int brokerId) {
     Responsiveness state = suspects.getResponsiveness(brokerId);
-    if (state == Responsiveness.NORMAL || (state == Responsiveness.SLOW && partition.isAwaitedByReassignment(brokerId))) {
+    if (state == Responsiveness.NORMAL
+        || (state == Responsiveness.SLOW && partition.isAwaitedByReassignment(brokerId))) {
       return false;
     }
     // A stock leader's high watermark waits for an unfenced replica also outside the ISR.

@@ -1,11 +1,11 @@
 package io.towline.controller.suspicion;
 
-import io.towline.node.BrokerCondition;
 import io.towline.controller.partition.SuspectPartitions.MovedLeadership;
 import io.towline.metadata.BrokerIds;
 import io.towline.metadata.MetadataView;
 import io.towline.metadata.Partition;
 import io.towline.metadata.PartitionEntry;
+import io.towline.node.BrokerCondition;
 import io.towline.node.Responsiveness;
 import java.util.HashSet;
 import java.util.List;
@@ -95,7 +95,9 @@ final class BrokerHealth {
     return removalTimesMs.size();
   }
 
-  /** Returns whether the broker itself, or at least {@code minRemovalCount} leaders, find it slow. */
+  /**
+   * Returns whether the broker itself, or at least {@code minRemovalCount} leaders, find it slow.
+   */
   boolean looksSlow(int minRemovalCount, long nowMs) {
     return condition == BrokerCondition.SLOW_DISK || countRemovals(nowMs) >= minRemovalCount;
   }

@@ -1,9 +1,7 @@
 package io.towline.controller.suspicion;
 
 import static java.util.Objects.requireNonNull;
-import io.towline.protocol.message.cluster.BrokerHeartbeatRequest;
-import io.towline.metadata.MetadataView;
-import io.towline.node.BrokerCondition;
+
 import io.towline.controller.engine.ControllerEngine;
 import io.towline.controller.engine.Task;
 import io.towline.controller.operation.ChangeSet;
@@ -12,9 +10,12 @@ import io.towline.controller.partition.ElectionRules;
 import io.towline.controller.partition.SuspectPartitions;
 import io.towline.controller.partition.Suspects;
 import io.towline.metadata.Broker;
+import io.towline.metadata.MetadataView;
+import io.towline.node.BrokerCondition;
 import io.towline.node.IncarnationIds;
 import io.towline.node.LeadershipLease;
 import io.towline.node.Responsiveness;
+import io.towline.protocol.message.cluster.BrokerHeartbeatRequest;
 import io.towline.protocol.message.cluster.BrokerHeartbeatResponse;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -28,8 +29,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Suspects a broker that is silent, because its heartbeats have stopped, or slow, because it
- * reports a slow disk or several leaders keep it out of their ISRs. It covers only brokers that honor a {@link LeadershipLease}.
- * The state is deterministic and lasts for one term. See journal/silent-and-slow-brokers.md.
+ * reports a slow disk or several leaders keep it out of their ISRs. It covers only brokers that
+ * honor a {@link LeadershipLease}. The state is deterministic and lasts for one term. See
+ * journal/silent-and-slow-brokers.md.
  */
 public final class FailureDetector implements Suspects {
   private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
@@ -97,7 +99,10 @@ public final class FailureDetector implements Suspects {
 
   /** Records a heartbeat of {@code broker}, and returns {@code response} with its lease. */
   public BrokerHeartbeatResponse recordHeartbeat(
-      ChangeSet changes, Broker broker, BrokerHeartbeatRequest request, BrokerHeartbeatResponse response) {
+      ChangeSet changes,
+      Broker broker,
+      BrokerHeartbeatRequest request,
+      BrokerHeartbeatResponse response) {
     if (timeoutMs == 0 || !IncarnationIds.supportsLeases(broker.incarnationId())) {
       return response;
     }
@@ -164,7 +169,9 @@ public final class FailureDetector implements Suspects {
   private static boolean areAllControllersSuspecting(MetadataView image) {
     var controllers = image.cluster().controllers();
     return controllers.size() > 0
-        && controllers.streamValues().allMatch(node -> IncarnationIds.findBuild(node.incarnationId()).isPresent());
+        && controllers
+            .streamValues()
+            .allMatch(node -> IncarnationIds.findBuild(node.incarnationId()).isPresent());
   }
 
   private void checkBrokers(ChangeSet changes) {
@@ -187,13 +194,15 @@ public final class FailureDetector implements Suspects {
       brokers.keySet().removeIf(brokerId -> changes.getImage().getBroker(brokerId) == null);
       bursts.recordImage(changes.getCommittedImage(), nowMs);
       monitored.stream()
-          .filter(health ->
-              health.findSuspicion() == null && health.looksSlow(minRemovalCount, nowMs))
+          .filter(
+              health -> health.findSuspicion() == null && health.looksSlow(minRemovalCount, nowMs))
           .forEach(health -> health.discardObsoleteRemovals(changes.getImage()));
     }
     overload.recordSlowBrokers(
         monitored.stream()
-            .filter(health -> nowMs - health.heartbeatMs <= timeoutMs / 2 && health.looksSlow(minRemovalCount, nowMs))
+            .filter(health ->
+                nowMs - health.heartbeatMs <= timeoutMs / 2
+                    && health.looksSlow(minRemovalCount, nowMs))
             .map(health -> requireNonNull(changes.getImage().getBroker(health.brokerId)))
             .toList(),
         monitored.size(),
@@ -202,8 +211,8 @@ public final class FailureDetector implements Suspects {
     for (BrokerHealth health : monitored) {
       Responsiveness previous = health.getResponsiveness();
       if (!health.mayHoldLongLease) {
-updateSuspicion(health, isReliable, minRemovalCount, nowMs);
-}
+        updateSuspicion(health, isReliable, minRemovalCount, nowMs);
+      }
       if (isScanDue
           && health.getResponsiveness() == Responsiveness.SLOW
           && health.tryReadmit(changes.getImage(), nowMs)) {
@@ -254,8 +263,8 @@ updateSuspicion(health, isReliable, minRemovalCount, nowMs);
     } else if (state == Responsiveness.NORMAL
         && isReliable
         && !overload.isOverloaded(nowMs)
- && health.condition != BrokerCondition.CPU_BOUND
- && health.looksSlow(minRemovalCount, nowMs)) {
+        && health.condition != BrokerCondition.CPU_BOUND
+        && health.looksSlow(minRemovalCount, nowMs)) {
       List<Integer> leaderIds = health.listExcludingLeaders(bursts.hasRecentBurst(nowMs), nowMs);
       if (health.condition == BrokerCondition.SLOW_DISK) {
         String reason = "its disk syncs much more slowly than its followers";

@@ -43,7 +43,6 @@ class LeaderElectionTest {
             partition.leaderRecoveryState());
   }
 
-
   @Test
   void replicasThatLeaveBelowTheMinimumIsrStayEligible() {
     controller.killBrokers(3, 2, 1);
@@ -182,7 +181,8 @@ class LeaderElectionTest {
 
   @Test
   void electLeadersReportsWhyItCannotElect() {
-    assertThat(controller.electLeader(0, "unknown")).isEqualTo(ErrorCode.UNKNOWN_TOPIC_OR_PARTITION);
+    assertThat(controller.electLeader(0, "unknown"))
+        .isEqualTo(ErrorCode.UNKNOWN_TOPIC_OR_PARTITION);
     assertThat(controller.electLeader(0, "a")).isEqualTo(ErrorCode.ELECTION_NOT_NEEDED);
     assertThat(controller.electLeader(2, "a")).isEqualTo(ErrorCode.INVALID_REQUEST);
     controller.killBrokers(1);

@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.towline.controller.ControllerFixture;
 import io.towline.metadata.ConfigResource;
 import io.towline.metadata.feature.MetadataVersion;
-import io.towline.protocol.message.topic.AlterPartitionReassignmentsRequest;
-import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -47,5 +45,4 @@ class TwoReplicaTopicsTest {
   private Map<String, String> getOverrides(String topicName) {
     return controller.getImage().configs().get(ConfigResource.ofTopic(topicName));
   }
-
 }

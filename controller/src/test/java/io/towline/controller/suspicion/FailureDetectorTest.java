@@ -1,22 +1,14 @@
 package io.towline.controller.suspicion;
 
 import static org.assertj.core.api.Assertions.assertThat;
-
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.IntStream;
-import java.util.Arrays;
-import java.util.Map;
-import io.towline.controller.cluster.ClusterSettings;
-import io.towline.metadata.feature.MetadataVersion;
-import io.towline.metadata.PartitionCondition;
-import io.towline.protocol.metadata.RegisterControllerRecordBuilder;
-import io.towline.protocol.metadata.RegisterControllerRecord;
-import io.towline.node.BrokerCondition;
+
 import io.towline.controller.ControllerFixture;
+import io.towline.controller.cluster.ClusterSettings;
 import io.towline.metadata.ConfigResource;
+import io.towline.metadata.PartitionCondition;
+import io.towline.metadata.feature.MetadataVersion;
+import io.towline.node.BrokerCondition;
 import io.towline.node.IncarnationIds;
 import io.towline.node.RegistrationOrder;
 import io.towline.protocol.ErrorCode;
@@ -25,10 +17,18 @@ import io.towline.protocol.message.cluster.BrokerHeartbeatResponse;
 import io.towline.protocol.metadata.ConfigRecord;
 import io.towline.protocol.metadata.PartitionChangeRecord;
 import io.towline.protocol.metadata.PartitionChangeRecordBuilder;
+import io.towline.protocol.metadata.RegisterControllerRecord;
+import io.towline.protocol.metadata.RegisterControllerRecordBuilder;
+import java.util.Arrays;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Broker 1 leads one partition and follows brokers 2 and 3 in two others. */
 class FailureDetectorTest {
@@ -43,7 +43,7 @@ class FailureDetectorTest {
 
   FailureDetectorTest() {
     for (int brokerId : ALL_IDS) {
- controller.conditions.put(brokerId, BrokerCondition.NORMAL);
+      controller.conditions.put(brokerId, BrokerCondition.NORMAL);
       startBroker(brokerId, IncarnationIds.generateWithLeases(random));
     }
     controller.createTopic("led", 1, 2, 3);
@@ -103,7 +103,8 @@ class FailureDetectorTest {
   @Test
   void suspectsNoBrokerThatMayHoldAStockControllersLease() {
     controller.startNewEpoch(
-        buildController(1000, IncarnationIds.generate(random)), buildController(1001, Uuid.generate(random)));
+        buildController(1000, IncarnationIds.generate(random)),
+        buildController(1001, Uuid.generate(random)));
     controller.runFor(3_000, OTHER_IDS);
     // The response to this heartbeat may be lost.
     controller.conditions.remove(1);
@@ -119,7 +120,9 @@ class FailureDetectorTest {
 
   @Test
   void refusesATimeoutThatNoLeaseCanEncode() {
-    assertThatThrownBy(() -> new ControllerFixture(MetadataVersion.LATEST, Map.of(ClusterSettings.SUSPICION_TIMEOUT_MS.name(), "4")))
+    assertThatThrownBy(() ->
+            new ControllerFixture(
+                MetadataVersion.LATEST, Map.of(ClusterSettings.SUSPICION_TIMEOUT_MS.name(), "4")))
         .hasMessageContaining("expected 0, or at least 50");
   }
 
@@ -146,10 +149,13 @@ class FailureDetectorTest {
 
   @ParameterizedTest
   @CsvSource({"2, 2, 2", "3, 2, 0", "4, 1, 4"})
-  void suspectsManySlowBrokersOnlyIfTheyShareARack(int slowCount, int rackCount, int expectedCount) {
+  void suspectsManySlowBrokersOnlyIfTheyShareARack(
+      int slowCount, int rackCount, int expectedCount) {
     for (int brokerId = 6; brokerId <= 12; brokerId++) {
-      startBroker(brokerId, IncarnationIds.generateWithLeases(random), "rack-" + brokerId % rackCount);
-      controller.conditions.put(brokerId, brokerId < 6 + slowCount ? BrokerCondition.SLOW_DISK : BrokerCondition.NORMAL);
+      startBroker(
+          brokerId, IncarnationIds.generateWithLeases(random), "rack-" + brokerId % rackCount);
+      controller.conditions.put(
+          brokerId, brokerId < 6 + slowCount ? BrokerCondition.SLOW_DISK : BrokerCondition.NORMAL);
     }
     int[] brokerIds = IntStream.rangeClosed(1, 12).toArray();
     Arrays.stream(brokerIds).forEach(this::sendHeartbeat);
@@ -174,7 +180,8 @@ class FailureDetectorTest {
   void refusesAnElectionThatTheSuspicionWouldUndo() {
     controller.createTopic("pair", 1, 2);
     suspectForSlowDisk();
-    assertThat(controller.electLeader(PREFERRED, "pair")).isEqualTo(ErrorCode.PREFERRED_LEADER_NOT_AVAILABLE);
+    assertThat(controller.electLeader(PREFERRED, "pair"))
+        .isEqualTo(ErrorCode.PREFERRED_LEADER_NOT_AVAILABLE);
     assertPartition("pair", 2, 1, 2);
   }
 
@@ -323,15 +330,16 @@ class FailureDetectorTest {
   }
 
   private static RegisterControllerRecord buildController(int nodeId, Uuid incarnationId) {
-    return new RegisterControllerRecordBuilder().setControllerId(nodeId).setIncarnationId(incarnationId).build();
+    return new RegisterControllerRecordBuilder()
+        .setControllerId(nodeId)
+        .setIncarnationId(incarnationId)
+        .build();
   }
 
   private void suspectForSlowDisk() {
     controller.conditions.put(1, BrokerCondition.SLOW_DISK);
     controller.runFor(1_200, ALL_IDS);
   }
-
-  
 
   private void startBroker(int brokerId, Uuid incarnationId) {
     startBroker(brokerId, incarnationId, null);
@@ -341,7 +349,8 @@ class FailureDetectorTest {
     long observedEpoch = controller.getImage().endOffset();
     controller.startBroker(
         controller
-            .beginRegistration(brokerId).setRack(rack)
+            .beginRegistration(brokerId)
+            .setRack(rack)
             .setIncarnationId(incarnationId)
             .setPreviousBrokerEpoch(RegistrationOrder.encodeObservedEpoch(observedEpoch))
             .build());

@@ -4,14 +4,14 @@ import static io.towline.simulator.dataplane.Batches.createBatch;
 import static io.towline.simulator.dataplane.Batches.readValues;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.jspecify.annotations.Nullable;
-import java.util.List;
 import io.towline.node.BrokerCondition;
 import io.towline.node.LeadershipLease;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.cluster.BrokerHeartbeatResponseBuilder;
 import java.io.IOException;
+import java.util.List;
 import java.util.Random;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -195,15 +195,14 @@ class SlowFollowerTest {
   }
 
   /** Returns what the leader's next heartbeat reports. */
- private @Nullable BrokerCondition renewLease() {
+  private @Nullable BrokerCondition renewLease() {
     var response = new BrokerHeartbeatResponseBuilder().setIsFenced(false).build();
     LeadershipLease lease = leader.getPlane().getReplicas().getBroker().getLease();
- lease
-        .applyResponse(
-            LeadershipLease.encodeLease(response, LEASE_MS, true),
-            leader.getScheduler().getNowMs(),
-            HEARTBEAT_INTERVAL_MS);
- return BrokerCondition.findIn(lease.appendCondition(List.of()));
+    lease.applyResponse(
+        LeadershipLease.encodeLease(response, LEASE_MS, true),
+        leader.getScheduler().getNowMs(),
+        HEARTBEAT_INTERVAL_MS);
+    return BrokerCondition.findIn(lease.appendCondition(List.of()));
   }
 
   /** Produces steadily, while each sync on {@code slowBrokers} takes about {@code meanSyncMs}. */

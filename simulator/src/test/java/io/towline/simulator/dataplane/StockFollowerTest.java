@@ -3,10 +3,10 @@ package io.towline.simulator.dataplane;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.towline.protocol.ErrorCode;
 import io.towline.broker.partition.ConfirmedLeaders;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.network.Futures;
+import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchRequestBuilder;
 import io.towline.protocol.message.fetch.FetchResponse;
@@ -79,7 +79,8 @@ class StockFollowerTest {
   void reportsAWithheldErrorBeforeThePollEnds() {
     cluster.runFor(2_000);
     int leaderEpoch = leader.getReplica(0).getLeaderEpoch();
-    FetchRequest full = new FetchRequestBuilder(buildPoll(0, leaderEpoch, 0, 0)).setMaxWaitMs(0).build();
+    FetchRequest full =
+        new FetchRequestBuilder(buildPoll(0, leaderEpoch, 0, 0)).setMaxWaitMs(0).build();
     int sessionId = cluster.awaitResponse(leader.fetch(full, ScriptedBroker.CALLER)).sessionId();
     var response = leader.fetch(buildPoll(0, leaderEpoch + 1, sessionId, 1), ScriptedBroker.CALLER);
     cluster.runFor(200);
@@ -96,16 +97,18 @@ class StockFollowerTest {
             .setCurrentLeaderEpoch(leaderEpoch)
             .build();
     return Batches.buildFetch(cluster.getTopicId(), position)
-            .setReplicaState(new FetchRequest.ReplicaState(2, BROKER_EPOCH))
-            .setSessionId(sessionId)
-            .setSessionEpoch(sessionEpoch)
-            .setMinBytes(1)
-            .setMaxWaitMs(10_000)
-            .build();
+        .setReplicaState(new FetchRequest.ReplicaState(2, BROKER_EPOCH))
+        .setSessionId(sessionId)
+        .setSessionEpoch(sessionEpoch)
+        .setMinBytes(1)
+        .setMaxWaitMs(10_000)
+        .build();
   }
 
   private void pollPartition(int partition, int sessionId, int sessionEpoch) {
-    FetchRequest request = buildPoll(partition, leader.getReplica(partition).getLeaderEpoch(), sessionId, sessionEpoch);
+    FetchRequest request =
+        buildPoll(
+            partition, leader.getReplica(partition).getLeaderEpoch(), sessionId, sessionEpoch);
     Futures.handleResult(
         leader.fetch(request, ScriptedBroker.CALLER),
         (result, _) -> {
