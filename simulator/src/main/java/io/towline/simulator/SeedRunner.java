@@ -1,5 +1,6 @@
 package io.towline.simulator;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.simulator.engine.Scheduler;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -26,10 +27,20 @@ public final class SeedRunner {
 
   private final Scenario scenario;
   private final int maxFailureCount;
+
+  @GuardedBy("this")
   private final Map<String, Long> counters = new TreeMap<>();
+
+  @GuardedBy("this")
   private final List<Failure> failures = new ArrayList<>();
+
+  @GuardedBy("this")
   private long seedCount;
+
+  @GuardedBy("this")
   private long simulatedMs;
+
+  @GuardedBy("this")
   private long eventCount;
 
   private SeedRunner(Scenario scenario, int maxFailureCount) {
@@ -47,9 +58,12 @@ public final class SeedRunner {
         executor.execute(() -> runner.runSeeds(nextSeed, firstSeed + count));
       }
     }
-    runner.failures.sort(Comparator.comparingLong(Failure::seed));
-    return new Report(
-        runner.seedCount, runner.simulatedMs, runner.eventCount, runner.counters, runner.failures);
+    return runner.createReport();
+  }
+
+  private synchronized Report createReport() {
+    failures.sort(Comparator.comparingLong(Failure::seed));
+    return new Report(seedCount, simulatedMs, eventCount, counters, failures);
   }
 
   private void runSeeds(AtomicLong nextSeed, long endSeed) {

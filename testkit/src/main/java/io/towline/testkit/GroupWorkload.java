@@ -1,5 +1,6 @@
 package io.towline.testkit;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -19,8 +20,13 @@ import org.apache.kafka.common.serialization.StringDeserializer;
  */
 public final class GroupWorkload extends Workload {
   private final KafkaConsumer<String, String> consumer;
+
+  @GuardedBy("this")
   private final Map<Integer, Long> nextOffsets = new HashMap<>();
+
+  @GuardedBy("this")
   private final Map<Integer, Long> committedOffsets = new HashMap<>();
+
   private final AtomicLong commitCount = new AtomicLong();
 
   private GroupWorkload(KafkaConsumer<String, String> consumer) {

@@ -2,6 +2,7 @@ package io.towline.bench.data;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.netty.channel.EventLoop;
 import io.towline.config.Setting;
 import io.towline.network.Client;
@@ -45,8 +46,13 @@ final class Routes {
   private final Map<Integer, Uuid> topicIds = new ConcurrentHashMap<>();
   private final Map<Uuid, Integer> topicIndexes = new ConcurrentHashMap<>();
   private final AtomicReferenceArray<Leader> leaders;
+
+  @GuardedBy("this")
   private final Set<Integer> staleTopics = new HashSet<>();
+
   private final Map<InetSocketAddress, RequestSender> senders = new ConcurrentHashMap<>();
+
+  @GuardedBy("this")
   private boolean isRefreshing;
 
   Routes(Workload workload, String bootstrapServers, Client client, EventLoop eventLoop) {

@@ -1,5 +1,6 @@
 package io.towline.bench.fleet;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -8,13 +9,16 @@ import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 
 /** Latencies, each with the intended send time of its request. Thread-safe. */
 final class Samples {
+  @GuardedBy("this")
   private final LongArrayList intendedTimesMs = new LongArrayList();
+
+  @GuardedBy("this")
   private final LongArrayList latenciesMs = new LongArrayList();
 
   /** Adds a request that was due at {@code intendedMs} and ends now. */
@@ -24,11 +28,13 @@ final class Samples {
 
   /** Returns the sorted latencies of the requests that were due in {@code window}. */
   synchronized long[] getLatenciesMs(Window window) {
-    return IntStream.range(0, latenciesMs.size())
-        .filter(index -> window.contains(intendedTimesMs.getLong(index)))
-        .mapToLong(latenciesMs::getLong)
-        .sorted()
-        .toArray();
+    LongStream.Builder selectedMs = LongStream.builder();
+    for (int index = 0; index < latenciesMs.size(); index++) {
+      if (window.contains(intendedTimesMs.getLong(index))) {
+        selectedMs.add(latenciesMs.getLong(index));
+      }
+    }
+    return selectedMs.build().sorted().toArray();
   }
 
   synchronized void writeFile(Path file) throws IOException {

@@ -22,7 +22,7 @@ import org.apache.kafka.common.utils.Utils;
 
 /** The cluster under test, with the stock clients that reach it. */
 final class Target implements AutoCloseable {
-  /** Generous, so that an overloaded cluster gives a figure instead of a failure. */
+  /** Long, so that an overloaded cluster gives a figure instead of a failure. */
   private static final int TIMEOUT_MS = 240_000;
 
   final WorkloadProperties workload;

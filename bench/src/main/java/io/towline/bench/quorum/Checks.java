@@ -1,5 +1,6 @@
 package io.towline.bench.quorum;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ConcurrentHashMap;
@@ -10,7 +11,9 @@ final class Checks {
 
   private static final int MAX_VIOLATION_COUNT = 50;
 
+  @GuardedBy("this")
   private final List<String> violations = new ArrayList<>();
+
   private final ConcurrentHashMap<Integer, Integer> leaderIdByEpoch = new ConcurrentHashMap<>();
   private volatile Leader latestLeader = new Leader(-1, 0);
 

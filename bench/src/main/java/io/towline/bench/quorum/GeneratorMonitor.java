@@ -1,5 +1,6 @@
 package io.towline.bench.quorum;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.util.List;
 import org.HdrHistogram.Histogram;
 
@@ -10,10 +11,20 @@ final class GeneratorMonitor {
 
   private final Simulation simulation;
   private final List<EventLoop> loops;
+
+  @GuardedBy("this")
   private long startNanos;
+
+  @GuardedBy("this")
   private long startCpuNanos;
+
+  @GuardedBy("this")
   private long[] startLoopCpuNanos = {};
+
+  @GuardedBy("this")
   private int windowCount;
+
+  @GuardedBy("this")
   private int saturatedWindowCount;
 
   GeneratorMonitor(Simulation simulation) {

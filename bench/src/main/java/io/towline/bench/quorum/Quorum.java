@@ -2,6 +2,7 @@ package io.towline.bench.quorum;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.netty.handler.ssl.SslContext;
 import io.towline.bench.harness.ProcessUsage;
 import io.towline.testkit.ChildProcess;
@@ -34,9 +35,17 @@ final class Quorum {
   private final NodeFiles files;
   private final Map<Integer, InetSocketAddress> voterAddresses = new TreeMap<>();
   private final @Nullable SslContext tlsContext;
+
+  @GuardedBy("this")
   private final Map<Integer, Process> servers = new TreeMap<>();
+
+  @GuardedBy("this")
   private final List<Process> startedProcesses = new ArrayList<>();
+
+  @GuardedBy("this")
   private final List<Path> dataDirectories = new ArrayList<>();
+
+  @GuardedBy("this")
   private boolean closed;
 
   Quorum(Workload workload, Path outputDirectory) throws IOException {

@@ -1,5 +1,6 @@
 package io.towline.bench.quorum;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.nio.ByteBuffer;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -25,7 +26,10 @@ final class SharedLog {
   private final int observerLoopCount;
   private final Consumer<Batch> committedBatchConsumer;
   private final ConcurrentHashMap<BatchKey, Batch> receivedBatches = new ConcurrentHashMap<>();
+
+  @GuardedBy("this")
   private final TreeMap<Long, Batch> committedBatches = new TreeMap<>();
+
   private volatile long committedEndOffset;
 
   SharedLog(Checks checks, int observerLoopCount, Consumer<Batch> committedBatchConsumer) {

@@ -61,7 +61,10 @@ final class ThreadScheduling {
       case "inherited" -> INHERITED;
       case "short_slice" -> SHORT_SLICE;
       case "real_time" -> REAL_TIME;
-      default -> throw new IllegalArgumentException("expected short_slice, real_time or inherited");
+      default ->
+          throw new IllegalArgumentException(
+              "generator.scheduling=%s: expected short_slice, real_time or inherited"
+                  .formatted(name));
     };
   }
 

@@ -235,7 +235,9 @@ class LogComparisonTest {
     assertThat(controller.getImage().countPartitions(PartitionCondition.NOT_ON_PREFERRED_LEADER))
         .isZero();
     assertThat(controller.brokerLogs.getRequestCount()).isLessThanOrEqualTo(isStock ? 45 : 6);
-    assertThat(controller.takeBatches()).allMatch(batch -> batch.size() <= 1_000);
+    assertThat(controller.takeBatches())
+        .hasSizeGreaterThan(3)
+        .allMatch(batch -> batch.size() <= 1_000);
   }
 
   /** Creates topic "a" on brokers 1 to 3, in leader epoch 100. */

@@ -39,7 +39,7 @@ class EarlySnapshotTest {
 
   @ParameterizedTest
   @CsvSource({"18, -1, true", "18, 10, false", "17, -1, false"})
-  void leaderOffersOneOnlyToASenderWithoutHighWatermark(
+  void leaderOffersASnapshotOnlyToASenderWithoutHighWatermark(
       short version, long highWatermark, boolean isSnapshotExpected) {
     var end = new LogPosition(3_000_000, 1);
     var log =
@@ -54,16 +54,16 @@ class EarlySnapshotTest {
             RoleName.LEADER,
             new ElectionState(1, 1, null),
             ENDPOINTS,
-            true,
-            false,
+            /* isLeaderAvailable= */ true,
+            /* hasLeaderContact= */ false,
             end.endOffset(),
             log,
             VoterHistory.createStatic(VOTERS),
             true,
             RecoveryPhase.CURRENT,
             null,
-            true,
-            false);
+            /* canReportLog= */ true,
+            /* isElectionStalled= */ false);
     var call =
         new FetchCall(
             version,

@@ -113,7 +113,7 @@ class SmallReplyCacheTest {
         true,
         RecoveryPhase.CURRENT,
         null,
-        true,
-        false);
+        /* canReportLog= */ true,
+        /* isElectionStalled= */ false);
   }
 }

@@ -5,10 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.towline.broker.coordinator.CoordinatorThread;
 import io.towline.broker.directory.DataDirectory;
 import io.towline.broker.directory.LogDirectories;
-import io.towline.broker.fetch.ConsumerConfirmations;
-import io.towline.broker.fetch.FetchHandler;
-import io.towline.broker.fetch.FetchOrigin;
-import io.towline.broker.fetch.OffsetLookups;
 import io.towline.broker.forward.Forwarder;
 import io.towline.broker.lifecycle.BrokerLifecycle;
 import io.towline.broker.lifecycle.BrokerStartException;
@@ -19,7 +15,6 @@ import io.towline.broker.manager.Environment;
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.Scheduler;
-import io.towline.broker.produce.ProduceOrigin;
 import io.towline.broker.replication.Peers;
 import io.towline.config.Config;
 import io.towline.config.resource.MemoryPool;
@@ -28,7 +23,6 @@ import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataImage;
 import io.towline.network.Endpoint;
 import io.towline.network.Futures;
-import io.towline.network.RequestMemory;
 import io.towline.network.RequestSender;
 import io.towline.network.SecurityProtocol;
 import io.towline.node.ActiveControllerChannel;
@@ -39,9 +33,6 @@ import io.towline.protocol.Api;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.protocol.Uuid;
-import io.towline.protocol.message.data.ListOffsetsRequest;
-import io.towline.protocol.message.data.ProduceRequest;
-import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.topic.CreateTopicsRequest;
 import io.towline.protocol.message.topic.DeleteTopicsRequest;
 import io.towline.protocol.record.RecordBatch;
@@ -99,41 +90,11 @@ final class SimulatedBroker implements MetadataListener, Peers {
     applier = new MetadataApplier(thread);
     forwarder = new Forwarder(createLink(), brokerId, applier);
     coordinators = new SimulatedCoordinators(host, thread);
-    host.getServer()
-        .addHandler(
-            ProduceRequest.class,
-            call ->
-                thread.execute(() ->
-                    requireNonNull(plane)
-                        .getProduceHandler()
-                        .handle(
-                            (ProduceRequest) call.getRequest(),
-                            new ProduceOrigin(
-                                Messages.CALLER,
-                                call.getVersion(),
-                                LISTENER_NAME,
-                                thread,
-                                () -> {},
-                                call::sendResponse))));
-    host.getServer()
-        .addHandler(FetchRequest.class, call -> thread.execute(() -> handleFetch(call)));
+    new DataPlaneHandlers(thread, () -> requireNonNull(plane)).registerHandlers(host);
     host.getServer()
         .addHandler(CreateTopicsRequest.class, call -> forwardRequest(call.getRequest(), call));
     host.getServer()
         .addHandler(DeleteTopicsRequest.class, call -> forwardRequest(call.getRequest(), call));
-    host.getServer()
-        .addHandler(
-            ListOffsetsRequest.class,
-            call ->
-                thread.execute(() ->
-                    new OffsetLookups(requireNonNull(plane).getReplicas())
-                        .listOffsets(
-                            (ListOffsetsRequest) call.getRequest(),
-                            call.getVersion(),
-                            Messages.CALLER,
-                            thread,
-                            call::sendResponse)));
-
     thread.execute(this::recoverAndRegister);
   }
 
@@ -206,23 +167,6 @@ final class SimulatedBroker implements MetadataListener, Peers {
             .getNetwork()
             .connect(host.getProcess(), peer.endpoints().getFirst().host()),
         thread);
-  }
-
-  private void handleFetch(Call call) {
-    var request = (FetchRequest) call.getRequest();
-    FetchHandler handler = requireNonNull(plane).getFetchHandler();
-    handler.handle(
-        request,
-        new FetchOrigin(
-            Messages.CALLER,
-            call.getVersion(),
-            LISTENER_NAME,
-            thread,
-            new ConsumerConfirmations(),
-            RequestMemory.UNCOUNTED,
-            response -> call.sendResponse(Messages.copyResponse(request, response))));
-    call.setNextRequestListener(
-        () -> thread.execute(() -> handler.interruptPoll(request, Messages.CALLER)));
   }
 
   private void recoverAndRegister() {

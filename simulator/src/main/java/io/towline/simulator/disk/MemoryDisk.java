@@ -1,5 +1,6 @@
 package io.towline.simulator.disk;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.protocol.Records;
 import io.towline.storage.disk.Disk;
 import io.towline.storage.disk.DiskFile;
@@ -35,19 +36,38 @@ public final class MemoryDisk implements Disk {
     }
   }
 
+  @GuardedBy("this")
   private final MemoryDirectory root = new MemoryDirectory();
+
+  @GuardedBy("this")
   private final Set<Path> lockedDirectories = new HashSet<>();
 
   /** Counts process restarts, which invalidate open files. */
+  @GuardedBy("this")
   private int incarnation;
 
+  @GuardedBy("this")
   private long remainingOperationCount = Long.MAX_VALUE;
+
+  @GuardedBy("this")
   private long capacityBytes = Long.MAX_VALUE;
+
+  @GuardedBy("this")
   private boolean failsNextSync;
+
+  @GuardedBy("this")
   private boolean losesNextSync;
+
+  @GuardedBy("this")
   private int openFileCount;
+
+  @GuardedBy("this")
   private long syncCount;
+
+  @GuardedBy("this")
   private long writtenBytes;
+
+  @GuardedBy("this")
   private Runnable accessListener = () -> {};
 
   /** Sets what runs on the caller's thread at each use of a path or an open file. */
@@ -132,7 +152,9 @@ public final class MemoryDisk implements Disk {
 
   @Override
   public synchronized DiskFile openForRead(Path path) throws IOException {
-    return new OpenFile(path, getFile(path));
+    var opened = new OpenFile(path, getFile(path), incarnation);
+    openFileCount++;
+    return opened;
   }
 
   @Override
@@ -222,7 +244,9 @@ public final class MemoryDisk implements Disk {
           throw new IOException(directory + ": an earlier sync failed");
         }
         hasFailed = true;
-        syncTree(directory, getDirectory(directory));
+        synchronized (MemoryDisk.this) {
+          syncTree(directory, getDirectory(directory));
+        }
         hasFailed = false;
       }
 
@@ -261,12 +285,14 @@ public final class MemoryDisk implements Disk {
     tree.visitTree(MemoryNode::sync);
   }
 
+  @GuardedBy("this")
   private void replaceTree(Path directory, MemoryNode content) throws IOException {
     MemoryDirectory parent = getDirectory(Disk.getParent(directory));
     parent.put(getName(directory), content);
     parent.sync();
   }
 
+  @GuardedBy("this")
   private void countOperation() throws IOException {
     if (remainingOperationCount == 0) {
       throw new IOException("Injected failure");
@@ -274,6 +300,7 @@ public final class MemoryDisk implements Disk {
     remainingOperationCount--;
   }
 
+  @GuardedBy("this")
   private @Nullable MemoryNode find(Path path) {
     accessListener.run();
     MemoryNode node = root;
@@ -283,6 +310,7 @@ public final class MemoryDisk implements Disk {
     return node;
   }
 
+  @GuardedBy("this")
   private MemoryFile getFile(Path path) throws NoSuchFileException {
     if (find(path) instanceof MemoryFile file) {
       return file;
@@ -290,6 +318,7 @@ public final class MemoryDisk implements Disk {
     throw new NoSuchFileException(path.toString());
   }
 
+  @GuardedBy("this")
   private MemoryDirectory getDirectory(Path path) throws NoSuchFileException {
     if (find(path) instanceof MemoryDirectory directory) {
       return directory;
@@ -304,13 +333,13 @@ public final class MemoryDisk implements Disk {
   private final class OpenFile implements DiskFile {
     private final Path path;
     private final MemoryFile file;
-    private final int owner = incarnation;
+    private final int ownerIncarnation;
     private boolean isClosed;
 
-    OpenFile(Path path, MemoryFile file) {
+    OpenFile(Path path, MemoryFile file, int ownerIncarnation) {
       this.path = path;
       this.file = file;
-      openFileCount++;
+      this.ownerIncarnation = ownerIncarnation;
     }
 
     @Override
@@ -374,16 +403,17 @@ public final class MemoryDisk implements Disk {
     @Override
     public void close() {
       synchronized (MemoryDisk.this) {
-        if (!isClosed && owner == incarnation) {
+        if (!isClosed && ownerIncarnation == incarnation) {
           openFileCount--;
         }
         isClosed = true;
       }
     }
 
+    @GuardedBy("MemoryDisk.this")
     private void ensureOpen() throws ClosedChannelException {
       accessListener.run();
-      if (isClosed || owner != incarnation) {
+      if (isClosed || ownerIncarnation != incarnation) {
         throw new ClosedChannelException();
       }
     }

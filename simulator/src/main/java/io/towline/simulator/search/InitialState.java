@@ -2,7 +2,10 @@ package io.towline.simulator.search;
 
 import io.towline.simulator.search.NetworkFault.Kind;
 
-/** The states from which a search starts. All but the first save it up to three events. */
+/**
+ * The states from which a search starts. Each but the first replaces up to three events of a
+ * sequence.
+ */
 enum InitialState {
   /** Every voter has the first record. */
   CONVERGED,

@@ -9,7 +9,7 @@ import io.towline.simulator.check.SafetyViolation;
 import java.util.List;
 
 /**
- * What the quorum has decided so far, whatever its disks remember.
+ * The elections and commits so far, including those that a disk has lost.
  *
  * @param electedEpochs has the bit of each epoch that has had a leader
  */

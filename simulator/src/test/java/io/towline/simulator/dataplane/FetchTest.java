@@ -7,7 +7,6 @@ import static io.towline.simulator.dataplane.Batches.readValues;
 import static io.towline.simulator.dataplane.ScriptedBroker.CALLER;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.towline.broker.fetch.OffsetLookups;
 import io.towline.network.Caller;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Principal;
@@ -220,18 +219,7 @@ class FetchTest {
   }
 
   private ListOffsetsResponse.Partition listOffset(int brokerId, long timestamp) {
-    var topic =
-        new ListOffsetsRequest.Topic(
-            ScriptedCluster.TOPIC, List.of(new ListOffsetsRequest.Partition(0, -1, timestamp)));
-    var result = new CompletableFuture<ListOffsetsResponse>();
-    new OffsetLookups(cluster.getBroker(brokerId).getPlane().getReplicas())
-        .listOffsets(
-            new ListOffsetsRequest(-1, (byte) 0, List.of(topic), 0),
-            (short) 11,
-            CALLER,
-            Runnable::run,
-            result::complete);
-    return cluster.awaitResponse(result).topics().getFirst().partitions().getFirst();
+    return cluster.awaitResponse(cluster.getBroker(brokerId).listOffset(0, timestamp, 0));
   }
 
   private List<FetchResponse.Partition> getPartitions(CompletableFuture<FetchResponse> response) {

@@ -15,7 +15,6 @@ import io.towline.protocol.message.data.DeleteRecordsResponse;
 import io.towline.protocol.message.data.DescribeProducersRequest;
 import io.towline.protocol.message.data.DescribeProducersResponse;
 import io.towline.protocol.message.data.ListOffsetsRequest;
-import io.towline.protocol.message.data.ListOffsetsRequestBuilder;
 import io.towline.protocol.message.data.ListOffsetsResponse;
 import io.towline.protocol.message.data.OffsetForLeaderEpochRequest;
 import io.towline.protocol.message.data.OffsetForLeaderEpochRequestBuilder;
@@ -209,6 +208,7 @@ class LeadershipConfirmationTest {
             Batches.buildFetch(cluster.getTopicId(), positions).build(), CALLER, connection);
     boolean isWaiting = !response.isDone();
     assertThat(cluster.awaitResponse(response).responses().getFirst().partitions())
+        .hasSize(indexes.length)
         .allMatch(partition -> partition.errorCode() == ErrorCode.NONE.code());
     return isWaiting;
   }
@@ -242,21 +242,9 @@ class LeadershipConfirmationTest {
   }
 
   private CompletableFuture<Short> listEndOffset(int partition) {
-    var lookup =
-        new ListOffsetsRequestBuilder.Partition()
-            .setPartitionIndex(partition)
-            .setTimestamp(ListOffsetsRequest.LATEST)
-            .build();
-    var request =
-        new ListOffsetsRequestBuilder()
-            .setReplicaId(-1)
-            .setTopics(List.of(new ListOffsetsRequest.Topic(TOPIC, List.of(lookup))))
-            .build();
-    var result = new CompletableFuture<ListOffsetsResponse>();
-    new OffsetLookups(first.getPlane().getReplicas())
-        .listOffsets(request, (short) 9, CALLER, first.getScheduler(), result::complete);
-    return result.thenApply(
-        response -> response.topics().getFirst().partitions().getFirst().errorCode());
+    return first
+        .listOffset(partition, ListOffsetsRequest.LATEST, 0)
+        .thenApply(ListOffsetsResponse.Partition::errorCode);
   }
 
   private CompletableFuture<Short> findEpochEnd() {

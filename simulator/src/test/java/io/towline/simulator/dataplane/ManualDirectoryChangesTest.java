@@ -62,13 +62,15 @@ class ManualDirectoryChangesTest {
     disk.rename(FIRST, SECOND);
     List<MemoryDisk.Backup> backups =
         List.of(disk.createBackup(FIRST.getParent()), disk.createBackup(SECOND.getParent()));
-    for (int operationCount = 0; operationCount < 80; operationCount++) {
+    boolean isInterrupted = true;
+    for (int operationCount = 0; isInterrupted; operationCount++) {
       for (MemoryDisk.Backup backup : backups) {
         disk.restore(backup);
       }
       disk.failAfterOperations(operationCount);
       try {
         broker.start(1);
+        isInterrupted = false;
       } catch (IOException e) {
         assertThat(e).hasMessageContaining("Injected failure");
       }

@@ -6,6 +6,7 @@ import io.towline.broker.directory.DataDirectory;
 import io.towline.broker.directory.LogDirectories;
 import io.towline.broker.fetch.ConsumerConfirmations;
 import io.towline.broker.fetch.FetchOrigin;
+import io.towline.broker.fetch.OffsetLookups;
 import io.towline.broker.manager.DataPlane;
 import io.towline.broker.manager.Environment;
 import io.towline.broker.partition.PartitionReplica;
@@ -28,6 +29,8 @@ import io.towline.protocol.Records;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.message.data.ListOffsetsRequest;
+import io.towline.protocol.message.data.ListOffsetsResponse;
 import io.towline.protocol.message.data.ProduceRequest;
 import io.towline.protocol.message.data.ProduceResponse;
 import io.towline.protocol.message.fetch.FetchRequest;
@@ -43,6 +46,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -240,6 +244,29 @@ final class ScriptedBroker {
     PartitionLog log = getReplica(0).getLog();
     log.forEachBatch(log.getStartOffset(), batch -> values.addAll(Batches.readValues(batch)));
     return values;
+  }
+
+  CompletableFuture<ListOffsetsResponse.Partition> listOffset(
+      int partition, long timestamp, int isolationLevel) {
+    var topic =
+        new ListOffsetsRequest.Topic(
+            ScriptedCluster.TOPIC,
+            List.of(new ListOffsetsRequest.Partition(partition, -1, timestamp)));
+    var result = new CompletableFuture<ListOffsetsResponse>();
+    new OffsetLookups(getPlane().getReplicas())
+        .listOffsets(
+            new ListOffsetsRequest(-1, (byte) isolationLevel, List.of(topic), 0),
+            (short) 11,
+            CALLER,
+            scheduler,
+            result::complete);
+    return result.thenApply(response -> response.topics().getFirst().partitions().getFirst());
+  }
+
+  /** Rolls and compacts partition 0, at a time when its records have {@code recordAge}. */
+  void compactLog(Duration recordAge) throws IOException {
+    getReplica(0).getLog().roll();
+    getReplica(0).getStore().compact(Batches.TIMESTAMP + recordAge.toMillis());
   }
 
   private void checkReplicaLocks() {

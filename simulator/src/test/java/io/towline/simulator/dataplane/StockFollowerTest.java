@@ -58,7 +58,7 @@ class StockFollowerTest {
 
     ConfirmedLeaders confirmed = cluster.awaitResponse(result);
     assertThat(replicas).allMatch(replica -> confirmed.contains(replica, 0));
-    assertThat(responses).allMatch(response -> response.errorCode() == 0);
+    assertThat(responses).isNotEmpty().allMatch(response -> response.errorCode() == 0);
   }
 
   @Test

@@ -2,7 +2,6 @@ package io.towline.simulator.dataplane;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.towline.broker.partition.PartitionReplica;
 import io.towline.metadata.ConfigResource;
 import io.towline.protocol.metadata.ConfigRecord;
 import io.towline.protocol.record.RecordBatch;
@@ -100,11 +99,11 @@ class TombstoneReplicationTest {
     cluster.electLeader(1, 1, 2);
     writeBatch("key=2");
     writeBatch("key=3");
-    compactLog(1, Duration.ofMinutes(10));
+    cluster.getBroker(1).compactLog(Duration.ofMinutes(10));
     cluster.start(3);
     waitUntilInSync();
     assertThat(third.readLog()).containsExactly("1", "2", "3");
-    compactLog(1, Duration.ofMinutes(11));
+    cluster.getBroker(1).compactLog(Duration.ofMinutes(11));
     assertThat(cluster.getBroker(1).readLog()).containsExactly("3");
   }
 
@@ -127,14 +126,8 @@ class TombstoneReplicationTest {
   }
 
   private void expireTombstones(int brokerId) throws IOException {
-    compactLog(brokerId, Duration.ofDays(2));
-    compactLog(brokerId, Duration.ofDays(4));
-  }
-
-  private void compactLog(int brokerId, Duration age) throws IOException {
-    PartitionReplica replica = cluster.getBroker(brokerId).getReplica(0);
-    replica.getLog().roll();
-    replica.getStore().compact(Batches.TIMESTAMP + age.toMillis());
+    cluster.getBroker(brokerId).compactLog(Duration.ofDays(2));
+    cluster.getBroker(brokerId).compactLog(Duration.ofDays(4));
   }
 
   private List<String> readKeys(int brokerId) throws IOException {

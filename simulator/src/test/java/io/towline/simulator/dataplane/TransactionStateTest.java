@@ -5,7 +5,6 @@ import static io.towline.simulator.dataplane.ScriptedTransactions.createBatch;
 import static io.towline.simulator.dataplane.ScriptedTransactions.createMarker;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.towline.broker.partition.PartitionReplica;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.data.AlterReplicaLogDirsRequest;
 import io.towline.protocol.message.data.DescribeProducersResponse;
@@ -147,7 +146,7 @@ class TransactionStateTest {
     transactions.commitTransaction(1, 0);
     first.getReplica(0).getLog().roll();
     long openOffset = transactions.writeRecord(2, 0, 0, "a2");
-    compactLog(first, 2);
+    first.compactLog(Duration.ofDays(2));
     assertThat(transactions.readCommitted(0)).containsExactly("a1");
     Retention.apply(first.getReplica(0).getLog(), Long.MAX_VALUE);
     assertThat(first.getReplica(0).getLog().getStartOffset()).isEqualTo(openOffset);
@@ -172,10 +171,10 @@ class TransactionStateTest {
     cluster.runFor(ScriptedCluster.FETCH_TIMEOUT_MS);
     for (ScriptedBroker broker : List.of(first, second)) {
       broker.getReplica(0).expireProducers(Long.MAX_VALUE);
-      compactLog(broker, 2);
+      broker.compactLog(Duration.ofDays(2));
       assertThat(listMarkerOffsets(broker)).containsExactly(2L, 4L, 6L, 8L);
       assertThat(broker.readLog()).contains("a1", "b2").doesNotContain("a2", "b1");
-      compactLog(broker, 4);
+      broker.compactLog(Duration.ofDays(4));
       assertThat(listMarkerOffsets(broker)).containsExactly(2L, 8L);
       assertThat(broker.getReplica(0).getLog().getTransactionOutcomes().aborted().isEmpty())
           .isTrue();
@@ -234,12 +233,6 @@ class TransactionStateTest {
     assertThat(cluster.getPartition().isr()).hasSize(3);
     cluster.electLeader(brokerId, 1, 2, 3);
     cluster.runFor(ScriptedCluster.EXCHANGE_MS);
-  }
-
-  private static void compactLog(ScriptedBroker broker, int ageDays) throws IOException {
-    PartitionReplica replica = broker.getReplica(0);
-    replica.getLog().roll();
-    replica.getStore().compact(Batches.TIMESTAMP + Duration.ofDays(ageDays).toMillis());
   }
 
   private static List<Long> listMarkerOffsets(ScriptedBroker broker) throws IOException {

@@ -5,7 +5,6 @@ import static io.towline.simulator.dataplane.ScriptedTransactions.createBatch;
 import static io.towline.simulator.dataplane.ScriptedTransactions.createMarker;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.towline.broker.fetch.OffsetLookups;
 import io.towline.node.IncarnationIds;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
@@ -18,7 +17,6 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -193,19 +191,8 @@ class TransactionalAppendTest {
   }
 
   private long listOffset(long timestamp, int isolationLevel) {
-    var topic =
-        new ListOffsetsRequest.Topic(
-            ScriptedCluster.TOPIC, List.of(new ListOffsetsRequest.Partition(0, -1, timestamp)));
-    var result = new CompletableFuture<ListOffsetsResponse>();
-    new OffsetLookups(leader.getPlane().getReplicas())
-        .listOffsets(
-            new ListOffsetsRequest(-1, (byte) isolationLevel, List.of(topic), 0),
-            (short) 9,
-            ScriptedBroker.CALLER,
-            leader.getScheduler(),
-            result::complete);
     ListOffsetsResponse.Partition partition =
-        cluster.awaitResponse(result).topics().getFirst().partitions().getFirst();
+        cluster.awaitResponse(leader.listOffset(0, timestamp, isolationLevel));
     assertThat(partition.errorCode()).isZero();
     return partition.offset();
   }
