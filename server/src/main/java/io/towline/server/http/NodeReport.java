@@ -1,5 +1,6 @@
 package io.towline.server.http;
 
+import io.towline.controller.suspicion.Suspicion;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.quorum.DescribeQuorumResponse;
 import io.towline.protocol.message.quorum.DescribeQuorumResponseBuilder;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param metadataCurrent if false, the brokers and partitions of {@code cluster} are the last known
  * @param metadataAgeMs the age of the newest applied record, by the clocks of its leader and this
  *     node; -1 if there is none
- * @param cluster on a node that does not lead, every lag is unknown
+ * @param cluster on a node that does not lead, every lag and every suspicion is unknown
  */
 record NodeReport(
     int nodeId,
@@ -47,6 +48,8 @@ record NodeReport(
       NodeComponents node, QuorumHistory history, Map<Integer, VoterProbes.Contact> voterContacts) {
     long timestampMs = node.publisher().getLatestUpdate().timestampMs();
     QuorumObservation quorum = QuorumObservation.observeQuorum(node);
+    Map<Integer, Suspicion> suspicions =
+        node.controller() == null ? Map.of() : node.controller().getStatus().suspicions();
     return new NodeReport(
         node.identity().nodeId(),
         node.identity().clusterId(),
@@ -60,8 +63,8 @@ record NodeReport(
                 .description()
                 .orElseGet(() -> describeWithoutProgress(quorum.status(), quorum.getLeaderId())),
             node.publisher().getImage(),
-            _ -> null,
-            _ -> null),
+            brokerId -> suspicions.containsKey(brokerId) ? suspicions.get(brokerId).reason() : null,
+            /* handovers= */ _ -> null),
         Latency.summarize(history.getCommitLatenciesNanos()),
         Latency.summarize(history.getSyncLatenciesNanos()),
         history.getElections(),

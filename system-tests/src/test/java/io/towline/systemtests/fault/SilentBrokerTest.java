@@ -96,6 +96,8 @@ class SilentBrokerTest {
     assertThat(ChildProcess.run(command, cluster.getDirectory()).requireSuccess())
         .containsPattern("101 +suspected +no heartbeat for 600 ms");
     assertThat(controller.readLog()).contains("Suspecting broker 101");
+    assertThat(controller.fetchHttp("/status.json").body())
+        .contains("\"suspicion\":\"no heartbeat for");
     cluster.waitUntil(
         "the metric of broker 101",
         () ->
