@@ -71,6 +71,7 @@ public final class WireWriter {
     clearContent();
     meter = MemoryMeter.UNLIMITED;
     sink = null;
+errorCounts = null;
     openTaggedFieldCount = 0;
   }
 
@@ -136,7 +137,7 @@ public final class WireWriter {
     }
   }
 
-  /** Returns how often each error was written since the previous call. */
+  /** Returns how often each error was written since the previous call or {@link #reset}. */
   public Map<ErrorCode, Long> takeErrorCounts() {
     Map<ErrorCode, Long> counts = errorCounts;
     errorCounts = null;
@@ -358,7 +359,7 @@ public final class WireWriter {
     }
     long requiredBytes = (long) position + addedBytes;
     if (requiredBytes > MAX_CAPACITY) {
-      throw new IllegalArgumentException("The encoded size exceeds " + MAX_CAPACITY + " bytes");
+      throw new IllegalArgumentException("The encoding needs %d bytes, above the limit of %d".formatted(requiredBytes, MAX_CAPACITY));
     }
     // The spare bytes keep the fields after one large value from doubling the array.
     int capacity =

@@ -47,18 +47,22 @@ public final class CoordinatorLookup {
   }
 
   /**
-   * Returns the topic of the group or transaction coordinators, or starts its creation and returns
+   * Returns the topic of the group coordinators, or starts its creation and returns
    * null.
    */
-  public @Nullable Topic findOrCreateTopic(boolean isGroup) {
+  public @Nullable Topic findOrCreateOffsetsTopic() {
+return findOrCreateTopic(/* isGroup= */ true);
+}
+
+private @Nullable Topic findOrCreateTopic(boolean isGroup) {
     MetadataImage image = images.get();
     Topic topic = image.getTopic(isGroup ? GroupCoordinator.TOPIC : TransactionCoordinator.TOPIC);
     if (topic == null) {
       int safeReplicaCount = image.cluster().getSafeReplicationFactor();
       topicCreator.accept(
           isGroup
-              ? describeOffsetsTopic(safeReplicaCount)
-              : describeTransactionTopic(safeReplicaCount));
+              ? buildOffsetsTopicCreation(safeReplicaCount)
+              : buildTransactionTopicCreation(safeReplicaCount));
     }
     return topic;
   }
@@ -124,7 +128,7 @@ public final class CoordinatorLookup {
             key, leader.id(), endpoint.host(), endpoint.port(), ErrorCode.NONE.code(), null);
   }
 
-  private CreateTopicsRequest.Topic describeOffsetsTopic(int safeReplicaCount) {
+  private CreateTopicsRequest.Topic buildOffsetsTopicCreation(int safeReplicaCount) {
     int replicaCount = config.find(GroupSettings.TOPIC_REPLICATION_FACTOR).orElse(safeReplicaCount);
     return new CreateTopicsRequest.Topic(
         GroupCoordinator.TOPIC,
@@ -138,7 +142,7 @@ public final class CoordinatorLookup {
                 "segment.bytes", config.get(GroupSettings.TOPIC_SEGMENT_BYTES).toString())));
   }
 
-  private CreateTopicsRequest.Topic describeTransactionTopic(int safeReplicaCount) {
+  private CreateTopicsRequest.Topic buildTransactionTopicCreation(int safeReplicaCount) {
     int replicaCount =
         config.find(TransactionSettings.TOPIC_REPLICATION_FACTOR).orElse(safeReplicaCount);
     var configs =

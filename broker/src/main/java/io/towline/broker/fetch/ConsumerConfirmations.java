@@ -17,7 +17,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * Holds back the answers on which the consumer of one connection acts for good, until the
+ * Delays the responses on which the consumer of one connection acts irreversibly, until the
  * leadership is confirmed. On OFFSET_OUT_OF_RANGE and a diverging epoch it changes its position. On
  * the first response at the end of a partition, librdkafka signals end of file.
  *
@@ -39,7 +39,7 @@ public final class ConsumerConfirmations {
     }
   }
 
-  /** Passes {@code plans} on, at once unless one needs a proof, and then on {@code scheduler}. */
+  /** Calls {@code next} immediately or, if one of {@code plans} needs a proof, on {@code scheduler}. */
   void confirmPlans(
       Replicas replicas, List<ReadPlan> plans, Scheduler scheduler, Consumer<List<ReadPlan>> next) {
     Set<PartitionReplica> unconfirmed = startResponse(plans, scheduler.getNowMs());

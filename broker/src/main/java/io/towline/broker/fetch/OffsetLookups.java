@@ -1,5 +1,6 @@
 package io.towline.broker.fetch;
 
+import java.util.Set;
 import io.towline.broker.partition.ConfirmedLeaders;
 import io.towline.broker.partition.LeaderView;
 import io.towline.broker.partition.PartitionReplica;
@@ -60,16 +61,7 @@ public final class OffsetLookups {
       Caller caller,
       Executor executor,
       Consumer<ListOffsetsResponse> responder) {
-    var requested = new LinkedHashSet<PartitionReplica>();
-    for (ListOffsetsRequest.Topic topic : request.topics()) {
-      if (caller.isAllowed(AclOperation.DESCRIBE, ResourceType.TOPIC, topic.name())) {
-        requested.addAll(
-            replicas.findAll(
-                topic.name(),
-                topic.partitions().stream()
-                    .mapToInt(ListOffsetsRequest.Partition::partitionIndex)));
-      }
-    }
+    Set<PartitionReplica> requested = replicas.findRequested(request.topics(), ListOffsetsRequest.Topic::name, topic -> topic.partitions().stream().mapToInt(ListOffsetsRequest.Partition::partitionIndex), name -> caller.isAllowed(AclOperation.DESCRIBE, ResourceType.TOPIC, name));
     replicas
         .getConfirmer()
         .confirm(
@@ -85,16 +77,7 @@ public final class OffsetLookups {
       Executor executor,
       Consumer<OffsetForLeaderEpochResponse> responder) {
     boolean isBroker = caller.isAllowedOnCluster(AclOperation.CLUSTER_ACTION);
-    var requested = new LinkedHashSet<PartitionReplica>();
-    for (OffsetForLeaderEpochRequest.Topic topic : request.topics()) {
-      if (isBroker || caller.isAllowed(AclOperation.DESCRIBE, ResourceType.TOPIC, topic.topic())) {
-        requested.addAll(
-            replicas.findAll(
-                topic.topic(),
-                topic.partitions().stream()
-                    .mapToInt(OffsetForLeaderEpochRequest.Partition::partition)));
-      }
-    }
+    Set<PartitionReplica> requested = replicas.findRequested(request.topics(), OffsetForLeaderEpochRequest.Topic::topic, topic -> topic.partitions().stream().mapToInt(OffsetForLeaderEpochRequest.Partition::partition), name -> isBroker || caller.isAllowed(AclOperation.DESCRIBE, ResourceType.TOPIC, name));
     replicas
         .getConfirmer()
         .confirm(

@@ -1,5 +1,6 @@
 package io.towline.broker.fetch;
 
+import io.towline.storage.batch.Batches;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.broker.partition.LeaderHint;
@@ -72,7 +73,7 @@ public final class ResponseReader {
                 plan.bounds().maxOffset(),
                 position.partitionMaxBytes(),
                 true);
-    // A fetcher that has fallen behind the cache gains nothing by waiting.
+    // An uncached fetchOffset is far from the log end, so the poll ends immediately.
     if (cached == null) {
       return limit;
     }
@@ -84,9 +85,7 @@ public final class ResponseReader {
 
   private static boolean endsBefore(Records records, long offset) {
     ByteBuffer lastBuffer =
-        records instanceof Records.Composite composite
-            ? composite.buffers().getLast().slice()
-            : records.toBuffer();
+        Batches.listBuffers(records).getLast().slice();
     return lastBuffer.hasRemaining()
         && RecordBatch.split(lastBuffer).getLast().endOffset() < offset;
   }

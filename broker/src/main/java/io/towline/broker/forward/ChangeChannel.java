@@ -133,8 +133,7 @@ final class ChangeChannel {
     }
 
     void start() {
-      if (isClosed || smallQueue.size() + bulkQueue.size() >= MAX_PENDING_CHANGES) {
-        failWithoutEffect(ConnectionException.Reason.CLOSED, "the channel is closed or full");
+      if (isClosed || smallQueue.size() + bulkQueue.size() >= MAX_PENDING_CHANGES) { failWithoutEffect(ConnectionException.Reason.CLOSED, isClosed ? "the channel is closed" : "%d changes are already queued".formatted(MAX_PENDING_CHANGES));
         return;
       }
       Runnable cancelTimeout = link.schedule(this::handleTimeout, TIMEOUT_MS);

@@ -72,7 +72,7 @@ record GroupRequests(GroupCoordinator coordinator) {
   private static boolean acceptsEmptyGroupId(ApiKey api) {
     return switch (api) {
       case OFFSET_COMMIT,
-          TXN_OFFSET_COMMIT,
+          
           OFFSET_FETCH,
           DESCRIBE_GROUPS,
           DELETE_GROUPS,

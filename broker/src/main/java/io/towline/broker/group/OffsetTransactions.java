@@ -1,5 +1,6 @@
 package io.towline.broker.group;
 
+import io.towline.coordinator.shard.Coordinator;
 import io.towline.broker.coordinator.Responses;
 import io.towline.broker.partition.AppendRequest;
 import io.towline.broker.partition.PartitionId;
@@ -54,7 +55,7 @@ final class OffsetTransactions {
     try {
       replica =
           requireReplica(
-              GroupCoordinator.getPartitionIndex(
+              Coordinator.getPartitionIndex(
                   request.groupId(), requireTopic().partitionCount()));
       guard = replica.startVerification(request.producerId(), request.producerEpoch());
     } catch (ApiException e) {

@@ -51,7 +51,7 @@ public final class LatencyProbe {
     return Math.max(lastLatencyMs, getWaitMs(nowMs));
   }
 
-  /** Judges a follower, given the latency of the partition's fastest follower. */
+  /** Classifies a follower, given the latency of the partition's fastest follower. */
   public Responsiveness getResponsiveness(long fastestLatencyMs, long nowMs) {
     if (monitor.isStalled(getWaitMs(nowMs), fastestLatencyMs)) {
       return Responsiveness.SILENT;
@@ -64,7 +64,7 @@ public final class LatencyProbe {
     return getWaitMs(nowMs) <= Math.max(monitor.getMinStallMs(), other.getLatencyMs(nowMs) / 2);
   }
 
-  /** Judges the leader's own disk, given the latency of the partition's fastest follower. */
+  /** Checks the leader's own disk for a stall, given the latency of the partition's fastest follower. */
   public void checkLocalDisk(long fastestLatencyMs, long nowMs) {
     monitor.checkLocalWait(getWaitMs(nowMs), fastestLatencyMs, nowMs);
   }

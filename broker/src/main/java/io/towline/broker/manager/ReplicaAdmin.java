@@ -1,5 +1,6 @@
 package io.towline.broker.manager;
 
+import java.util.Set;
 import io.towline.broker.partition.ConfirmedLeaders;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.Replicas;
@@ -60,16 +61,7 @@ public final class ReplicaAdmin {
       Scheduler scheduler,
       Consumer<DeleteRecordsResponse> responder) {
     long deadlineMs = scheduler.getNowMs() + request.timeoutMs();
-    var requested = new LinkedHashSet<PartitionReplica>();
-    for (DeleteRecordsRequest.Topic topic : request.topics()) {
-      if (caller.isAllowed(AclOperation.DELETE, ResourceType.TOPIC, topic.name())) {
-        requested.addAll(
-            replicas.findAll(
-                topic.name(),
-                topic.partitions().stream()
-                    .mapToInt(DeleteRecordsRequest.Partition::partitionIndex)));
-      }
-    }
+    Set<PartitionReplica> requested = replicas.findRequested(request.topics(), DeleteRecordsRequest.Topic::name, topic -> topic.partitions().stream().mapToInt(DeleteRecordsRequest.Partition::partitionIndex), name -> caller.isAllowed(AclOperation.DELETE, ResourceType.TOPIC, name));
     replicas
         .getConfirmer()
         .confirm(
@@ -88,12 +80,7 @@ public final class ReplicaAdmin {
       Caller caller,
       Executor executor,
       Consumer<DescribeProducersResponse> responder) {
-    var requested = new LinkedHashSet<PartitionReplica>();
-    for (DescribeProducersRequest.Topic topic : request.topics()) {
-      if (caller.isAllowed(AclOperation.READ, ResourceType.TOPIC, topic.name())) {
-        requested.addAll(replicas.findAll(topic.name(), Arrays.stream(topic.partitionIndexes())));
-      }
-    }
+    Set<PartitionReplica> requested = replicas.findRequested(request.topics(), DescribeProducersRequest.Topic::name, topic -> Arrays.stream(topic.partitionIndexes()), name -> caller.isAllowed(AclOperation.READ, ResourceType.TOPIC, name));
     requested.removeIf(replica -> !replica.isLeader());
     replicas
         .getConfirmer()

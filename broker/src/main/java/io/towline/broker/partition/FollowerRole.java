@@ -68,7 +68,7 @@ final class FollowerRole {
     if (isCurrent()) {
       hasServedConsumer = true;
       ReadBounds bounds =
-          replica.getReplicaLog().getReadBounds(position, leaderEpoch, /* isFollower= */ false);
+          LogBounds.computeReadBounds(replica.getReplicaLog(), position, leaderEpoch, /* isFollower= */ false);
       if (!bounds.isRefusal()) {
         return bounds;
       }

@@ -3,7 +3,7 @@ package io.towline.broker.partition;
 import java.util.List;
 
 /**
- * A replica's belief that it leads in {@code leaderEpoch}.
+ * A replica's unconfirmed claim that it leads in {@code leaderEpoch}.
  *
  * @param successorIds the other brokers, one of which is the first to act in any later epoch
  */

@@ -18,7 +18,7 @@ import java.util.function.Function;
  *
  * <p>The proof is a round trip to every possible successor, after which that broker still fetches
  * in the leader's epoch, or else the controller's answer. Time decides only when to ask the
- * controller and when to give up. All state is confined to the broker's scheduler.
+ * controller and when a call times out. All state is confined to the broker's scheduler.
  */
 public final class LeadershipConfirmer {
   /** A claim without a proof after this long counts as unconfirmed. */

@@ -240,7 +240,7 @@ public final class PartitionReplica {
   /** Returns the largest epoch up to {@code epoch} in the leader's log and its end, if defined. */
   public synchronized Optional<EpochCache.EpochEnd> findEpochEnd(int expectedEpoch, int epoch) {
     requireLeadership(expectedEpoch);
-    return log.findEpochEnd(epoch, leaderEpoch);
+    return LogBounds.findEpochEnd(getLog(), epoch, leaderEpoch);
   }
 
   /**
@@ -320,7 +320,7 @@ public final class PartitionReplica {
     ErrorCode error = checkLeadership(position.currentLeaderEpoch());
     boolean isFollower = closeError == ErrorCode.NONE && error == ErrorCode.NOT_LEADER_OR_FOLLOWER;
     return error == ErrorCode.NONE || isFollower
-        ? log.getBounds(position)
+        ? LogBounds.computeWholeLogBounds(log, position)
         : ReadBounds.ofError(error);
   }
 
@@ -332,7 +332,7 @@ public final class PartitionReplica {
    */
   public synchronized boolean recordFollowerFetch(
       int followerId, long brokerEpoch, FetchRequest.Partition position, long knownHighWatermark) {
-    // A diverged offset counts other records than the leader's.
+    // After a divergence, fetchOffset does not show which of this log's records the follower has.
     return !startRead(followerId, position).isRefusal()
         && requireNonNull(leader)
             .recordFollowerFetch(followerId, brokerEpoch, position, knownHighWatermark);

@@ -25,8 +25,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A partition's log together with the producer state that follows from it, and the rules by which a
- * leader's and a follower's log are matched. Its replica's lock guards it.
+ * A partition's log together with the producer state that follows from it, and the rules by which a follower applies its leader's responses to both. Its replica's lock guards it.
  */
 public final class ReplicaLog {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaLog.class);
@@ -216,88 +215,7 @@ public final class ReplicaLog {
         producers.copyBefore(offset, new MemoryPool(MAX_START_STATE_BYTES)));
   }
 
-  /** Returns the largest epoch up to {@code epoch} in a leader's log and its end, if defined. */
-  Optional<EpochCache.EpochEnd> findEpochEnd(int epoch, int leaderEpoch) {
-    if (epoch < 0 || epoch > leaderEpoch) {
-      return Optional.empty();
-    }
-    var atLogEnd = new EpochCache.EpochEnd(epoch, log.getEndOffset());
-    return Optional.of(
-        epoch == leaderEpoch
-            ? atLogEnd
-            : log.getEpochs().findEnd(epoch, atLogEnd.endOffset()).orElse(atLogEnd));
-  }
-
-  ReadBounds getReadBounds(FetchRequest.Partition position, int leaderEpoch, boolean isFollower) {
-    long startOffset = log.getStartOffset();
-    long endOffset = log.getEndOffset();
-    long highWatermark = log.getHighWatermark();
-    long fetchOffset = position.fetchOffset();
-    int lastEpoch = position.lastFetchedEpoch();
-    boolean isInRange = fetchOffset >= startOffset && lastEpoch <= leaderEpoch;
-    boolean matchesCurrentEpoch = lastEpoch == leaderEpoch && fetchOffset <= endOffset;
-    if (isInRange && lastEpoch >= 0 && !matchesCurrentEpoch) {
-      EpochCache.EpochEnd end = findEpochEnd(lastEpoch, leaderEpoch).orElseThrow();
-      if (end.epoch() < lastEpoch || end.endOffset() < fetchOffset) {
-        var divergence = new FetchResponse.DivergingEpoch(end.epoch(), end.endOffset());
-        return new ReadBounds(
-            ErrorCode.NONE,
-            startOffset,
-            highWatermark,
-            getLastStableOffset(),
-            -1,
-            leaderEpoch,
-            divergence);
-      }
-    }
-    if (!isInRange || fetchOffset > endOffset) {
-      // The start offset tells a follower where to restart without a ListOffsets round trip.
-      return new ReadBounds(
-          ErrorCode.OFFSET_OUT_OF_RANGE,
-          isFollower ? startOffset : -1,
-          -1,
-          -1,
-          -1,
-          leaderEpoch,
-          FetchResponse.DivergingEpoch.NONE);
-    }
-    return new ReadBounds(
-        ErrorCode.NONE,
-        startOffset,
-        highWatermark,
-        getLastStableOffset(),
-        isFollower ? endOffset : highWatermark,
-        leaderEpoch,
-        FetchResponse.DivergingEpoch.NONE);
-  }
-
-  /** Returns the bounds of the whole log, committed or not, or where {@code position} diverges. */
-  ReadBounds getBounds(FetchRequest.Partition position) {
-    if (position.lastFetchedEpoch() >= 0) {
-      EpochCache.EpochEnd end =
-          log.getEpochs()
-              .findEnd(position.lastFetchedEpoch(), log.getEndOffset())
-              .orElse(new EpochCache.EpochEnd(EpochCache.NO_EPOCH, log.getEndOffset()));
-      if (end.epoch() < position.lastFetchedEpoch() || end.endOffset() < position.fetchOffset()) {
-        return new ReadBounds(
-            ErrorCode.NONE,
-            log.getStartOffset(),
-            log.getHighWatermark(),
-            getLastStableOffset(),
-            -1,
-            PartitionReplica.ANY_EPOCH,
-            new FetchResponse.DivergingEpoch(end.epoch(), end.endOffset()));
-      }
-    }
-    return new ReadBounds(
-        ErrorCode.NONE,
-        log.getStartOffset(),
-        log.getHighWatermark(),
-        getLastStableOffset(),
-        log.getEndOffset(),
-        PartitionReplica.ANY_EPOCH,
-        FetchResponse.DivergingEpoch.NONE);
-  }
+  
 
   /** Returns a follower's request for what follows the log end. */
   FetchRequest.Partition getFetchPosition(int leaderEpoch, int maxBytes) {

@@ -1,5 +1,8 @@
 package io.towline.broker.partition;
 
+import java.util.function.Predicate;
+import java.util.function.Function;
+import java.util.Set;
 import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Partition;
@@ -51,17 +54,19 @@ public final class Replicas {
   }
 
   /**
-   * Returns the replicas on this broker among the partitions {@code indexes} of topic {@code name}.
+   * Returns the replicas on this broker among the {@code topics} of a request.
+   *
+   * @param isAllowed whether the caller may use the topic with a given name
    */
-  public List<PartitionReplica> findAll(String name, IntStream indexes) {
-    Topic topic = broker.getImage().getTopic(name);
-    return topic == null
-        ? List.of()
-        : indexes
-            .mapToObj(index -> replicas.get(new PartitionId(topic.id(), index)))
-            .filter(Objects::nonNull)
-            .distinct()
-            .toList();
+  public <T> Set<PartitionReplica> findRequested(List<T> topics, Function<T, String> nameGetter, Function<T, IntStream> indexGetter, Predicate<String> isAllowed) {
+    var found = new LinkedHashSet<PartitionReplica>();
+    for (T requested : topics) {
+      Topic topic = broker.getImage().getTopic(nameGetter.apply(requested));
+      if (topic != null && isAllowed.test(topic.name())) {
+        indexGetter.apply(requested).mapToObj(index -> replicas.get(new PartitionId(topic.id(), index))).filter(Objects::nonNull).forEach(found::add);
+      }
+    }
+    return found;
   }
 
   public LocalBroker getBroker() {

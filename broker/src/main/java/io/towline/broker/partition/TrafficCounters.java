@@ -134,7 +134,7 @@ public final class TrafficCounters {
     addAmount(replica, Kind.REPLICATION_BYTES_IN, sizeBytes);
   }
 
-  /** A replica that a reassignment has removed is no shrink. */
+  /** Compares only {@code state.replicas()}, so a removal by a reassignment does not count as a shrink. */
   void recordIsrChange(int[] previousIsr, Partition state) {
     boolean hasShrunk = false;
     boolean hasExpanded = false;

@@ -269,8 +269,7 @@ public final class ProduceHandler {
       }
 
       /**
-       * A producer gives a batch up or raises its epoch on {@code refusal}, which a successor may
-       * not give.
+       * On {@code refusal} a producer drops the batch or raises its epoch, although a later leader may accept it.
        */
       private void failOnceConfirmed(
           PartitionReplica replica, int leaderEpoch, ApiException refusal) {

@@ -118,7 +118,7 @@ public final class ClientQuotas implements ApiRegistry {
     boolean claimsToBeBroker =
         switch (request) {
           case FetchRequest fetch ->
-              fetch.replicaId() >= 0 || fetch.replicaState().replicaId() >= 0;
+              fetch.getSenderId() >= 0;
           case OffsetForLeaderEpochRequest query -> query.replicaId() >= 0;
           case AddPartitionsToTxnRequest addition -> !addition.transactions().isEmpty();
           case WriteTxnMarkersRequest _ -> true;
@@ -150,11 +150,11 @@ public final class ClientQuotas implements ApiRegistry {
 
   private int chargeConnection(InetAddress address) {
     var quotas = images.get().quotas();
-    QuotaTracker.Limit addressLimit =
-        quotas.isEmpty()
-            ? null
-            : QuotaTracker.findConnectionLimit(
-                quotas, address, hosts.getEntityName(quotas, address));
+    QuotaTracker.Limit addressLimit = null;
+if (!quotas.isEmpty()) {
+hosts.refreshNames(quotas);
+addressLimit = QuotaTracker.findConnectionLimit(quotas, address, hosts.getEntityName(address));
+}
     long nowNanos = System.nanoTime();
     int delayMs =
         Math.max(

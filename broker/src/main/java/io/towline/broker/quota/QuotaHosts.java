@@ -23,15 +23,19 @@ final class QuotaHosts {
     this.blockingExecutor = blockingExecutor;
   }
 
-  /** Returns the name that is known to resolve to {@code address}, or else its numeric form. */
+  /** Starts to resolve the names in {@code quotas}, unless they are resolved or a resolution is running. */
   @SuppressWarnings("ReferenceEquality") // Images share the quotas that did not change.
-  synchronized String getEntityName(Map<QuotaEntity, ?> quotas, InetAddress address) {
+  synchronized void refreshNames(Map<QuotaEntity, ?> quotas) {
     if (quotas != latestQuotas && !isResolving) {
       latestQuotas = quotas;
       isResolving = true;
       blockingExecutor.execute(() -> storeNames(resolveNames(quotas)));
     }
-    return namesByAddress.getOrDefault(address, address.getHostAddress());
+    }
+
+/** Returns the name that is known to resolve to {@code address}, or else its numeric form. */
+synchronized String getEntityName(InetAddress address) {
+return namesByAddress.getOrDefault(address, address.getHostAddress());
   }
 
   private synchronized void storeNames(Map<InetAddress, String> names) {

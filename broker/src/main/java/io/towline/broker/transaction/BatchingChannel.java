@@ -137,7 +137,7 @@ final class BatchingChannel<E, R extends Response> {
           });
     }
 
-    /** A new registration may have another address. */
+    /** Closes the idle senders after a change of {@code brokerEpoch}, because the address may differ. */
     private @Nullable RequestSender takeSender() {
       Broker registration = images.get().getBroker(brokerId);
       if (registration == null) {

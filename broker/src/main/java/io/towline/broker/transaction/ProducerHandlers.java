@@ -201,7 +201,7 @@ record ProducerHandlers(
     if (!exchange.caller().authorize(AclOperation.READ, ResourceType.GROUP, request.groupId())) {
       return completedFuture(ErrorCode.GROUP_AUTHORIZATION_FAILED);
     }
-    Topic topic = lookup.findOrCreateTopic(true);
+    Topic topic = lookup.findOrCreateOffsetsTopic();
     if (topic == null) {
       return completedFuture(ErrorCode.COORDINATOR_LOAD_IN_PROGRESS);
     }

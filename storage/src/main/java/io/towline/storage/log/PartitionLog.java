@@ -282,7 +282,7 @@ public final class PartitionLog extends Log {
     }
   }
 
-  /** Gives up the files of an idle log, which keep all of its records. Delete the log next. */
+  /** Flushes an idle log and renames its directory to a stray one. Delete the log next. */
   public void renameToStray(String reason) throws IOException {
     writeLock.lock();
     try {

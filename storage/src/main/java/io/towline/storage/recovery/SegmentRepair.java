@@ -247,7 +247,7 @@ final class SegmentRepair {
     return null;
   }
 
-  /** Two logs with one epoch at one offset are equal up to there. */
+  /** Two logs that have the same leader epoch at {@code lastOffset} are equal up to that offset. */
   private boolean isInLog(RecordBatch batch) {
     return batch.isValid()
         && batch.endOffset() <= log.getEndOffset()

@@ -1,0 +1,74 @@
+package io.towline.broker.partition;
+
+import io.towline.protocol.message.fetch.FetchResponse.DivergingEpoch;
+import io.towline.protocol.message.fetch.FetchRequest;
+import io.towline.protocol.ErrorCode;
+import io.towline.storage.log.PartitionLog;
+import io.towline.storage.EpochCache;
+import java.util.Optional;
+/** Compares fetch positions with a replica's log. The caller holds the replica's lock. */
+final class LogBounds {
+  private LogBounds() {}
+
+  /** Returns the largest epoch up to {@code epoch} in a leader's log and its end, if defined. */
+  static Optional<EpochCache.EpochEnd> findEpochEnd(PartitionLog log, int epoch, int leaderEpoch) {
+    if (epoch < 0 || epoch > leaderEpoch) {
+      return Optional.empty();
+    }
+    var atLogEnd = new EpochCache.EpochEnd(epoch, log.getEndOffset());
+    return Optional.of(
+        epoch == leaderEpoch
+            ? atLogEnd
+            : log.getEpochs().findEnd(epoch, atLogEnd.endOffset()).orElse(atLogEnd));
+  }
+
+  /** Returns what a follower or a consumer may read at {@code position}, or why it may not. */
+  static ReadBounds computeReadBounds(ReplicaLog replicaLog, FetchRequest.Partition position, int leaderEpoch, boolean isFollower) {
+    PartitionLog log = replicaLog.get();
+    long startOffset = log.getStartOffset();
+    long endOffset = log.getEndOffset();
+    long fetchOffset = position.fetchOffset();
+    int lastEpoch = position.lastFetchedEpoch();
+    boolean isInRange = fetchOffset >= startOffset && lastEpoch <= leaderEpoch;
+    boolean matchesCurrentEpoch = lastEpoch == leaderEpoch && fetchOffset <= endOffset;
+    if (isInRange && lastEpoch >= 0 && !matchesCurrentEpoch) {
+      EpochCache.EpochEnd end = findEpochEnd(log, lastEpoch, leaderEpoch).orElseThrow();
+      if (isDiverged(position, end)) {
+        return createDivergence(replicaLog, leaderEpoch, end);
+      }
+    }
+    if (!isInRange || fetchOffset > endOffset) {
+      // The start offset tells a follower where to restart without a ListOffsets round trip.
+      return new ReadBounds(ErrorCode.OFFSET_OUT_OF_RANGE, isFollower ? startOffset : -1, -1, -1, -1, leaderEpoch, DivergingEpoch.NONE);
+    }
+    return createBounds(replicaLog, isFollower ? endOffset : log.getHighWatermark(), leaderEpoch, DivergingEpoch.NONE);
+  }
+
+  /** Returns the bounds of the whole log, committed or not, or where {@code position} diverges. */
+  static ReadBounds computeWholeLogBounds(ReplicaLog replicaLog, FetchRequest.Partition position) {
+    PartitionLog log = replicaLog.get();
+    if (position.lastFetchedEpoch() >= 0) {
+      EpochCache.EpochEnd end =
+          log.getEpochs()
+              .findEnd(position.lastFetchedEpoch(), log.getEndOffset())
+              .orElse(new EpochCache.EpochEnd(EpochCache.NO_EPOCH, log.getEndOffset()));
+      if (isDiverged(position, end)) {
+        return createDivergence(replicaLog, PartitionReplica.ANY_EPOCH, end);
+      }
+    }
+    return createBounds(replicaLog, log.getEndOffset(), PartitionReplica.ANY_EPOCH, DivergingEpoch.NONE);
+  }
+
+  /** {@code end} is where the local log ends the {@code lastFetchedEpoch} of {@code position}. */
+  private static boolean isDiverged(FetchRequest.Partition position, EpochCache.EpochEnd end) {
+    return end.epoch() < position.lastFetchedEpoch() || end.endOffset() < position.fetchOffset();
+  }
+
+  private static ReadBounds createDivergence(ReplicaLog replicaLog, int leaderEpoch, EpochCache.EpochEnd end) {
+    return createBounds(replicaLog, -1, leaderEpoch, new DivergingEpoch(end.epoch(), end.endOffset()));
+  }
+
+  private static ReadBounds createBounds(ReplicaLog replicaLog, long maxOffset, int leaderEpoch, DivergingEpoch divergence) {
+    return new ReadBounds(ErrorCode.NONE, replicaLog.get().getStartOffset(), replicaLog.get().getHighWatermark(), replicaLog.getLastStableOffset(), maxOffset, leaderEpoch, divergence);
+  }
+}
