@@ -71,7 +71,7 @@ public final class WireWriter {
     clearContent();
     meter = MemoryMeter.UNLIMITED;
     sink = null;
-errorCounts = null;
+    errorCounts = null;
     openTaggedFieldCount = 0;
   }
 
@@ -359,7 +359,9 @@ errorCounts = null;
     }
     long requiredBytes = (long) position + addedBytes;
     if (requiredBytes > MAX_CAPACITY) {
-      throw new IllegalArgumentException("The encoding needs %d bytes, above the limit of %d".formatted(requiredBytes, MAX_CAPACITY));
+      throw new IllegalArgumentException(
+          "The encoding needs %d bytes, above the limit of %d"
+              .formatted(requiredBytes, MAX_CAPACITY));
     }
     // The spare bytes keep the fields after one large value from doubling the array.
     int capacity =

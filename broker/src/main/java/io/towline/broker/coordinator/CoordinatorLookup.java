@@ -46,15 +46,12 @@ public final class CoordinatorLookup {
     this.topicCreator = topicCreator;
   }
 
-  /**
-   * Returns the topic of the group coordinators, or starts its creation and returns
-   * null.
-   */
+  /** Returns the topic of the group coordinators, or starts its creation and returns null. */
   public @Nullable Topic findOrCreateOffsetsTopic() {
-return findOrCreateTopic(/* isGroup= */ true);
-}
+    return findOrCreateTopic(/* isGroup= */ true);
+  }
 
-private @Nullable Topic findOrCreateTopic(boolean isGroup) {
+  private @Nullable Topic findOrCreateTopic(boolean isGroup) {
     MetadataImage image = images.get();
     Topic topic = image.getTopic(isGroup ? GroupCoordinator.TOPIC : TransactionCoordinator.TOPIC);
     if (topic == null) {

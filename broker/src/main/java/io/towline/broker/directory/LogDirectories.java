@@ -2,6 +2,7 @@ package io.towline.broker.directory;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.ReplicaLog;
@@ -48,7 +49,11 @@ public final class LogDirectories {
   private final List<DataDirectory> directories;
   private final MemoryPool producerPool;
   private final Set<Uuid> offlineIds = ConcurrentHashMap.newKeySet();
+
+  @GuardedBy("this")
   private final Map<LogName, ReplicaLog> unclaimedLogs = new LinkedHashMap<>();
+
+  @GuardedBy("this")
   private final Map<Uuid, Integer> logCounts = new HashMap<>();
 
   /** Reads the producer state of the logs that {@code directories} have recovered. */
@@ -135,7 +140,7 @@ public final class LogDirectories {
       }
       Comparator<DataDirectory> preference =
           Comparator.comparing((DataDirectory directory) -> cordonedIds.contains(directory.id()))
-              .thenComparing(directory -> logCounts.getOrDefault(directory.id(), 0));
+              .thenComparing(this::getLogCount);
       log =
           ReplicaLog.create(
               requireNonNull(assigned.orElseGet(() -> Collections.min(online, preference)).store()),
@@ -208,7 +213,11 @@ public final class LogDirectories {
     }
   }
 
-  private boolean recoverLogs(LogStore store, long wallClockMs) {
+  private synchronized int getLogCount(DataDirectory directory) {
+return logCounts.getOrDefault(directory.id(), 0);
+}
+
+private synchronized boolean recoverLogs(LogStore store, long wallClockMs) {
     var logs = new ConcurrentSkipListMap<Path, ReplicaLog>();
     try {
       // A log without saved state, as after a conversion, is read from its start.

@@ -1,5 +1,6 @@
 package io.towline.broker.fetch;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -12,8 +13,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class ChangeQueue {
   private final Runnable wakeTask;
+
+  @GuardedBy("this")
   private final List<SessionEntry> entries = new ArrayList<>();
+
+  @GuardedBy("this")
   private boolean hasUrgentChange;
+
+  @GuardedBy("this")
   private @Nullable Executor parkedExecutor;
 
   ChangeQueue(Runnable wakeTask) {

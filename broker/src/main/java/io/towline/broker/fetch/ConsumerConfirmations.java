@@ -2,6 +2,7 @@ package io.towline.broker.fetch;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.broker.partition.ConfirmedLeaders;
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.PartitionReplica;
@@ -29,8 +30,10 @@ public final class ConsumerConfirmations {
   public static final int MAX_IDLE_MS = 250;
 
   /** The partitions that every response has listed since their end was confirmed. */
+  @GuardedBy("this")
   private Set<PartitionId> confirmedIds = new HashSet<>();
 
+  @GuardedBy("this")
   private long lastResponseMs;
 
   synchronized void recordRequest(long nowMs) {
@@ -39,7 +42,9 @@ public final class ConsumerConfirmations {
     }
   }
 
-  /** Calls {@code next} immediately or, if one of {@code plans} needs a proof, on {@code scheduler}. */
+  /**
+   * Calls {@code next} immediately or, if one of {@code plans} needs a proof, on {@code scheduler}.
+   */
   void confirmPlans(
       Replicas replicas, List<ReadPlan> plans, Scheduler scheduler, Consumer<List<ReadPlan>> next) {
     Set<PartitionReplica> unconfirmed = startResponse(plans, scheduler.getNowMs());
@@ -82,6 +87,7 @@ public final class ConsumerConfirmations {
     return checked;
   }
 
+  @GuardedBy("this")
   private ReadPlan applyProof(ReadPlan plan, ConfirmedLeaders confirmed) {
     PartitionReplica replica = requireNonNull(plan.replica());
     if (!confirmed.contains(replica, plan.bounds().leaderEpoch())) {
@@ -94,6 +100,7 @@ public final class ConsumerConfirmations {
     return plan;
   }
 
+  @GuardedBy("this")
   private boolean needsProof(ReadPlan plan) {
     ReadBounds bounds = plan.bounds();
     if (bounds.isRefusal()) {

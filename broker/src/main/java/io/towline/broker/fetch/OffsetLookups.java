@@ -1,6 +1,5 @@
 package io.towline.broker.fetch;
 
-import java.util.Set;
 import io.towline.broker.partition.ConfirmedLeaders;
 import io.towline.broker.partition.LeaderView;
 import io.towline.broker.partition.PartitionReplica;
@@ -19,10 +18,10 @@ import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.TimestampedOffset;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -61,7 +60,13 @@ public final class OffsetLookups {
       Caller caller,
       Executor executor,
       Consumer<ListOffsetsResponse> responder) {
-    Set<PartitionReplica> requested = replicas.findRequested(request.topics(), ListOffsetsRequest.Topic::name, topic -> topic.partitions().stream().mapToInt(ListOffsetsRequest.Partition::partitionIndex), name -> caller.isAllowed(AclOperation.DESCRIBE, ResourceType.TOPIC, name));
+    Set<PartitionReplica> requested =
+        replicas.findRequested(
+            request.topics(),
+            ListOffsetsRequest.Topic::name,
+            topic ->
+                topic.partitions().stream().mapToInt(ListOffsetsRequest.Partition::partitionIndex),
+            name -> caller.isAllowed(AclOperation.DESCRIBE, ResourceType.TOPIC, name));
     replicas
         .getConfirmer()
         .confirm(
@@ -77,7 +82,14 @@ public final class OffsetLookups {
       Executor executor,
       Consumer<OffsetForLeaderEpochResponse> responder) {
     boolean isBroker = caller.isAllowedOnCluster(AclOperation.CLUSTER_ACTION);
-    Set<PartitionReplica> requested = replicas.findRequested(request.topics(), OffsetForLeaderEpochRequest.Topic::topic, topic -> topic.partitions().stream().mapToInt(OffsetForLeaderEpochRequest.Partition::partition), name -> isBroker || caller.isAllowed(AclOperation.DESCRIBE, ResourceType.TOPIC, name));
+    Set<PartitionReplica> requested =
+        replicas.findRequested(
+            request.topics(),
+            OffsetForLeaderEpochRequest.Topic::topic,
+            topic ->
+                topic.partitions().stream()
+                    .mapToInt(OffsetForLeaderEpochRequest.Partition::partition),
+            name -> isBroker || caller.isAllowed(AclOperation.DESCRIBE, ResourceType.TOPIC, name));
     replicas
         .getConfirmer()
         .confirm(

@@ -1,6 +1,5 @@
 package io.towline.broker.fetch;
 
-import io.towline.storage.batch.Batches;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.broker.partition.LeaderHint;
@@ -18,6 +17,7 @@ import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.record.Compression;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.batch.AbortedTransactions;
+import io.towline.storage.batch.Batches;
 import io.towline.storage.batch.EmptyBatches;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.TransactionOutcomes;
@@ -84,8 +84,7 @@ public final class ResponseReader {
   }
 
   private static boolean endsBefore(Records records, long offset) {
-    ByteBuffer lastBuffer =
-        Batches.listBuffers(records).getLast().slice();
+    ByteBuffer lastBuffer = Batches.listBuffers(records).getLast().slice();
     return lastBuffer.hasRemaining()
         && RecordBatch.split(lastBuffer).getLast().endOffset() < offset;
   }

@@ -133,7 +133,12 @@ final class ChangeChannel {
     }
 
     void start() {
-      if (isClosed || smallQueue.size() + bulkQueue.size() >= MAX_PENDING_CHANGES) { failWithoutEffect(ConnectionException.Reason.CLOSED, isClosed ? "the channel is closed" : "%d changes are already queued".formatted(MAX_PENDING_CHANGES));
+      if (isClosed || smallQueue.size() + bulkQueue.size() >= MAX_PENDING_CHANGES) {
+        failWithoutEffect(
+            ConnectionException.Reason.CLOSED,
+            isClosed
+                ? "the channel is closed"
+                : "%d changes are already queued".formatted(MAX_PENDING_CHANGES));
         return;
       }
       Runnable cancelTimeout = link.schedule(this::handleTimeout, TIMEOUT_MS);

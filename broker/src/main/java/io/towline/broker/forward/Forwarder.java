@@ -217,7 +217,10 @@ public final class Forwarder implements AutoCloseable {
     return barrier.waitForChange(request, endOffset);
   }
 
-  /** Cancels {@code request} when {@code connection} closes, so that no resend follows the client's later changes. */
+  /**
+   * Cancels {@code request} when {@code connection} closes, so that no resend follows the client's
+   * later changes.
+   */
   private static void cancelOnDisconnect(Connection connection, CompletableFuture<?> request) {
     var pending = connection.attributes().attr(PENDING_REQUEST);
     if (pending.getAndSet(request) == null) {

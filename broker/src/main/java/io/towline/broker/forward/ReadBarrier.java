@@ -2,6 +2,7 @@ package io.towline.broker.forward;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.broker.lifecycle.MetadataApplier;
 import io.towline.broker.lifecycle.WatchedImage;
 import io.towline.network.Futures;
@@ -25,7 +26,10 @@ final class ReadBarrier {
   private final MetadataApplier applier;
   private final int brokerId;
 
+  @GuardedBy("this")
   private boolean isQueryInFlight;
+
+  @GuardedBy("this")
   private @Nullable CompletableFuture<Long> nextRound;
 
   ReadBarrier(QuorumLink link, ControllerChannel channel, MetadataApplier applier, int brokerId) {

@@ -2,6 +2,7 @@ package io.towline.broker.forward;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.metadata.MetadataImage;
 import io.towline.node.follower.MetadataListener;
 import io.towline.node.follower.MetadataUpdate;
@@ -21,9 +22,16 @@ final class RecentCommits implements MetadataListener {
   /** Beyond this, the oldest readers have a gap, and their requests are not resent. */
   static final long MAX_RETAINED_BYTES = 16 << 20;
 
+  @GuardedBy("this")
   private final TreeMap<Long, RecordBatch> batchesByOffset = new TreeMap<>();
+
+  @GuardedBy("this")
   private final Set<Reader> readers = new LinkedHashSet<>();
+
+  @GuardedBy("this")
   private MetadataImage image = MetadataImage.EMPTY;
+
+  @GuardedBy("this")
   private long retainedBytes;
 
   @Override
@@ -54,6 +62,7 @@ final class RecentCommits implements MetadataListener {
     return reader;
   }
 
+  @GuardedBy("this")
   private void discardBatches() {
     long minOffset =
         readers.isEmpty() ? Long.MAX_VALUE : readers.iterator().next().startImage.endOffset();

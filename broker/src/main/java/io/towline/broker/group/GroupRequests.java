@@ -71,12 +71,7 @@ record GroupRequests(GroupCoordinator coordinator) {
   /** Old consumers keep offsets under the empty id. A KIP-848 heartbeat has an error of its own. */
   private static boolean acceptsEmptyGroupId(ApiKey api) {
     return switch (api) {
-      case OFFSET_COMMIT,
-          
-          OFFSET_FETCH,
-          DESCRIBE_GROUPS,
-          DELETE_GROUPS,
-          CONSUMER_GROUP_HEARTBEAT ->
+      case OFFSET_COMMIT, OFFSET_FETCH, DESCRIBE_GROUPS, DELETE_GROUPS, CONSUMER_GROUP_HEARTBEAT ->
           true;
       default -> false;
     };

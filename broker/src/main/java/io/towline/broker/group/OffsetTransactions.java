@@ -1,6 +1,5 @@
 package io.towline.broker.group;
 
-import io.towline.coordinator.shard.Coordinator;
 import io.towline.broker.coordinator.Responses;
 import io.towline.broker.partition.AppendRequest;
 import io.towline.broker.partition.PartitionId;
@@ -11,6 +10,7 @@ import io.towline.broker.partition.VerificationGuard;
 import io.towline.broker.produce.TransactionVerifier;
 import io.towline.coordinator.GroupCoordinator;
 import io.towline.coordinator.TransactionalWriter;
+import io.towline.coordinator.shard.Coordinator;
 import io.towline.metadata.Topic;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
@@ -55,8 +55,7 @@ final class OffsetTransactions {
     try {
       replica =
           requireReplica(
-              Coordinator.getPartitionIndex(
-                  request.groupId(), requireTopic().partitionCount()));
+              Coordinator.getPartitionIndex(request.groupId(), requireTopic().partitionCount()));
       guard = replica.startVerification(request.producerId(), request.producerEpoch());
     } catch (ApiException e) {
       return CompletableFuture.failedFuture(e);

@@ -64,7 +64,10 @@ public final class LatencyProbe {
     return getWaitMs(nowMs) <= Math.max(monitor.getMinStallMs(), other.getLatencyMs(nowMs) / 2);
   }
 
-  /** Checks the leader's own disk for a stall, given the latency of the partition's fastest follower. */
+  /**
+   * Checks the leader's own disk for a stall, given the latency of the partition's fastest
+   * follower.
+   */
   public void checkLocalDisk(long fastestLatencyMs, long nowMs) {
     monitor.checkLocalWait(getWaitMs(nowMs), fastestLatencyMs, nowMs);
   }

@@ -1,5 +1,6 @@
 package io.towline.broker.lifecycle;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
 import io.towline.metadata.Broker;
@@ -93,7 +94,10 @@ public final class BrokerLifecycle {
   private final Set<Integer> stoppingBrokerIds = new HashSet<>();
 
   private volatile @Nullable Heartbeats heartbeats;
+
+  @GuardedBy("this")
   private boolean isStopping;
+
   private volatile State state = State.STARTING;
 
   public BrokerLifecycle(

@@ -1,5 +1,6 @@
 package io.towline.broker.lifecycle;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.metadata.MetadataImage;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,7 +11,9 @@ import java.util.function.Predicate;
 public final class WatchedImage {
   private record Waiter(Predicate<MetadataImage> condition, CompletableFuture<Void> future) {}
 
+  @GuardedBy("this")
   private final List<Waiter> waiters = new ArrayList<>();
+
   private volatile MetadataImage image = MetadataImage.EMPTY;
 
   public MetadataImage getImage() {

@@ -1,6 +1,5 @@
 package io.towline.broker.manager;
 
-import java.util.Set;
 import io.towline.broker.partition.ConfirmedLeaders;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.Replicas;
@@ -17,9 +16,9 @@ import io.towline.protocol.message.data.DescribeProducersRequest;
 import io.towline.protocol.message.data.DescribeProducersResponse;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -61,7 +60,14 @@ public final class ReplicaAdmin {
       Scheduler scheduler,
       Consumer<DeleteRecordsResponse> responder) {
     long deadlineMs = scheduler.getNowMs() + request.timeoutMs();
-    Set<PartitionReplica> requested = replicas.findRequested(request.topics(), DeleteRecordsRequest.Topic::name, topic -> topic.partitions().stream().mapToInt(DeleteRecordsRequest.Partition::partitionIndex), name -> caller.isAllowed(AclOperation.DELETE, ResourceType.TOPIC, name));
+    Set<PartitionReplica> requested =
+        replicas.findRequested(
+            request.topics(),
+            DeleteRecordsRequest.Topic::name,
+            topic ->
+                topic.partitions().stream()
+                    .mapToInt(DeleteRecordsRequest.Partition::partitionIndex),
+            name -> caller.isAllowed(AclOperation.DELETE, ResourceType.TOPIC, name));
     replicas
         .getConfirmer()
         .confirm(
@@ -80,7 +86,12 @@ public final class ReplicaAdmin {
       Caller caller,
       Executor executor,
       Consumer<DescribeProducersResponse> responder) {
-    Set<PartitionReplica> requested = replicas.findRequested(request.topics(), DescribeProducersRequest.Topic::name, topic -> Arrays.stream(topic.partitionIndexes()), name -> caller.isAllowed(AclOperation.READ, ResourceType.TOPIC, name));
+    Set<PartitionReplica> requested =
+        replicas.findRequested(
+            request.topics(),
+            DescribeProducersRequest.Topic::name,
+            topic -> Arrays.stream(topic.partitionIndexes()),
+            name -> caller.isAllowed(AclOperation.READ, ResourceType.TOPIC, name));
     requested.removeIf(replica -> !replica.isLeader());
     replicas
         .getConfirmer()

@@ -1,5 +1,7 @@
 package io.towline.broker.partition;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+
 /**
  * A timer for a deadline that usually moves later before it is reached. It is never cancelled: the
  * task checks what is due and arms the timer again, so most requests cost no timer operation.
@@ -8,6 +10,8 @@ public final class DeadlineTimer {
   private static final long DISARMED = Long.MAX_VALUE;
 
   private final Runnable task;
+
+  @GuardedBy("this")
   private long armedMs = DISARMED;
 
   public DeadlineTimer(Runnable task) {

@@ -1,5 +1,6 @@
 package io.towline.broker.partition;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.record.RecordBatch;
@@ -19,6 +20,7 @@ final class DeferredBatches {
 
   private record Key(PartitionId partitionId, long producerId, short epoch, int baseSequence) {}
 
+  @GuardedBy("this")
   private final LinkedHashSet<Key> keys = new LinkedHashSet<>();
 
   /** Throws a retriable {@link ApiException} unless {@code batch} has been refused before. */

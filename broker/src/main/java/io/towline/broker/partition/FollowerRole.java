@@ -68,7 +68,8 @@ final class FollowerRole {
     if (isCurrent()) {
       hasServedConsumer = true;
       ReadBounds bounds =
-          LogBounds.computeReadBounds(replica.getReplicaLog(), position, leaderEpoch, /* isFollower= */ false);
+          LogBounds.computeReadBounds(
+              replica.getReplicaLog(), position, leaderEpoch, /* isFollower= */ false);
       if (!bounds.isRefusal()) {
         return bounds;
       }

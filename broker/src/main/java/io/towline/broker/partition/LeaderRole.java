@@ -133,7 +133,8 @@ public final class LeaderRole {
         return ReadBounds.ofError(ErrorCode.NOT_LEADER_OR_FOLLOWER);
       }
     }
-    return LogBounds.computeReadBounds(replica.getReplicaLog(), position, leaderEpoch, followerId >= 0);
+    return LogBounds.computeReadBounds(
+        replica.getReplicaLog(), position, leaderEpoch, followerId >= 0);
   }
 
   /** Records a fetch for which {@link #startRead} gives no refusal. */

@@ -1,11 +1,12 @@
 package io.towline.broker.partition;
 
-import io.towline.protocol.message.fetch.FetchResponse.DivergingEpoch;
-import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.ErrorCode;
-import io.towline.storage.log.PartitionLog;
+import io.towline.protocol.message.fetch.FetchRequest;
+import io.towline.protocol.message.fetch.FetchResponse.DivergingEpoch;
 import io.towline.storage.EpochCache;
+import io.towline.storage.log.PartitionLog;
 import java.util.Optional;
+
 /** Compares fetch positions with a replica's log. The caller holds the replica's lock. */
 final class LogBounds {
   private LogBounds() {}
@@ -23,7 +24,8 @@ final class LogBounds {
   }
 
   /** Returns what a follower or a consumer may read at {@code position}, or why it may not. */
-  static ReadBounds computeReadBounds(ReplicaLog replicaLog, FetchRequest.Partition position, int leaderEpoch, boolean isFollower) {
+  static ReadBounds computeReadBounds(
+      ReplicaLog replicaLog, FetchRequest.Partition position, int leaderEpoch, boolean isFollower) {
     PartitionLog log = replicaLog.get();
     long startOffset = log.getStartOffset();
     long endOffset = log.getEndOffset();
@@ -39,9 +41,20 @@ final class LogBounds {
     }
     if (!isInRange || fetchOffset > endOffset) {
       // The start offset tells a follower where to restart without a ListOffsets round trip.
-      return new ReadBounds(ErrorCode.OFFSET_OUT_OF_RANGE, isFollower ? startOffset : -1, -1, -1, -1, leaderEpoch, DivergingEpoch.NONE);
+      return new ReadBounds(
+          ErrorCode.OFFSET_OUT_OF_RANGE,
+          isFollower ? startOffset : -1,
+          -1,
+          -1,
+          -1,
+          leaderEpoch,
+          DivergingEpoch.NONE);
     }
-    return createBounds(replicaLog, isFollower ? endOffset : log.getHighWatermark(), leaderEpoch, DivergingEpoch.NONE);
+    return createBounds(
+        replicaLog,
+        isFollower ? endOffset : log.getHighWatermark(),
+        leaderEpoch,
+        DivergingEpoch.NONE);
   }
 
   /** Returns the bounds of the whole log, committed or not, or where {@code position} diverges. */
@@ -56,7 +69,8 @@ final class LogBounds {
         return createDivergence(replicaLog, PartitionReplica.ANY_EPOCH, end);
       }
     }
-    return createBounds(replicaLog, log.getEndOffset(), PartitionReplica.ANY_EPOCH, DivergingEpoch.NONE);
+    return createBounds(
+        replicaLog, log.getEndOffset(), PartitionReplica.ANY_EPOCH, DivergingEpoch.NONE);
   }
 
   /** {@code end} is where the local log ends the {@code lastFetchedEpoch} of {@code position}. */
@@ -64,11 +78,21 @@ final class LogBounds {
     return end.epoch() < position.lastFetchedEpoch() || end.endOffset() < position.fetchOffset();
   }
 
-  private static ReadBounds createDivergence(ReplicaLog replicaLog, int leaderEpoch, EpochCache.EpochEnd end) {
-    return createBounds(replicaLog, -1, leaderEpoch, new DivergingEpoch(end.epoch(), end.endOffset()));
+  private static ReadBounds createDivergence(
+      ReplicaLog replicaLog, int leaderEpoch, EpochCache.EpochEnd end) {
+    return createBounds(
+        replicaLog, -1, leaderEpoch, new DivergingEpoch(end.epoch(), end.endOffset()));
   }
 
-  private static ReadBounds createBounds(ReplicaLog replicaLog, long maxOffset, int leaderEpoch, DivergingEpoch divergence) {
-    return new ReadBounds(ErrorCode.NONE, replicaLog.get().getStartOffset(), replicaLog.get().getHighWatermark(), replicaLog.getLastStableOffset(), maxOffset, leaderEpoch, divergence);
+  private static ReadBounds createBounds(
+      ReplicaLog replicaLog, long maxOffset, int leaderEpoch, DivergingEpoch divergence) {
+    return new ReadBounds(
+        ErrorCode.NONE,
+        replicaLog.get().getStartOffset(),
+        replicaLog.get().getHighWatermark(),
+        replicaLog.getLastStableOffset(),
+        maxOffset,
+        leaderEpoch,
+        divergence);
   }
 }

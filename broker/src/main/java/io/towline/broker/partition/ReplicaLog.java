@@ -18,14 +18,14 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A partition's log together with the producer state that follows from it, and the rules by which a follower applies its leader's responses to both. Its replica's lock guards it.
+ * A partition's log together with the producer state that follows from it, and the rules by which a
+ * follower applies its leader's responses to both. Its replica's lock guards it.
  */
 public final class ReplicaLog {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaLog.class);
@@ -214,8 +214,6 @@ public final class ReplicaLog {
     return ProducerSnapshots.encodeProducers(
         producers.copyBefore(offset, new MemoryPool(MAX_START_STATE_BYTES)));
   }
-
-  
 
   /** Returns a follower's request for what follows the log end. */
   FetchRequest.Partition getFetchPosition(int leaderEpoch, int maxBytes) {

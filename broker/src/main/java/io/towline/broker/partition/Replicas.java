@@ -1,8 +1,5 @@
 package io.towline.broker.partition;
 
-import java.util.function.Predicate;
-import java.util.function.Function;
-import java.util.Set;
 import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Partition;
@@ -20,7 +17,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -58,12 +58,20 @@ public final class Replicas {
    *
    * @param isAllowed whether the caller may use the topic with a given name
    */
-  public <T> Set<PartitionReplica> findRequested(List<T> topics, Function<T, String> nameGetter, Function<T, IntStream> indexGetter, Predicate<String> isAllowed) {
+  public <T> Set<PartitionReplica> findRequested(
+      List<T> topics,
+      Function<T, String> nameGetter,
+      Function<T, IntStream> indexGetter,
+      Predicate<String> isAllowed) {
     var found = new LinkedHashSet<PartitionReplica>();
     for (T requested : topics) {
       Topic topic = broker.getImage().getTopic(nameGetter.apply(requested));
       if (topic != null && isAllowed.test(topic.name())) {
-        indexGetter.apply(requested).mapToObj(index -> replicas.get(new PartitionId(topic.id(), index))).filter(Objects::nonNull).forEach(found::add);
+        indexGetter
+            .apply(requested)
+            .mapToObj(index -> replicas.get(new PartitionId(topic.id(), index)))
+            .filter(Objects::nonNull)
+            .forEach(found::add);
       }
     }
     return found;

@@ -1,5 +1,6 @@
 package io.towline.broker.partition;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.metadata.BrokerIds;
 import io.towline.metadata.Partition;
 import io.towline.protocol.ErrorCode;
@@ -57,11 +58,16 @@ public final class TrafficCounters {
   /** For requests that name no local replica. */
   private final AtomicLongArray unassignedCounts = createPendingCounts();
 
+  @GuardedBy("this")
   private final Map<Kind, Long> totals = new EnumMap<>(Kind.class);
+
+  @GuardedBy("this")
   private final Map<Uuid, TopicCounts> topics = new HashMap<>();
 
   TrafficCounters() {
-    KINDS.forEach(kind -> totals.put(kind, 0L));
+    for (Kind kind : KINDS) {
+      totals.put(kind, 0L);
+    }
   }
 
   /** Counts an acknowledged batch. */
@@ -134,7 +140,10 @@ public final class TrafficCounters {
     addAmount(replica, Kind.REPLICATION_BYTES_IN, sizeBytes);
   }
 
-  /** Compares only {@code state.replicas()}, so a removal by a reassignment does not count as a shrink. */
+  /**
+   * Compares only {@code state.replicas()}, so a removal by a reassignment does not count as a
+   * shrink.
+   */
   void recordIsrChange(int[] previousIsr, Partition state) {
     boolean hasShrunk = false;
     boolean hasExpanded = false;
@@ -178,6 +187,7 @@ public final class TrafficCounters {
     }
   }
 
+  @GuardedBy("this")
   private void addToTopic(PartitionReplica replica, Kind kind, long amount) {
     Uuid topicId = replica.getId().topicId();
     if (topics.size() < MAX_TOPIC_COUNT || topics.containsKey(topicId)) {

@@ -269,7 +269,8 @@ public final class ProduceHandler {
       }
 
       /**
-       * On {@code refusal} a producer drops the batch or raises its epoch, although a later leader may accept it.
+       * On {@code refusal} a producer drops the batch or raises its epoch, although a later leader
+       * may accept it.
        */
       private void failOnceConfirmed(
           PartitionReplica replica, int leaderEpoch, ApiException refusal) {

@@ -1,5 +1,6 @@
 package io.towline.broker.produce;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.broker.partition.LocalBroker;
 import io.towline.network.Caller;
 import io.towline.network.Futures;
@@ -23,9 +24,17 @@ public final class ProducerIdAllocator {
 
   private final LocalBroker broker;
   private final ControllerChannel controller;
+
+  @GuardedBy("this")
   private final ArrayDeque<Consumer<InitProducerIdResponse>> waiting = new ArrayDeque<>();
+
+  @GuardedBy("this")
   private long nextId;
+
+  @GuardedBy("this")
   private long endId;
+
+  @GuardedBy("this")
   private boolean isAllocating;
 
   public ProducerIdAllocator(LocalBroker broker, ControllerChannel controller) {
@@ -69,6 +78,7 @@ public final class ProducerIdAllocator {
     return new InitProducerIdResponse(0, error.code(), -1, (short) -1);
   }
 
+  @GuardedBy("this")
   private void serveWaiting() {
     while (!waiting.isEmpty() && nextId < endId) {
       sendResponse(

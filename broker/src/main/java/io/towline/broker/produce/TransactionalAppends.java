@@ -2,6 +2,7 @@ package io.towline.broker.produce;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.Scheduler;
@@ -60,6 +61,7 @@ final class TransactionalAppends {
   /**
    * The submissions behind each one in progress. Each belongs to a request whose memory is counted.
    */
+  @GuardedBy("this")
   private final Map<Key, ArrayDeque<Submission>> queues = new HashMap<>();
 
   private volatile TransactionVerifier verifier =

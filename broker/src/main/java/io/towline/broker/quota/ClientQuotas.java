@@ -117,8 +117,7 @@ public final class ClientQuotas implements ApiRegistry {
   static boolean isFromBroker(Request<?> request, Caller caller) {
     boolean claimsToBeBroker =
         switch (request) {
-          case FetchRequest fetch ->
-              fetch.getSenderId() >= 0;
+          case FetchRequest fetch -> fetch.getSenderId() >= 0;
           case OffsetForLeaderEpochRequest query -> query.replicaId() >= 0;
           case AddPartitionsToTxnRequest addition -> !addition.transactions().isEmpty();
           case WriteTxnMarkersRequest _ -> true;
@@ -151,10 +150,11 @@ public final class ClientQuotas implements ApiRegistry {
   private int chargeConnection(InetAddress address) {
     var quotas = images.get().quotas();
     QuotaTracker.Limit addressLimit = null;
-if (!quotas.isEmpty()) {
-hosts.refreshNames(quotas);
-addressLimit = QuotaTracker.findConnectionLimit(quotas, address, hosts.getEntityName(address));
-}
+    if (!quotas.isEmpty()) {
+      hosts.refreshNames(quotas);
+      addressLimit =
+          QuotaTracker.findConnectionLimit(quotas, address, hosts.getEntityName(address));
+    }
     long nowNanos = System.nanoTime();
     int delayMs =
         Math.max(

@@ -1,5 +1,6 @@
 package io.towline.broker.quota;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.metadata.QuotaEntity;
 import io.towline.protocol.metadata.QuotaEntityPart;
 import java.net.InetAddress;
@@ -15,15 +16,24 @@ final class QuotaHosts {
   private static final Logger LOG = LoggerFactory.getLogger(QuotaHosts.class);
 
   private final Executor blockingExecutor;
+
+  @GuardedBy("this")
   private Map<QuotaEntity, ?> latestQuotas = Map.of();
+
+  @GuardedBy("this")
   private Map<InetAddress, String> namesByAddress = Map.of();
+
+  @GuardedBy("this")
   private boolean isResolving;
 
   QuotaHosts(Executor blockingExecutor) {
     this.blockingExecutor = blockingExecutor;
   }
 
-  /** Starts to resolve the names in {@code quotas}, unless they are resolved or a resolution is running. */
+  /**
+   * Starts to resolve the names in {@code quotas}, unless they are resolved or a resolution is
+   * running.
+   */
   @SuppressWarnings("ReferenceEquality") // Images share the quotas that did not change.
   synchronized void refreshNames(Map<QuotaEntity, ?> quotas) {
     if (quotas != latestQuotas && !isResolving) {
@@ -31,11 +41,11 @@ final class QuotaHosts {
       isResolving = true;
       blockingExecutor.execute(() -> storeNames(resolveNames(quotas)));
     }
-    }
+  }
 
-/** Returns the name that is known to resolve to {@code address}, or else its numeric form. */
-synchronized String getEntityName(InetAddress address) {
-return namesByAddress.getOrDefault(address, address.getHostAddress());
+  /** Returns the name that is known to resolve to {@code address}, or else its numeric form. */
+  synchronized String getEntityName(InetAddress address) {
+    return namesByAddress.getOrDefault(address, address.getHostAddress());
   }
 
   private synchronized void storeNames(Map<InetAddress, String> names) {

@@ -137,7 +137,10 @@ final class BatchingChannel<E, R extends Response> {
           });
     }
 
-    /** Closes the idle senders after a change of {@code brokerEpoch}, because the address may differ. */
+    /**
+     * Closes the idle senders after a change of {@code brokerEpoch}, because the address may
+     * differ.
+     */
     private @Nullable RequestSender takeSender() {
       Broker registration = images.get().getBroker(brokerId);
       if (registration == null) {

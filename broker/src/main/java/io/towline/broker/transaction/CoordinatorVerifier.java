@@ -2,6 +2,7 @@ package io.towline.broker.transaction;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.broker.produce.TransactionVerifier;
 import io.towline.broker.replication.Peers;
 import io.towline.coordinator.shard.Coordinator;
@@ -40,6 +41,8 @@ final class CoordinatorVerifier implements TransactionVerifier {
   private final int brokerId;
   private final PartitionAdditions additions;
   private final BatchingChannel<Transaction, AddPartitionsToTxnResponse> channel;
+
+  @GuardedBy("this")
   private final Map<ProducerKey, List<Waiter>> unsent = new HashMap<>();
 
   CoordinatorVerifier(int brokerId, Peers peers, PartitionAdditions additions) {

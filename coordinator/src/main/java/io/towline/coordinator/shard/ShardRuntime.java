@@ -107,7 +107,9 @@ final class ShardRuntime<S extends Shard> implements ShardHost {
     if (uncommittedBytes > MAX_UNCOMMITTED_BYTES) {
       response.completeExceptionally(
           new ApiException(
-              ErrorCode.COORDINATOR_NOT_AVAILABLE, "%d bytes of changes await replication, above the limit of %d".formatted(uncommittedBytes, MAX_UNCOMMITTED_BYTES)));
+              ErrorCode.COORDINATOR_NOT_AVAILABLE,
+              "%d bytes of changes await replication, above the limit of %d"
+                  .formatted(uncommittedBytes, MAX_UNCOMMITTED_BYTES)));
       return;
     }
     long requestId = requestCount++;
@@ -179,7 +181,8 @@ final class ShardRuntime<S extends Shard> implements ShardHost {
     } else {
       // Thrown from a task of its own, because a future would hide it.
       environment.execute(() -> {
-        throw new IllegalStateException("A coordinator operation failed in leaderEpoch=" + log.leaderEpoch(), failure);
+        throw new IllegalStateException(
+            "A coordinator operation failed in leaderEpoch=" + log.leaderEpoch(), failure);
       });
     }
   }

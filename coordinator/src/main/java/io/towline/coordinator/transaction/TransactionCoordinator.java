@@ -1,6 +1,5 @@
 package io.towline.coordinator.transaction;
 
-import io.towline.metadata.TopicNames;
 import io.towline.config.Config;
 import io.towline.config.resource.MemoryPool;
 import io.towline.coordinator.shard.Coordinator;

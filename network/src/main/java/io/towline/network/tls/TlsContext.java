@@ -2,6 +2,7 @@ package io.towline.network.tls;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
@@ -48,6 +49,8 @@ public final class TlsContext {
   private final PrincipalMapper principalMapper;
   private volatile Contexts contexts;
   private volatile boolean connectsNodes;
+
+  @GuardedBy("this")
   private List<Object> loadedRevision;
 
   private record Contexts(@Nullable SslContext server, SslContext client, KeyMaterial material) {}

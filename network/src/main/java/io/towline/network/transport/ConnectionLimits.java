@@ -1,5 +1,6 @@
 package io.towline.network.transport;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.config.Config;
 import io.towline.network.Endpoint;
 import io.towline.network.Listeners;
@@ -16,9 +17,16 @@ import java.util.Optional;
 final class ConnectionLimits {
   private final String exemptListenerName;
   private final List<Endpoint> endpoints;
+
+  @GuardedBy("this")
   private final Map<String, Integer> countsByListener = new HashMap<>();
+
+  @GuardedBy("this")
   private final Map<InetAddress, Integer> countsByAddress = new HashMap<>();
+
+  @GuardedBy("this")
   private int totalCount;
+
   private Limits limits;
 
   private record Limits(

@@ -1,5 +1,6 @@
 package io.towline.network.transport;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.config.resource.ResourceBudget;
 import java.net.InetAddress;
 import java.util.Comparator;
@@ -23,6 +24,7 @@ final class ConnectionSlots {
   /** All accepted sockets, including those not yet added here and those evicted but still open. */
   private final AtomicInteger descriptorCount = new AtomicInteger();
 
+  @GuardedBy("this")
   private final Set<Slot> slots = new HashSet<>();
 
   /** The number of connections so far. It orders activity without a clock read per request. */
@@ -99,6 +101,7 @@ final class ConnectionSlots {
     return slot;
   }
 
+  @GuardedBy("this")
   private List<Slot> selectVictims(int count) {
     Map<InetAddress, Integer> countsByAddress = new HashMap<>();
     slots.forEach(slot -> countsByAddress.merge(slot.address, 1, Integer::sum));

@@ -2,6 +2,7 @@ package io.towline.network.transport;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.config.Config;
 import io.towline.config.ConfigException;
 import io.towline.config.NodeSettings.Role;
@@ -39,6 +40,8 @@ final class NetworkSecurity {
   private final Set<Role> outboundRoles = EnumSet.noneOf(Role.class);
   private final Config config;
   private volatile @Nullable Config dynamicConfig;
+
+  @GuardedBy("this")
   private boolean hasLoadedDynamicConfig;
 
   NetworkSecurity(Config config, Listeners listeners, CredentialStore credentials) {

@@ -48,7 +48,7 @@ abstract class ReceivedRequest<Q extends Request<R>, R extends Response> impleme
   final void writeResponse(WireWriter writer, @Nullable R response) {
     api.writeResponseHeader(writer, version(), correlationId());
     if (response != null) {
-      
+
       api.responseCodec().write(writer, response, version());
       counters.recordErrors(writer.takeErrorCounts());
     }

@@ -56,7 +56,10 @@ final class ResponseQueue {
     needsFlush = true;
   }
 
-  /** Writes the completed responses at the head of {@code unanswered}. One that throws stays first in the queue. */
+  /**
+   * Writes the completed responses at the head of {@code unanswered}. One that throws stays first
+   * in the queue.
+   */
   void writeCompleted() {
     while (!unanswered.isEmpty() && unanswered.getFirst().isComplete()) {
       DirectExchange<?, ?> exchange = unanswered.getFirst();

@@ -1,5 +1,6 @@
 package io.towline.storage.batch;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.protocol.record.RecordBatch;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -19,6 +20,7 @@ public final class AbortedTransactions {
   private static final int RANGE_BYTES = 24;
 
   /** By producer id, the first offset and the marker's offset of each transaction, ascending. */
+  @GuardedBy("this")
   private final Long2ObjectOpenHashMap<LongArrayList> ranges = new Long2ObjectOpenHashMap<>(0);
 
   private volatile int rangeCount;

@@ -1,5 +1,6 @@
 package io.towline.storage.cache;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.storage.disk.Disk;
 import io.towline.storage.disk.DiskFile;
 import java.io.Closeable;
@@ -49,6 +50,8 @@ public final class FileCache implements Closeable {
 
   final Disk disk;
   private final int maxOpenCount;
+
+  @GuardedBy("this")
   private final Map<Key, Lease> leases = new LinkedHashMap<>(16, 0.75f, true);
 
   public FileCache(Disk disk, int maxOpenCount) {
@@ -104,6 +107,7 @@ public final class FileCache implements Closeable {
     return lease;
   }
 
+  @GuardedBy("this")
   private void evictBeyond(int count) throws IOException {
     for (Iterator<Lease> oldest = leases.values().iterator(); leases.size() > count; ) {
       Lease lease = oldest.next();

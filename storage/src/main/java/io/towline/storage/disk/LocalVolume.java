@@ -3,6 +3,7 @@ package io.towline.storage.disk;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
@@ -29,7 +30,11 @@ final class LocalVolume implements Volume {
 
   private final Path directory;
   private final int descriptor;
+
+  @GuardedBy("this")
   private @Nullable IOException failure;
+
+  @GuardedBy("this")
   private boolean isClosed;
 
   LocalVolume(Path directory) throws IOException {

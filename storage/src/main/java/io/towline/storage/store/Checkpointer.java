@@ -1,5 +1,6 @@
 package io.towline.storage.store;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.storage.disk.Disk;
 import io.towline.storage.disk.Volume;
 import io.towline.storage.log.LogCheckpoint;
@@ -24,10 +25,19 @@ final class Checkpointer {
   private final WriteAheadLog wal;
   private final Disk disk;
   private final Volume volume;
+
+  @GuardedBy("this")
   private WalPosition walStart;
+
+  @GuardedBy("this")
   private long brokerEpoch = Checkpoint.NO_BROKER_EPOCH;
+
+  @GuardedBy("this")
   private long checkpointNanos = System.nanoTime();
+
+  @GuardedBy("this")
   private long saveNanos = checkpointNanos;
+
   private volatile boolean isStale;
 
   Checkpointer(
@@ -88,6 +98,7 @@ final class Checkpointer {
     saveFile(true);
   }
 
+  @GuardedBy("this")
   private void saveFile(boolean isClosed) throws IOException {
     isStale = false;
     LogRegistry.Snapshot snapshot = registry.createSnapshot();

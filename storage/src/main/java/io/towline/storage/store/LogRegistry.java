@@ -1,5 +1,6 @@
 package io.towline.storage.store;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.protocol.Uuid;
 import io.towline.storage.cache.FileCache;
 import io.towline.storage.log.Log;
@@ -28,8 +29,14 @@ final class LogRegistry {
 
   // Changed inside the monitor, together with the entry in the write-ahead log.
   private final Map<Path, PartitionLog> logs = new ConcurrentSkipListMap<>();
+
+  @GuardedBy("this")
   private final Map<Path, PartitionLog> latestDeletedLogs = new HashMap<>();
+
+  @GuardedBy("this")
   private final Set<PartitionLog> deletedLogs = new LinkedHashSet<>();
+
+  @GuardedBy("this")
   private long nextLogId;
 
   LogRegistry(

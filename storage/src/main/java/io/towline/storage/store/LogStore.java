@@ -1,5 +1,6 @@
 package io.towline.storage.store;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.config.metrics.DurationRecorder;
 import io.towline.protocol.Uuid;
 import io.towline.storage.cache.FileCache;
@@ -70,6 +71,7 @@ public final class LogStore implements Closeable {
   private final LogOwner owner = new Owner();
   private final Queue<PartitionLog> bypassingLogs = new ConcurrentLinkedQueue<>();
 
+  @GuardedBy("itself")
   private final SequencedMap<PartitionLog, Long> truncationReads = new LinkedHashMap<>();
 
   /** The heap that the logs' cached batches take. */

@@ -1,5 +1,6 @@
 package io.towline.storage.wal;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.config.metrics.DurationCounts;
 import io.towline.config.metrics.DurationRecorder;
 import io.towline.protocol.WireWriter;
@@ -30,19 +31,33 @@ public final class WriteAheadLog implements Closeable {
   private final Runnable commitRequest;
   private final DurationRecorder syncDurations = new DurationRecorder();
 
-  // Guarded by the monitor, which is never held during I/O.
+  // The monitor is never held during I/O.
+  @GuardedBy("this")
   private WireWriter pending = new WireWriter();
+
+  @GuardedBy("this")
   private List<Runnable> completions = new ArrayList<>();
+
   private volatile int pendingBytes;
 
-  // Guarded by commitLock.
   private final Lock commitLock = new ReentrantLock();
+
+  @GuardedBy("commitLock")
   private WireWriter spare = new WireWriter();
+
+  @GuardedBy("commitLock")
   private long sequence;
+
+  @GuardedBy("commitLock")
   private int fileIndex;
+
+  @GuardedBy("commitLock")
   private final long[] fileBytes = new long[WalPosition.FILE_COUNT];
+
   private volatile long position;
   private volatile long previousFileBytes;
+
+  @GuardedBy("commitLock")
   private @Nullable IOException failure;
 
   /**
@@ -157,6 +172,7 @@ public final class WriteAheadLog implements Closeable {
     }
   }
 
+  @GuardedBy("commitLock")
   private List<Runnable> writeFrame() throws IOException {
     List<Runnable> committed;
     WalFrame.beginFrame(spare);
