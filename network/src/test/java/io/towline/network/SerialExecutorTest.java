@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jetbrains.lincheck.Lincheck;
 import org.junit.jupiter.api.Test;
@@ -23,35 +24,27 @@ class SerialExecutorTest {
 
   @Test
   void concurrentTasksRunOnceAndInEachSubmittersOrder() {
-    Lincheck.runConcurrentTest(
-        INTERLEAVING_COUNT,
-        () -> {
-          var recorder = new TaskRecorder();
-          SerialExecutor<String> executor = startExecutor(recorder);
-          new Thread(() -> executor.submit("other")).start();
-          executor.submit("first");
-          executor.submit("second");
-          recorder.waitForTaskCount(3);
-          executor.close();
+    checkInterleavings((executor, recorder) -> {
+      new Thread(() -> executor.submit("other")).start();
+      executor.submit("first");
+      executor.submit("second");
+      recorder.waitForTaskCount(3);
+      executor.close();
 
-          assertTrue(recorder.tasks.remove("other"));
-          assertEquals(List.of("first", "second"), recorder.tasks);
-        });
+      assertTrue(recorder.tasks.remove("other"));
+      assertEquals(List.of("first", "second"), recorder.tasks);
+    });
   }
 
   @Test
   void closeWaitsForQueuedTasksAndDiscardsLaterOnes() {
-    Lincheck.runConcurrentTest(
-        INTERLEAVING_COUNT,
-        () -> {
-          var recorder = new TaskRecorder();
-          SerialExecutor<String> executor = startExecutor(recorder);
-          executor.submit("queued");
-          executor.close();
-          executor.submit("late");
+    checkInterleavings((executor, recorder) -> {
+      executor.submit("queued");
+      executor.close();
+      executor.submit("late");
 
-          assertEquals(List.of("queued"), recorder.tasks);
-        });
+      assertEquals(List.of("queued"), recorder.tasks);
+    });
   }
 
   @Test
@@ -107,15 +100,21 @@ class SerialExecutorTest {
 
   /** Checks that the task "last" of {@code closer} runs last, despite a concurrent submission. */
   private static void checkLastTask(Consumer<SerialExecutor<String>> closer) {
+    checkInterleavings((executor, recorder) -> {
+      new Thread(() -> executor.submit("other")).start();
+      closer.accept(executor);
+
+      assertEquals("last", recorder.tasks.getLast());
+    });
+  }
+
+  private static void checkInterleavings(
+      BiConsumer<SerialExecutor<String>, TaskRecorder> scenario) {
     Lincheck.runConcurrentTest(
         INTERLEAVING_COUNT,
         () -> {
           var recorder = new TaskRecorder();
-          SerialExecutor<String> executor = startExecutor(recorder);
-          new Thread(() -> executor.submit("other")).start();
-          closer.accept(executor);
-
-          assertEquals("last", recorder.tasks.getLast());
+          scenario.accept(startExecutor(recorder), recorder);
         });
   }
 

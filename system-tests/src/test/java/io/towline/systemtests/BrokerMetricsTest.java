@@ -88,12 +88,12 @@ class BrokerMetricsTest {
       assertThat(towline.isRegistered(quota)).isTrue();
       assertThat(listUnknownAttributes(towline, stock)).isEmpty();
       Node broker = cluster.getNode(101);
-      assertThat(readMetric(broker, "topic_produced_records_total{topic=\"" + TOPIC + "\"}"))
+      assertThat(broker.readMetric("topic_produced_records_total{topic=\"" + TOPIC + "\"}"))
           .isEqualTo(RECORD_COUNT);
-      assertThat(readMetric(broker, "request_time_seconds{api=\"PRODUCE\",percentile=\"50\"}"))
+      assertThat(broker.readMetric("request_time_seconds{api=\"PRODUCE\",percentile=\"50\"}"))
           .isPositive();
-      assertThat(readMetric(broker, "broker_syncs_total")).isGreaterThanOrEqualTo(RECORD_COUNT);
-      assertThat(readMetric(broker, "quota_throttles_total{quota=\"producer_byte_rate\"}"))
+      assertThat(broker.readMetric("broker_syncs_total")).isGreaterThanOrEqualTo(RECORD_COUNT);
+      assertThat(broker.readMetric("quota_throttles_total{quota=\"producer_byte_rate\"}"))
           .isPositive();
       for (String protocol : List.of("classic", "consumer")) {
         waitForMetric(cluster, "groups{protocol=\"" + protocol + "\",state=\"Empty\"}", 1);
@@ -115,22 +115,22 @@ class BrokerMetricsTest {
       Node leader = cluster.getNode(101);
       Node follower = cluster.getNode(102);
       waitForMetric(cluster, "broker_produced_records_total", RECORD_COUNT);
-      double producedBytes = readMetric(leader, "broker_produced_bytes_total");
+      double producedBytes = leader.readMetric("broker_produced_bytes_total");
       cluster.waitUntil(
           "the follower has counted the bytes",
-          () -> readMetric(follower, "broker_replication_received_bytes_total") >= producedBytes);
-      assertThat(readMetric(leader, "broker_replication_sent_bytes_total")).isPositive();
+          () -> follower.readMetric("broker_replication_received_bytes_total") >= producedBytes);
+      assertThat(leader.readMetric("broker_replication_sent_bytes_total")).isPositive();
       assertThat(leader.fetchHttp("/metrics").body()).doesNotContain(TOPIC, "scanner");
 
-      double shrinkCount = readMetric(leader, "broker_isr_shrinks_total");
+      double shrinkCount = leader.readMetric("broker_isr_shrinks_total");
       follower.terminate();
       cluster.waitUntil(
-          "the ISR has shrunk", () -> readMetric(leader, "broker_isr_shrinks_total") > shrinkCount);
-      double expansionCount = readMetric(leader, "broker_isr_expansions_total");
+          "the ISR has shrunk", () -> leader.readMetric("broker_isr_shrinks_total") > shrinkCount);
+      double expansionCount = leader.readMetric("broker_isr_expansions_total");
       follower.start();
       cluster.waitUntil(
           "the ISR has expanded",
-          () -> readMetric(leader, "broker_isr_expansions_total") > expansionCount);
+          () -> leader.readMetric("broker_isr_expansions_total") > expansionCount);
 
       var changes =
           Map.of("cleanup.policy", "compact", "max.compaction.lag.ms", "1").entrySet().stream()
@@ -229,17 +229,6 @@ class BrokerMetricsTest {
 
   private static void waitForMetric(Cluster cluster, String series, int expected) {
     cluster.waitUntil(
-        series + " is " + expected, () -> readMetric(cluster.getNode(101), series) == expected);
-  }
-
-  private static double readMetric(Node node, String series) throws Exception {
-    String prefix = "towline_" + series + " ";
-    return node.fetchHttp("/metrics")
-        .body()
-        .lines()
-        .filter(line -> line.startsWith(prefix))
-        .mapToDouble(line -> Double.parseDouble(line.substring(prefix.length())))
-        .findFirst()
-        .orElseThrow(() -> new AssertionError("No series " + series));
+        series + " is " + expected, () -> cluster.getNode(101).readMetric(series) == expected);
   }
 }

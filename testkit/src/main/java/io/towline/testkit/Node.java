@@ -95,6 +95,18 @@ public final class Node {
     }
   }
 
+  /** Returns the value of {@code series}, a metric name with its labels and without the prefix. */
+  public double readMetric(String series) throws IOException, InterruptedException {
+    String prefix = "towline_" + series + " ";
+    return fetchHttp("/metrics")
+        .body()
+        .lines()
+        .filter(line -> line.startsWith(prefix))
+        .mapToDouble(line -> Double.parseDouble(line.substring(prefix.length())))
+        .findFirst()
+        .orElseThrow(() -> new AssertionError(this + " has no metric " + prefix));
+  }
+
   public Path getDataDirectory() {
     return directory.resolve("data");
   }

@@ -214,10 +214,10 @@ public final class LogDirectories {
   }
 
   private synchronized int getLogCount(DataDirectory directory) {
-return logCounts.getOrDefault(directory.id(), 0);
-}
+    return logCounts.getOrDefault(directory.id(), 0);
+  }
 
-private synchronized boolean recoverLogs(LogStore store, long wallClockMs) {
+  private synchronized boolean recoverLogs(LogStore store, long wallClockMs) {
     var logs = new ConcurrentSkipListMap<Path, ReplicaLog>();
     try {
       // A log without saved state, as after a conversion, is read from its start.

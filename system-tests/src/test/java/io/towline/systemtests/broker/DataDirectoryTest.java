@@ -2,6 +2,7 @@ package io.towline.systemtests.broker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.testkit.AdminOperations;
 import io.towline.testkit.Cluster;
 import io.towline.testkit.ClusterBuilder;
 import io.towline.testkit.Distribution;
@@ -110,16 +111,7 @@ class DataDirectoryTest {
       cluster.waitUntil(
           "two in-sync replicas",
           () ->
-              cluster
-                      .getAdmin()
-                      .describeTopics(List.of(TOPIC))
-                      .allTopicNames()
-                      .get()
-                      .get(TOPIC)
-                      .partitions()
-                      .getFirst()
-                      .isr()
-                      .size()
+              AdminOperations.describePartitions(cluster.getAdmin(), TOPIC).getFirst().isr().size()
                   == 2);
       leader.terminate();
       assertThat(readKeys(follower)).containsExactly("kept");

@@ -2,6 +2,7 @@ package io.towline.systemtests.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.testkit.AdminOperations;
 import io.towline.testkit.ChildProcess;
 import io.towline.testkit.Cluster;
 import io.towline.testkit.ClusterBuilder;
@@ -111,14 +112,7 @@ class SilentBrokerTest {
     cluster.waitUntil(
         "full ISRs, and broker 101 as a leader",
         () -> {
-          var partitions =
-              cluster
-                  .getAdmin()
-                  .describeTopics(List.of(TOPIC))
-                  .allTopicNames()
-                  .get()
-                  .get(TOPIC)
-                  .partitions();
+          var partitions = AdminOperations.describePartitions(cluster.getAdmin(), TOPIC);
           return partitions.getFirst().leader().id() == 101
               && partitions.stream().allMatch(partition -> partition.isr().size() == 3)
               // The broker that has just resumed may still describe the state before its pause.

@@ -174,7 +174,7 @@ class GroupReadTest {
                 .toList());
   }
 
-  /** Reassigns every partition of the offsets topic, and elects its first replica. */
+  /** Reassigns every partition of {@code topic}, and elects its first replica. */
   private static void moveCoordinators(
       Admin admin, String topic, IntFunction<List<Integer>> replicasByIndex) throws Exception {
     Map<TopicPartition, Optional<NewPartitionReassignment>> targets = new HashMap<>();

@@ -19,6 +19,7 @@ import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.FeatureUpdate;
 import org.apache.kafka.clients.admin.ListTransactionsOptions;
+import org.apache.kafka.clients.admin.TransactionDescription;
 import org.apache.kafka.clients.admin.TransactionListing;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.admin.UpdateFeaturesOptions;
@@ -90,13 +91,7 @@ class TransactionTest {
             .isEqualTo(index - index % 2);
       }
 
-      assertThat(
-              cluster
-                  .getAdmin()
-                  .describeTransactions(List.of(group.name()))
-                  .description(group.name())
-                  .get()
-                  .producerEpoch())
+      assertThat(describeTransaction(group.name()).producerEpoch())
           .isEqualTo(transactionVersion == 2 ? 20 : 0);
 
       consumer.unsubscribe();
@@ -109,23 +104,9 @@ class TransactionTest {
       producer.abortTransaction();
 
       beginTransaction(group, producer, "fenced");
-      assertThat(
-              cluster
-                  .getAdmin()
-                  .describeTransactions(List.of(group.name()))
-                  .description(group.name())
-                  .get()
-                  .topicPartitions())
+      assertThat(describeTransaction(group.name()).topicPartitions())
           .hasSize(GroupFixture.PARTITION_COUNT);
-      assertThat(
-              cluster
-                  .getAdmin()
-                  .listTransactions(
-                      new ListTransactionsOptions().filterStates(List.of(TransactionState.ONGOING)))
-                  .all()
-                  .get())
-          .map(TransactionListing::transactionalId)
-          .containsExactly(group.name());
+      assertThat(listOngoingIds(cluster)).containsExactly(group.name());
       try (var successor = group.createTransactionalProducer()) {
         expected.addAll(beginTransaction(group, successor, "successor"));
         assertThatThrownBy(producer::commitTransaction).isInstanceOf(ProducerFencedException.class);
@@ -163,6 +144,17 @@ class TransactionTest {
         .as("4 records and 4 markers")
         .isEqualTo(8);
     assertThat(group.readCommittedOffsets()).isEqualTo(Map.of(0, 3L));
+  }
+
+  private static TransactionDescription describeTransaction(String id) throws Exception {
+    return cluster.getAdmin().describeTransactions(List.of(id)).description(id).get();
+  }
+
+  static List<String> listOngoingIds(Cluster target) throws Exception {
+    var options = new ListTransactionsOptions().filterStates(List.of(TransactionState.ONGOING));
+    return target.getAdmin().listTransactions(options).all().get().stream()
+        .map(TransactionListing::transactionalId)
+        .toList();
   }
 
   static void setTransactionVersion(Cluster target, short level) throws Exception {

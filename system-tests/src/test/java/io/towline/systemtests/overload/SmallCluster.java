@@ -75,13 +75,6 @@ final class SmallCluster {
   }
 
   static long readMetric(Node node, String series) throws IOException, InterruptedException {
-    String prefix = "towline_" + series + " ";
-    return node.fetchHttp("/metrics")
-        .body()
-        .lines()
-        .filter(line -> line.startsWith(prefix))
-        .mapToLong(line -> (long) Double.parseDouble(line.substring(prefix.length())))
-        .findFirst()
-        .orElseThrow(() -> new AssertionError(node + " has no metric " + prefix));
+    return (long) node.readMetric(series);
   }
 }

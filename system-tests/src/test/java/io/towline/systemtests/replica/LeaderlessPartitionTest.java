@@ -107,8 +107,7 @@ class LeaderlessPartitionTest {
       topic.sendRecords(10);
       Node wiped = cluster.getNode(101);
       killInOrder(topic, cluster.getNode(103), cluster.getNode(102), wiped);
-      Files.move(wiped.getDataDirectory(), wiped.getDirectory().resolve("lost"));
-      wiped.formatStorage();
+      replaceDisk(wiped);
       cluster.getBrokers().forEach(Node::start);
       topic.waitForIsrSize(3);
       topic.assertRecords();
@@ -129,8 +128,7 @@ class LeaderlessPartitionTest {
 
       Node wiped = cluster.getNode(103);
       wiped.kill();
-      Files.move(wiped.getDataDirectory(), wiped.getDirectory().resolve("lost"));
-      wiped.formatStorage();
+      replaceDisk(wiped);
       cluster.getBrokers().forEach(Node::start);
       topic.waitForIsrSize(3);
       topic.sendRecords(1);
@@ -169,6 +167,11 @@ class LeaderlessPartitionTest {
       topic.waitForIsrSize(brokers.length - index);
       brokers[index].kill();
     }
+  }
+
+  private static void replaceDisk(Node broker) throws Exception {
+    Files.move(broker.getDataDirectory(), broker.getDirectory().resolve("lost"));
+    broker.formatStorage();
   }
 
   private static void assertLeaderless(Cluster cluster, TopicFixture topic) throws Exception {
