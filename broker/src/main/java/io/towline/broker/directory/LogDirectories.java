@@ -1,5 +1,7 @@
 package io.towline.broker.directory;
 
+import java.util.stream.IntStream;
+import io.towline.metadata.BrokerIds;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
@@ -188,15 +190,20 @@ public final class LogDirectories {
               && epochGap >= 0
               && epochGap <= MAX_REDUNDANT_EPOCH_GAP;
       removeLog(replicaLog, isRedundant, "the partition is assigned to other brokers");
-    } else if (log.getOrigin() == LogOrigin.MISSING_START && partition.replicas().length > 1) {
-      // A replica fetches only at its end, and as a leader it would raise the others' start
-      // offsets.
+    } else if (log.getOrigin() == LogOrigin.MISSING_SEGMENTS && hasOtherCopy(partition, brokerId)) {
+// A replica fetches only at its end, and as a leader it would hide the others' records.
       removeLog(
-          replicaLog, false, "its first segments are missing, so the partition is fetched again");
+          replicaLog, false, "some of its segments are missing, so the partition is fetched again");
     } else {
       return false;
     }
     return true;
+  }
+
+  /** A replica that a reassignment is adding has no complete copy until it is in sync. */
+  private static boolean hasOtherCopy(Partition partition, int brokerId) {
+    return IntStream.of(partition.replicas())
+        .anyMatch(id -> id != brokerId && (partition.isInIsr(id) || !BrokerIds.contains(partition.addingReplicas(), id)));
   }
 
   /** Deletes {@code log} if it is empty or {@code isRedundant}, and otherwise keeps its files. */
@@ -253,7 +260,7 @@ public final class LogDirectories {
         Comparator.comparingInt(
                 (PartitionLog log) -> comparesEpochs ? log.getEpochs().getLastEpoch() : 0)
             .thenComparingLong(PartitionLog::getEndOffset)
-            .thenComparing(log -> log.getOrigin() != LogOrigin.MISSING_START)
+            .thenComparing(log -> log.getOrigin() != LogOrigin.MISSING_SEGMENTS)
             .thenComparing(log -> log.getOrigin() == LogOrigin.OWN);
     boolean isFirstLatest = order.compare(first.get(), second.get()) >= 0;
     ReplicaLog latest = isFirstLatest ? first : second;

@@ -24,6 +24,7 @@ class ManualDirectoryChangesTest {
   private static final Path SECOND = Path.of("/data-1/shipments-0");
   private static final Path OUTSIDE = Path.of("/outside");
   private static final String FIRST_SEGMENT = "00000000000000000000.log";
+private static final String MIDDLE_SEGMENT = "00000000000000000001.log";
 
   private final ScriptedCluster cluster = new ScriptedCluster(2);
   private final ScriptedBroker broker = cluster.getBroker(1);
@@ -67,14 +68,7 @@ class ManualDirectoryChangesTest {
       for (MemoryDisk.Backup backup : backups) {
         disk.restore(backup);
       }
-      disk.failAfterOperations(operationCount);
-      try {
-        broker.start(1);
-        isInterrupted = false;
-      } catch (IOException e) {
-        assertThat(e).hasMessageContaining("Injected failure");
-      }
-      broker.losePower();
+isInterrupted = losePowerDuringStart(operationCount);
       startBroker();
       assertThat(broker.readLog())
           .as("operationCount=%d", operationCount)
@@ -179,13 +173,50 @@ class ManualDirectoryChangesTest {
     assertThat(readStrayValues()).containsExactly("b", "c", "d");
   }
 
-  @Test
-  void keepsTheSegmentsAfterAMissingOne() throws IOException {
-    stopBroker(true);
-    disk.delete(FIRST.resolve("00000000000000000001.log"));
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void servesTheRestOfItsOnlyReplicaIfAMiddleSegmentIsMissing(boolean isClean) throws IOException {
+    stopBroker(isClean);
+    disk.delete(FIRST.resolve(MIDDLE_SEGMENT));
+    for (int startCount = 0; startCount < 2; startCount++) {
+      startBroker();
+      assertThat(broker.readLog()).containsExactly("a", "c", "d");
+      assertThat(listStores().getFirst().getDamage()).hasSize(startCount == 0 ? 1 : 0);
+      broker.losePower();
+    }
     startBroker();
-    assertThat(Stream.concat(broker.readLog().stream(), readStrayValues().stream()))
-        .containsExactly("a", "c", "d");
+    assertThat(cluster.writeAndCommit("e")).isEqualTo(4);
+    assertThat(listStrayFiles()).isEmpty();
+  }
+
+  @Test
+  void servesTheRestIfTheOtherReplicaIsStillBeingAdded() throws IOException {
+    stopBroker(true);
+    reassignPartition(1, 2);
+    cluster.applyRecord(cluster.buildChange().setAddingReplicas(new int[] {2}).build());
+    disk.delete(FIRST.resolve(MIDDLE_SEGMENT));
+    startBroker();
+    cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
+    assertThat(cluster.getBroker(2).readLog()).containsExactly("a", "c", "d");
+  }
+
+  @Test
+  void fetchesAMissingMiddleSegmentWheneverPowerFailsDuringTheNextStart() throws IOException {
+    reassignPartition(1, 2);
+    cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
+    stopBroker(true);
+    disk.delete(FIRST.resolve(MIDDLE_SEGMENT));
+    MemoryDisk.Backup backup = disk.createBackup(FIRST.getParent());
+    boolean isInterrupted = true;
+for (int operationCount = 0; isInterrupted; operationCount++) {
+      cluster.electLeader(2, 2);
+      disk.restore(backup);
+      losePowerDuringStart(operationCount);
+      cluster.start(1);
+      cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
+      assertThat(broker.readLog()).as("operationCount=%d", operationCount).containsExactly("a", "b", "c", "d");
+      broker.losePower();
+    }
   }
 
   @Test
@@ -296,7 +327,13 @@ class ManualDirectoryChangesTest {
     cluster.runFor(ScriptedCluster.EXCHANGE_MS);
   }
 
-  private void restartWithoutDirectory() throws IOException {
+  /** Returns whether the start has more than {@code operationCount} disk operations. */
+private boolean losePowerDuringStart(int operationCount) {
+disk.failAfterOperations(operationCount);
+try { broker.start(1); return false; } catch (IOException e) { assertThat(e).hasMessageContaining("Injected failure"); return true; } finally { broker.losePower(); }
+}
+
+private void restartWithoutDirectory() throws IOException {
     stopBroker(true);
     disk.rename(FIRST, OUTSIDE);
     startBroker();

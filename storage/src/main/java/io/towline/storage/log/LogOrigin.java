@@ -6,6 +6,6 @@ public enum LogOrigin {
   OWN,
   /** No checkpoint described the directory, so it may be an operator's copy. */
   ADOPTED,
-  /** The first segments were missing, so other replicas may have earlier records. */
-  MISSING_START
+  /** Segments before the last were missing, so other replicas may have more records. */
+  MISSING_SEGMENTS
 }

@@ -34,7 +34,7 @@ public record Checkpoint(
 
   /** By their codes in the file. */
   private static final List<LogOrigin> ORIGINS =
-      List.of(LogOrigin.OWN, LogOrigin.ADOPTED, LogOrigin.MISSING_START);
+      List.of(LogOrigin.OWN, LogOrigin.ADOPTED, LogOrigin.MISSING_SEGMENTS);
 
   public void write(Disk disk, Path directory) throws IOException {
     disk.replace(directory.resolve(FILE_NAME), ChecksummedFile.encode(this::writeBody));

@@ -100,13 +100,19 @@ final class LogReplay {
       foldChanges(flushed);
     }
     var loader = new LogLoader(files.getDisk(), directory, true, 0);
+    var missingSegments = new MissingSegments(files.getDisk(), directory);
+    // Beyond the recovery point, a power loss can leave a gap between unsynced segments.
+    loader.setGapFiller((previous, endOffset) ->
+        flushed == null || isUnchangedSinceClose() || (endOffset > startOffset && endOffset < keptEndOffset)
+            ? missingSegments.fillGap(previous, endOffset, loader.getEpochs().getLastEpoch())
+            : null);
     if (files.getDisk().isDirectory(directory)) {
       loader.load(startOffset);
     }
     var log = new PartitionLog(files, directory, identity, loader, null);
     log.truncate(loader.getSuspectOffset());
     var salvage = new Salvage(files.getDisk(), directory);
-    if (flushed == null || (wasClosed && changes.isEmpty() && log.getEndOffset() > keptEndOffset)) {
+    if (flushed == null || (isUnchangedSinceClose() && log.getEndOffset() > keptEndOffset)) {
       adoptSegments(log);
       salvage.saveRemovedBytes(log, loader.getSegmentFiles());
     } else {
@@ -121,6 +127,10 @@ final class LogReplay {
         salvage.saveBatches(batches);
       }
       log.setRewriting(hasOnlyAppends() && damage == null && !isForeign);
+    }
+    if (missingSegments.hasMarker()) {
+      damage = "%s has a gap between its segments".formatted(directory);
+      origin = LogOrigin.MISSING_SEGMENTS;
     }
     if (log.getEndOffset() < startOffset) {
       log.restartAt(startOffset);
@@ -183,7 +193,11 @@ final class LogReplay {
     }
   }
 
-  private boolean hasOnlyAppends() {
+  private boolean isUnchangedSinceClose() {
+return wasClosed && changes.isEmpty();
+}
+
+private boolean hasOnlyAppends() {
     return changes.stream().allMatch(WalEntry.Append.class::isInstance);
   }
 
@@ -239,7 +253,7 @@ final class LogReplay {
                 keptEndOffset,
                 keptEpoch);
     if (log.getStartOffset() > startOffset) {
-      origin = LogOrigin.MISSING_START;
+      origin = LogOrigin.MISSING_SEGMENTS;
     }
     if (!hasExpectedEnd && log.getEndOffset() > log.getStartOffset()) {
       // Neither a checksum nor a later batch confirms the last batch's offset and epoch.

@@ -1,5 +1,6 @@
 package io.towline.storage.recovery;
 
+import io.towline.storage.log.LogOrigin;
 import io.towline.protocol.Uuid;
 import io.towline.storage.cache.FileCache;
 import io.towline.storage.disk.Disk;
@@ -117,6 +118,15 @@ public final class StoreRecovery {
     for (String reason : damage) {
       LOG.warn("Records may be missing and must be fetched from other replicas: {}", reason);
       brokerEpoch = Checkpoint.NO_BROKER_EPOCH;
+    }
+  }
+
+  /** Call it once a checkpoint holds the origins of the logs. */
+  public void deleteGapMarkers() throws IOException {
+    for (PartitionLog log : logs.values()) {
+      if (log.getOrigin() == LogOrigin.MISSING_SEGMENTS) {
+        new MissingSegments(disk, log.getDirectory()).deleteMarker();
+      }
     }
   }
 

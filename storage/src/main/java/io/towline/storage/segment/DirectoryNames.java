@@ -29,7 +29,7 @@ public final class DirectoryNames {
 
   private static final Pattern LOG_FILE_NAME =
       Pattern.compile(
-          "\\d{20}\\.(log(\\.cleaned|\\.deleted)?|towline-index)|towline-(start-)?state|partition\\.metadata(\\.tmp)?|"
+          "\\d{20}\\.(log(\\.cleaned|\\.deleted)?|towline-index)|towline-(gap|(start-)?state)|partition\\.metadata(\\.tmp)?|"
               + STOCK_FILE_NAME.pattern());
 
   private DirectoryNames() {}

@@ -1,5 +1,6 @@
 package io.towline.storage.stock;
 
+import io.towline.storage.segment.FillerSegments;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.EpochCache;
 import io.towline.storage.batch.Boundary;
@@ -85,12 +86,13 @@ record StockPartition(Disk disk, Path directory) {
       throws IOException {
     NavigableMap<Long, Path> replaced = listFiles(".log.deleted");
     var loader = new LogLoader(disk, directory, true, 0);
-    // Any other gap may be an unsynced end of a segment that a power loss has removed.
+    // Stock's compaction can remove the last batches of a segment.
+// Any other gap may be an unsynced end of a segment that a power loss has removed.
     loader.setGapFiller((previous, endOffset) ->
         endOffset <= recoveryPoint
                 || previous.getBaseOffset() < compactedOffset
                 || replaced.ceilingKey(previous.getBaseOffset()) != null
-            ? writeFiller(previous, endOffset, loader.getEpochs().getLastEpoch())
+            ? FillerSegments.writeFiller(disk, previous, endOffset, loader.getEpochs().getLastEpoch())
             : null);
     loader.load(checkpointedStartOffset);
     List<Segment> segments = loader.getSegments();
@@ -134,21 +136,6 @@ record StockPartition(Disk disk, Path directory) {
         && header.getInt(RecordBatch.LENGTH_INDEX) >= MIN_LEGACY_LENGTH;
   }
 
-  /**
-   * Stock's compaction can remove the last batches of a segment, whereas a Towline segment ends
-   * where the next starts. A separate file closes the gap atomically, which an append would not.
-   */
-  private Segment writeFiller(Segment previous, long endOffset, int lastEpoch) throws IOException {
-    var filler = new Segment(directory, previous.getEndOffset());
-    ByteBuffer batch = EmptyBatches.create(endOffset - 1, Math.max(0, lastEpoch));
-    var content = new byte[batch.remaining()];
-    batch.get(content);
-    long modifiedTimeMs = disk.getModifiedTimeMs(previous.getPath());
-    disk.replace(filler.getPath(), content);
-    // A segment without timestamps expires by this time.
-    disk.setModifiedTimeMs(filler.getPath(), modifiedTimeMs);
-    return filler;
-  }
 
   /** Keeps the segments that follow a lost range of offsets. */
   private void moveToStray(NavigableMap<Long, Path> segments) throws IOException {

@@ -1,0 +1,34 @@
+package io.towline.storage.recovery;
+
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.nio.file.Path;
+import java.io.IOException;
+import io.towline.storage.segment.Segment;
+import io.towline.storage.segment.FillerSegments;
+import io.towline.storage.disk.Disk;
+/**
+ * Closes the gaps that deleted segments have left in one log. A filled gap looks like compacted
+ * records, so a marker file records the loss until a checkpoint does.
+ */
+record MissingSegments(Disk disk, Path directory) {
+  private static final Logger LOG = LoggerFactory.getLogger(MissingSegments.class);
+  private static final String MARKER_NAME = "towline-gap";
+
+  Segment fillGap(Segment previous, long endOffset, int lastEpoch) throws IOException {
+    LOG.error("{} has no segment for offsets {} to {}", directory, previous.getEndOffset(), endOffset - 1);
+    disk.replace(directory.resolve(MARKER_NAME), new byte[0]);
+    return FillerSegments.writeFiller(disk, previous, endOffset, lastEpoch);
+  }
+
+  boolean hasMarker() {
+    return disk.exists(directory.resolve(MARKER_NAME));
+  }
+
+  void deleteMarker() throws IOException {
+    if (hasMarker()) {
+      disk.delete(directory.resolve(MARKER_NAME));
+      disk.syncDirectory(directory);
+    }
+  }
+}
