@@ -112,15 +112,15 @@ public final class BrokerRegistrationHandler
     if (isCleanRestart) {
       elections.removeFromIsrs(changes, request.brokerId(), new int[] {request.brokerId()});
     } else {
-      // Without the ELR feature, a stock broker stays the last in-sync replica unless its directory
-      // is gone: a stock controller never elects for an empty ISR, so a rollback to it would leave
-      // the partition offline.
-      boolean isTowline = IncarnationIds.isFromTowline(request.incarnationId());
+      // Without the ELR feature, a stock broker that may only have crashed stays the last in-sync
+      // replica: a stock controller never elects for an empty ISR, so a rollback to it would leave
+      // the partition offline. The epoch of an earlier clean shutdown indicates a restored backup.
+      boolean needsComparison = IncarnationIds.isFromTowline(request.incarnationId()) || request.previousBrokerEpoch() >= 0;
       elections.removeFromIsrsAndElrs(
           changes,
           request.brokerId(),
           directoryId ->
-              isTowline || (!directoryId.isReserved() && !request.logDirs().contains(directoryId)));
+              needsComparison || (!directoryId.isReserved() && !request.logDirs().contains(directoryId)));
     }
     changes.append(record.setBrokerEpoch(epoch).build());
     sessions.open(request.brokerId(), epoch);

@@ -226,6 +226,20 @@ class LogComparisonTest {
   }
 
   @Test
+  void withoutTheElrFeatureAStockBrokerWithAnEarlierShutdownEpochLeavesTheLastIsr() {
+    controller = createController(MetadataVersion.V4_0_IV3);
+    long backupEpoch = controller.getBroker(1).epoch();
+    controller.killBrokers(3, 2, 1);
+    controller.restartBrokerCleanly(1);
+    controller.killBrokers(1);
+    controller.brokerLogs.setLog(1, 0, 1, 7);
+    controller.startBroker(controller.beginRegistration(1).setPreviousBrokerEpoch(backupEpoch).build());
+    startBroker(2, 1, 7, 7);
+    startBroker(3, 1, 7);
+    assertThat(compareLogs()).isEqualTo(2);
+  }
+
+  @Test
   void batchesRequestsAndElections() {
     controller.call(ControllerFixture.buildCreation("b", 3_000, 3));
     controller.killBrokers(3, 2, 1);
