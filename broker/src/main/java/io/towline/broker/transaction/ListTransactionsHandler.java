@@ -56,7 +56,7 @@ record ListTransactionsHandler(CoordinatorListings<TransactionShard> listings) {
             selectors ->
                 replaceStates(request, Stream.concat(states.stream(), selectors.stream()).toList()),
             ListTransactionsResponse::errorCode,
-            ListTransactionsResponse::transactionStates)
+            ListTransactionsResponse::transactionStates, ListTransactionsResponse.Transaction::transactionalId)
         .thenApply(transactions ->
             createResponse(
                 filter,
