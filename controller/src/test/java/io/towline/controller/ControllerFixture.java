@@ -75,7 +75,8 @@ public final class ControllerFixture {
   private final RandomGenerator random = new SplittableRandom(7);
   private MetadataImage image = MetadataImage.EMPTY;
   private Authorizer authorizer = Authorizer.DISABLED;
-  private long nowMs = 1_000_000;
+  private String clientId = "test";
+private long nowMs = 1_000_000;
   private long wallClockMs = 1_700_000_000_000L;
   private int epoch;
 
@@ -112,7 +113,11 @@ public final class ControllerFixture {
     return image;
   }
 
-  public void setAuthorizer(Authorizer nextAuthorizer) {
+  public void setClientId(String nextClientId) {
+clientId = nextClientId;
+}
+
+public void setAuthorizer(Authorizer nextAuthorizer) {
     authorizer = nextAuthorizer;
   }
 
@@ -215,8 +220,7 @@ public final class ControllerFixture {
     var context =
         new RequestContext(
             new Caller(Principal.ANONYMOUS, InetAddress.getLoopbackAddress(), authorizer),
-            (short) version,
-            "test",
+            (short) version, clientId,
             LISTENER,
             false);
     Q typedRequest = handler.getRequestType().cast(request);

@@ -1,5 +1,6 @@
 package io.towline.node;
 
+import io.towline.metadata.Cluster;
 import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataView;
 import io.towline.protocol.Uuid;
@@ -55,6 +56,12 @@ public final class IncarnationIds {
    */
   public static boolean lacksTransactions(Uuid incarnationId) {
     return isFromTowline(incarnationId) && !supportsLeases(incarnationId);
+  }
+
+  /** Returns false below metadata.version 15, where no controller registers. */
+  public static boolean hasOnlyTowlineControllers(Cluster cluster) {
+    return cluster.controllers().size() > 0
+        && cluster.controllers().streamValues().allMatch(controller -> isFromTowline(controller.incarnationId()));
   }
 
   /** Returns the registered brokers, fenced or not, whose latest process is not Towline. */

@@ -1,5 +1,6 @@
 package io.towline.broker.admin;
 
+import io.towline.metadata.config.BrokerConfigs;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.towline.broker.forward.Forwarder;
@@ -36,7 +37,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Reassigns automatically created topics to the safe replication factor once the cluster has the
  * brokers for it. They have fewer replicas if a client arrived before the other brokers registered.
- * A factor that the operator has configured is left alone. Thread-safe.
+ * A factor that the operator has configured or reassigned to is left alone. Thread-safe.
  */
 final class ReplicaExpander implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaExpander.class);
@@ -130,7 +131,7 @@ final class ReplicaExpander implements AutoCloseable {
     for (String name : coordinatorTopics) {
       Topic topic = image.getTopic(name);
       // One broker decides for the whole topic, whichever broker created it.
-      if (topic != null && topic.requirePartition(0).leader() == brokerId) {
+      if (topic != null && topic.requirePartition(0).leader() == brokerId && !BrokerConfigs.listFixedReplicationTopics(image).contains(name)) {
         topics.add(topic);
       }
     }
@@ -179,7 +180,8 @@ final class ReplicaExpander implements AutoCloseable {
                 .flatMap(topic -> topic.partitions().stream())
                 .map(AlterPartitionReassignmentsResponse.Partition::errorCode))
         .map(ErrorCode::forCode)
-        .filter(error -> error != ErrorCode.NONE)
+        // The controller refuses a target from an outdated image, which the next check replaces.
+.filter(error -> error != ErrorCode.NONE && error != ErrorCode.REASSIGNMENT_IN_PROGRESS)
         .map(ErrorCode::toString)
         .findFirst();
   }

@@ -1,5 +1,7 @@
 package io.towline.broker.admin;
 
+import java.util.stream.IntStream;
+import io.towline.metadata.BrokerIds;
 import io.towline.metadata.Cluster;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Partition;
@@ -18,6 +20,7 @@ final class UnderReplicatedTopics {
   static final int MAX_TOPIC_COUNT = 10_000;
 
   private final Map<Uuid, Integer> absenceCounts = new ConcurrentHashMap<>();
+private final Map<Uuid, Topic> previousStates = new ConcurrentHashMap<>();
 
   static boolean lacksReplicas(Partition partition) {
     return partition.replicas().length < Cluster.SAFE_REPLICATION_FACTOR;
@@ -31,7 +34,7 @@ final class UnderReplicatedTopics {
   }
 
   /**
-   * Returns the topics that lack replicas in {@code image}, and drops expanded and deleted ones.
+   * Returns the topics that lack replicas in {@code image}. It drops those that are expanded or deleted, or from which a reassignment has removed a replica.
    */
   List<Topic> pollTopics(MetadataImage image) {
     var topics = new ArrayList<Topic>();
@@ -41,13 +44,20 @@ final class UnderReplicatedTopics {
         // The creation may not have reached this broker's image yet.
         absenceCounts.computeIfPresent(
             topicId, (_, count) -> count + 1 < MAX_ABSENCE_COUNT ? count + 1 : null);
-      } else if (topic.partitions().streamValues().anyMatch(UnderReplicatedTopics::lacksReplicas)) {
+      } else if (topic.partitions().streamValues().anyMatch(UnderReplicatedTopics::lacksReplicas) && keepsReplicas(previousStates.getOrDefault(topicId, topic), topic)) {
+previousStates.put(topicId, topic);
         absenceCounts.put(topicId, 0);
         topics.add(topic);
       } else {
         absenceCounts.remove(topicId);
       }
     }
-    return topics;
+    previousStates.keySet().retainAll(absenceCounts.keySet());
+return topics;
+  }
+
+  private static boolean keepsReplicas(Topic previous, Topic current) {
+    return IntStream.range(0, previous.partitionCount())
+        .allMatch(index -> BrokerIds.containsAll(current.requirePartition(index).replicas(), previous.requirePartition(index).replicas()));
   }
 }

@@ -1,5 +1,6 @@
 package io.towline.broker.coordinator;
 
+import io.towline.node.IncarnationIds;
 import io.towline.config.Config;
 import io.towline.coordinator.GroupCoordinator;
 import io.towline.coordinator.GroupSettings;
@@ -55,7 +56,8 @@ public final class CoordinatorLookup {
     MetadataImage image = images.get();
     Topic topic = image.getTopic(isGroup ? GroupCoordinator.TOPIC : TransactionCoordinator.TOPIC);
     if (topic == null) {
-      int safeReplicaCount = image.cluster().getSafeReplicationFactor();
+      // Under a stock controller, no replica would be added later.
+int safeReplicaCount = IncarnationIds.hasOnlyTowlineControllers(image.cluster()) ? image.cluster().getSafeReplicationFactor() : Cluster.SAFE_REPLICATION_FACTOR;
       topicCreator.accept(
           isGroup
               ? buildOffsetsTopicCreation(safeReplicaCount)

@@ -1,5 +1,6 @@
 package io.towline.broker.forward;
 
+import io.towline.protocol.message.topic.AlterPartitionReassignmentsRequest;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import java.util.function.Predicate;
@@ -12,4 +13,9 @@ import java.util.function.Predicate;
  * @param isNotController whether a response says that its sender is not the active controller
  */
 record Change<R extends Response>(
-    Request<R> request, Request<?> content, RequestCost cost, Predicate<R> isNotController) {}
+    Request<R> request, Request<?> content, RequestCost cost, Predicate<R> isNotController) {
+  /** Whether this is the broker's own reassignment, which only a Towline controller makes conditional. */
+  boolean isReplicaExpansion() {
+    return request instanceof AlterPartitionReassignmentsRequest;
+  }
+}

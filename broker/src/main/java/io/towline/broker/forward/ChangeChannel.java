@@ -160,6 +160,15 @@ final class ChangeChannel {
         return;
       }
       var check = new OutcomeCheck(link, queries, commits, lease.leader(), change.content());
+      if (change.isReplicaExpansion() && !check.isFenced()) {
+        check.close();
+        pool.release(lease, true);
+        result.completeExceptionally(
+            new ApiException(
+                ErrorCode.UNSUPPORTED_VERSION,
+                "Controller %d could replace a concurrent reassignment. Reassign the topic manually, or let a current Towline controller lead.".formatted(lease.leader().nodeId())));
+        return;
+      }
       var attempt = new Attempt<>(link, change, lease, check, TIMEOUT_MS);
       currentAttempt = attempt;
       attempts.add(attempt);

@@ -40,6 +40,14 @@ class UnderReplicatedTopicsTest {
     assertThat(topics.pollTopics(createImage(1))).isEmpty();
   }
 
+  @Test
+  void dropsATopicFromWhichAReassignmentHasRemovedAReplica() {
+    topics.addTopic(TOPIC_ID);
+    assertThat(topics.pollTopics(createImage(1))).hasSize(1);
+    assertThat(topics.pollTopics(createImage(1, 2))).hasSize(1);
+    assertThat(topics.pollTopics(createImage(2))).isEmpty();
+  }
+
   private void pollEmptyImage(int pollCount) {
     for (int index = 0; index < pollCount; index++) {
       assertThat(topics.pollTopics(MetadataImage.EMPTY)).isEmpty();

@@ -26,16 +26,7 @@ final class CompressionPolicy {
   boolean shouldCompress(Cluster cluster) {
     if (cluster != inspectedCluster) {
       inspectedCluster = cluster;
-      // Below metadata.version 15 no controller registers, so the voters' kinds are unknown.
-      hasOnlyTowlineNodes =
-          cluster.controllers().size() > 0
-              && Stream.concat(
-                      cluster.brokers().streamValues().map(Broker::incarnationId),
-                      cluster
-                          .controllers()
-                          .streamValues()
-                          .map(RegisterControllerRecord::incarnationId))
-                  .allMatch(IncarnationIds::isFromTowline);
+      hasOnlyTowlineNodes = IncarnationIds.hasOnlyTowlineControllers(cluster) && cluster.brokers().streamValues().map(Broker::incarnationId).allMatch(IncarnationIds::isFromTowline);
     }
     return configured.orElse(hasOnlyTowlineNodes && !isStrict);
   }

@@ -1,5 +1,6 @@
 package io.towline.metadata.config;
 
+import io.towline.metadata.ConfigResource;
 import io.towline.config.Setting;
 import io.towline.metadata.MetadataView;
 import io.towline.protocol.ApiException;
@@ -20,6 +21,9 @@ public final class BrokerConfigs {
 
   /** Whether the controller gives topics with two replicas {@code min.insync.replicas=1}. */
   public static final String TWO_REPLICA_MIN_ISR_ENABLE = "towline.two.replica.min.isr.enable";
+
+  /** The coordinators' topics to which no broker adds replicas automatically. */
+  public static final String FIXED_REPLICATION_TOPICS = "towline.fixed.replication.topics";
 
   private static final String LISTENER_PREFIX = "listener.name.";
   private static final Set<String> STATIC_SYNONYMS =
@@ -131,6 +135,7 @@ public final class BrokerConfigs {
         sasl.kerberos.principal.to.local.rules ssl.cipher.suites ssl.enabled.protocols
         """);
     addKeys(Setting.Type.BOOLEAN, TWO_REPLICA_MIN_ISR_ENABLE);
+addKeys(Setting.Type.LIST, FIXED_REPLICATION_TOPICS);
     addKeys(Setting.Type.CLASS, "principal.builder.class ssl.engine.factory.class");
     addKeys(
         Setting.Type.STRING,
@@ -151,6 +156,12 @@ public final class BrokerConfigs {
   }
 
   private BrokerConfigs() {}
+
+  /** Returns the cluster default of {@link #FIXED_REPLICATION_TOPICS}. */
+  public static List<String> listFixedReplicationTopics(MetadataView image) {
+    String value = image.configs().get(ConfigResource.CLUSTER_DEFAULT).getOrDefault(FIXED_REPLICATION_TOPICS, "");
+    return Stream.of(value.split(",", -1)).map(String::strip).filter(name -> !name.isEmpty()).toList();
+  }
 
   /** Returns the broker keys that supply the defaults of topic configs. */
   public static List<Setting<?>> getDefaultSettings() {

@@ -1,5 +1,8 @@
 package io.towline.systemtests.group;
 
+import io.towline.protocol.message.transaction.ListTransactionsResponse;
+import io.towline.protocol.message.group.ListGroupsResponse;
+import io.towline.protocol.message.group.ListGroupsRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.coordinator.GroupCoordinator;
@@ -50,9 +53,6 @@ class TransactionTakeoverTest {
             .setProperty("min.insync.replicas", "1")
             .setProperty("offsets.topic.num.partitions", "1")
             .setProperty("transaction.state.log.num.partitions", "1")
-            // Otherwise the Towline broker adds replicas, which can replace a concurrent move.
-            .setProperty("offsets.topic.replication.factor", "1")
-            .setProperty("transaction.state.log.replication.factor", "1")
             .format()) {
       cluster.getControllers().forEach(Node::start);
       for (Node broker : cluster.getBrokers()) {
@@ -78,6 +78,10 @@ class TransactionTakeoverTest {
           .map(ConsumerRecord::value)
           .containsExactlyInAnyOrderElementsOf(committed);
       assertThat(cluster.findStockFaults()).isEmpty();
+      for (String topic : List.of(TransactionCoordinator.TOPIC, GroupCoordinator.TOPIC)) {
+        assertThat(group.describePartitions(topic).getFirst().replicas()).hasSize(1);
+      }
+      assertFormerCoordinatorLists(group);
 
       cluster.getNode(STOCK_ID).terminate();
       try (var connection = new WireConnection(cluster.getNode(TOWLINE_ID))) {
@@ -118,6 +122,16 @@ class TransactionTakeoverTest {
       }
     }
     return committed;
+  }
+
+  /** The stock broker may have answered its part of a listing before it became the coordinator. */
+  private static void assertFormerCoordinatorLists(GroupFixture group) throws Exception {
+    try (var connection = new WireConnection(group.cluster().getNode(TOWLINE_ID))) {
+      assertThat(connection.send(new ListGroupsRequest(List.of(), List.of()), 0).groups())
+          .map(ListGroupsResponse.Group::groupId).contains(group.name());
+      assertThat(connection.send(new ListTransactionsRequestBuilder().build(), 0).transactionStates())
+          .map(ListTransactionsResponse.Transaction::transactionalId).containsExactly(group.name());
+    }
   }
 
   private static void moveCoordinator(GroupFixture group, String topic, int brokerId)

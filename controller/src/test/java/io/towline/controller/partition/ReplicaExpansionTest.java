@@ -1,0 +1,73 @@
+package io.towline.controller.partition;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.controller.ControllerFixture;
+import io.towline.node.EpochFence;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.message.topic.AlterPartitionReassignmentsRequest;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A broker's request for more replicas, computed before an operator's reassignment, arrives after it. */
+class ReplicaExpansionTest {
+  private static final String TOPIC = "__consumer_offsets";
+
+  private final ControllerFixture controller = new ControllerFixture().startBrokers(1, 2);
+
+  @BeforeEach
+  void createTopic() {
+    controller.createTopic(TOPIC, 1);
+    controller.createTopic("events", 1);
+  }
+
+  @Test
+  void keepsARunningReassignment() {
+    reassignPartition("events", 2);
+    assertThat(expandPartition("events", 1, 2)).isEqualTo(ErrorCode.REASSIGNMENT_IN_PROGRESS);
+    assertThat(controller.getPartition("events").removingReplicas()).containsExactly(1);
+  }
+
+  @Test
+  void keepsACompletedReassignment() {
+    controller.startBrokers(3, 4);
+    reassignPartition(TOPIC, 2, 3, 4);
+    controller.alterIsr(controller.buildIsrChange(TOPIC, 1, 2, 3, 4));
+    expandPartition(TOPIC, 1, 2, 3);
+    assertThat(controller.getPartition(TOPIC).replicas()).containsExactly(2, 3, 4);
+  }
+
+  @Test
+  void keepsAnOperatorsLowerReplicaCountAcrossAFailover() {
+    reassignPartition(TOPIC, 2);
+    controller.alterIsr(controller.buildIsrChange(TOPIC, 1, 2));
+    controller.startNewEpoch();
+    expandPartition(TOPIC, 2, 1);
+    assertThat(controller.getPartition(TOPIC).replicas()).containsExactly(2);
+  }
+
+  @Test
+  void expandsAfterAReassignmentToEveryBroker() {
+    reassignPartition(TOPIC, 2, 1);
+    controller.alterIsr(controller.buildIsrChange(TOPIC, 1, 2));
+    controller.startBrokers(3);
+    assertThat(expandPartition(TOPIC, 2, 1, 3)).isEqualTo(ErrorCode.NONE);
+    assertThat(controller.getPartition(TOPIC).addingReplicas()).containsExactly(3);
+  }
+
+  private void reassignPartition(String topicName, int... target) {
+    assertThat(sendRequest("admin", topicName, target)).isEqualTo(ErrorCode.NONE);
+  }
+
+  private ErrorCode expandPartition(String topicName, int... target) {
+    return sendRequest(EpochFence.formatClientId(1, 1), topicName, target);
+  }
+
+  private ErrorCode sendRequest(String clientId, String topicName, int[] target) {
+    controller.setClientId(clientId);
+    var topic = new AlterPartitionReassignmentsRequest.Topic(topicName, List.of(new AlterPartitionReassignmentsRequest.Partition(0, target)));
+    return ErrorCode.forCode(controller.call(new AlterPartitionReassignmentsRequest(0, true, List.of(topic)))
+            .responses().getFirst().partitions().getFirst().errorCode());
+  }
+}
