@@ -76,7 +76,7 @@ public final class ControllerFixture {
   private MetadataImage image = MetadataImage.EMPTY;
   private Authorizer authorizer = Authorizer.DISABLED;
   private String clientId = "test";
-private long nowMs = 1_000_000;
+  private long nowMs = 1_000_000;
   private long wallClockMs = 1_700_000_000_000L;
   private int epoch;
 
@@ -114,10 +114,10 @@ private long nowMs = 1_000_000;
   }
 
   public void setClientId(String nextClientId) {
-clientId = nextClientId;
-}
+    clientId = nextClientId;
+  }
 
-public void setAuthorizer(Authorizer nextAuthorizer) {
+  public void setAuthorizer(Authorizer nextAuthorizer) {
     authorizer = nextAuthorizer;
   }
 
@@ -220,7 +220,8 @@ public void setAuthorizer(Authorizer nextAuthorizer) {
     var context =
         new RequestContext(
             new Caller(Principal.ANONYMOUS, InetAddress.getLoopbackAddress(), authorizer),
-            (short) version, clientId,
+            (short) version,
+            clientId,
             LISTENER,
             false);
     Q typedRequest = handler.getRequestType().cast(request);

@@ -10,6 +10,9 @@ public interface Connection {
 
   boolean isOpen();
 
+  /** Returns when the connection was accepted, in milliseconds of {@link System#nanoTime}. */
+  long getOpenTimeMs();
+
   /** Runs {@code listener} on the connection's event loop once it has closed, for any reason. */
   void addCloseListener(Runnable listener);
 

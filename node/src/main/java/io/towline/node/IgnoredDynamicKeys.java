@@ -21,7 +21,7 @@ public final class IgnoredDynamicKeys implements MetadataListener {
   private static final Set<String> APPLIED_KEYS =
       Set.of(
           BrokerConfigs.CORDONED_LOG_DIRS,
-BrokerConfigs.FIXED_REPLICATION_TOPICS,
+          BrokerConfigs.FIXED_REPLICATION_TOPICS,
           BrokerConfigs.TWO_REPLICA_MIN_ISR_ENABLE,
           "follower.replication.throttled.rate",
           "leader.replication.throttled.rate",

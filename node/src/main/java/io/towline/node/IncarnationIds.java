@@ -1,7 +1,7 @@
 package io.towline.node;
 
-import io.towline.metadata.Cluster;
 import io.towline.metadata.Broker;
+import io.towline.metadata.Cluster;
 import io.towline.metadata.MetadataView;
 import io.towline.protocol.Uuid;
 import java.util.ArrayList;
@@ -61,7 +61,10 @@ public final class IncarnationIds {
   /** Returns false below metadata.version 15, where no controller registers. */
   public static boolean hasOnlyTowlineControllers(Cluster cluster) {
     return cluster.controllers().size() > 0
-        && cluster.controllers().streamValues().allMatch(controller -> isFromTowline(controller.incarnationId()));
+        && cluster
+            .controllers()
+            .streamValues()
+            .allMatch(controller -> isFromTowline(controller.incarnationId()));
   }
 
   /** Returns the registered brokers, fenced or not, whose latest process is not Towline. */

@@ -1,6 +1,5 @@
 package io.towline.broker.admin;
 
-import io.towline.metadata.config.BrokerConfigs;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.towline.broker.forward.Forwarder;
@@ -15,6 +14,7 @@ import io.towline.metadata.Cluster;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Partition;
 import io.towline.metadata.Topic;
+import io.towline.metadata.config.BrokerConfigs;
 import io.towline.network.Futures;
 import io.towline.protocol.ControllerResponse;
 import io.towline.protocol.ErrorCode;
@@ -131,7 +131,9 @@ final class ReplicaExpander implements AutoCloseable {
     for (String name : coordinatorTopics) {
       Topic topic = image.getTopic(name);
       // One broker decides for the whole topic, whichever broker created it.
-      if (topic != null && topic.requirePartition(0).leader() == brokerId && !BrokerConfigs.listFixedReplicationTopics(image).contains(name)) {
+      if (topic != null
+          && topic.requirePartition(0).leader() == brokerId
+          && !BrokerConfigs.listFixedReplicationTopics(image).contains(name)) {
         topics.add(topic);
       }
     }
@@ -181,7 +183,7 @@ final class ReplicaExpander implements AutoCloseable {
                 .map(AlterPartitionReassignmentsResponse.Partition::errorCode))
         .map(ErrorCode::forCode)
         // The controller refuses a target from an outdated image, which the next check replaces.
-.filter(error -> error != ErrorCode.NONE && error != ErrorCode.REASSIGNMENT_IN_PROGRESS)
+        .filter(error -> error != ErrorCode.NONE && error != ErrorCode.REASSIGNMENT_IN_PROGRESS)
         .map(ErrorCode::toString)
         .findFirst();
   }

@@ -1,6 +1,5 @@
 package io.towline.broker.admin;
 
-import java.util.stream.IntStream;
 import io.towline.metadata.BrokerIds;
 import io.towline.metadata.Cluster;
 import io.towline.metadata.MetadataImage;
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 
 /** The topics that this process has created for clients with too few replicas. Thread-safe. */
 final class UnderReplicatedTopics {
@@ -20,7 +20,7 @@ final class UnderReplicatedTopics {
   static final int MAX_TOPIC_COUNT = 10_000;
 
   private final Map<Uuid, Integer> absenceCounts = new ConcurrentHashMap<>();
-private final Map<Uuid, Topic> previousStates = new ConcurrentHashMap<>();
+  private final Map<Uuid, Topic> previousStates = new ConcurrentHashMap<>();
 
   static boolean lacksReplicas(Partition partition) {
     return partition.replicas().length < Cluster.SAFE_REPLICATION_FACTOR;
@@ -34,7 +34,8 @@ private final Map<Uuid, Topic> previousStates = new ConcurrentHashMap<>();
   }
 
   /**
-   * Returns the topics that lack replicas in {@code image}. It drops those that are expanded or deleted, or from which a reassignment has removed a replica.
+   * Returns the topics that lack replicas in {@code image}. It drops those that are expanded or
+   * deleted, or from which a reassignment has removed a replica.
    */
   List<Topic> pollTopics(MetadataImage image) {
     var topics = new ArrayList<Topic>();
@@ -44,8 +45,9 @@ private final Map<Uuid, Topic> previousStates = new ConcurrentHashMap<>();
         // The creation may not have reached this broker's image yet.
         absenceCounts.computeIfPresent(
             topicId, (_, count) -> count + 1 < MAX_ABSENCE_COUNT ? count + 1 : null);
-      } else if (topic.partitions().streamValues().anyMatch(UnderReplicatedTopics::lacksReplicas) && keepsReplicas(previousStates.getOrDefault(topicId, topic), topic)) {
-previousStates.put(topicId, topic);
+      } else if (topic.partitions().streamValues().anyMatch(UnderReplicatedTopics::lacksReplicas)
+          && keepsReplicas(previousStates.getOrDefault(topicId, topic), topic)) {
+        previousStates.put(topicId, topic);
         absenceCounts.put(topicId, 0);
         topics.add(topic);
       } else {
@@ -53,11 +55,14 @@ previousStates.put(topicId, topic);
       }
     }
     previousStates.keySet().retainAll(absenceCounts.keySet());
-return topics;
+    return topics;
   }
 
   private static boolean keepsReplicas(Topic previous, Topic current) {
     return IntStream.range(0, previous.partitionCount())
-        .allMatch(index -> BrokerIds.containsAll(current.requirePartition(index).replicas(), previous.requirePartition(index).replicas()));
+        .allMatch(index ->
+            BrokerIds.containsAll(
+                current.requirePartition(index).replicas(),
+                previous.requirePartition(index).replicas()));
   }
 }

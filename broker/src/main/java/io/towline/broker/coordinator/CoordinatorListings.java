@@ -1,6 +1,5 @@
 package io.towline.broker.coordinator;
 
-import io.towline.node.IncarnationIds;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.broker.manager.DataPlane;
@@ -18,6 +17,7 @@ import io.towline.metadata.Topic;
 import io.towline.network.Caller;
 import io.towline.network.Futures;
 import io.towline.network.RequestSender;
+import io.towline.node.IncarnationIds;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Request;
@@ -135,7 +135,8 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
       Function<S, List<T>> query,
       Function<List<String>, Request<R>> peerRequest,
       ToIntFunction<R> peerErrorCode,
-      Function<R, List<T>> peerEntries, Function<T, String> entryKey) {
+      Function<R, List<T>> peerEntries,
+      Function<T, String> entryKey) {
     // The client may already omit a fenced broker whose partitions this one is about to take over.
     // Without a quorum there is no such election, so the barrier may time out.
     var barrier = new CompletableFuture<Boolean>();
@@ -150,9 +151,12 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
                             ? coordinator.collectAll(entry.getValue(), query)
                             : querySuccessor(
                                     entry.getKey(),
-                                    peerRequest.apply(createSelectors(entry.getKey(), entry.getValue())),
+                                    peerRequest.apply(
+                                        createSelectors(entry.getKey(), entry.getValue())),
                                     peerErrorCode)
-                                .thenApply(peerEntries).thenApply(entries -> filterEntries(entries, entryKey, entry.getValue())))
+                                .thenApply(peerEntries)
+                                .thenApply(
+                                    entries -> filterEntries(entries, entryKey, entry.getValue())))
                 .thenApply(shares -> shares.stream().flatMap(List::stream).toList()),
         scheduler);
   }
@@ -210,17 +214,25 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
     return indexesByLeader;
   }
 
-  /** Returns none for stock and release 0.1.0, which know no selectors and list all their partitions. */
+  /**
+   * Returns none for stock and release 0.1.0, which know no selectors and list all their
+   * partitions.
+   */
   private List<String> createSelectors(int successorId, List<Integer> indexes) {
     Broker successor = broker.getImage().getBroker(successorId);
     return successor != null && IncarnationIds.findBuild(successor.incarnationId()).isPresent()
-        ? indexes.stream().map(index -> PARTITION_PREFIX + index).toList() : List.of();
+        ? indexes.stream().map(index -> PARTITION_PREFIX + index).toList()
+        : List.of();
   }
 
-  private <T> List<T> filterEntries(List<T> entries, Function<T, String> entryKey, List<Integer> indexes) {
+  private <T> List<T> filterEntries(
+      List<T> entries, Function<T, String> entryKey, List<Integer> indexes) {
     Topic topic = broker.getImage().getTopic(coordinator.getTopicName());
     return entries.stream()
-        .filter(entry -> topic != null && indexes.contains(Coordinator.getPartitionIndex(entryKey.apply(entry), topic.partitionCount())))
+        .filter(entry ->
+            topic != null
+                && indexes.contains(
+                    Coordinator.getPartitionIndex(entryKey.apply(entry), topic.partitionCount())))
         .toList();
   }
 

@@ -1,6 +1,5 @@
 package io.towline.broker.coordinator;
 
-import io.towline.node.IncarnationIds;
 import io.towline.config.Config;
 import io.towline.coordinator.GroupCoordinator;
 import io.towline.coordinator.GroupSettings;
@@ -11,6 +10,7 @@ import io.towline.metadata.Cluster;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Topic;
 import io.towline.network.Exchange;
+import io.towline.node.IncarnationIds;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.acl.AclOperation;
 import io.towline.protocol.acl.ResourceType;
@@ -57,7 +57,10 @@ public final class CoordinatorLookup {
     Topic topic = image.getTopic(isGroup ? GroupCoordinator.TOPIC : TransactionCoordinator.TOPIC);
     if (topic == null) {
       // Under a stock controller, no replica would be added later.
-int safeReplicaCount = IncarnationIds.hasOnlyTowlineControllers(image.cluster()) ? image.cluster().getSafeReplicationFactor() : Cluster.SAFE_REPLICATION_FACTOR;
+      int safeReplicaCount =
+          IncarnationIds.hasOnlyTowlineControllers(image.cluster())
+              ? image.cluster().getSafeReplicationFactor()
+              : Cluster.SAFE_REPLICATION_FACTOR;
       topicCreator.accept(
           isGroup
               ? buildOffsetsTopicCreation(safeReplicaCount)

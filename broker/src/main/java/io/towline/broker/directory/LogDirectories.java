@@ -1,7 +1,5 @@
 package io.towline.broker.directory;
 
-import java.util.stream.IntStream;
-import io.towline.metadata.BrokerIds;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
@@ -9,6 +7,7 @@ import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.ReplicaLog;
 import io.towline.config.resource.MemoryPool;
+import io.towline.metadata.BrokerIds;
 import io.towline.metadata.DirectoryIds;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Partition;
@@ -32,6 +31,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -191,7 +191,7 @@ public final class LogDirectories {
               && epochGap <= MAX_REDUNDANT_EPOCH_GAP;
       removeLog(replicaLog, isRedundant, "the partition is assigned to other brokers");
     } else if (log.getOrigin() == LogOrigin.MISSING_SEGMENTS && hasOtherCopy(partition, brokerId)) {
-// A replica fetches only at its end, and as a leader it would hide the others' records.
+      // A replica fetches only at its end, and as a leader it would hide the others' records.
       removeLog(
           replicaLog, false, "some of its segments are missing, so the partition is fetched again");
     } else {
@@ -203,7 +203,9 @@ public final class LogDirectories {
   /** A replica that a reassignment is adding has no complete copy until it is in sync. */
   private static boolean hasOtherCopy(Partition partition, int brokerId) {
     return IntStream.of(partition.replicas())
-        .anyMatch(id -> id != brokerId && (partition.isInIsr(id) || !BrokerIds.contains(partition.addingReplicas(), id)));
+        .anyMatch(id ->
+            id != brokerId
+                && (partition.isInIsr(id) || !BrokerIds.contains(partition.addingReplicas(), id)));
   }
 
   /** Deletes {@code log} if it is empty or {@code isRedundant}, and otherwise keeps its files. */

@@ -1,8 +1,8 @@
 package io.towline.broker.forward;
 
-import io.towline.protocol.message.topic.AlterPartitionReassignmentsRequest;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
+import io.towline.protocol.message.topic.AlterPartitionReassignmentsRequest;
 import java.util.function.Predicate;
 
 /**
@@ -14,7 +14,10 @@ import java.util.function.Predicate;
  */
 record Change<R extends Response>(
     Request<R> request, Request<?> content, RequestCost cost, Predicate<R> isNotController) {
-  /** Whether this is the broker's own reassignment, which only a Towline controller makes conditional. */
+  /**
+   * Whether this is the broker's own reassignment, which only a Towline controller makes
+   * conditional.
+   */
   boolean isReplicaExpansion() {
     return request instanceof AlterPartitionReassignmentsRequest;
   }

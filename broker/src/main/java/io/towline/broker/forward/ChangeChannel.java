@@ -166,7 +166,8 @@ final class ChangeChannel {
         result.completeExceptionally(
             new ApiException(
                 ErrorCode.UNSUPPORTED_VERSION,
-                "Controller %d could replace a concurrent reassignment. Reassign the topic manually, or let a current Towline controller lead.".formatted(lease.leader().nodeId())));
+                "Controller %d could replace a concurrent reassignment. Reassign the topic manually, or let a current Towline controller lead."
+                    .formatted(lease.leader().nodeId())));
         return;
       }
       var attempt = new Attempt<>(link, change, lease, check, TIMEOUT_MS);

@@ -1,7 +1,9 @@
 package io.towline.broker.group;
 
+import io.towline.broker.coordinator.RequestOrigins;
 import io.towline.broker.coordinator.Responses;
-import io.towline.coordinator.shard.Coordinator;
+import io.towline.coordinator.shard.RequestOrder;
+import io.towline.coordinator.transaction.ProducerIdentity;
 import io.towline.metadata.MetadataImage;
 import io.towline.network.ApiRegistry;
 import io.towline.network.Caller;
@@ -131,14 +133,20 @@ record CommitHandlers(
     if (filtered.topics().stream().allMatch(topic -> topic.partitions().isEmpty())) {
       return CompletableFuture.completedFuture(List.of());
     }
+    boolean sharesEpoch = exchange.version() < IMPLICIT_ADDITION_VERSION;
+    RequestOrder.Origin origin =
+        sharesEpoch
+            ? RequestOrigins.createOrigin(
+                exchange, new ProducerIdentity(request.producerId(), request.producerEpoch()))
+            : null;
     return transactions
-        .verifyProducer(request, exchange.version() < IMPLICIT_ADDITION_VERSION)
+        .verifyProducer(request, sharesEpoch)
         .thenCompose(writer ->
             requests
                 .coordinator()
-                .runDeferred(
+                .runInOrder(
                     request.groupId(),
-                    Coordinator.Access.WRITE,
+                    origin,
                     shard ->
                         CompletableFuture.completedFuture(
                             shard.commitInTransaction(filtered, writer))));

@@ -85,7 +85,8 @@ record GroupAdminHandlers(GroupRequests requests, CoordinatorListings<GroupShard
                 GroupShard::listGroups,
                 selectors -> new ListGroupsRequest(selectors, List.of()),
                 ListGroupsResponse::errorCode,
-                ListGroupsResponse::groups, ListGroupsResponse.Group::groupId)
+                ListGroupsResponse::groups,
+                ListGroupsResponse.Group::groupId)
             .thenApply(groups ->
                 groups.stream()
                     .filter(group ->

@@ -141,11 +141,7 @@ public final class ReplicaManager implements Closeable {
         exchange ->
             plane
                 .getMarkerHandler()
-                .handle(
-                    exchange.request(),
-                    exchange.caller(),
-                    new EventLoopScheduler(exchange.eventLoop()),
-                    exchange::sendResponse));
+                .handle(exchange, new EventLoopScheduler(exchange.eventLoop())));
 
     registry.register(
         ListOffsetsRequest.class,

@@ -56,6 +56,7 @@ public final class PartitionReplica {
   private boolean isLatencyReviewed;
   private volatile @Nullable LeaderRole leader;
   private volatile long resignationMs = Long.MIN_VALUE / 2;
+  private volatile long electionTimeMs = Long.MIN_VALUE;
 
   /** NONE while the replica is open, and afterwards the answer to every request. */
   private volatile ErrorCode closeError = ErrorCode.NONE;
@@ -98,6 +99,11 @@ public final class PartitionReplica {
 
   public TopicPolicy getPolicy() {
     return policy;
+  }
+
+  /** Returns when this replica last became the leader of an epoch after the first. */
+  public long getElectionTimeMs() {
+    return electionTimeMs;
   }
 
   public int getLeaderEpoch() {
@@ -186,6 +192,9 @@ public final class PartitionReplica {
         // Produce requests keep waiting across an epoch change that keeps this leader.
         leader = new LeaderRole(this, broker, waiters);
         broker.recordElection();
+        if (leaderEpoch > 0) {
+          electionTimeMs = broker.getScheduler().getNowMs();
+        }
       } else {
         resignLeadership(ErrorCode.NOT_LEADER_OR_FOLLOWER);
       }

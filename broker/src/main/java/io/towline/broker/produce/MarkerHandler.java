@@ -1,11 +1,14 @@
 package io.towline.broker.produce;
 
+import io.netty.util.AttributeKey;
 import io.towline.broker.partition.AppendRequest;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.Replicas;
 import io.towline.broker.partition.Scheduler;
 import io.towline.metadata.TopicNames;
 import io.towline.network.Caller;
+import io.towline.network.Connection;
+import io.towline.network.Exchange;
 import io.towline.network.Futures;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
@@ -31,7 +34,11 @@ public final class MarkerHandler {
   /** Below the 30 s after which a coordinator or an admin client abandons a request by default. */
   private static final int TIMEOUT_MS = 25_000;
 
+  private static final AttributeKey<Long> PREVIOUS_ARRIVAL_MS =
+      AttributeKey.valueOf(MarkerHandler.class, "previousArrivalMs");
+
   private final Replicas replicas;
+  private final MarkerOrder order = new MarkerOrder();
   private volatile @Nullable BiFunction<Integer, Marker, CompletableFuture<ErrorCode>>
       offsetsWriter;
 
@@ -46,14 +53,20 @@ public final class MarkerHandler {
 
   /** Serves another broker's coordinator, or an operator who aborts a transaction. */
   public void handle(
-      WriteTxnMarkersRequest request,
-      Caller caller,
-      Scheduler scheduler,
-      Consumer<WriteTxnMarkersResponse> responder) {
+      Exchange<WriteTxnMarkersRequest, WriteTxnMarkersResponse> exchange, Scheduler scheduler) {
+    Connection connection = exchange.connection();
+    long nowMs = scheduler.getNowMs();
+    long minSendTimeMs =
+        Objects.requireNonNullElse(
+            connection.attributes().attr(PREVIOUS_ARRIVAL_MS).getAndSet(nowMs),
+            connection.getOpenTimeMs());
+    var arrival = new MarkerOrder.Arrival(exchange.correlationId(), minSendTimeMs, nowMs);
+    Caller caller = exchange.caller();
     boolean isAuthorized =
         caller.isAllowedOnCluster(AclOperation.ALTER)
             || caller.authorizeCluster(AclOperation.CLUSTER_ACTION);
-    new Operation(scheduler, responder).start(request, isAuthorized);
+    new Operation(scheduler, arrival, exchange::sendResponse)
+        .start(exchange.request(), isAuthorized);
   }
 
   /** Serves this broker's coordinator. */
@@ -61,7 +74,7 @@ public final class MarkerHandler {
       WriteTxnMarkersRequest request,
       Scheduler scheduler,
       Consumer<WriteTxnMarkersResponse> responder) {
-    scheduler.execute(() -> new Operation(scheduler, responder).start(request, true));
+    scheduler.execute(() -> new Operation(scheduler, null, responder).start(request, true));
   }
 
   /** One request in progress, confined to {@code scheduler}. */
@@ -69,13 +82,20 @@ public final class MarkerHandler {
     private final Scheduler scheduler;
     private final Consumer<WriteTxnMarkersResponse> responder;
 
+    /** Null for this broker's coordinator, whose markers cannot be reordered. */
+    private final MarkerOrder.@Nullable Arrival arrival;
+
     /** By producer id and topic name. A stock coordinator reads one element for each producer. */
     private final Map<Long, Map<String, WriteTxnMarkersResponse.Topic>> results =
         new LinkedHashMap<>();
 
     private int pendingCount = 1;
 
-    Operation(Scheduler scheduler, Consumer<WriteTxnMarkersResponse> responder) {
+    Operation(
+        Scheduler scheduler,
+        MarkerOrder.@Nullable Arrival arrival,
+        Consumer<WriteTxnMarkersResponse> responder) {
+      this.arrival = arrival;
       this.scheduler = scheduler;
       this.responder = responder;
     }
@@ -115,21 +135,36 @@ public final class MarkerHandler {
         if (marker.producerId() < 0 || marker.producerEpoch() < 0) {
           throw new ApiException(ErrorCode.INVALID_REQUEST);
         }
-        var writer = offsetsWriter;
-        if (writer != null && topic.equals(TopicNames.CONSUMER_OFFSETS)) {
-          Futures.handleResult(
-              writer.apply(index, marker),
-              (error, _) ->
-                  scheduler.execute(() ->
-                      callback.accept(
-                          Objects.requireNonNullElse(error, ErrorCode.NOT_LEADER_OR_FOLLOWER))));
-        } else {
-          replica.appendMarker(
-              marker,
-              new AppendRequest(PartitionReplica.ANY_EPOCH, true, TIMEOUT_MS, scheduler, callback));
+        if (arrival == null || marker.endsEarlierEpoch()) {
+          appendMarker(marker, replica, callback);
+          return;
+        }
+        // The lock keeps a retry from overtaking a marker between its admission and its append.
+        synchronized (order) {
+          if (!order.admitMarker(marker, arrival, replica.getElectionTimeMs())) {
+            throw new ApiException(ErrorCode.NOT_LEADER_OR_FOLLOWER);
+          }
+          appendMarker(marker, replica, callback);
         }
       } catch (ApiException e) {
         callback.accept(e.error());
+      }
+    }
+
+    private void appendMarker(
+        Marker marker, PartitionReplica replica, Consumer<ErrorCode> callback) {
+      var writer = offsetsWriter;
+      if (writer != null && replica.getTopic().equals(TopicNames.CONSUMER_OFFSETS)) {
+        Futures.handleResult(
+            writer.apply(replica.getId().index(), marker),
+            (error, _) ->
+                scheduler.execute(() ->
+                    callback.accept(
+                        Objects.requireNonNullElse(error, ErrorCode.NOT_LEADER_OR_FOLLOWER))));
+      } else {
+        replica.appendMarker(
+            marker,
+            new AppendRequest(PartitionReplica.ANY_EPOCH, true, TIMEOUT_MS, scheduler, callback));
       }
     }
 

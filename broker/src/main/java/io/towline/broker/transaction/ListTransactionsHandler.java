@@ -56,7 +56,8 @@ record ListTransactionsHandler(CoordinatorListings<TransactionShard> listings) {
             selectors ->
                 replaceStates(request, Stream.concat(states.stream(), selectors.stream()).toList()),
             ListTransactionsResponse::errorCode,
-            ListTransactionsResponse::transactionStates, ListTransactionsResponse.Transaction::transactionalId)
+            ListTransactionsResponse::transactionStates,
+            ListTransactionsResponse.Transaction::transactionalId)
         .thenApply(transactions ->
             createResponse(
                 filter,

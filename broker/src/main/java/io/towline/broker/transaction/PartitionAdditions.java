@@ -2,6 +2,7 @@ package io.towline.broker.transaction;
 
 import io.towline.broker.coordinator.Responses;
 import io.towline.coordinator.shard.Coordinator;
+import io.towline.coordinator.shard.RequestOrder;
 import io.towline.coordinator.transaction.NamedPartition;
 import io.towline.coordinator.transaction.ProducerIdentity;
 import io.towline.coordinator.transaction.TransactionCoordinator;
@@ -14,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Adds or verifies the partitions of a transaction that this broker coordinates. */
 record PartitionAdditions(TransactionCoordinator coordinator, Supplier<MetadataImage> images) {
@@ -37,12 +39,17 @@ record PartitionAdditions(TransactionCoordinator coordinator, Supplier<MetadataI
 
   /** Serves a partition's leader, which has authorized the producer. */
   CompletableFuture<Function<NamedPartition, ErrorCode>> serveLeader(Transaction transaction) {
-    return serveRequest(transaction, Set.of(), true);
+    return serveRequest(transaction, Set.of(), null);
   }
 
-  /** Returns the outcome by partition. A denied or unknown partition fails all of them. */
+  /**
+   * Returns the outcome by partition. A denied or unknown partition fails all of them. {@code
+   * clientOrigin} is null for a partition's leader.
+   */
   CompletableFuture<Function<NamedPartition, ErrorCode>> serveRequest(
-      Transaction transaction, Set<String> deniedTopics, boolean isFromBroker) {
+      Transaction transaction,
+      Set<String> deniedTopics,
+      RequestOrder.@Nullable Origin clientOrigin) {
     MetadataImage image = images.get();
     List<NamedPartition> partitions = listPartitions(transaction);
     Function<NamedPartition, ErrorCode> refusals =
@@ -79,10 +86,10 @@ record PartitionAdditions(TransactionCoordinator coordinator, Supplier<MetadataI
     } else {
       result =
           coordinator
-              .runDeferred(
+              .runInOrder(
                   name,
-                  Coordinator.Access.WRITE,
-                  shard -> shard.addPartitions(name, sender, partitions, isFromBroker))
+                  clientOrigin,
+                  shard -> shard.addPartitions(name, sender, partitions, clientOrigin == null))
               .thenApply(error -> _ -> error);
     }
     return Responses.recover(result, refused -> _ -> refused.error());

@@ -3,9 +3,11 @@ package io.towline.broker.transaction;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.towline.broker.coordinator.CoordinatorLookup;
+import io.towline.broker.coordinator.RequestOrigins;
 import io.towline.broker.coordinator.Responses;
 import io.towline.broker.produce.ProducerIdAllocator;
 import io.towline.coordinator.shard.Coordinator;
+import io.towline.coordinator.shard.RequestOrder;
 import io.towline.coordinator.transaction.NamedPartition;
 import io.towline.coordinator.transaction.ProducerIdentity;
 import io.towline.coordinator.transaction.TransactionCoordinator;
@@ -38,6 +40,7 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Authorizes and serves InitProducerId, AddPartitionsToTxn, AddOffsetsToTxn and EndTxn. */
 record ProducerHandlers(
@@ -80,6 +83,8 @@ record ProducerHandlers(
     runOperation(
         exchange,
         name,
+        // The hash bounds the key's size. A collision costs one retry.
+        RequestOrigins.createOrigin(exchange, name.hashCode()),
         shard -> {
           ApiException.requireValidRequest(
               (sender == null) == (request.producerEpoch() == -1),
@@ -97,6 +102,7 @@ record ProducerHandlers(
     runOperation(
         exchange,
         request.transactionalId(),
+        bumpsEpoch ? null : RequestOrigins.createOrigin(exchange, sender),
         shard ->
             shard.endTransaction(
                 request.transactionalId(), sender, request.committed(), bumpsEpoch),
@@ -106,11 +112,12 @@ record ProducerHandlers(
   private <R extends Response> void runOperation(
       Exchange<?, R> exchange,
       String transactionalId,
+      RequestOrder.@Nullable Origin origin,
       Function<TransactionShard, CompletableFuture<ProducerIdentity>> operation,
       BiFunction<ErrorCode, ProducerIdentity, R> responseFactory) {
     CompletableFuture<ProducerIdentity> result =
         mayWrite(exchange, transactionalId)
-            ? coordinator.runDeferred(transactionalId, Coordinator.Access.WRITE, operation)
+            ? coordinator.runInOrder(transactionalId, origin, operation)
             : CompletableFuture.failedFuture(
                 new ApiException(ErrorCode.TRANSACTIONAL_ID_AUTHORIZATION_FAILED));
     Responses.respond(
@@ -173,7 +180,11 @@ record ProducerHandlers(
     CompletableFuture<Function<NamedPartition, ErrorCode>> result =
         mayWrite(exchange, transaction.transactionalId())
             ? additions.serveRequest(
-                transaction, findDeniedTopics(exchange.caller(), transaction), false)
+                transaction,
+                findDeniedTopics(exchange.caller(), transaction),
+                RequestOrigins.createOrigin(
+                    exchange,
+                    new ProducerIdentity(transaction.producerId(), transaction.producerEpoch())))
             : completedFuture(_ -> ErrorCode.TRANSACTIONAL_ID_AUTHORIZATION_FAILED);
     return result.thenApply(errors ->
         new AddPartitionsToTxnResponseBuilder()
@@ -210,9 +221,9 @@ record ProducerHandlers(
             topic.name(), Coordinator.getPartitionIndex(request.groupId(), topic.partitionCount()));
     var sender = new ProducerIdentity(request.producerId(), request.producerEpoch());
     return Responses.recover(
-        coordinator.runDeferred(
+        coordinator.runInOrder(
             request.transactionalId(),
-            Coordinator.Access.WRITE,
+            RequestOrigins.createOrigin(exchange, sender),
             shard ->
                 shard.addPartitions(request.transactionalId(), sender, List.of(partition), false)),
         ApiException::error);

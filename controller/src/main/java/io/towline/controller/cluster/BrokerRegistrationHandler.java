@@ -115,12 +115,15 @@ public final class BrokerRegistrationHandler
       // Without the ELR feature, a stock broker that may only have crashed stays the last in-sync
       // replica: a stock controller never elects for an empty ISR, so a rollback to it would leave
       // the partition offline. The epoch of an earlier clean shutdown indicates a restored backup.
-      boolean needsComparison = IncarnationIds.isFromTowline(request.incarnationId()) || request.previousBrokerEpoch() >= 0;
+      boolean needsComparison =
+          IncarnationIds.isFromTowline(request.incarnationId())
+              || request.previousBrokerEpoch() >= 0;
       elections.removeFromIsrsAndElrs(
           changes,
           request.brokerId(),
           directoryId ->
-              needsComparison || (!directoryId.isReserved() && !request.logDirs().contains(directoryId)));
+              needsComparison
+                  || (!directoryId.isReserved() && !request.logDirs().contains(directoryId)));
     }
     changes.append(record.setBrokerEpoch(epoch).build());
     sessions.open(request.brokerId(), epoch);

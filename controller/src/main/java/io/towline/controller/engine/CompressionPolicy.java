@@ -4,10 +4,8 @@ import io.towline.config.Config;
 import io.towline.metadata.Broker;
 import io.towline.metadata.Cluster;
 import io.towline.node.IncarnationIds;
-import io.towline.protocol.metadata.RegisterControllerRecord;
 import io.towline.raft.QuorumSettings;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether the leader compresses large batches. */
@@ -26,7 +24,13 @@ final class CompressionPolicy {
   boolean shouldCompress(Cluster cluster) {
     if (cluster != inspectedCluster) {
       inspectedCluster = cluster;
-      hasOnlyTowlineNodes = IncarnationIds.hasOnlyTowlineControllers(cluster) && cluster.brokers().streamValues().map(Broker::incarnationId).allMatch(IncarnationIds::isFromTowline);
+      hasOnlyTowlineNodes =
+          IncarnationIds.hasOnlyTowlineControllers(cluster)
+              && cluster
+                  .brokers()
+                  .streamValues()
+                  .map(Broker::incarnationId)
+                  .allMatch(IncarnationIds::isFromTowline);
     }
     return configured.orElse(hasOnlyTowlineNodes && !isStrict);
   }

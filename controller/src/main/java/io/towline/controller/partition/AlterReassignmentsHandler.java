@@ -45,7 +45,7 @@ public final class AlterReassignmentsHandler
   public AlterPartitionReassignmentsResponse handle(
       AlterPartitionReassignmentsRequest request, RequestContext context, ChangeSet changes) {
     context.requireClusterAccess(AclOperation.ALTER);
-boolean isExpansion = ReplicaExpansions.isExpansion(context);
+    boolean isExpansion = ReplicaExpansions.isExpansion(context);
     var topics = new ArrayList<AlterPartitionReassignmentsResponse.Topic>(request.topics().size());
     for (AlterPartitionReassignmentsRequest.Topic topic : request.topics()) {
       boolean hadTwoReplicas = TwoReplicaTopics.hasTwoReplicas(changes.getImage(), topic.name());
@@ -59,13 +59,13 @@ boolean isExpansion = ReplicaExpansions.isExpansion(context);
             cancelReassignment(changes, entry);
           } else {
             if (isExpansion) {
-ReplicaExpansions.validateExpansion(changes.getImage(), entry, partition.replicas());
-}
-startReassignment(
+              ReplicaExpansions.validateExpansion(changes.getImage(), entry, partition.replicas());
+            }
+            startReassignment(
                 changes, entry, partition.replicas(), request.allowReplicationFactorChange());
-if (!isExpansion) {
-ReplicaExpansions.recordReassignment(changes, topic.name(), partition.replicas());
-}
+            if (!isExpansion) {
+              ReplicaExpansions.recordReassignment(changes, topic.name(), partition.replicas());
+            }
           }
           results.add(
               new AlterPartitionReassignmentsResponse.Partition(

@@ -1,19 +1,20 @@
 package io.towline.controller.partition;
 
-import java.util.TreeSet;
-import io.towline.metadata.Partition;
-import io.towline.metadata.ConfigResource;
-import io.towline.protocol.metadata.ConfigRecord;
-import io.towline.metadata.TopicNames;
 import io.towline.controller.operation.ChangeSet;
-import io.towline.protocol.ErrorCode;
-import io.towline.protocol.ApiException;
-import io.towline.metadata.config.BrokerConfigs;
-import io.towline.metadata.BrokerIds;
-import io.towline.metadata.PartitionEntry;
-import io.towline.metadata.MetadataView;
-import io.towline.node.EpochFence;
 import io.towline.controller.operation.RequestContext;
+import io.towline.metadata.BrokerIds;
+import io.towline.metadata.ConfigResource;
+import io.towline.metadata.MetadataView;
+import io.towline.metadata.Partition;
+import io.towline.metadata.PartitionEntry;
+import io.towline.metadata.TopicNames;
+import io.towline.metadata.config.BrokerConfigs;
+import io.towline.node.EpochFence;
+import io.towline.protocol.ApiException;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.metadata.ConfigRecord;
+import java.util.TreeSet;
+
 /**
  * Keeps a broker's automatic request for more replicas from replacing an operator's reassignment,
  * which the broker's image may lack. See journal/replica-expansion.md.
@@ -23,7 +24,8 @@ final class ReplicaExpansions {
 
   /** Returns whether a broker has made the request. It forwards a client's inside an Envelope. */
   static boolean isExpansion(RequestContext context) {
-    return !context.isForwarded() && EpochFence.parseEpoch(context.clientId()) != EpochFence.ANY_EPOCH;
+    return !context.isForwarded()
+        && EpochFence.parseEpoch(context.clientId()) != EpochFence.ANY_EPOCH;
   }
 
   /** Throws {@link ApiException} unless {@code target} only adds replicas to an idle partition. */
@@ -34,18 +36,27 @@ final class ReplicaExpansions {
         || !BrokerIds.containsAll(target, partition.replicas())
         || BrokerConfigs.listFixedReplicationTopics(image).contains(entry.topic().name())) {
       throw new ApiException(
-          ErrorCode.REASSIGNMENT_IN_PROGRESS, "Adding these replicas would replace another reassignment.");
+          ErrorCode.REASSIGNMENT_IN_PROGRESS,
+          "Adding these replicas would replace another reassignment.");
     }
   }
 
-  /** Ends the expansion of a coordinator's topic if an operator's {@code target} leaves a broker unused. */
+  /**
+   * Ends the expansion of a coordinator's topic if an operator's {@code target} leaves a broker
+   * unused.
+   */
   static void recordReassignment(ChangeSet changes, String topicName, int[] target) {
     MetadataView image = changes.getImage();
-    if (TopicNames.isInternal(topicName) && target.length < image.cluster().getSafeReplicationFactor()) {
+    if (TopicNames.isInternal(topicName)
+        && target.length < image.cluster().getSafeReplicationFactor()) {
       var topicNames = new TreeSet<>(BrokerConfigs.listFixedReplicationTopics(image));
       if (topicNames.add(topicName)) {
         changes.append(
-            new ConfigRecord(ConfigResource.BROKER, "", BrokerConfigs.FIXED_REPLICATION_TOPICS, String.join(",", topicNames)));
+            new ConfigRecord(
+                ConfigResource.BROKER,
+                "",
+                BrokerConfigs.FIXED_REPLICATION_TOPICS,
+                String.join(",", topicNames)));
       }
     }
   }

@@ -38,6 +38,11 @@ class BrokerExitDetectorTest {
     }
 
     @Override
+    public long getOpenTimeMs() {
+      return 0;
+    }
+
+    @Override
     public boolean isOpen() {
       return isOpen;
     }

@@ -233,7 +233,8 @@ class LogComparisonTest {
     controller.restartBrokerCleanly(1);
     controller.killBrokers(1);
     controller.brokerLogs.setLog(1, 0, 1, 7);
-    controller.startBroker(controller.beginRegistration(1).setPreviousBrokerEpoch(backupEpoch).build());
+    controller.startBroker(
+        controller.beginRegistration(1).setPreviousBrokerEpoch(backupEpoch).build());
     startBroker(2, 1, 7, 7);
     startBroker(3, 1, 7);
     assertThat(compareLogs()).isEqualTo(2);

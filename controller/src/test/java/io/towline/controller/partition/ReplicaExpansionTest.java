@@ -10,7 +10,10 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A broker's request for more replicas, computed before an operator's reassignment, arrives after it. */
+/**
+ * A broker's request for more replicas, computed before an operator's reassignment, arrives after
+ * it.
+ */
 class ReplicaExpansionTest {
   private static final String TOPIC = "__consumer_offsets";
 
@@ -66,8 +69,16 @@ class ReplicaExpansionTest {
 
   private ErrorCode sendRequest(String clientId, String topicName, int[] target) {
     controller.setClientId(clientId);
-    var topic = new AlterPartitionReassignmentsRequest.Topic(topicName, List.of(new AlterPartitionReassignmentsRequest.Partition(0, target)));
-    return ErrorCode.forCode(controller.call(new AlterPartitionReassignmentsRequest(0, true, List.of(topic)))
-            .responses().getFirst().partitions().getFirst().errorCode());
+    var topic =
+        new AlterPartitionReassignmentsRequest.Topic(
+            topicName, List.of(new AlterPartitionReassignmentsRequest.Partition(0, target)));
+    return ErrorCode.forCode(
+        controller
+            .call(new AlterPartitionReassignmentsRequest(0, true, List.of(topic)))
+            .responses()
+            .getFirst()
+            .partitions()
+            .getFirst()
+            .errorCode());
   }
 }

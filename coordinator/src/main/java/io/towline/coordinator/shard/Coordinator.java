@@ -1,5 +1,7 @@
 package io.towline.coordinator.shard;
 
+import static java.util.Objects.requireNonNull;
+
 import io.towline.config.Config;
 import io.towline.config.Setting;
 import io.towline.config.resource.MemoryPool;
@@ -9,8 +11,10 @@ import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.MalformedInputException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -54,6 +58,9 @@ public class Coordinator<S extends Shard> {
   private final CoordinatorEnvironment environment;
   private final Map<Integer, LedPartition> partitions = new TreeMap<>();
   private final StateMemory memory;
+
+  /** The partitions that this process has loaded at any time. */
+  private final Set<Integer> loadedIndexes = new HashSet<>();
 
   protected Coordinator(
       String topicName,
@@ -99,15 +106,29 @@ public class Coordinator<S extends Shard> {
   public <T> CompletableFuture<T> runDeferred(
       String key, Access access, Function<S, CompletableFuture<T>> operation) {
     var response = new CompletableFuture<T>();
-    environment.execute(() -> {
-      Topic topic = environment.getMetadata().getTopic(topicName);
-      runOn(
-          topic == null ? null : partitions.get(getPartitionIndex(key, topic.partitionCount())),
-          access,
-          operation,
-          response);
-    });
+    environment.execute(() -> runOn(findPartition(key), access, operation, response));
     return response;
+  }
+
+  /**
+   * Runs an operation that may write, if the partition's {@link RequestOrder} admits {@code origin}
+   * or that is null.
+   */
+  public <T> CompletableFuture<T> runInOrder(
+      String key,
+      RequestOrder.@Nullable Origin origin,
+      Function<S, CompletableFuture<T>> operation) {
+    return runDeferred(
+        key,
+        Access.WRITE,
+        shard -> {
+          if (origin != null) {
+            requireNonNull(requireNonNull(findPartition(key)).runtime)
+                .getRequestOrder()
+                .admitRequest(origin, environment.getNowMs());
+          }
+          return operation.apply(shard);
+        });
   }
 
   /** Runs an operation that may write on the partition {@code partitionIndex}. */
@@ -167,6 +188,11 @@ public class Coordinator<S extends Shard> {
         environment);
   }
 
+  private @Nullable LedPartition findPartition(String key) {
+    Topic topic = environment.getMetadata().getTopic(topicName);
+    return topic == null ? null : partitions.get(getPartitionIndex(key, topic.partitionCount()));
+  }
+
   private <T> void runOn(
       @Nullable LedPartition partition,
       Access access,
@@ -206,6 +232,9 @@ public class Coordinator<S extends Shard> {
                 memory,
                 partition.log,
                 contents,
+                // A request from before the first load cannot have been meant for this coordinator.
+                new RequestOrder(
+                    loadedIndexes.add(partitionIndex) ? Long.MIN_VALUE : environment.getNowMs()),
                 reason -> reloadPartition(partitionIndex, partition, reason));
       } catch (MalformedInputException e) {
         // Serving without a record could return an older offset, or revive a fenced producer.

@@ -55,6 +55,7 @@ final class ShardRuntime<S extends Shard> implements ShardHost {
 
   private final CoordinatorEnvironment environment;
   private final CoordinatorLog log;
+  private final RequestOrder requestOrder;
   private final Consumer<String> reloadHandler;
   private final ShardContext context;
   private final S shard;
@@ -81,9 +82,11 @@ final class ShardRuntime<S extends Shard> implements ShardHost {
       StateMemory memory,
       CoordinatorLog log,
       CoordinatorLog.Contents contents,
+      RequestOrder requestOrder,
       Consumer<String> reloadHandler) {
     this.environment = environment;
     this.log = log;
+    this.requestOrder = requestOrder;
     this.reloadHandler = reloadHandler;
     isReadOnly = !contents.isComplete();
     context = new ShardContext(config, environment, memory, this);
@@ -194,6 +197,10 @@ final class ShardRuntime<S extends Shard> implements ShardHost {
       isFlushScheduled = true;
       environment.execute(this::flushBatch);
     }
+  }
+
+  RequestOrder getRequestOrder() {
+    return requestOrder;
   }
 
   S getShard() {

@@ -1,7 +1,7 @@
 package io.towline.metadata.config;
 
-import io.towline.metadata.ConfigResource;
 import io.towline.config.Setting;
+import io.towline.metadata.ConfigResource;
 import io.towline.metadata.MetadataView;
 import io.towline.protocol.ApiException;
 import java.util.ArrayList;
@@ -135,7 +135,7 @@ public final class BrokerConfigs {
         sasl.kerberos.principal.to.local.rules ssl.cipher.suites ssl.enabled.protocols
         """);
     addKeys(Setting.Type.BOOLEAN, TWO_REPLICA_MIN_ISR_ENABLE);
-addKeys(Setting.Type.LIST, FIXED_REPLICATION_TOPICS);
+    addKeys(Setting.Type.LIST, FIXED_REPLICATION_TOPICS);
     addKeys(Setting.Type.CLASS, "principal.builder.class ssl.engine.factory.class");
     addKeys(
         Setting.Type.STRING,
@@ -159,8 +159,15 @@ addKeys(Setting.Type.LIST, FIXED_REPLICATION_TOPICS);
 
   /** Returns the cluster default of {@link #FIXED_REPLICATION_TOPICS}. */
   public static List<String> listFixedReplicationTopics(MetadataView image) {
-    String value = image.configs().get(ConfigResource.CLUSTER_DEFAULT).getOrDefault(FIXED_REPLICATION_TOPICS, "");
-    return Stream.of(value.split(",", -1)).map(String::strip).filter(name -> !name.isEmpty()).toList();
+    String value =
+        image
+            .configs()
+            .get(ConfigResource.CLUSTER_DEFAULT)
+            .getOrDefault(FIXED_REPLICATION_TOPICS, "");
+    return Stream.of(value.split(",", -1))
+        .map(String::strip)
+        .filter(name -> !name.isEmpty())
+        .toList();
   }
 
   /** Returns the broker keys that supply the defaults of topic configs. */

@@ -1,6 +1,7 @@
 package io.towline.network.transport;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -70,6 +71,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
   private final ConnectionTimeouts timeouts;
   private final ArrayDeque<ByteBuffer> waitingFrames = new ArrayDeque<>(2);
   private final Runnable flushTask = this::flush;
+  private final long openTimeMs = NANOSECONDS.toMillis(System.nanoTime());
   private boolean isReading;
   private boolean isDispatching;
   private boolean isFlushScheduled;
@@ -187,6 +189,11 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
   @Override
   public AttributeMap attributes() {
     return channel;
+  }
+
+  @Override
+  public long getOpenTimeMs() {
+    return openTimeMs;
   }
 
   @Override

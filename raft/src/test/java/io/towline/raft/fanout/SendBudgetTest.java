@@ -31,6 +31,11 @@ class SendBudgetTest {
     }
 
     @Override
+    public long getOpenTimeMs() {
+      return 0;
+    }
+
+    @Override
     public boolean isOpen() {
       return true;
     }

@@ -2,6 +2,7 @@ package io.towline.simulator.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import io.netty.util.DefaultAttributeMap;
 import io.towline.broker.coordinator.CoordinatorLookup;
 import io.towline.broker.coordinator.CoordinatorThread;
 import io.towline.broker.forward.Forwarder;
@@ -80,10 +81,7 @@ final class SimulatedCoordinators implements ApiRegistry {
         .registerApis(this);
     register(
         WriteTxnMarkersRequest.class,
-        exchange ->
-            plane
-                .getMarkerHandler()
-                .handle(exchange.request(), exchange.caller(), thread, exchange::sendResponse));
+        exchange -> plane.getMarkerHandler().handle(exchange, thread));
   }
 
   @Override
@@ -91,6 +89,11 @@ final class SimulatedCoordinators implements ApiRegistry {
       Class<Q> requestType, Consumer<Exchange<Q, R>> handler) {
     handlers.put(
         requestType,
-        call -> handler.accept(new SimulatedExchange<>(requestType.cast(call.getRequest()), call)));
+        call ->
+            handler.accept(
+                new SimulatedExchange<>(
+                    requestType.cast(call.getRequest()),
+                    call,
+                    new SingleRequestConnection(thread.getNowMs(), new DefaultAttributeMap()))));
   }
 }

@@ -14,9 +14,9 @@ import io.towline.protocol.Response;
 import io.towline.simulator.engine.Call;
 import java.nio.ByteBuffer;
 
-/** A request to a production handler that needs no connection. */
-record SimulatedExchange<Q extends Request<R>, R extends Response>(Q request, Call call)
-    implements Exchange<Q, R> {
+/** A request to a production handler that needs no socket. */
+record SimulatedExchange<Q extends Request<R>, R extends Response>(
+    Q request, Call call, Connection connection) implements Exchange<Q, R> {
   @Override
   public ApiKey api() {
     return Api.forRequest(request).key();
@@ -74,11 +74,6 @@ record SimulatedExchange<Q extends Request<R>, R extends Response>(Q request, Ca
 
   @Override
   public Endpoint listener() {
-    throw createConnectionError();
-  }
-
-  @Override
-  public Connection connection() {
     throw createConnectionError();
   }
 

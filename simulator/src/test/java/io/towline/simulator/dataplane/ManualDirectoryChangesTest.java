@@ -24,7 +24,7 @@ class ManualDirectoryChangesTest {
   private static final Path SECOND = Path.of("/data-1/shipments-0");
   private static final Path OUTSIDE = Path.of("/outside");
   private static final String FIRST_SEGMENT = "00000000000000000000.log";
-private static final String MIDDLE_SEGMENT = "00000000000000000001.log";
+  private static final String MIDDLE_SEGMENT = "00000000000000000001.log";
 
   private final ScriptedCluster cluster = new ScriptedCluster(2);
   private final ScriptedBroker broker = cluster.getBroker(1);
@@ -68,7 +68,7 @@ private static final String MIDDLE_SEGMENT = "00000000000000000001.log";
       for (MemoryDisk.Backup backup : backups) {
         disk.restore(backup);
       }
-isInterrupted = losePowerDuringStart(operationCount);
+      isInterrupted = losePowerDuringStart(operationCount);
       startBroker();
       assertThat(broker.readLog())
           .as("operationCount=%d", operationCount)
@@ -208,13 +208,15 @@ isInterrupted = losePowerDuringStart(operationCount);
     disk.delete(FIRST.resolve(MIDDLE_SEGMENT));
     MemoryDisk.Backup backup = disk.createBackup(FIRST.getParent());
     boolean isInterrupted = true;
-for (int operationCount = 0; isInterrupted; operationCount++) {
+    for (int operationCount = 0; isInterrupted; operationCount++) {
       cluster.electLeader(2, 2);
       disk.restore(backup);
       losePowerDuringStart(operationCount);
       cluster.start(1);
       cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
-      assertThat(broker.readLog()).as("operationCount=%d", operationCount).containsExactly("a", "b", "c", "d");
+      assertThat(broker.readLog())
+          .as("operationCount=%d", operationCount)
+          .containsExactly("a", "b", "c", "d");
       broker.losePower();
     }
   }
@@ -328,12 +330,20 @@ for (int operationCount = 0; isInterrupted; operationCount++) {
   }
 
   /** Returns whether the start has more than {@code operationCount} disk operations. */
-private boolean losePowerDuringStart(int operationCount) {
-disk.failAfterOperations(operationCount);
-try { broker.start(1); return false; } catch (IOException e) { assertThat(e).hasMessageContaining("Injected failure"); return true; } finally { broker.losePower(); }
-}
+  private boolean losePowerDuringStart(int operationCount) {
+    disk.failAfterOperations(operationCount);
+    try {
+      broker.start(1);
+      return false;
+    } catch (IOException e) {
+      assertThat(e).hasMessageContaining("Injected failure");
+      return true;
+    } finally {
+      broker.losePower();
+    }
+  }
 
-private void restartWithoutDirectory() throws IOException {
+  private void restartWithoutDirectory() throws IOException {
     stopBroker(true);
     disk.rename(FIRST, OUTSIDE);
     startBroker();

@@ -69,9 +69,8 @@ final class ScriptedTransactions {
     getLeader()
         .getPlane()
         .getMarkerHandler()
-        .handle(
+        .writeMarkers(
             new WriteTxnMarkersRequest(List.of(marker)),
-            ScriptedBroker.CALLER,
             getLeader().getScheduler(),
             response ->
                 result.complete(

@@ -103,7 +103,9 @@ final class LogReplay {
     var missingSegments = new MissingSegments(files.getDisk(), directory);
     // Beyond the recovery point, a power loss can leave a gap between unsynced segments.
     loader.setGapFiller((previous, endOffset) ->
-        flushed == null || isUnchangedSinceClose() || (endOffset > startOffset && endOffset < keptEndOffset)
+        flushed == null
+                || isUnchangedSinceClose()
+                || (endOffset > startOffset && endOffset < keptEndOffset)
             ? missingSegments.fillGap(previous, endOffset, loader.getEpochs().getLastEpoch())
             : null);
     if (files.getDisk().isDirectory(directory)) {
@@ -194,10 +196,10 @@ final class LogReplay {
   }
 
   private boolean isUnchangedSinceClose() {
-return wasClosed && changes.isEmpty();
-}
+    return wasClosed && changes.isEmpty();
+  }
 
-private boolean hasOnlyAppends() {
+  private boolean hasOnlyAppends() {
     return changes.stream().allMatch(WalEntry.Append.class::isInstance);
   }
 

@@ -1,12 +1,13 @@
 package io.towline.storage.recovery;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.nio.file.Path;
-import java.io.IOException;
-import io.towline.storage.segment.Segment;
-import io.towline.storage.segment.FillerSegments;
 import io.towline.storage.disk.Disk;
+import io.towline.storage.segment.FillerSegments;
+import io.towline.storage.segment.Segment;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Closes the gaps that deleted segments have left in one log. A filled gap looks like compacted
  * records, so a marker file records the loss until a checkpoint does.
@@ -16,7 +17,11 @@ record MissingSegments(Disk disk, Path directory) {
   private static final String MARKER_NAME = "towline-gap";
 
   Segment fillGap(Segment previous, long endOffset, int lastEpoch) throws IOException {
-    LOG.error("{} has no segment for offsets {} to {}", directory, previous.getEndOffset(), endOffset - 1);
+    LOG.error(
+        "{} has no segment for offsets {} to {}",
+        directory,
+        previous.getEndOffset(),
+        endOffset - 1);
     disk.replace(directory.resolve(MARKER_NAME), new byte[0]);
     return FillerSegments.writeFiller(disk, previous, endOffset, lastEpoch);
   }

@@ -1,11 +1,11 @@
 package io.towline.storage.recovery;
 
-import io.towline.storage.log.LogOrigin;
 import io.towline.protocol.Uuid;
 import io.towline.storage.cache.FileCache;
 import io.towline.storage.disk.Disk;
 import io.towline.storage.disk.Volume;
 import io.towline.storage.log.Log;
+import io.towline.storage.log.LogOrigin;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.segment.DirectoryNames;
 import io.towline.storage.segment.PartitionMetadataFile;

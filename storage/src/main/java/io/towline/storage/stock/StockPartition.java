@@ -1,14 +1,13 @@
 package io.towline.storage.stock;
 
-import io.towline.storage.segment.FillerSegments;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.EpochCache;
 import io.towline.storage.batch.Boundary;
-import io.towline.storage.batch.EmptyBatches;
 import io.towline.storage.disk.Disk;
 import io.towline.storage.disk.DiskFile;
 import io.towline.storage.log.Log;
 import io.towline.storage.segment.DirectoryNames;
+import io.towline.storage.segment.FillerSegments;
 import io.towline.storage.segment.IndexFile;
 import io.towline.storage.segment.LogLoader;
 import io.towline.storage.segment.Segment;
@@ -87,12 +86,13 @@ record StockPartition(Disk disk, Path directory) {
     NavigableMap<Long, Path> replaced = listFiles(".log.deleted");
     var loader = new LogLoader(disk, directory, true, 0);
     // Stock's compaction can remove the last batches of a segment.
-// Any other gap may be an unsynced end of a segment that a power loss has removed.
+    // Any other gap may be an unsynced end of a segment that a power loss has removed.
     loader.setGapFiller((previous, endOffset) ->
         endOffset <= recoveryPoint
                 || previous.getBaseOffset() < compactedOffset
                 || replaced.ceilingKey(previous.getBaseOffset()) != null
-            ? FillerSegments.writeFiller(disk, previous, endOffset, loader.getEpochs().getLastEpoch())
+            ? FillerSegments.writeFiller(
+                disk, previous, endOffset, loader.getEpochs().getLastEpoch())
             : null);
     loader.load(checkpointedStartOffset);
     List<Segment> segments = loader.getSegments();
@@ -135,7 +135,6 @@ record StockPartition(Disk disk, Path directory) {
         && header.getLong(0) >= baseOffset
         && header.getInt(RecordBatch.LENGTH_INDEX) >= MIN_LEGACY_LENGTH;
   }
-
 
   /** Keeps the segments that follow a lost range of offsets. */
   private void moveToStray(NavigableMap<Long, Path> segments) throws IOException {

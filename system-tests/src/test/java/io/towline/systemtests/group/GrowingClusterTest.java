@@ -1,15 +1,15 @@
 package io.towline.systemtests.group;
 
-import io.towline.protocol.message.group.FindCoordinatorRequestBuilder;
-import io.towline.testkit.WireConnection;
-import io.towline.coordinator.transaction.TransactionCoordinator;
-import io.towline.testkit.Distribution;
-import io.towline.testkit.ClusterBuilder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.coordinator.GroupCoordinator;
+import io.towline.coordinator.transaction.TransactionCoordinator;
+import io.towline.protocol.message.group.FindCoordinatorRequestBuilder;
 import io.towline.testkit.Cluster;
+import io.towline.testkit.ClusterBuilder;
+import io.towline.testkit.Distribution;
 import io.towline.testkit.Node;
+import io.towline.testkit.WireConnection;
 import java.nio.file.Path;
 import java.util.List;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -54,24 +54,35 @@ class GrowingClusterTest {
 
   @Test
   void waitsForThreeBrokersUnderAStockController() throws Exception {
-    try (Cluster cluster = new ClusterBuilder(directory).addControllers(1, Distribution.STOCK_4_4).addBrokers(3, Distribution.TOWLINE)
-            .setProperty("offsets.topic.num.partitions", "1").format()) {
+    try (Cluster cluster =
+        new ClusterBuilder(directory)
+            .addControllers(1, Distribution.STOCK_4_4)
+            .addBrokers(3, Distribution.TOWLINE)
+            .setProperty("offsets.topic.num.partitions", "1")
+            .format()) {
       Node first = cluster.getBrokers().getFirst();
       cluster.getControllers().forEach(Node::start);
       first.start();
       cluster.waitUntilServing();
       var group = new GroupFixture(cluster, "early");
-      cluster.getAdmin().createTopics(List.of(new NewTopic(TransactionCoordinator.TOPIC, 1, (short) 1))).all().get();
+      cluster
+          .getAdmin()
+          .createTopics(List.of(new NewTopic(TransactionCoordinator.TOPIC, 1, (short) 1)))
+          .all()
+          .get();
       try (var connection = new WireConnection(first)) {
         connection.send(new FindCoordinatorRequestBuilder().setKey(group.name()).build(), 0);
       }
-      cluster.waitUntil("a refused creation", () -> first.readLog().contains("INVALID_REPLICATION_FACTOR"));
+      cluster.waitUntil(
+          "a refused creation", () -> first.readLog().contains("INVALID_REPLICATION_FACTOR"));
 
       cluster.getBrokers().subList(1, 3).forEach(Node::start);
-      cluster.waitUntil("a refused expansion", () -> first.readLog().contains("Cannot add replicas"));
+      cluster.waitUntil(
+          "a refused expansion", () -> first.readLog().contains("Cannot add replicas"));
       assertThat(group.readCommittedOffsets()).isEmpty();
       assertThat(group.describePartitions(GroupCoordinator.TOPIC).getFirst().replicas()).hasSize(3);
-      assertThat(group.describePartitions(TransactionCoordinator.TOPIC).getFirst().replicas()).hasSize(1);
+      assertThat(group.describePartitions(TransactionCoordinator.TOPIC).getFirst().replicas())
+          .hasSize(1);
     }
   }
 }

@@ -1,14 +1,14 @@
 package io.towline.systemtests.group;
 
-import io.towline.protocol.message.transaction.ListTransactionsResponse;
-import io.towline.protocol.message.group.ListGroupsResponse;
-import io.towline.protocol.message.group.ListGroupsRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.coordinator.GroupCoordinator;
 import io.towline.coordinator.transaction.TransactionCoordinator;
 import io.towline.protocol.ErrorCode;
+import io.towline.protocol.message.group.ListGroupsRequest;
+import io.towline.protocol.message.group.ListGroupsResponse;
 import io.towline.protocol.message.transaction.ListTransactionsRequestBuilder;
+import io.towline.protocol.message.transaction.ListTransactionsResponse;
 import io.towline.testkit.Cluster;
 import io.towline.testkit.ClusterBuilder;
 import io.towline.testkit.Distribution;
@@ -128,9 +128,12 @@ class TransactionTakeoverTest {
   private static void assertFormerCoordinatorLists(GroupFixture group) throws Exception {
     try (var connection = new WireConnection(group.cluster().getNode(TOWLINE_ID))) {
       assertThat(connection.send(new ListGroupsRequest(List.of(), List.of()), 0).groups())
-          .map(ListGroupsResponse.Group::groupId).contains(group.name());
-      assertThat(connection.send(new ListTransactionsRequestBuilder().build(), 0).transactionStates())
-          .map(ListTransactionsResponse.Transaction::transactionalId).containsExactly(group.name());
+          .map(ListGroupsResponse.Group::groupId)
+          .contains(group.name());
+      assertThat(
+              connection.send(new ListTransactionsRequestBuilder().build(), 0).transactionStates())
+          .map(ListTransactionsResponse.Transaction::transactionalId)
+          .containsExactly(group.name());
     }
   }
 

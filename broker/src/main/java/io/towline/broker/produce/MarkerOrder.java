@@ -1,0 +1,62 @@
+package io.towline.broker.produce;
+
+import static java.util.Objects.requireNonNull;
+
+import io.towline.protocol.message.transaction.WriteTxnMarkersRequest.Marker;
+import java.util.LinkedHashMap;
+
+/**
+ * Detects a marker that may have been overtaken by its own retry. Below {@code transaction.version}
+ * 2, it would end the producer's next transaction. See journal/delayed-requests.md. Not
+ * thread-safe.
+ */
+final class MarkerOrder {
+  private static final int MAX_PRODUCER_COUNT = 10_000;
+
+  /**
+   * How a request arrived.
+   *
+   * @param correlationId from one sequence for all connections of a coordinator
+   * @param minSendTimeMs the arrival of the connection's previous request, since each has one in
+   *     flight
+   */
+  record Arrival(int correlationId, long minSendTimeMs, long timeMs) {}
+
+  private record LatestMarker(int coordinatorEpoch, Arrival arrival) {}
+
+  /** By producer id, least recently used first. */
+  private final LinkedHashMap<Long, LatestMarker> latestMarkers = new LinkedHashMap<>();
+
+  private long evictedArrivalMs = Long.MIN_VALUE;
+
+  /**
+   * Returns whether {@code marker} is in order. Its retry on the same connection is.
+   *
+   * @param electionTimeMs until this time, another leader may have received the retry
+   */
+  boolean admitMarker(Marker marker, Arrival arrival, long electionTimeMs) {
+    LatestMarker latest = latestMarkers.get(marker.producerId());
+    if (arrival.minSendTimeMs < electionTimeMs
+        || (latest == null
+            ? arrival.minSendTimeMs < evictedArrivalMs
+            : isOvertaken(marker, arrival, latest))) {
+      return false;
+    }
+    // The partition itself refuses an earlier coordinator epoch.
+    if (latest == null || marker.coordinatorEpoch() >= latest.coordinatorEpoch) {
+      latestMarkers.putLast(
+          marker.producerId(), new LatestMarker(marker.coordinatorEpoch(), arrival));
+    }
+    if (latestMarkers.size() > MAX_PRODUCER_COUNT) {
+      evictedArrivalMs = requireNonNull(latestMarkers.pollFirstEntry()).getValue().arrival.timeMs;
+    }
+    return true;
+  }
+
+  private static boolean isOvertaken(Marker marker, Arrival arrival, LatestMarker latest) {
+    // The shift gives the sign of the difference modulo 2^31, at which correlation ids wrap around.
+    return marker.coordinatorEpoch() == latest.coordinatorEpoch
+        && arrival.minSendTimeMs <= latest.arrival.timeMs
+        && ((arrival.correlationId - latest.arrival.correlationId) << 1) < 0;
+  }
+}

@@ -1,0 +1,333 @@
+package io.towline.systemtests.group;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.coordinator.GroupCoordinator;
+import io.towline.coordinator.transaction.TransactionCoordinator;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Records;
+import io.towline.protocol.Request;
+import io.towline.protocol.Response;
+import io.towline.protocol.Uuid;
+import io.towline.protocol.message.common.ApiVersionsRequest;
+import io.towline.protocol.message.data.InitProducerIdRequest;
+import io.towline.protocol.message.data.InitProducerIdResponse;
+import io.towline.protocol.message.data.ProduceRequest;
+import io.towline.protocol.message.transaction.AddOffsetsToTxnRequest;
+import io.towline.protocol.message.transaction.AddOffsetsToTxnResponse;
+import io.towline.protocol.message.transaction.AddPartitionsToTxnRequest;
+import io.towline.protocol.message.transaction.EndTxnRequest;
+import io.towline.protocol.message.transaction.EndTxnResponse;
+import io.towline.protocol.message.transaction.TxnOffsetCommitRequest;
+import io.towline.protocol.message.transaction.WriteTxnMarkersRequest;
+import io.towline.protocol.record.RecordBatchBuilder;
+import io.towline.testkit.Cluster;
+import io.towline.testkit.Waits;
+import io.towline.testkit.WireConnection;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TransactionState;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/**
+ * Delivers a request of the protocol before {@code transaction.version} 2 after its retry, on the
+ * connection that its sender has abandoned. Some cases move the coordinator, so they run in
+ * sequence.
+ */
+@Execution(ExecutionMode.SAME_THREAD)
+class DelayedTransactionRequestTest {
+  private static final int BROKER_ID = 101;
+  private static final int OTHER_BROKER_ID = 102;
+  private static final int VERSION = 3;
+  private static final int MARKER_VERSION = 1;
+
+  @TempDir static Path directory;
+  private static Cluster cluster;
+
+  private final List<WireConnection> connections = new ArrayList<>();
+  private WireConnection abandoned;
+  private GroupFixture group;
+  private String name;
+  private long producerId;
+  private short epoch;
+  private int nextSequence;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    cluster =
+        GroupFixture.describeCluster(directory)
+            .setProperty("offsets.topic.replication.factor", "1")
+            .setProperty("transaction.state.log.replication.factor", "1")
+            .start();
+    createTopic(TransactionCoordinator.TOPIC);
+    createTopic(GroupCoordinator.TOPIC);
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @BeforeEach
+  void initializeProducer(TestInfo test) throws Exception {
+    name = test.getTestMethod().orElseThrow().getName();
+    group = GroupFixture.create(cluster, name);
+    movePartition(name, BROKER_ID);
+    abandoned = openConnection();
+    openConnection();
+    InitProducerIdResponse response =
+        sendWithRetries(createInit(), InitProducerIdResponse::errorCode);
+    producerId = response.producerId();
+    epoch = response.producerEpoch();
+  }
+
+  @AfterEach
+  void closeConnections() throws IOException {
+    for (WireConnection connection : connections) {
+      connection.close();
+    }
+  }
+
+  @Test
+  void delayedCommitDoesNotCommitTheNextTransaction() throws Exception {
+    commitFirstAndBeginSecond();
+    abandoned.send(createEnd(true), VERSION);
+    endTransaction(false);
+    assertCommittedValues("first");
+  }
+
+  @Test
+  void delayedCommitIsRefusedByACoordinatorThatHasReturned() throws Exception {
+    commitFirstAndBeginSecond();
+    movePartition(TransactionCoordinator.TOPIC, OTHER_BROKER_ID);
+    movePartition(TransactionCoordinator.TOPIC, BROKER_ID);
+    assertThat(readState()).isEqualTo(TransactionState.ONGOING);
+    abandoned.send(createEnd(true), VERSION);
+    endTransaction(false);
+    assertCommittedValues("first");
+  }
+
+  @Test
+  void delayedInitDoesNotFenceItsOwnProducer() throws Exception {
+    commitFirstAndBeginSecond();
+    abandoned.send(createInit(), VERSION);
+    endTransaction(true);
+    assertCommittedValues("first", "second");
+  }
+
+  @Test
+  void delayedAdditionsOpenNoTransaction() throws Exception {
+    writeRecord("first");
+    endTransaction(true);
+    assertCommittedValues("first");
+    abandoned.send(createPartitionAddition(), VERSION);
+    abandoned.send(createGroupAddition(), VERSION);
+    assertThat(readState()).isNotEqualTo(TransactionState.ONGOING);
+  }
+
+  @Test
+  void delayedOffsetDoesNotReplaceThatOfTheNextTransaction() throws Exception {
+    writeOffset(1);
+    endTransaction(true);
+    writeOffset(2);
+    abandoned.send(createOffsetCommit(1), VERSION);
+    endTransaction(true);
+    cluster.waitUntil("the markers", () -> readState() == TransactionState.COMPLETE_COMMIT);
+    assertThat(group.readCommittedOffsets()).isEqualTo(Map.of(0, 2L));
+  }
+
+  @Test
+  void delayedMarkerIsRefusedAfterItsRetry() throws Exception {
+    writeRecord("first");
+    endTransaction(true);
+    assertCommittedValues("first");
+    // As from a coordinator, the retry has a higher correlation id than the delayed request.
+    connections.getLast().send(createCommitMarker(), MARKER_VERSION);
+    writeRecord("second");
+    abandoned.send(createCommitMarker(), MARKER_VERSION);
+    endTransaction(false);
+    assertCommittedValues("first");
+  }
+
+  @Test
+  void delayedMarkerIsRefusedByALeaderThatHasReturned() throws Exception {
+    commitFirstAndBeginSecond();
+    movePartition(name, OTHER_BROKER_ID);
+    movePartition(name, BROKER_ID);
+    abandoned.send(createCommitMarker(), MARKER_VERSION);
+    endTransaction(false);
+    assertCommittedValues("first");
+  }
+
+  @Test
+  void clientWithAConnectionPoolSucceedsOnItsRetry() throws Exception {
+    writeRecord("first");
+    abandoned.send(createEnd(true), VERSION);
+    assertThat(abandoned.send(createEnd(true), VERSION).errorCode()).isZero();
+    assertCommittedValues("first");
+  }
+
+  private static void createTopic(String topic) throws Exception {
+    cluster
+        .getAdmin()
+        .createTopics(List.of(new NewTopic(topic, Map.of(0, List.of(BROKER_ID)))))
+        .all()
+        .get();
+  }
+
+  /** Opens the producer's next connection. The broker orders connections by their millisecond. */
+  private WireConnection openConnection() throws Exception {
+    Thread.sleep(2);
+    var connection = new WireConnection(cluster.getNode(BROKER_ID));
+    connections.add(connection);
+    connection.send(ApiVersionsRequest.DEFAULT, 0);
+    return connection;
+  }
+
+  private void movePartition(String topic, int brokerId) throws Exception {
+    var partition = new TopicPartition(topic, 0);
+    cluster
+        .getAdmin()
+        .alterPartitionReassignments(
+            Map.of(partition, Optional.of(new NewPartitionReassignment(List.of(brokerId)))))
+        .all()
+        .get();
+    cluster.waitUntil(
+        topic + " on broker " + brokerId,
+        () -> group.describePartitions(topic).getFirst().leader().id() == brokerId);
+    cluster.getAdmin().listOffsets(Map.of(partition, OffsetSpec.latest())).all().get();
+  }
+
+  private void commitFirstAndBeginSecond() {
+    writeRecord("first");
+    endTransaction(true);
+    writeRecord("second");
+  }
+
+  private void writeRecord(String value) {
+    sendWithRetries(
+        createPartitionAddition(),
+        response ->
+            response
+                .resultsByTopicV3AndBelow()
+                .getFirst()
+                .resultsByPartition()
+                .getFirst()
+                .partitionErrorCode());
+    ByteBuffer batch =
+        new RecordBatchBuilder()
+            .setTransactional(true)
+            .setProducer(producerId, epoch, nextSequence++)
+            .append(System.currentTimeMillis(), null, UTF_8.encode(value))
+            .build(0, -1);
+    var topic =
+        new ProduceRequest.Topic(
+            name, Uuid.ZERO, List.of(new ProduceRequest.Partition(0, new Records.Memory(batch))));
+    sendWithRetries(
+        new ProduceRequest(name, (short) -1, 30_000, List.of(topic)),
+        response -> response.responses().getFirst().partitionResponses().getFirst().errorCode());
+  }
+
+  private void writeOffset(long offset) {
+    sendWithRetries(createGroupAddition(), AddOffsetsToTxnResponse::errorCode);
+    sendWithRetries(
+        createOffsetCommit(offset),
+        response -> response.topics().getFirst().partitions().getFirst().errorCode());
+  }
+
+  private void endTransaction(boolean isCommit) {
+    sendWithRetries(createEnd(isCommit), EndTxnResponse::errorCode);
+  }
+
+  private <R extends Response> R sendWithRetries(Request<R> request, Function<R, Short> errorCode) {
+    Function<R, ErrorCode> error = errorCode.andThen(ErrorCode::forCode);
+    R response =
+        Waits.retryUntilSuccess(
+            request.toString(),
+            () ->
+                Optional.of(connections.getLast().send(request, VERSION))
+                    .filter(result -> !error.apply(result).isRetriable())
+                    .orElseThrow());
+    assertThat(error.apply(response)).as("%s", request).isEqualTo(ErrorCode.NONE);
+    return response;
+  }
+
+  private InitProducerIdRequest createInit() {
+    return new InitProducerIdRequest(name, 600_000, -1, (short) -1);
+  }
+
+  private AddPartitionsToTxnRequest createPartitionAddition() {
+    return new AddPartitionsToTxnRequest(
+        List.of(),
+        name,
+        producerId,
+        epoch,
+        List.of(new AddPartitionsToTxnRequest.Topic(name, new int[] {0})));
+  }
+
+  private AddOffsetsToTxnRequest createGroupAddition() {
+    return new AddOffsetsToTxnRequest(name, producerId, epoch, name);
+  }
+
+  private TxnOffsetCommitRequest createOffsetCommit(long offset) {
+    var topic =
+        new TxnOffsetCommitRequest.Topic(
+            name, Uuid.ZERO, List.of(new TxnOffsetCommitRequest.Partition(0, offset, -1, "")));
+    return new TxnOffsetCommitRequest(name, name, producerId, epoch, -1, "", null, List.of(topic));
+  }
+
+  private EndTxnRequest createEnd(boolean isCommit) {
+    return new EndTxnRequest(name, producerId, epoch, isCommit);
+  }
+
+  private WriteTxnMarkersRequest createCommitMarker() throws Exception {
+    var partition = new TopicPartition(name, 0);
+    int coordinatorEpoch =
+        cluster
+            .getAdmin()
+            .describeProducers(List.of(partition))
+            .partitionResult(partition)
+            .get()
+            .activeProducers()
+            .getFirst()
+            .coordinatorEpoch()
+            .orElseThrow();
+    return new WriteTxnMarkersRequest(
+        List.of(
+            new WriteTxnMarkersRequest.Marker(
+                producerId,
+                epoch,
+                true,
+                List.of(new WriteTxnMarkersRequest.Topic(name, new int[] {0})),
+                coordinatorEpoch,
+                (byte) 0)));
+  }
+
+  private TransactionState readState() throws Exception {
+    return cluster.getAdmin().describeTransactions(List.of(name)).description(name).get().state();
+  }
+
+  private void assertCommittedValues(String... expected) {
+    assertThat(group.readCommittedRecords()).map(ConsumerRecord::value).containsExactly(expected);
+  }
+}
