@@ -82,6 +82,7 @@ public final class LeaderRole {
     requireMinIsr(request);
     long nowMs = broker.getScheduler().getNowMs();
     ProducerStates producers = getProducers();
+    producers.requireKnownSequences(batch, getLog(), broker.getDiskExecutor());
     AppendResult result = producers.validateBatch(batch);
     if (result == null) {
       validateTransaction(batch, guard);

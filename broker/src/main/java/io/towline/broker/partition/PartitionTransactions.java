@@ -1,5 +1,6 @@
 package io.towline.broker.partition;
 
+import io.towline.storage.stock.StockProducers;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.TransactionMarker;
 import io.towline.storage.batch.AbortedTransactions;
@@ -50,6 +51,19 @@ final class PartitionTransactions {
 
   /** No aborted range ends below this offset. */
   private long startOffset;
+
+  /** Converts the transactions of a log that has no marker from {@code minTruncationOffset} on. */
+  static PartitionTransactions convert(StockProducers stock, long minTruncationOffset) {
+    var transactions = new PartitionTransactions();
+    transactions.minTruncationOffset = minTruncationOffset;
+    stock.listProducers().stream()
+        .map(producer -> new Open(producer.id(), producer.epoch(), producer.transactionStartOffset()))
+        .filter(transaction -> transaction.firstOffset >= 0)
+        .sorted(Comparator.comparingLong(Open::firstOffset))
+        .forEachOrdered(transaction -> transactions.open.put(transaction.producerId, transaction));
+    stock.addAbortedRanges(transactions.aborted);
+    return transactions;
+  }
 
   AbortedTransactions getAborted() {
     return aborted;

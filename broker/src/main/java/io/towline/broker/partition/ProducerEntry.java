@@ -1,5 +1,6 @@
 package io.towline.broker.partition;
 
+import io.towline.storage.stock.StockProducers;
 import io.towline.protocol.EmptyArrays;
 import io.towline.protocol.WireReader;
 import io.towline.protocol.WireWriter;
@@ -60,6 +61,28 @@ final class ProducerEntry {
     entry.updateTimeMs = reader.readLong();
     entry.batches = reader.readLongs(true);
     entry.maxTimestamp = Math.max(maxTimestamp, entry.findMaxCachedTimestamp());
+    return entry;
+  }
+
+  /** Converts {@code producer}, without its last batch unless that precedes {@code endOffset}. */
+  static ProducerEntry convert(StockProducers.Producer producer, long endOffset, long wallClockMs) {
+    var entry = new ProducerEntry(producer.epoch());
+    entry.updateTimeMs = wallClockMs;
+    entry.maxTimestamp = producer.timestamp();
+    if (producer.coordinatorEpoch() >= 0) {
+      entry.setMarker(producer.coordinatorEpoch(), SequenceRun.UNKNOWN_MARKER_OFFSET, wallClockMs);
+    }
+    if (producer.lastSequence() >= 0 && producer.lastOffset() < endOffset) {
+      int baseSequence = (producer.lastSequence() - producer.lastOffsetDelta()) & Integer.MAX_VALUE;
+      entry.nextSequence = (producer.lastSequence() + 1) & Integer.MAX_VALUE;
+      entry.writtenCount = producer.lastOffsetDelta() + 1;
+      entry.batches =
+          new long[] {
+            packSequences(baseSequence, producer.lastSequence()),
+            producer.lastOffset() - producer.lastOffsetDelta(),
+            producer.timestamp()
+          };
+    }
     return entry;
   }
 
@@ -176,6 +199,23 @@ final class ProducerEntry {
         : null;
   }
 
+  /** Returns whether {@code batch} starts before all sequences that are known to be written. */
+  boolean isOlderThanKnown(RecordBatch batch) {
+    int distance = countSequencesSince(batch.baseSequence());
+    return batch.producerEpoch() == epoch
+        && batch.baseSequence() != RecordBatch.NO_SEQUENCE
+        && distance > writtenCount
+        && distance <= MAX_WRITTEN_COUNT;
+  }
+
+  /** Counts the sequences of {@code earlier} as written, unless a gap follows them. */
+  void addEarlierSequences(ProducerEntry earlier) {
+    long distance = countSequencesSince(earlier.nextSequence);
+    if (earlier.epoch == epoch && distance <= writtenCount) {
+      writtenCount = Math.clamp(distance + earlier.writtenCount, writtenCount, MAX_WRITTEN_COUNT);
+    }
+  }
+
   /** Describes this entry to compaction, which keeps what another replica needs to rebuild it. */
   SequenceRun getSequenceRun() {
     return new SequenceRun(
@@ -236,8 +276,11 @@ final class ProducerEntry {
   }
 
   private static long packSequences(RecordBatch batch) {
-    return (long) batch.baseSequence() << Integer.SIZE
-        | Integer.toUnsignedLong(batch.lastSequence());
+    return packSequences(batch.baseSequence(), batch.lastSequence());
+  }
+
+  private static long packSequences(int baseSequence, int lastSequence) {
+    return (long) baseSequence << Integer.SIZE | Integer.toUnsignedLong(lastSequence);
   }
 
   private int getBaseSequence(int index) {

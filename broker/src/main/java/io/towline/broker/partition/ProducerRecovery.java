@@ -1,5 +1,7 @@
 package io.towline.broker.partition;
 
+import java.util.Comparator;
+import io.towline.storage.stock.StockProducers;
 import io.towline.config.resource.MemoryPool;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.log.BatchCursor;
@@ -22,8 +24,13 @@ final class ProducerRecovery {
       throws IOException {
     Optional<StateSnapshot> saved = log.getRecoveredState();
     StateSnapshot snapshot = saved.orElse(new StateSnapshot(0, new byte[0]));
+    Optional<StockProducers> stock = StockProducers.decode(snapshot.bytes());
     var states = new ProducerStates(pool);
-    if (ProducerSnapshots.decode(ByteBuffer.wrap(snapshot.bytes()), snapshot.endOffset(), states)) {
+    if (stock.isPresent()) {
+      convertStates(log, stock.get(), snapshot.endOffset(), wallClockMs, states);
+      log.getRecoveryFiles().markStateOutdated();
+    }
+    if (stock.isPresent() || ProducerSnapshots.decode(ByteBuffer.wrap(snapshot.bytes()), snapshot.endOffset(), states)) {
       removeTransactionsWithoutBatches(log, snapshot.endOffset(), states.getTransactions());
     } else {
       states.setTransactions(readTransactions(log, snapshot.endOffset()));
@@ -55,6 +62,34 @@ final class ProducerRecovery {
       }
     }
     return transactions;
+  }
+
+  /**
+   * Fills {@code states} from stock's files at {@code endOffset}. The batches above the high
+   * watermark come from the log, so that their truncation leaves an exact state.
+   */
+  private static void convertStates(
+      PartitionLog log, StockProducers stock, long endOffset, long wallClockMs, ProducerStates states)
+      throws IOException {
+    long committedOffset = Math.min(log.getHighWatermark(), endOffset);
+    // This keeps the producers with an open transaction from being evicted.
+    states.setTransactions(PartitionTransactions.convert(stock, endOffset));
+    stock.listProducers().stream()
+        .sorted(Comparator.comparingLong(StockProducers.Producer::timestamp))
+        .forEachOrdered(producer ->
+            states.putEntry(producer.id(), ProducerEntry.convert(producer, committedOffset, wallClockMs)));
+    states.markIncompleteBelow(committedOffset);
+    long minTruncationOffset = committedOffset;
+    var batches = new BatchCursor(log, committedOffset, endOffset);
+    for (ByteBuffer bytes = batches.next(); bytes != null; bytes = batches.next()) {
+      RecordBatch batch = RecordBatch.wrap(bytes);
+      states.add(batch, committedOffset, wallClockMs);
+      if (batch.isControl()) {
+        minTruncationOffset = batch.endOffset();
+      }
+    }
+    // Stock's transactions already include those batches.
+    states.setTransactions(PartitionTransactions.convert(stock, minTruncationOffset));
   }
 
   /**

@@ -26,6 +26,9 @@ final class ProducerSnapshots {
    */
   private static final long TRANSACTIONS_ROW_ID = -4;
 
+  /** A row with the end offset of a {@link SequenceScan} that has not run. */
+  private static final long SCAN_ROW_ID = -5;
+
   /** Release 0.1.0 reads a row's values in groups of this size. */
   private static final int VALUE_GROUP_SIZE = 3;
 
@@ -55,6 +58,8 @@ final class ProducerSnapshots {
         states.addEvicted(new EvictedProducers(values[0], values[1], values[2], updateTimeMs));
       } else if (id == TIMESTAMP_ROW_ID) {
         maxTimestamp = values[2];
+      } else if (id == SCAN_ROW_ID) {
+        states.markIncompleteBelow(values[2]);
       } else if (id == TRANSACTIONS_ROW_ID && values[0] == endOffset) {
         markers = LongIterators.wrap(values, 1, values.length - 1);
         states.setTransactions(PartitionTransactions.readFrom(markers));
@@ -84,6 +89,10 @@ final class ProducerSnapshots {
     values.size((Math.ceilDiv(values.size(), VALUE_GROUP_SIZE) + 1) * VALUE_GROUP_SIZE);
     var writer = new WireWriter();
     writeRow(writer, TRANSACTIONS_ROW_ID, 0, values.toLongArray());
+    SequenceScan scan = states.getSequenceScan();
+    if (scan != null) {
+      writeRow(writer, SCAN_ROW_ID, 0, 0, 0, scan.getEndOffset());
+    }
     return writeProducers(writer, states);
   }
 

@@ -1,5 +1,7 @@
 package io.towline.broker.partition;
 
+import java.util.concurrent.Executor;
+import io.towline.storage.log.PartitionLog;
 import io.towline.config.resource.MemoryPool;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
@@ -32,6 +34,9 @@ final class ProducerStates {
 
   /** The largest marker offset among the entries that were evicted or have expired. */
   private long forgottenMarkerOffset = -1;
+
+  /** Null if the entries count every sequence in the log. */
+  private @Nullable SequenceScan sequenceScan;
 
   private long sizeBytes;
   private long transactionBytes;
@@ -81,6 +86,29 @@ final class ProducerStates {
 
   @Nullable ProducerEntry findEntry(long producerId) {
     return entries.get(producerId);
+  }
+
+  @Nullable SequenceScan getSequenceScan() {
+    return sequenceScan;
+  }
+
+  /** Records that the entries lack sequences that the log has below {@code endOffset}. */
+  void markIncompleteBelow(long endOffset) {
+    sequenceScan = new SequenceScan(endOffset);
+  }
+
+  /** Throws a retriable {@link ApiException} while only {@code log} knows if this is a retry. */
+  void requireKnownSequences(RecordBatch batch, PartitionLog log, Executor diskExecutor) {
+    if (sequenceScan == null) {
+      return;
+    }
+    ProducerEntry entry = entries.get(batch.producerId());
+    if (sequenceScan.getEndOffset() <= log.getStartOffset()) {
+      sequenceScan = null;
+    } else if (entry != null && entry.isOlderThanKnown(batch)) {
+      sequenceScan.completeEntries(this, log, diskExecutor);
+      sequenceScan = null;
+    }
   }
 
   EvictedProducers getEvicted() {

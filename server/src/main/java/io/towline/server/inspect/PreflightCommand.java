@@ -93,9 +93,9 @@ public final class PreflightCommand implements Callable<Integer> {
   private void checkIdentity(Config config) throws IOException {
     for (Path directory : NodeDirectories.listStockDirectories(config)) {
       findings.reportSuccess(
-          "the conversion of %s will read %,d bytes of segments"
+          "%s has %,d bytes of segments, which the conversion reads only after a crash"
               .formatted(
-                  directory, new StockDirectory(LocalDisk.INSTANCE, directory).inspectSegments()));
+                  directory, new StockDirectory(LocalDisk.INSTANCE, directory).inspectSegments(/* threadCount= */ 1)));
     }
     MetaProperties.readAll(
             LocalDisk.INSTANCE,

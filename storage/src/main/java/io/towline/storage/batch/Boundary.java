@@ -6,4 +6,7 @@ package io.towline.storage.batch;
  * @param offset the end offset of the batch before it, or the segment's base offset
  * @param position the byte position in the segment
  */
-public record Boundary(long offset, int position) {}
+public record Boundary(long offset, int position) {
+  /** The offset of a search's result if only this is known: the next batch precedes the target. */
+  public static final long UNKNOWN_OFFSET = -1;
+}

@@ -7,7 +7,7 @@ import io.towline.protocol.record.RecordBatch;
  *
  * @param writtenCount the number of sequences in the run, which ends before {@code nextSequence}
  * @param firstCachedOffset from here on, a retry of a batch is answered with its offset
- * @param lastMarkerOffset the offset of its latest transaction marker, or -1
+ * @param lastMarkerOffset the offset of its latest transaction marker, {@link #UNKNOWN_MARKER_OFFSET}, or -1
  */
 public record SequenceRun(
     short epoch,
@@ -15,6 +15,14 @@ public record SequenceRun(
     int writtenCount,
     long firstCachedOffset,
     long lastMarkerOffset) {
+  /** A lower bound for a marker in a converted log: stock's snapshot lacks the offset. */
+  public static final long UNKNOWN_MARKER_OFFSET = 0;
+
+  /** Returns whether {@code marker} may be this producer's latest. */
+  public boolean mayBeLastMarker(RecordBatch marker) {
+    return lastMarkerOffset == marker.baseOffset() || lastMarkerOffset == UNKNOWN_MARKER_OFFSET;
+  }
+
   /**
    * Returns how many sequences of this run precede {@code batch}, or a negative number if it is not
    * in the run.

@@ -94,6 +94,6 @@ final class MarkerFilter {
    */
   private boolean holdsLatestEpoch(RecordBatch batch) {
     SequenceRun run = sequenceRuns.get(batch.producerId());
-    return run != null && run.lastMarkerOffset() == batch.baseOffset();
+    return run != null && run.mayBeLastMarker(batch);
   }
 }

@@ -177,6 +177,6 @@ public final class RecoveryFiles {
       savedStartOffset = log.getStartOffset();
       nextStateBytes = log.appendedBytes + Math.max(MIN_REPLAY_BYTES, state.bytes().length);
     }
-    StateFile.write(log, state, epoch);
+    StateFile.write(log.files.getDisk(), log.directory, state, epoch);
   }
 }

@@ -9,16 +9,15 @@ import java.nio.file.Path;
 import java.util.Optional;
 
 /** A log's latest {@link StateSnapshot}. It is never synced, since the log can replace it. */
-final class StateFile {
+public final class StateFile {
   private static final String NAME = "towline-state";
 
   private StateFile() {}
 
   /** Writes {@code snapshot}, whose last record has {@code epoch}. */
-  static void write(Log log, StateSnapshot snapshot, int epoch) throws IOException {
+  public static void write(Disk disk, Path directory, StateSnapshot snapshot, int epoch) throws IOException {
     ChecksummedFile.writeUnsynced(
-        log.files.getDisk(),
-        log.directory.resolve(NAME),
+        disk, directory.resolve(NAME),
         ChecksummedFile.encode(writer -> {
           writer.writeLong(snapshot.endOffset());
           writer.writeInt(epoch);

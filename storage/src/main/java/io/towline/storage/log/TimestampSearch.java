@@ -64,7 +64,7 @@ final class TimestampSearch {
         long firstOffset = segment.getBaseOffset();
         // The index also counts records below the start offset, so that segment is scanned whole.
         if (firstOffset >= log.getStartOffset()) {
-          firstOffset = segment.getIndex().findFloor(maxOffset).offset();
+          firstOffset = segment.getIndex().findFloorOffset(maxOffset);
           maxTimestamp =
               Math.max(maxTimestamp, segment.getIndex().getTimestampBeforeFloor(maxOffset));
         }

@@ -17,9 +17,11 @@ public final class SegmentIndex {
   private static final int MAX_ENTRY_COUNT = 4096;
 
   private final LongArrayList offsets = new LongArrayList(1);
+
+  /** The complement of a position marks an entry from {@link #offerEarlierPosition}. */
   private final IntArrayList positions = new IntArrayList(1);
 
-  /** For each entry, the greatest timestamp before its position. */
+  /** For each entry, the greatest timestamp before its offset. */
   private final LongArrayList timestamps = new LongArrayList(1);
 
   private int intervalBytes = MIN_INTERVAL_BYTES;
@@ -30,9 +32,21 @@ public final class SegmentIndex {
 
   /** Offers a batch boundary, which is kept if it is far enough from the last entry. */
   public void offer(long offset, int position, long maxTimestamp) {
-    if (position - positions.topInt() < intervalBytes) {
-      return;
+    if (position - getPosition(offsets.size() - 1) >= intervalBytes) {
+      halveIfFull();
+      addEntry(offset, position, maxTimestamp);
     }
+  }
+
+  /** Offers the position of a batch that ends at or before {@code offset}, as stock indexes it. */
+  void offerEarlierPosition(long offset, int position, long maxTimestamp) {
+    if (position - getPosition(offsets.size() - 1) >= intervalBytes) {
+      halveIfFull();
+      addEntry(offset, ~position, maxTimestamp);
+    }
+  }
+
+  private void halveIfFull() {
     if (offsets.size() == MAX_ENTRY_COUNT) {
       for (int index = 1; index < MAX_ENTRY_COUNT / 2; index++) {
         offsets.set(index, offsets.getLong(2 * index));
@@ -42,16 +56,22 @@ public final class SegmentIndex {
       setEntryCount(MAX_ENTRY_COUNT / 2);
       intervalBytes *= 2;
     }
-    addEntry(offset, position, maxTimestamp);
   }
 
   /** Returns the last indexed boundary at or before {@code offset}. */
   public Boundary findFloor(long offset) {
     int index = findIndex(offset);
-    return new Boundary(offsets.getLong(index), positions.getInt(index));
+    return new Boundary(
+        positions.getInt(index) < 0 ? Boundary.UNKNOWN_OFFSET : offsets.getLong(index),
+        getPosition(index));
   }
 
-  /** Returns the greatest timestamp before {@code findFloor(offset)}. */
+  /** Returns the last indexed offset at or before {@code offset}. */
+  public long findFloorOffset(long offset) {
+    return offsets.getLong(findIndex(offset));
+  }
+
+  /** Returns the greatest timestamp before {@code findFloorOffset(offset)}. */
   public long getTimestampBeforeFloor(long offset) {
     return timestamps.getLong(findIndex(offset));
   }
@@ -86,6 +106,11 @@ public final class SegmentIndex {
     for (int count = reader.readInt(); count > 0; count--) {
       addEntry(reader.readLong(), reader.readInt(), reader.readLong());
     }
+  }
+
+  private int getPosition(int index) {
+    int position = positions.getInt(index);
+    return position < 0 ? ~position : position;
   }
 
   private int findIndex(long offset) {

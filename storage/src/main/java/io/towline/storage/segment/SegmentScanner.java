@@ -94,6 +94,10 @@ public final class SegmentScanner {
       previousPosition = position;
       advance();
     }
+    // Stock's index has no checksum, and a damaged entry may have pointed past targetOffset.
+    if (offset == Boundary.UNKNOWN_OFFSET) {
+      throw createCorruptionError();
+    }
     // A damaged length or last offset in the previous header looks like a gap left by compaction.
     if (previousPosition < position
         && Batches.getBaseOffset(window, position - windowPosition) > targetOffset

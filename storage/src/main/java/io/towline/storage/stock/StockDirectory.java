@@ -1,5 +1,6 @@
 package io.towline.storage.stock;
 
+import java.util.concurrent.atomic.LongAdder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.towline.storage.disk.Disk;
@@ -45,6 +46,8 @@ public final class StockDirectory {
   private final Map<String, Long> startOffsets;
   private final Map<String, Long> highWatermarks;
   private final Map<String, Long> compactedOffsets;
+  private final LongAdder indexedBytes = new LongAdder();
+  private final LongAdder snapshotCount = new LongAdder();
 
   /** Reads stock's checkpoint files, and changes nothing. */
   public StockDirectory(Disk disk, Path directory) throws IOException {
@@ -58,10 +61,10 @@ public final class StockDirectory {
   }
 
   /**
-   * Returns the bytes that a conversion reads, and throws if it is bound to fail. Stock may be
+   * Returns the size of all segments, and throws if a conversion is bound to fail. Stock may be
    * running.
    */
-  public long inspectSegments() throws IOException {
+  public long inspectSegments(int threadCount) throws IOException {
     if (Checkpoint.read(disk, directory).filter(checkpoint -> !checkpoint.isClosed()).isPresent()) {
       throw new IOException(
           ("Stock Kafka was started on %s while Towline's write-ahead log held records."
@@ -71,19 +74,18 @@ public final class StockDirectory {
                   Checkpoint.FILE_NAME,
                   OffsetFile.RECOVERY_POINTS.getPath(directory).getFileName()));
     }
-    long sizeBytes = 0;
-    for (Path path : StoreRecovery.listLogDirectories(disk, directory)) {
-      sizeBytes += new StockPartition(disk, path).inspectSegments();
-    }
-    return sizeBytes;
+    var sizeBytes = new LongAdder();
+    Parallel.forEach(StoreRecovery.listLogDirectories(disk, directory), threadCount,
+      path -> sizeBytes.add(new StockPartition(disk, path).inspectSegments()));
+    return sizeBytes.sum();
   }
 
   /** Converts the directory. The write-ahead log continues at the witness's {@code commitCount}. */
   void convertLogs(Volume volume, long commitCount, int threadCount) throws IOException {
     LOG.info(
-        "Converting the stock broker's directory {}, which reads {} bytes",
+        "Converting the stock broker's directory {}, which has {} bytes of segments",
         directory,
-        inspectSegments());
+        inspectSegments(threadCount));
     var partitions = new ArrayList<StockPartition>();
     var identities = new ArrayList<LogIdentity>();
     for (Path path : StoreRecovery.listLogDirectories(disk, directory)) {
@@ -121,20 +123,28 @@ public final class StockDirectory {
         .write(disk, directory);
     disk.delete(OffsetFile.RECOVERY_POINTS.getPath(directory));
     LOG.info(
-        "Converted {} logs in {}, after {} of stock Kafka",
+        "Converted {} logs in {}, after {} of stock Kafka, with {} of its snapshots and its indexes of {} bytes",
         entries.size(),
         directory,
-        wasShutDown ? "a clean shutdown" : "a crash");
+        wasShutDown ? "a clean shutdown" : "a crash", snapshotCount.sum(), indexedBytes.sum());
   }
 
   private LogCheckpoint scanLog(LogIdentity identity) throws IOException {
     String name = identity.getDirectoryName();
+    var partition = new StockPartition(disk, directory.resolve(name));
+    long startOffset = startOffsets.getOrDefault(name, 0L);
+    boolean trustsDerivedFiles = wasShutDown && partition.hasAllIndexes();
+    if (trustsDerivedFiles) {
+      indexedBytes.add(partition.convertIndexes(startOffset));
+    }
     Revision extent =
-        new StockPartition(disk, directory.resolve(name))
-            .scanSegments(
-                startOffsets.getOrDefault(name, 0L),
-                wasShutDown ? Long.MAX_VALUE : recoveryPoints.getOrDefault(name, 0L),
-                compactedOffsets.getOrDefault(name, 0L));
+        partition.scanSegments(
+            startOffset,
+            wasShutDown ? Long.MAX_VALUE : recoveryPoints.getOrDefault(name, 0L),
+            compactedOffsets.getOrDefault(name, 0L));
+    if (trustsDerivedFiles && partition.convertProducers(extent)) {
+      snapshotCount.increment();
+    }
     return new LogCheckpoint(
         identity,
         extent,

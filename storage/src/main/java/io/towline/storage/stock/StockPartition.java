@@ -1,5 +1,11 @@
 package io.towline.storage.stock;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.io.ByteArrayOutputStream;
+import java.util.Optional;
+import io.towline.storage.log.StateSnapshot;
+import io.towline.storage.log.StateFile;
+import io.towline.storage.segment.StockIndexes;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.EpochCache;
 import io.towline.storage.batch.Boundary;
@@ -35,6 +41,8 @@ record StockPartition(Disk disk, Path directory) {
   private static final Pattern OFFSET_FILE_NAME = Pattern.compile("(0\\d{19})(\\..+)");
   private static final Pattern TOWLINE_FILE_NAME =
       Pattern.compile("towline-(start-)?state|\\d{20}\\.towline-index");
+
+  private static final Pattern EPOCH_ENTRY = Pattern.compile("(\\d{1,9}) (\\d{1,18})");
 
   /** The length of the smallest message in format 0. */
   private static final int MIN_LEGACY_LENGTH = 14;
@@ -75,8 +83,47 @@ record StockPartition(Disk disk, Path directory) {
     }
   }
 
+  /** Spares {@link #scanSegments} what stock has indexed, and returns its size. Requires a clean shutdown. */
+  long convertIndexes(long checkpointedStartOffset) throws IOException {
+    EpochCache epochs = readEpochs();
+    long indexedBytes = 0;
+    for (long baseOffset : listFiles(".log").keySet()) {
+      indexedBytes += StockIndexes.convertIndexes(
+          disk, new Segment(directory, baseOffset), epochs, checkpointedStartOffset);
+    }
+    return indexedBytes;
+  }
+
   /**
-   * Checks every batch, saves the indexes and returns the extent of the valid prefix.
+   * Saves stock's producers and aborted transactions as the state at the end of {@code extent}.
+   * Returns false if they are unusable, so that the broker replays the log. Requires a clean shutdown.
+   */
+  boolean convertProducers(Revision extent) throws IOException {
+    Path snapshot = new Segment(directory, extent.endOffset()).getSibling(".snapshot");
+    if (!disk.exists(snapshot)) {
+      return false;
+    }
+    var transactionIndex = new ByteArrayOutputStream();
+    for (Path path : listFiles(".txnindex").values()) {
+      transactionIndex.writeBytes(disk.readAll(path));
+    }
+    Optional<byte[]> state =
+        StockProducers.encode(disk.readAll(snapshot), transactionIndex.toByteArray());
+    if (state.isPresent()) {
+      int epoch =
+          extent.endOffset() == extent.startOffset() ? EpochCache.NO_EPOCH : extent.lastEpoch();
+      StateFile.write(disk, directory, new StateSnapshot(extent.endOffset(), state.get()), epoch);
+    }
+    return state.isPresent();
+  }
+
+  /** Stock rebuilds all indexes of a segment without an offset index, even after a clean stop. */
+  boolean hasAllIndexes() throws IOException {
+    return listFiles(".index").keySet().equals(listFiles(".log").keySet());
+  }
+
+  /**
+   * Checks every batch that no index covers, saves the indexes and returns the extent of the valid prefix.
    *
    * @param recoveryPoint the offset below which stock has synced the log
    * @param compactedOffset stock has compacted the segments that start below this offset
@@ -112,7 +159,7 @@ record StockPartition(Disk disk, Path directory) {
       moveToStray(listFiles(".log").tailMap(last.getBaseOffset(), false));
     }
     for (Segment segment : segments) {
-      if (segment.getSizeBytes() >= IndexFile.MIN_UNINDEXED_BYTES) {
+      if (segment.getSizeBytes() - segment.getIndexedBytes() >= IndexFile.MIN_UNINDEXED_BYTES) {
         IndexFile.write(disk, segment, IndexFile.encode(segment, loader.getEpochs()));
       }
     }
@@ -127,6 +174,28 @@ record StockPartition(Disk disk, Path directory) {
   /** Deletes stock's indexes, producer snapshots and leader epochs, which would go stale. */
   void deleteDerivedFiles() throws IOException {
     deleteFiles(DirectoryNames.STOCK_FILE_NAME);
+  }
+
+  /**
+   * Reads a line with the version 0, one with the number of entries, and {@code EPOCH START_OFFSET}
+   * for each. Returns no epochs if the file is missing or malformed.
+   */
+  private EpochCache readEpochs() throws IOException {
+    Path path = directory.resolve("leader-epoch-checkpoint");
+    List<String> lines =
+        disk.exists(path) ? new String(disk.readAll(path), UTF_8).lines().toList() : List.of();
+    if (!lines.stream().limit(2).toList().equals(List.of("0", Integer.toString(lines.size() - 2)))) {
+      return EpochCache.EMPTY;
+    }
+    EpochCache epochs = EpochCache.EMPTY;
+    for (String line : lines.subList(2, lines.size())) {
+      Matcher entry = EPOCH_ENTRY.matcher(line);
+      if (!entry.matches() || Integer.parseInt(entry.group(1)) <= epochs.getLastEpoch()) {
+        return EpochCache.EMPTY;
+      }
+      epochs = epochs.assign(Integer.parseInt(entry.group(1)), Long.parseLong(entry.group(2)));
+    }
+    return epochs.entries().size() == lines.size() - 2 ? epochs : EpochCache.EMPTY;
   }
 
   private static boolean isLegacyHeader(ByteBuffer header, long baseOffset) {
