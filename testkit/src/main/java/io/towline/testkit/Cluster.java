@@ -19,7 +19,7 @@ import org.apache.kafka.clients.admin.QuorumInfo;
 import org.jspecify.annotations.Nullable;
 
 /** Controller and broker processes on loopback, in any mix of distributions. */
-public final class Cluster implements AutoCloseable {
+public final class Cluster implements AutoCloseable, ClientAccess {
   private static final int QUERY_TIMEOUT_MS = 5000;
 
   private final Path directory;
@@ -86,6 +86,7 @@ public final class Cluster implements AutoCloseable {
   }
 
   /** Returns a super user's client, which the cluster closes. */
+  @Override
   public Admin getAdmin() {
     return admin;
   }
@@ -93,6 +94,7 @@ public final class Cluster implements AutoCloseable {
   /**
    * Returns the settings of a client of the brokers, or of the controllers if there is no broker.
    */
+  @Override
   public Map<String, String> buildClientProperties(String user) {
     var properties = buildSecurityProperties(user);
     if (brokers.isEmpty()) {

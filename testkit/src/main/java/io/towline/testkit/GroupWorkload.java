@@ -35,7 +35,7 @@ public final class GroupWorkload extends Workload {
   }
 
   /** Starts to consume {@code topic} with the {@code group.protocol} named {@code protocol}. */
-  public static GroupWorkload start(Cluster cluster, String topic, String protocol) {
+  public static GroupWorkload start(ClientAccess cluster, String topic, String protocol) {
     var properties = new HashMap<String, Object>(cluster.buildClientProperties(Security.NODE_USER));
     properties.putAll(
         Map.of(

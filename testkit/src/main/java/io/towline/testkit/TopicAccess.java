@@ -26,7 +26,7 @@ public final class TopicAccess {
 
   /** Returns an initialized producer whose transactions outlast several restarts of a broker. */
   public static KafkaProducer<String, String> createTransactionalProducer(
-      Cluster cluster, String transactionalId) {
+      ClientAccess cluster, String transactionalId) {
     var properties = new HashMap<String, Object>(cluster.buildClientProperties(Security.NODE_USER));
     properties.put("transactional.id", transactionalId);
     properties.put("transaction.timeout.ms", 900_000);
@@ -40,17 +40,19 @@ public final class TopicAccess {
    * Returns the committed records of {@code topic}, once all transactions that are open now have
    * ended.
    */
-  public static List<ConsumerRecord<String, String>> readCommitted(Cluster cluster, String topic) {
+  public static List<ConsumerRecord<String, String>> readCommitted(
+      ClientAccess cluster, String topic) {
     return readRecords(cluster, topic, IsolationLevel.READ_UNCOMMITTED);
   }
 
   /** Returns the committed records of {@code topic} below the current last stable offsets. */
-  public static List<ConsumerRecord<String, String>> readStable(Cluster cluster, String topic) {
+  public static List<ConsumerRecord<String, String>> readStable(
+      ClientAccess cluster, String topic) {
     return readRecords(cluster, topic, IsolationLevel.READ_COMMITTED);
   }
 
   private static List<ConsumerRecord<String, String>> readRecords(
-      Cluster cluster, String topic, IsolationLevel endLevel) {
+      ClientAccess cluster, String topic, IsolationLevel endLevel) {
     var endOffsets =
         Waits.retryUntilSuccess(
             "the end offsets of " + topic,
@@ -80,7 +82,7 @@ public final class TopicAccess {
     try (var consumer =
         new KafkaConsumer<>(properties, new StringDeserializer(), new StringDeserializer())) {
       consumer.assign(endOffsets.keySet());
-      cluster.waitUntil(
+      Waits.waitUntil(
           "the records of " + topic,
           () -> {
             consumer.poll(Duration.ofMillis(100)).forEach(records::add);

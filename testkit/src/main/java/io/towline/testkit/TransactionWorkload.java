@@ -28,34 +28,35 @@ public final class TransactionWorkload extends Workload {
   private static final String COMPACTED_TOPIC = "balances";
   private static final String GROUP_ID = "ledger-offsets";
   private static final TopicPartition COMMITTED_PARTITION = new TopicPartition(LEDGER_TOPIC, 0);
-  private static final int PARTITION_COUNT = 4;
   private static final int PRODUCER_COUNT = 4;
   private static final int KEY_COUNT = 20;
 
-  private final Cluster cluster;
+  private final ClientAccess cluster;
+  private final int partitionCount;
   private final List<KafkaProducer<String, String>> producers = new ArrayList<>();
   private final Queue<Integer> committedNumbers = new LinkedBlockingQueue<>();
 
-  private TransactionWorkload(Cluster cluster) {
+  private TransactionWorkload(ClientAccess cluster, int partitionCount) {
     super(Duration.ofMillis(10));
     this.cluster = cluster;
+    this.partitionCount = partitionCount;
   }
 
   /** Creates the topics and starts the transactions. */
-  public static TransactionWorkload start(Cluster cluster)
+  public static TransactionWorkload start(ClientAccess cluster, int partitionCount)
       throws ExecutionException, InterruptedException {
     cluster
         .getAdmin()
         .createTopics(
             List.of(
-                new NewTopic(LEDGER_TOPIC, PARTITION_COUNT, (short) 3),
-                new NewTopic(COMPACTED_TOPIC, PARTITION_COUNT, (short) 3)
+                new NewTopic(LEDGER_TOPIC, partitionCount, (short) 3),
+                new NewTopic(COMPACTED_TOPIC, partitionCount, (short) 3)
                     .configs(TopicAccess.FREQUENT_COMPACTION)))
         .all()
         .get();
     TopicAccess.readCommitted(cluster, LEDGER_TOPIC);
     TopicAccess.readCommitted(cluster, COMPACTED_TOPIC);
-    var workload = new TransactionWorkload(cluster);
+    var workload = new TransactionWorkload(cluster, partitionCount);
     for (int index = 0; index < PRODUCER_COUNT; index++) {
       workload.producers.add(TopicAccess.createTransactionalProducer(cluster, "ledger-" + index));
     }
@@ -80,7 +81,7 @@ public final class TransactionWorkload extends Workload {
   public void verifyTransactions() {
     List<Integer> expected = List.copyOf(committedNumbers);
     List<ConsumerRecord<String, String>> records = TopicAccess.readCommitted(cluster, LEDGER_TOPIC);
-    for (int index = 0; index < PARTITION_COUNT; index++) {
+    for (int index = 0; index < partitionCount; index++) {
       int partition = index;
       requireEqual(
           LEDGER_TOPIC + "-" + index,
@@ -121,7 +122,7 @@ public final class TransactionWorkload extends Workload {
     String value = Integer.toString(number);
     producer.beginTransaction();
     try {
-      for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+      for (int partition = 0; partition < partitionCount; partition++) {
         var _ = producer.send(new ProducerRecord<>(LEDGER_TOPIC, partition, null, value));
       }
       var _ = producer.send(new ProducerRecord<>(COMPACTED_TOPIC, getKey(number), value));

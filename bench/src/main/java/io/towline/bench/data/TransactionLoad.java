@@ -2,6 +2,7 @@ package io.towline.bench.data;
 
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -12,7 +13,9 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
 import org.apache.kafka.clients.admin.Admin;
@@ -35,15 +38,26 @@ public final class TransactionLoad {
   private final String servers;
   private final String topic = "transaction-load-" + System.currentTimeMillis();
   private final int partitionsPerTransaction;
+  private final Map<String, String> producerOverrides;
   private final Histogram latenciesUs = new ConcurrentHistogram(3);
 
-  private TransactionLoad(String servers, int partitionsPerTransaction) {
+  private TransactionLoad(
+      String servers, int partitionsPerTransaction, Map<String, String> producerOverrides) {
+    this.producerOverrides = producerOverrides;
     this.servers = servers;
     this.partitionsPerTransaction = partitionsPerTransaction;
   }
 
   public static void main(String[] arguments) throws InterruptedException, ExecutionException {
-    new TransactionLoad(arguments[0], arguments.length > 3 ? Integer.parseInt(arguments[3]) : 4)
+    Map<String, String> producerOverrides =
+        Stream.of(arguments)
+            .skip(4)
+            .map(argument -> argument.split("=", 2))
+            .collect(Collectors.toMap(pair -> pair[0], pair -> pair[1]));
+    new TransactionLoad(
+            arguments[0],
+            arguments.length > 3 ? Integer.parseInt(arguments[3]) : 4,
+            producerOverrides)
         .runLoad(
             Integer.parseInt(arguments[1]),
             Duration.ofSeconds(arguments.length > 2 ? Integer.parseInt(arguments[2]) : 20));
@@ -86,8 +100,9 @@ public final class TransactionLoad {
 
   /** Returns the number of commits, including those of the warm-up before {@code startNanos}. */
   private int runProducer(int producerIndex, long startNanos, long endNanos) {
-    Map<String, Object> properties =
-        Map.of("bootstrap.servers", servers, "transactional.id", topic + "-" + producerIndex);
+    var properties = new HashMap<String, Object>(producerOverrides);
+    properties.put("bootstrap.servers", servers);
+    properties.put("transactional.id", topic + "-" + producerIndex);
     var random = new SplittableRandom();
     int commitCount = 0;
     try (var producer =

@@ -1,9 +1,9 @@
 package io.towline.broker.partition;
 
-import io.towline.storage.stock.StockProducers;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.TransactionMarker;
 import io.towline.storage.batch.AbortedTransactions;
+import io.towline.storage.stock.StockProducers;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongIterator;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -57,7 +57,8 @@ final class PartitionTransactions {
     var transactions = new PartitionTransactions();
     transactions.minTruncationOffset = minTruncationOffset;
     stock.listProducers().stream()
-        .map(producer -> new Open(producer.id(), producer.epoch(), producer.transactionStartOffset()))
+        .map(producer ->
+            new Open(producer.id(), producer.epoch(), producer.transactionStartOffset()))
         .filter(transaction -> transaction.firstOffset >= 0)
         .sorted(Comparator.comparingLong(Open::firstOffset))
         .forEachOrdered(transaction -> transactions.open.put(transaction.producerId, transaction));

@@ -1,12 +1,12 @@
 package io.towline.broker.partition;
 
-import io.towline.storage.stock.StockProducers;
 import io.towline.protocol.EmptyArrays;
 import io.towline.protocol.WireReader;
 import io.towline.protocol.WireWriter;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.batch.EmptyBatches;
 import io.towline.storage.batch.SequenceRun;
+import io.towline.storage.stock.StockProducers;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

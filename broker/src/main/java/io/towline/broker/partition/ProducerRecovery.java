@@ -1,14 +1,14 @@
 package io.towline.broker.partition;
 
-import java.util.Comparator;
-import io.towline.storage.stock.StockProducers;
 import io.towline.config.resource.MemoryPool;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.log.BatchCursor;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.StateSnapshot;
+import io.towline.storage.stock.StockProducers;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Optional;
 
@@ -30,7 +30,9 @@ final class ProducerRecovery {
       convertStates(log, stock.get(), snapshot.endOffset(), wallClockMs, states);
       log.getRecoveryFiles().markStateOutdated();
     }
-    if (stock.isPresent() || ProducerSnapshots.decode(ByteBuffer.wrap(snapshot.bytes()), snapshot.endOffset(), states)) {
+    if (stock.isPresent()
+        || ProducerSnapshots.decode(
+            ByteBuffer.wrap(snapshot.bytes()), snapshot.endOffset(), states)) {
       removeTransactionsWithoutBatches(log, snapshot.endOffset(), states.getTransactions());
     } else {
       states.setTransactions(readTransactions(log, snapshot.endOffset()));
@@ -69,7 +71,11 @@ final class ProducerRecovery {
    * watermark come from the log, so that their truncation leaves an exact state.
    */
   private static void convertStates(
-      PartitionLog log, StockProducers stock, long endOffset, long wallClockMs, ProducerStates states)
+      PartitionLog log,
+      StockProducers stock,
+      long endOffset,
+      long wallClockMs,
+      ProducerStates states)
       throws IOException {
     long committedOffset = Math.min(log.getHighWatermark(), endOffset);
     // This keeps the producers with an open transaction from being evicted.
@@ -77,7 +83,8 @@ final class ProducerRecovery {
     stock.listProducers().stream()
         .sorted(Comparator.comparingLong(StockProducers.Producer::timestamp))
         .forEachOrdered(producer ->
-            states.putEntry(producer.id(), ProducerEntry.convert(producer, committedOffset, wallClockMs)));
+            states.putEntry(
+                producer.id(), ProducerEntry.convert(producer, committedOffset, wallClockMs)));
     states.markIncompleteBelow(committedOffset);
     long minTruncationOffset = committedOffset;
     var batches = new BatchCursor(log, committedOffset, endOffset);

@@ -1,7 +1,5 @@
 package io.towline.broker.partition;
 
-import java.util.concurrent.Executor;
-import io.towline.storage.log.PartitionLog;
 import io.towline.config.resource.MemoryPool;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
@@ -10,11 +8,13 @@ import io.towline.protocol.message.transaction.WriteTxnMarkersRequest;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.TransactionMarker;
 import io.towline.storage.batch.SequenceRun;
+import io.towline.storage.log.PartitionLog;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;

@@ -95,7 +95,9 @@ public final class PreflightCommand implements Callable<Integer> {
       findings.reportSuccess(
           "%s has %,d bytes of segments, which the conversion reads only after a crash"
               .formatted(
-                  directory, new StockDirectory(LocalDisk.INSTANCE, directory).inspectSegments(/* threadCount= */ 1)));
+                  directory,
+                  new StockDirectory(LocalDisk.INSTANCE, directory)
+                      .inspectSegments(/* threadCount= */ 1)));
     }
     MetaProperties.readAll(
             LocalDisk.INSTANCE,

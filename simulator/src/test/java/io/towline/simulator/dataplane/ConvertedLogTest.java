@@ -164,7 +164,10 @@ class ConvertedLogTest {
     for (int pass = 0; pass < 4; pass++) {
       cluster.writeAndCommit(Batches.createKeyedBatch("c", pass, LARGE_VALUE));
       getLog().roll();
-      broker.getReplica(0).getStore().compact(Batches.TIMESTAMP + Duration.ofDays(2L * pass).toMillis());
+      broker
+          .getReplica(0)
+          .getStore()
+          .compact(Batches.TIMESTAMP + Duration.ofDays(2L * pass).toMillis());
     }
     var batches = new ArrayList<RecordBatch>();
     getLog().forEachBatch(0, bytes -> batches.add(RecordBatch.wrap(bytes)));

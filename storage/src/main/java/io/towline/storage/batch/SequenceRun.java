@@ -7,7 +7,8 @@ import io.towline.protocol.record.RecordBatch;
  *
  * @param writtenCount the number of sequences in the run, which ends before {@code nextSequence}
  * @param firstCachedOffset from here on, a retry of a batch is answered with its offset
- * @param lastMarkerOffset the offset of its latest transaction marker, {@link #UNKNOWN_MARKER_OFFSET}, or -1
+ * @param lastMarkerOffset the offset of its latest transaction marker, {@link
+ *     #UNKNOWN_MARKER_OFFSET}, or -1
  */
 public record SequenceRun(
     short epoch,

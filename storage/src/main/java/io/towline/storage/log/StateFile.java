@@ -15,9 +15,11 @@ public final class StateFile {
   private StateFile() {}
 
   /** Writes {@code snapshot}, whose last record has {@code epoch}. */
-  public static void write(Disk disk, Path directory, StateSnapshot snapshot, int epoch) throws IOException {
+  public static void write(Disk disk, Path directory, StateSnapshot snapshot, int epoch)
+      throws IOException {
     ChecksummedFile.writeUnsynced(
-        disk, directory.resolve(NAME),
+        disk,
+        directory.resolve(NAME),
         ChecksummedFile.encode(writer -> {
           writer.writeLong(snapshot.endOffset());
           writer.writeInt(epoch);

@@ -1,6 +1,5 @@
 package io.towline.storage.stock;
 
-import java.util.concurrent.atomic.LongAdder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.towline.storage.disk.Disk;
@@ -23,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -75,8 +75,10 @@ public final class StockDirectory {
                   OffsetFile.RECOVERY_POINTS.getPath(directory).getFileName()));
     }
     var sizeBytes = new LongAdder();
-    Parallel.forEach(StoreRecovery.listLogDirectories(disk, directory), threadCount,
-      path -> sizeBytes.add(new StockPartition(disk, path).inspectSegments()));
+    Parallel.forEach(
+        StoreRecovery.listLogDirectories(disk, directory),
+        threadCount,
+        path -> sizeBytes.add(new StockPartition(disk, path).inspectSegments()));
     return sizeBytes.sum();
   }
 
@@ -126,7 +128,9 @@ public final class StockDirectory {
         "Converted {} logs in {}, after {} of stock Kafka, with {} of its snapshots and its indexes of {} bytes",
         entries.size(),
         directory,
-        wasShutDown ? "a clean shutdown" : "a crash", snapshotCount.sum(), indexedBytes.sum());
+        wasShutDown ? "a clean shutdown" : "a crash",
+        snapshotCount.sum(),
+        indexedBytes.sum());
   }
 
   private LogCheckpoint scanLog(LogIdentity identity) throws IOException {

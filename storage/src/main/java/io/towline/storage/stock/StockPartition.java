@@ -1,30 +1,31 @@
 package io.towline.storage.stock;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.io.ByteArrayOutputStream;
-import java.util.Optional;
-import io.towline.storage.log.StateSnapshot;
-import io.towline.storage.log.StateFile;
-import io.towline.storage.segment.StockIndexes;
+
 import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.EpochCache;
 import io.towline.storage.batch.Boundary;
 import io.towline.storage.disk.Disk;
 import io.towline.storage.disk.DiskFile;
 import io.towline.storage.log.Log;
+import io.towline.storage.log.StateFile;
+import io.towline.storage.log.StateSnapshot;
 import io.towline.storage.segment.DirectoryNames;
 import io.towline.storage.segment.FillerSegments;
 import io.towline.storage.segment.IndexFile;
 import io.towline.storage.segment.LogLoader;
 import io.towline.storage.segment.Segment;
 import io.towline.storage.segment.SegmentScanner;
+import io.towline.storage.segment.StockIndexes;
 import io.towline.storage.wal.Revision;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -83,20 +84,25 @@ record StockPartition(Disk disk, Path directory) {
     }
   }
 
-  /** Spares {@link #scanSegments} what stock has indexed, and returns its size. Requires a clean shutdown. */
+  /**
+   * Spares {@link #scanSegments} what stock has indexed, and returns its size. Requires a clean
+   * shutdown.
+   */
   long convertIndexes(long checkpointedStartOffset) throws IOException {
     EpochCache epochs = readEpochs();
     long indexedBytes = 0;
     for (long baseOffset : listFiles(".log").keySet()) {
-      indexedBytes += StockIndexes.convertIndexes(
-          disk, new Segment(directory, baseOffset), epochs, checkpointedStartOffset);
+      indexedBytes +=
+          StockIndexes.convertIndexes(
+              disk, new Segment(directory, baseOffset), epochs, checkpointedStartOffset);
     }
     return indexedBytes;
   }
 
   /**
    * Saves stock's producers and aborted transactions as the state at the end of {@code extent}.
-   * Returns false if they are unusable, so that the broker replays the log. Requires a clean shutdown.
+   * Returns false if they are unusable, so that the broker replays the log. Requires a clean
+   * shutdown.
    */
   boolean convertProducers(Revision extent) throws IOException {
     Path snapshot = new Segment(directory, extent.endOffset()).getSibling(".snapshot");
@@ -123,7 +129,8 @@ record StockPartition(Disk disk, Path directory) {
   }
 
   /**
-   * Checks every batch that no index covers, saves the indexes and returns the extent of the valid prefix.
+   * Checks every batch that no index covers, saves the indexes and returns the extent of the valid
+   * prefix.
    *
    * @param recoveryPoint the offset below which stock has synced the log
    * @param compactedOffset stock has compacted the segments that start below this offset
@@ -184,7 +191,10 @@ record StockPartition(Disk disk, Path directory) {
     Path path = directory.resolve("leader-epoch-checkpoint");
     List<String> lines =
         disk.exists(path) ? new String(disk.readAll(path), UTF_8).lines().toList() : List.of();
-    if (!lines.stream().limit(2).toList().equals(List.of("0", Integer.toString(lines.size() - 2)))) {
+    if (!lines.stream()
+        .limit(2)
+        .toList()
+        .equals(List.of("0", Integer.toString(lines.size() - 2)))) {
       return EpochCache.EMPTY;
     }
     EpochCache epochs = EpochCache.EMPTY;

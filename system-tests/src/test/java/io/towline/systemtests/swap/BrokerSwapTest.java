@@ -6,11 +6,9 @@ import io.towline.testkit.ChildProcess;
 import io.towline.testkit.Cluster;
 import io.towline.testkit.ClusterBuilder;
 import io.towline.testkit.Distribution;
-import io.towline.testkit.GroupWorkload;
 import io.towline.testkit.Node;
-import io.towline.testkit.ProducerWorkload;
 import io.towline.testkit.Security;
-import io.towline.testkit.TransactionWorkload;
+import io.towline.testkit.SwapLoad;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,10 +16,8 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListTopicsOptions;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
@@ -39,7 +35,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Replaces four stock brokers one at a time, and rolls one back, under load. */
 class BrokerSwapTest {
-  private static final String NUMBERED_TOPIC = "shipments";
+  private static final int PARTITION_COUNT = 12;
 
   /** Has a replica on every broker, and loses its records while one is down. */
   private static final String TRIMMED_TOPIC = "trimmed";
@@ -61,33 +57,20 @@ class BrokerSwapTest {
           .createTopics(List.of(new NewTopic(TRIMMED_TOPIC, BROKER_COUNT, (short) BROKER_COUNT)))
           .all()
           .get();
-      try (var producer =
-              ProducerWorkload.start(
-                  cluster.buildClientProperties(Security.NODE_USER),
-                  new NewTopic(NUMBERED_TOPIC, 12, (short) 3));
-          var transactions = TransactionWorkload.start(cluster);
-          var classicGroup = GroupWorkload.start(cluster, NUMBERED_TOPIC, "classic");
-          var consumerGroup =
-              stock == Distribution.STOCK_3_9
-                  ? null
-                  : GroupWorkload.start(cluster, NUMBERED_TOPIC, "consumer")) {
+      List<String> protocols =
+          stock == Distribution.STOCK_3_9 ? List.of("classic") : List.of("classic", "consumer");
+      try (var load = new SwapLoad(cluster, PARTITION_COUNT, protocols)) {
         swapBrokers(
             cluster,
             stock,
             () -> {
               electPreferredLeaders(cluster);
-              producer.waitForProgress(500);
-              transactions.waitForProgress(12);
-              Stream.of(classicGroup, consumerGroup)
-                  .filter(Objects::nonNull)
-                  .forEach(group -> group.waitForProgress(5));
+              load.waitForProgress();
             });
-        producer.stop();
-        transactions.stop();
+        load.stopProducers();
         for (int replicaIndex = 0; replicaIndex < 3; replicaIndex++) {
           rotateLeaders(cluster);
-          producer.verifyRecords();
-          transactions.verifyTransactions();
+          load.verifyRecords();
         }
       }
       assertThat(cluster.findStockFaults()).isEmpty();

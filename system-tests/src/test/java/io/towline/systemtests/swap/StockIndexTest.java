@@ -53,14 +53,22 @@ class StockIndexTest {
       cluster.waitUntil(
           "the broker", () -> !cluster.getAdmin().describeCluster().nodes().get().isEmpty());
       var topic = new NewTopic(PARTITION.topic(), 1, (short) 1);
-      cluster.getAdmin().createTopics(List.of(topic.configs(Map.of("segment.bytes", "1048576")))).all().get();
+      cluster
+          .getAdmin()
+          .createTopics(List.of(topic.configs(Map.of("segment.bytes", "1048576"))))
+          .all()
+          .get();
       try (var first = TopicAccess.createTransactionalProducer(cluster, "first");
           var second = TopicAccess.createTransactionalProducer(cluster, "second")) {
         writeTransactions(first, second);
         // The restart begins a leader epoch within a segment.
         node.swap(stock);
         writeTransactions(first, second);
-        cluster.getAdmin().deleteRecords(Map.of(PARTITION, RecordsToDelete.beforeOffset(START_OFFSET))).all().get();
+        cluster
+            .getAdmin()
+            .deleteRecords(Map.of(PARTITION, RecordsToDelete.beforeOffset(START_OFFSET)))
+            .all()
+            .get();
         List<Long> committedOffsets = listOffsets(TopicAccess.readCommitted(cluster, topic.name()));
         first.beginTransaction();
         long openOffset = first.send(createRecord()).get().offset();
@@ -68,20 +76,24 @@ class StockIndexTest {
 
         node.swap(Distribution.TOWLINE);
 
-        assertThat(listOffsets(TopicAccess.readStable(cluster, topic.name()))).isEqualTo(committedOffsets);
+        assertThat(listOffsets(TopicAccess.readStable(cluster, topic.name())))
+            .isEqualTo(committedOffsets);
         assertThat(queryBroker(cluster)).isEqualTo(expectedAnswers);
         verifySeeks(cluster, committedOffsets);
         first.commitTransaction();
-        assertThat(TopicAccess.readCommitted(cluster, topic.name()).getLast().offset()).isEqualTo(openOffset);
+        assertThat(TopicAccess.readCommitted(cluster, topic.name()).getLast().offset())
+            .isEqualTo(openOffset);
       }
       Matcher summary = SUMMARY.matcher(node.readLog());
       assertThat(summary.find()).isTrue();
-      assertThat(Long.parseLong(summary.group(1))).isGreaterThan(recordCount * VALUE_BYTES * 95L / 100);
+      assertThat(Long.parseLong(summary.group(1)))
+          .isGreaterThan(recordCount * VALUE_BYTES * 95L / 100);
     }
   }
 
   /** Interleaves the records of committed and aborted transactions. */
-  private void writeTransactions(KafkaProducer<String, String> committing, KafkaProducer<String, String> aborting) {
+  private void writeTransactions(
+      KafkaProducer<String, String> committing, KafkaProducer<String, String> aborting) {
     for (int count = 0; count < TRANSACTION_COUNT; count++) {
       committing.beginTransaction();
       aborting.beginTransaction();
@@ -107,15 +119,28 @@ class StockIndexTest {
 
   private List<String> queryBroker(Cluster cluster) throws Exception {
     var queries = new ArrayList<>(List.of(OffsetSpec.earliest(), OffsetSpec.maxTimestamp()));
-    new Random(2).ints(QUERY_COUNT, RECORDS_PER_TRANSACTION * 2, recordCount)
+    new Random(2)
+        .ints(QUERY_COUNT, RECORDS_PER_TRANSACTION * 2, recordCount)
         .forEach(index -> queries.add(OffsetSpec.forTimestamp(getTimestamp(index))));
     var answers = new ArrayList<String>();
     for (OffsetSpec query : queries) {
       answers.add(cluster.getAdmin().listOffsets(Map.of(PARTITION, query)).all().get().toString());
     }
-    cluster.getAdmin().describeProducers(List.of(PARTITION)).partitionResult(PARTITION).get().activeProducers().stream()
-        .map(producer -> List.of(producer.producerId(), producer.producerEpoch(), producer.lastSequence(),
-            producer.coordinatorEpoch(), producer.currentTransactionStartOffset()).toString())
+    cluster
+        .getAdmin()
+        .describeProducers(List.of(PARTITION))
+        .partitionResult(PARTITION)
+        .get()
+        .activeProducers()
+        .stream()
+        .map(producer ->
+            List.of(
+                    producer.producerId(),
+                    producer.producerEpoch(),
+                    producer.lastSequence(),
+                    producer.coordinatorEpoch(),
+                    producer.currentTransactionStartOffset())
+                .toString())
         .sorted()
         .forEachOrdered(answers::add);
     return answers;
@@ -123,14 +148,24 @@ class StockIndexTest {
 
   private void verifySeeks(Cluster cluster, List<Long> committedOffsets) {
     Map<String, Object> properties =
-        Map.of("bootstrap.servers", cluster.getBootstrapServers(), "isolation.level", "read_committed",
-            "max.partition.fetch.bytes", 1, "fetch.max.wait.ms", 10);
-    try (var consumer = new KafkaConsumer<>(properties, new StringDeserializer(), new StringDeserializer())) {
+        Map.of(
+            "bootstrap.servers",
+            cluster.getBootstrapServers(),
+            "isolation.level",
+            "read_committed",
+            "max.partition.fetch.bytes",
+            1,
+            "fetch.max.wait.ms",
+            10);
+    try (var consumer =
+        new KafkaConsumer<>(properties, new StringDeserializer(), new StringDeserializer())) {
       consumer.assign(List.of(PARTITION));
-      for (long offset : random.longs(QUERY_COUNT, START_OFFSET, committedOffsets.getLast()).toArray()) {
+      for (long offset :
+          random.longs(QUERY_COUNT, START_OFFSET, committedOffsets.getLast()).toArray()) {
         consumer.seek(PARTITION, offset);
         var records = new ArrayList<ConsumerRecord<String, String>>();
-        cluster.waitUntil("a record from offset " + offset,
+        cluster.waitUntil(
+            "a record from offset " + offset,
             () -> records.addAll(consumer.poll(Duration.ofSeconds(1)).records(PARTITION)));
         assertThat(committedOffsets.stream().filter(committed -> committed >= offset).findFirst())
             .contains(records.getFirst().offset());

@@ -29,6 +29,7 @@ import picocli.CommandLine.Parameters;
     mixinStandardHelpOptions = true,
     scope = CommandLine.ScopeType.INHERIT,
     showDefaultValues = true,
+    subcommands = TrafficCommand.class,
     description =
         "Records what clients see under faults, and checks it. Exits with 1 on a violation.")
 public final class HarnessCommand {
