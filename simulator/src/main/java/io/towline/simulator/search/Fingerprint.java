@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class Fingerprint {
   /**
    * Constants, request numbers, logging state, counters that only scale a short delay, and
-   * measurements that only start a handover.
+   * measurements that only start a handover. {@link VoterProcess} fails if those have an effect.
    */
   private static final Set<String> IGNORED_FIELDS =
       Set.of(

@@ -58,6 +58,10 @@ final class VoterProcess implements RaftEffects, RaftListener {
   private @Nullable QuorumView view;
   private long nowMs;
 
+/** Replaces the core's handover backoff in the fingerprint, which ignores its exact length. */
+@SuppressWarnings("unused") // Fingerprint reads it by reflection.
+private long handoverBackoffEndMs;
+
   VoterProcess(int nodeId, DiskImage image) {
     config = createConfig(nodeId);
     store = new ImageStore(image);
@@ -150,7 +154,8 @@ final class VoterProcess implements RaftEffects, RaftListener {
 
   @Override
   public void sendRequest(OutboundRequest request) {
-    pendingRequests.add(request);
+    if (request.lane() == OutboundRequest.Lane.HEALTH) { throw new IllegalStateException("Fingerprint ignores the state of this probe: " + request); }
+pendingRequests.add(request);
     if (outputs != null) {
       outputs.add(Message.create(config.localId(), request.nodeId(), request.request()));
     }
@@ -162,7 +167,9 @@ final class VoterProcess implements RaftEffects, RaftListener {
   }
 
   @Override
-  public void reportHandover(Handovers.Cause cause, String reason) {}
+  public void reportHandover(Handovers.Cause cause, String reason) {
+if (cause != Handovers.Cause.DISK_STALL) { throw new IllegalStateException("Fingerprint ignores the state of this handover: " + reason); }
+handoverBackoffEndMs = nowMs + LONG_TIMER_MS; }
 
   @Override
   public void publishView(QuorumView published) {
