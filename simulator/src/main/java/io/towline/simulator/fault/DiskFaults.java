@@ -34,8 +34,7 @@ import java.util.random.RandomGenerator;
 /**
  * The faults that make a node lose data or doubt its disk. Apart from {@link
  * FaultKind#MAJORITY_WIPED}, they stay within what the quorum promises to survive: a minority of
- * voters at a time, none of them stock, and with witnesses in memory only one loss that a reboot
- * can hide.
+ * voters at a time, none of them stock.
  */
 final class DiskFaults {
   private static final int LOST_WRITE_WINDOW_MS = 300;
@@ -55,8 +54,7 @@ final class DiskFaults {
   /** Controllers that have not recovered from their last fault. */
   private final Set<QuorumNode> damaged = new LinkedHashSet<>();
 
-  /** The damaged controller, if any, whose loss a reboot may have hidden. */
-  private final Set<QuorumNode> undetected = new LinkedHashSet<>();
+  
 
   private boolean hasWipedMajority;
 
@@ -136,9 +134,7 @@ final class DiskFaults {
       return false;
     }
     if (node.isController()) {
-      if (!tryReserveUndetectedLoss(kind, node)) {
-        return false;
-      }
+      
       damaged.add(node);
     }
     MemoryDisk disk = node.getMachine().getDisk();
@@ -192,16 +188,7 @@ final class DiskFaults {
         && (damaged.contains(node) ? damaged.size() <= limit : damaged.size() < limit);
   }
 
-  /** Returns false if a reboot could hide both {@code kind} and another voter's loss. */
-  private boolean tryReserveUndetectedLoss(FaultKind kind, QuorumNode node) {
-    if (!cluster.isWitnessInMemory()
-        || kind == FaultKind.WIPED_DISK
-        || kind == FaultKind.LOST_WITNESS) {
-      return true;
-    }
-    undetected.retainAll(damaged);
-    return undetected.contains(node) || (undetected.isEmpty() && undetected.add(node));
-  }
+  
 
   private boolean deleteAllWitnesses() {
     if (!isEveryNodeRepaired()) {
