@@ -54,8 +54,6 @@ final class DiskFaults {
   /** Controllers that have not recovered from their last fault. */
   private final Set<QuorumNode> damaged = new LinkedHashSet<>();
 
-  
-
   private boolean hasWipedMajority;
 
   DiskFaults(QuorumCluster cluster, Consumer<QuorumNode> restarter) {
@@ -134,7 +132,7 @@ final class DiskFaults {
       return false;
     }
     if (node.isController()) {
-      
+
       damaged.add(node);
     }
     MemoryDisk disk = node.getMachine().getDisk();
@@ -187,8 +185,6 @@ final class DiskFaults {
     return node.getImplementation() == Implementation.TOWLINE
         && (damaged.contains(node) ? damaged.size() <= limit : damaged.size() < limit);
   }
-
-  
 
   private boolean deleteAllWitnesses() {
     if (!isEveryNodeRepaired()) {

@@ -58,9 +58,9 @@ final class VoterProcess implements RaftEffects, RaftListener {
   private @Nullable QuorumView view;
   private long nowMs;
 
-/** Replaces the core's handover backoff in the fingerprint, which ignores its exact length. */
-@SuppressWarnings("unused") // Fingerprint reads it by reflection.
-private long handoverBackoffEndMs;
+  /** Replaces the core's handover backoff in the fingerprint, which ignores its exact length. */
+  @SuppressWarnings("unused") // Fingerprint reads it by reflection.
+  private long handoverBackoffEndMs;
 
   VoterProcess(int nodeId, DiskImage image) {
     config = createConfig(nodeId);
@@ -154,8 +154,10 @@ private long handoverBackoffEndMs;
 
   @Override
   public void sendRequest(OutboundRequest request) {
-    if (request.lane() == OutboundRequest.Lane.HEALTH) { throw new IllegalStateException("Fingerprint ignores the state of this probe: " + request); }
-pendingRequests.add(request);
+    if (request.lane() == OutboundRequest.Lane.HEALTH) {
+      throw new IllegalStateException("Fingerprint ignores the state of this probe: " + request);
+    }
+    pendingRequests.add(request);
     if (outputs != null) {
       outputs.add(Message.create(config.localId(), request.nodeId(), request.request()));
     }
@@ -168,8 +170,11 @@ pendingRequests.add(request);
 
   @Override
   public void reportHandover(Handovers.Cause cause, String reason) {
-if (cause != Handovers.Cause.DISK_STALL) { throw new IllegalStateException("Fingerprint ignores the state of this handover: " + reason); }
-handoverBackoffEndMs = nowMs + LONG_TIMER_MS; }
+    if (cause != Handovers.Cause.DISK_STALL) {
+      throw new IllegalStateException("Fingerprint ignores the state of this handover: " + reason);
+    }
+    handoverBackoffEndMs = nowMs + LONG_TIMER_MS;
+  }
 
   @Override
   public void publishView(QuorumView published) {

@@ -1,0 +1,62 @@
+# Promise check
+
+## Problem
+
+The requirements ask for a list of every promise, and for client histories that are checked against each one by someone who did
+not write the server. A pass means little if the checker excuses the failure, so the checker was audited first.
+[fault-harness.md](fault-harness.md) has the design of the harness and its earlier runs.
+
+## Promises and their checks
+
+A rule is the harness's. "Tests only" means that no recorded history covers the promise.
+
+| Source | Promise | Rules | Tests |
+|---|---|---|---|
+| P1 | An acknowledged change is durable on a majority, and never reordered | `acknowledged change survives`, `one committed log`, `committed log is never revoked`, `linearizable metadata` | `QuorumScenarioTest`, which alone sees each sync |
+| P2 | One leader in each epoch; a deposed one commits nothing | `one leader per epoch`, `no commit by a deposed leader` | `PausedVoterTest` |
+| P3 | Brokers see a committed prefix without gaps | The three `broker view` rules, `observer log has no gap`, `observers get committed records only` | `QuorumScenarioTest` |
+| P4 | An `acks=all` record is fetchable after one broker fails | `acknowledged record survives`, `acknowledged offset is in range`. On separate machines, a script also requires each record to be read while the broker is down | `ClusterScenarioTest` |
+| P5 | No wrong answer about metadata | `linearizable metadata`, `request takes effect at most once`, `topic creation needs only one live broker`, `no fatal error` | `ForwardedChangeTest`, `VoterChangeTest` |
+| P5 | No wrong answer about a partition | `end offset is current`, `end offset only grows`, `one partition leader per epoch`, `no sequence error` | `LeadershipConfirmationTest` |
+| P5 | No outdated committed offset | `read returns the latest write`, `a stable offset includes every acknowledged commit` | `GroupReadTest` |
+| P6 | A node with an old or empty disk catches up first | All rules, under wipes and rollbacks | `RecoverySearchTest`, `RebootTest`, `VoterVolumeTest`, `LogComparisonTest` |
+| S1 | A burst of 50,000 records to 300 brokers starves no voter | | The `burst` phase of `bench/quorum-load`. CI has no test at this size |
+| S2 | A voter that pauses for 8 s forces no election | Tests only | `PausedVoterTest` |
+| S3 | A broker 3 million records behind loads a snapshot in chunks | Tests only | `LaggingBrokerTest` |
+| Docs | Each record once and in order | `one offset per record`, `one record per offset`, `producer order`, `reader order`, `only sent records are read`, `retry is stored once` | `LateRetryTest` |
+| Docs | Compaction and retention remove only what they may | `deleted key stays deleted`, `retention removes only expired records` | `TombstoneReplicationTest`, for outages longer than `delete.retention.ms` |
+| Docs | Transactions are atomic and fenced, and end | `a transaction is atomic`, `no aborted read`, `a transactional record is read once`, `a fenced producer commits nothing`, `no hanging transaction` | `PlantedTransactionBugTest` |
+| Docs | A follower serves only committed records | The transaction rules, with `FOLLOWER_READS` | `FollowerReadTest` |
+| Docs | A reassignment ends on the requested replicas | `read returns the latest write` | `ReassignmentTest` |
+| Docs | Everything returns without an operator, also after a power loss of all nodes | `recovery` | `LeaderlessPartitionTest`, with one broker absent |
+| Docs | A rolling upgrade loses nothing | All rules, in `fault-harness upgrade` | `ReleasedDataTest` |
+| Docs | A listing has every group | Tests only | `GroupReadTest` |
+| Docs | The end that a leader's Fetch reports is current | Tests only | `LeadershipConfirmationTest` |
+| Docs | Data that a broker cannot place is kept | Tests only | `ManualDirectoryChangesTest` |
+| Docs | Topics work after a recovery from old metadata | Tests only | `RestoredMetadataTest` |
+| Docs | Producers continue beside a silent or slow broker | Tests only; the runs report their longest gaps | `SilentBrokerTest`, `SlowFollowerTest` |
+
+The harness has whole-volume rollbacks (four kinds), a leader that only clients reach, slow disks, slow links and flapping.
+
+## Holes in the checker
+
+Each exemption was for stock, but applied to the whole cluster. Each fix has a negative test in `ReportTest` or `TransactionCheckTest`.
+
+| Was excused | Now excused only if |
+|---|---|
+| Any outdated committed or stable offset, if one broker was stock | A stock broker gave that answer, and it is not the final read. One client for each broker asks without retries, so a deposed coordinator is asked too |
+| Any duplicate or reordered record, if one broker was stock | A stock broker listed an end offset in the leader epoch of the later copy, or all brokers are stock |
+| A retry's second offset, if a stock broker reported it | The same: the broker that answers may only have replicated the copy |
+| Any forwarded refusal, validation or refused placement, if one controller was stock | A stock controller acted as a leader during the request: from 3 s before its epoch was first seen until it reported a later one |
+
+Two exemptions remain and name the node: a stock broker's resend, and the answers of a node that is not yet upgraded. No rule
+exempts a limit of Towline.
+
+## Tests that their authors had changed
+
+| Test | Finding | Change |
+|---|---|---|
+| `DiskFaults` | Weaker. With witnesses in memory it allowed one hidden loss, where P6 covers any minority. Without the restriction, 30,000 `disk-loss` seeds still passed, but a script lost a commit at once: two of five voters reboot on restored volumes, and the third holder is absent for 4 s | The restriction is removed, and `RebootTest` has the script |
+| `QuorumChecker` | Weaker. It skipped the comparison with the witness until a new voter had recovered | It ignores only the mark of a new directory |
+| `Fingerprint` | Unsound. We expected the ignored handover state to have no effect, and asserted that. The assertion failed: a stalled disk starts handovers, and their backoff was ignored | The backoff is part of the state. Any other handover, or a probe, fails the search |
+| `PlantedTransactionBugTest` | Slightly weaker. Any 19 failures could precede the expected one | Only the two rules that a shared epoch explains are skipped |
