@@ -49,6 +49,10 @@ Each exemption was for stock, but applied to the whole cluster. Each fix has a n
 | A retry's second offset, if a stock broker reported it | The same: the broker that answers may only have replicated the copy |
 | Any forwarded refusal, validation or refused placement, if one controller was stock | A stock controller acted as a leader during the request: from 3 s before its epoch was first seen until it reported a later one |
 
+The first mixed run under these rules had 159 duplicates, and failed on the one that a Towline leader had appended. The segments and
+stock's log showed the cause: a stock leader had refused a retry with a sequence error, and the client resent four batches under a new
+producer epoch. The leadership moved before the last, which no broker can recognize. A resend now belongs to the leader of its first record.
+
 Two exemptions remain and name the node: a stock broker's resend, and the answers of a node that is not yet upgraded. No rule
 exempts a limit of Towline.
 

@@ -99,12 +99,21 @@ final class RecordCheck {
     firstOffsetsByRecord.merge(id, offset, Math::min);
   }
 
+  /** A producer that a stock leader has made resend its records continues on the next leader. */
   private void checkDuplicates() {
+    var resentSequencesByProducer = new HashMap<Integer, Long>();
     recordsByOffset.forEach((offset, id) -> {
+      Long resentSequence = resentSequencesByProducer.remove(id.producerId());
       long firstOffset = firstOffsetsByRecord.getOrDefault(id, offset);
       if (firstOffset < offset) {
+        boolean isCausedByStock =
+            origins.isAppendedByStock(partition.name(), offset)
+                || (resentSequence != null && resentSequence < id.sequence());
+        if (isCausedByStock) {
+          resentSequencesByProducer.put(id.producerId(), id.sequence());
+        }
         report.addWrongAnswer(
-            !origins.isAppendedByStock(partition.name(), offset),
+            !isCausedByStock,
             "one offset per record",
             formatLocation(id, offset),
             "also at offset " + firstOffset);

@@ -240,6 +240,20 @@ class ReportTest {
   }
 
   @Test
+  void attributesResendToTheLeaderThatAppendedItsFirstRecord() {
+    var events = new ArrayList<>(VALID_EVENTS);
+    events.set(0, new Setup(Set.of(), Set.of(101), Set.of(105)));
+    events.addAll(
+        List.of(
+            createProduced(PLAIN, 1, 1),
+            createFinalRecord(1, 1, 2),
+            createFinalRecord(0, 2, 3),
+            createFinalRecord(1, 3, 4)));
+    assertThat(findViolations(events, createLeaderReply(105, 3))).isEmpty();
+    assertThat(findViolations(events, createLeaderReply(105, 4))).contains("one offset per record");
+  }
+
+  @Test
   void attributesSecondOffsetOfRetryToTheLeaderThatAppendedIt() {
     Consumed copy = createFinalRecord(0, 1, 3);
     assertThat(
