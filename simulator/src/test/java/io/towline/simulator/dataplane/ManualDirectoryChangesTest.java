@@ -211,7 +211,7 @@ class ManualDirectoryChangesTest {
     for (int operationCount = 0; isInterrupted; operationCount++) {
       cluster.electLeader(2, 2);
       disk.restore(backup);
-      losePowerDuringStart(operationCount);
+      isInterrupted = losePowerDuringStart(operationCount);
       cluster.start(1);
       cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
       assertThat(broker.readLog())
