@@ -26,5 +26,10 @@
       <artifactId>logback-classic</artifactId>
       <scope>compile</scope>
     </dependency>
+    <dependency>
+      <groupId>io.towline</groupId>
+      <artifactId>towline-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

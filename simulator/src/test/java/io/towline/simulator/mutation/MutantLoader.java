@@ -1,16 +1,13 @@
 package io.towline.simulator.mutation;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
+import io.towline.testkit.Mutation;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
-import javax.tools.ToolProvider;
 
 /** Loads a private copy of the upper modules in which some classes are mutated. */
 final class MutantLoader extends ClassLoader {
@@ -31,25 +28,7 @@ final class MutantLoader extends ClassLoader {
   static <T> T runMutated(
       Path directory, List<Mutation> mutations, Class<? extends Supplier<T>> task)
       throws IOException, ReflectiveOperationException {
-    var arguments =
-        new ArrayList<>(
-            List.of(
-                "-proc:none",
-                "-d",
-                directory.toString(),
-                "-cp",
-                System.getProperty("java.class.path")));
-    for (Mutation mutation : mutations) {
-      Path copy = directory.resolve(mutation.getSourcePath().getFileName());
-      Path source = Files.exists(copy) ? copy : mutation.getSourcePath();
-      Files.writeString(copy, mutation.apply(Files.readString(source)));
-      arguments.add(copy.toString());
-    }
-    assertThat(
-            ToolProvider.getSystemJavaCompiler()
-                .run(null, null, null, arguments.toArray(String[]::new)))
-        .as("exit code of javac")
-        .isZero();
+    Mutation.compileClasses(directory, mutations);
     @SuppressWarnings("unchecked") // The copy of the task has the same supertypes.
     var supplier =
         (Supplier<T>)

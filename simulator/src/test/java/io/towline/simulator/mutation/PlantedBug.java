@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.towline.simulator.Scenario;
 import io.towline.simulator.SeedRunner;
 import io.towline.simulator.SimulatorCommand;
+import io.towline.testkit.Mutation;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;

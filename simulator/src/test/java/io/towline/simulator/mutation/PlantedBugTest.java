@@ -12,6 +12,7 @@ import io.towline.simulator.DiskLossScenario;
 import io.towline.simulator.QuorumScenario;
 import io.towline.simulator.Scenario;
 import io.towline.simulator.check.SafetyViolation;
+import io.towline.testkit.Mutation;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Supplier;

@@ -8,6 +8,7 @@ import io.towline.controller.cluster.BrokerRegistrationHandler;
 import io.towline.controller.engine.ControllerEngine;
 import io.towline.simulator.cluster.ClusterScenario;
 import io.towline.storage.recovery.StoreRecovery;
+import io.towline.testkit.Mutation;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Supplier;

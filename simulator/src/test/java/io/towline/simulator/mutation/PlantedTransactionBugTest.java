@@ -5,6 +5,7 @@ import io.towline.coordinator.transaction.TransactionShard;
 import io.towline.simulator.Scenario;
 import io.towline.simulator.check.SafetyViolation;
 import io.towline.simulator.cluster.ClusterScenario;
+import io.towline.testkit.Mutation;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Supplier;

@@ -6,6 +6,7 @@ import io.towline.raft.core.io.WitnessCheck;
 import io.towline.raft.core.model.RecoveryPhase;
 import io.towline.simulator.check.SafetyViolation;
 import io.towline.simulator.search.RecoverySearch;
+import io.towline.testkit.Mutation;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Supplier;

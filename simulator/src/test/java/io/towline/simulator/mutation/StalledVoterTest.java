@@ -8,6 +8,7 @@ import io.towline.simulator.quorum.ClusterSpec;
 import io.towline.simulator.quorum.QuorumNode;
 import io.towline.simulator.quorum.ScriptedQuorum;
 import io.towline.simulator.quorum.Workload;
+import io.towline.testkit.Mutation;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Supplier;

@@ -69,6 +69,32 @@ class LateRetryTest {
     }
   }
 
+  /** No Towline node has run when stock refuses the retry, which clients would write again. */
+  @Test
+  void confirmsARetryThatARestartedStockBrokerRefuses(@TempDir Path directory) throws Exception {
+    try (Cluster cluster =
+        new ClusterBuilder(directory)
+            .addControllers(1, Distribution.STOCK_4_4)
+            .addBrokers(1, Distribution.STOCK_4_4)
+            .start()) {
+      cluster
+          .getAdmin()
+          .createTopics(List.of(new NewTopic(PARTITION.topic(), 1, (short) 1)))
+          .all()
+          .get();
+      Node broker = cluster.getBrokers().getFirst();
+      for (int sequence : List.of(0, 1, 2, 1)) {
+        assertThat(produce(broker, sequence)).isEqualTo(ErrorCode.NONE);
+      }
+      broker.swap(Distribution.STOCK_4_4);
+      assertThat(produce(broker, 1)).isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
+
+      broker.swap(Distribution.TOWLINE);
+      assertThat(produce(broker, 1)).isEqualTo(ErrorCode.DUPLICATE_SEQUENCE_NUMBER);
+      assertThat(produce(broker, 3)).isEqualTo(ErrorCode.NONE);
+    }
+  }
+
   @Test
   void confirmsRetryOfCompactedBatchOnNewReplica(@TempDir Path directory) throws Exception {
     try (Cluster cluster =

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.FeatureUpdate;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -27,6 +28,7 @@ import org.apache.kafka.streams.CloseOptions;
 import org.apache.kafka.streams.KafkaStreams;
 import org.apache.kafka.streams.StreamsBuilder;
 import org.apache.kafka.streams.StreamsConfig;
+import org.apache.kafka.streams.errors.StreamsUncaughtExceptionHandler.StreamThreadExceptionResponse;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -110,6 +112,7 @@ class StockFeatureTest {
           .hasCauseInstanceOf(InvalidConfigurationException.class)
           .hasMessageContaining("Towline");
       assertShareConsumerFails(cluster);
+      assertStreamsGroupFails(cluster);
       assertThat(cluster.findStockFaults()).isEmpty();
     }
   }
@@ -128,19 +131,8 @@ class StockFeatureTest {
   }
 
   private static void createGroups(Cluster cluster) {
-    var topology = new StreamsBuilder();
-    topology.stream(TOPIC);
-    var config =
-        new StreamsConfig(
-            Map.of(
-                "bootstrap.servers",
-                cluster.getBootstrapServers(),
-                "application.id",
-                "counts",
-                "group.protocol",
-                "streams"));
     try (var consumer = createShareConsumer(cluster);
-        var streams = new KafkaStreams(topology.build(), config)) {
+        var streams = createStreams(cluster)) {
       streams.start();
       cluster.waitUntil(
           "both groups",
@@ -162,6 +154,34 @@ class StockFeatureTest {
               catchThrowable(() -> consumer.poll(Duration.ofMillis(100)))
                   instanceof UnsupportedVersionException);
     }
+  }
+
+  private static void assertStreamsGroupFails(Cluster cluster) {
+    var failure = new CompletableFuture<Throwable>();
+    try (var streams = createStreams(cluster)) {
+      streams.setUncaughtExceptionHandler(error -> {
+        failure.complete(error);
+        return StreamThreadExceptionResponse.SHUTDOWN_CLIENT;
+      });
+      streams.start();
+      cluster.waitUntil("the streams application's error", failure::isDone);
+    }
+    assertThat(failure.join()).hasRootCauseInstanceOf(UnsupportedVersionException.class);
+  }
+
+  private static KafkaStreams createStreams(Cluster cluster) {
+    var topology = new StreamsBuilder();
+    topology.stream(TOPIC);
+    var config =
+        new StreamsConfig(
+            Map.of(
+                "bootstrap.servers",
+                cluster.getBootstrapServers(),
+                "application.id",
+                "counts",
+                "group.protocol",
+                "streams"));
+    return new KafkaStreams(topology.build(), config);
   }
 
   private static KafkaShareConsumer<String, String> createShareConsumer(Cluster cluster) {

@@ -10,9 +10,10 @@ final class StockReleases {
 
   private StockReleases() {}
 
-  /** Returns those in the system property {@code swap.releases}, by default 4.4.0. */
+  /** Returns those in the system property {@code swap.releases}, by default all. */
   static List<Distribution> listReleases() {
-    List<String> labels = List.of(System.getProperty("swap.releases", "4.4.0").split(",", -1));
+    List<String> labels =
+        List.of(System.getProperty("swap.releases", "4.4.0,4.0.2,3.9.1").split(",", -1));
     return Stream.of(Distribution.values())
         .filter(release -> labels.contains(release.toString()))
         .toList();

@@ -138,9 +138,9 @@ public record FaultRun(
     }
   }
 
-  /** Release 0.1.0 has no transactions. */
+  /** Release 0.1.0 has no transactions, so another build gets them only with their variant. */
   private boolean usesTransactions() {
-    return launcher.isEmpty();
+    return launcher.isEmpty() || variants.contains(Variant.TRANSACTION_VERSION_1);
   }
 
   private Cluster formatCluster() throws IOException {
