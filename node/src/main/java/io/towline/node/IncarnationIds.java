@@ -7,6 +7,7 @@ import io.towline.protocol.Uuid;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /**
@@ -60,11 +61,16 @@ public final class IncarnationIds {
 
   /** Returns false below metadata.version 15, where no controller registers. */
   public static boolean hasOnlyTowlineControllers(Cluster cluster) {
+    return hasOnlyControllersMatching(cluster, IncarnationIds::isFromTowline);
+  }
+
+  /** Returns whether a controller is registered, and {@code filter} accepts each one's id. */
+  public static boolean hasOnlyControllersMatching(Cluster cluster, Predicate<Uuid> filter) {
     return cluster.controllers().size() > 0
         && cluster
             .controllers()
             .streamValues()
-            .allMatch(controller -> isFromTowline(controller.incarnationId()));
+            .allMatch(controller -> filter.test(controller.incarnationId()));
   }
 
   /** Returns the registered brokers, fenced or not, whose latest process is not Towline. */

@@ -8,7 +8,7 @@ final class AdmissionControl {
   /** About 1,000 reassignments. Smaller batches compress worse and cost more replies. */
   static final long MIN_WINDOW_BYTES = 128 << 10;
 
-  /** The slowest tenth cannot hold writes back. The median would let half fall behind. */
+  /** The slowest 10% of the brokers do not delay writes. With 50, half could lag without bound. */
   private static final int BULK_PERCENTILE = 90;
 
   /** Producers wait for some small changes, so this many brokers, up to half, cannot slow them. */

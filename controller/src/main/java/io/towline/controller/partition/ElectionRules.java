@@ -52,7 +52,8 @@ public final class ElectionRules {
   }
 
   /**
-   * Returns whether a suspicion would move the leadership from {@code candidateId} straight back.
+   * Returns whether a suspicion would move the leadership from {@code candidateId} back in its next
+   * scan.
    */
   boolean isLessResponsive(int candidateId, int leaderId) {
     return responsiveness.apply(leaderId).isBetterThan(responsiveness.apply(candidateId));

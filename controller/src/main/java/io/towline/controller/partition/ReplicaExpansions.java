@@ -13,6 +13,7 @@ import io.towline.node.EpochFence;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.metadata.ConfigRecord;
+import java.util.Arrays;
 import java.util.TreeSet;
 
 /**
@@ -37,7 +38,8 @@ final class ReplicaExpansions {
         || BrokerConfigs.listFixedReplicationTopics(image).contains(entry.topic().name())) {
       throw new ApiException(
           ErrorCode.REASSIGNMENT_IN_PROGRESS,
-          "Adding these replicas would replace another reassignment.");
+          "Expanding replicas=%s to target=%s would replace another reassignment."
+              .formatted(Arrays.toString(partition.replicas()), Arrays.toString(target)));
     }
   }
 

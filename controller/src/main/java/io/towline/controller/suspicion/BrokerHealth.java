@@ -19,7 +19,7 @@ final class BrokerHealth {
   /** A leader adds a follower back within this time if it had only paused. */
   private static final long MIN_REMOVAL_AGE_MS = 1_000;
 
-  /** And within this time if a burst of replica changes had slowed it down. */
+  /** Replaces {@link #MIN_REMOVAL_AGE_MS} after a burst of replica changes. */
   private static final long MIN_REMOVAL_AGE_AFTER_BURST_MS = 15_000;
 
   private static final long MAX_REMOVAL_AGE_MS = 20_000;
@@ -78,6 +78,12 @@ final class BrokerHealth {
     return readmissionDelayMs;
   }
 
+  /** Discards the removals and proposals that have exceeded their maximum age. */
+  void expireEvidence(long nowMs) {
+    removalTimesMs.values().removeIf(removalMs -> nowMs - removalMs > MAX_REMOVAL_AGE_MS);
+    proposalTimesMs.values().removeIf(proposalMs -> nowMs - proposalMs > MAX_PROPOSAL_AGE_MS);
+  }
+
   void recordRemoval(int leaderId, long nowMs) {
     removalTimesMs.putIfAbsent(leaderId, nowMs);
   }
@@ -89,20 +95,14 @@ final class BrokerHealth {
     }
   }
 
-  /** Returns how many leaders have recently removed this broker and not proposed it again. */
-  private int countRemovals(long nowMs) {
-    removalTimesMs.values().removeIf(removalMs -> nowMs - removalMs > MAX_REMOVAL_AGE_MS);
-    return removalTimesMs.size();
-  }
-
   /**
    * Returns whether the broker itself, or at least {@code minRemovalCount} leaders, find it slow.
    */
-  boolean looksSlow(int minRemovalCount, long nowMs) {
-    return condition == BrokerCondition.SLOW_DISK || countRemovals(nowMs) >= minRemovalCount;
+  boolean hasSlownessEvidence(int minRemovalCount) {
+    return condition == BrokerCondition.SLOW_DISK || removalTimesMs.size() >= minRemovalCount;
   }
 
-  /** Returns those leaders of {@link #countRemovals} that have had the time to propose it again. */
+  /** Returns the leaders whose removal is old enough for them to have proposed the broker again. */
   List<Integer> listExcludingLeaders(boolean isAfterBurst, long nowMs) {
     long minAgeMs = isAfterBurst ? MIN_REMOVAL_AGE_AFTER_BURST_MS : MIN_REMOVAL_AGE_MS;
     return removalTimesMs.entrySet().stream()
@@ -132,7 +132,7 @@ final class BrokerHealth {
 
   /** Ends the suspicion if its delay has passed and the leaders agree. Returns whether it did. */
   boolean tryReadmit(MetadataView image, long nowMs) {
-    if (nowMs - evidenceMs < readmissionDelayMs || !isProposedByMostLeaders(image, nowMs)) {
+    if (nowMs - evidenceMs < readmissionDelayMs || !isProposedByMostLeaders(image)) {
       return false;
     }
     suspicion = null;
@@ -142,9 +142,8 @@ final class BrokerHealth {
   }
 
   /** A leader proposes a follower only once it has caught up and is no longer slow. */
-  private boolean isProposedByMostLeaders(MetadataView image, long nowMs) {
+  private boolean isProposedByMostLeaders(MetadataView image) {
     Set<Integer> leaderIds = listLeadersWithoutBroker(image);
-    proposalTimesMs.values().removeIf(proposalMs -> nowMs - proposalMs > MAX_PROPOSAL_AGE_MS);
     return 4 * leaderIds.stream().filter(proposalTimesMs::containsKey).count()
         >= 3L * leaderIds.size();
   }

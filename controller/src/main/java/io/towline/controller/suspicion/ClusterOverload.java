@@ -7,8 +7,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Tells an overloaded cluster from faulty machines, which are few or share a rack. Under overload,
- * each moved leadership would only make another broker slow.
+ * Distinguishes an overloaded cluster from faulty machines, which are few or share a rack. Under
+ * overload, each moved leadership would only make another broker slow.
  */
 final class ClusterOverload {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterOverload.class);

@@ -2,7 +2,10 @@ package io.towline.controller.suspicion;
 
 import io.towline.controller.operation.ChangeSet;
 
-/** Decides whether the controller's own state lets it draw conclusions from missing heartbeats. */
+/**
+ * Detects a pause, a commit stall or an isolation of the controller itself, during which a missing
+ * heartbeat is no evidence against a broker.
+ */
 final class ControllerHealth {
   private final long maxDelayMs;
   private long lastCheckMs;

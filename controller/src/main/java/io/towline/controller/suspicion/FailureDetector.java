@@ -107,7 +107,7 @@ public final class FailureDetector implements Suspects {
       return response;
     }
     long nowMs = changes.getMonotonicMs();
-    BrokerHealth health = getHealth(changes, broker);
+    BrokerHealth health = getOrCreateHealth(changes, broker);
     health.heartbeatMs = nowMs;
     BrokerCondition condition = BrokerCondition.findIn(request.offlineLogDirs());
     if (condition != null) {
@@ -147,7 +147,7 @@ public final class FailureDetector implements Suspects {
     }
   }
 
-  private BrokerHealth getHealth(ChangeSet changes, Broker broker) {
+  private BrokerHealth getOrCreateHealth(ChangeSet changes, Broker broker) {
     BrokerHealth previous = brokers.get(broker.id());
     if (previous != null && previous.brokerEpoch == broker.epoch()) {
       return previous;
@@ -167,16 +167,14 @@ public final class FailureDetector implements Suspects {
   }
 
   private static boolean areAllControllersSuspecting(MetadataView image) {
-    var controllers = image.cluster().controllers();
-    return controllers.size() > 0
-        && controllers
-            .streamValues()
-            .allMatch(node -> IncarnationIds.findBuild(node.incarnationId()).isPresent());
+    return IncarnationIds.hasOnlyControllersMatching(
+        image.cluster(), id -> IncarnationIds.findBuild(id).isPresent());
   }
 
   private void checkBrokers(ChangeSet changes) {
     long nowMs = changes.getMonotonicMs();
     List<BrokerHealth> monitored = listMonitoredBrokers(changes);
+    monitored.forEach(health -> health.expireEvidence(nowMs));
     int minRemovalCount =
         Math.clamp(monitored.size() / BROKERS_PER_REMOVAL, MIN_REMOVAL_COUNT, MAX_REMOVAL_COUNT);
     long unresponsiveCount =
@@ -184,7 +182,7 @@ public final class FailureDetector implements Suspects {
             .filter(health ->
                 nowMs - health.heartbeatMs > timeoutMs / 2
                     || health.findSuspicion() != null
-                    || health.looksSlow(minRemovalCount, nowMs))
+                    || health.hasSlownessEvidence(minRemovalCount))
             .count();
     boolean isReliable =
         controller.checkReliability(changes, 2 * unresponsiveCount >= monitored.size());
@@ -194,15 +192,15 @@ public final class FailureDetector implements Suspects {
       brokers.keySet().removeIf(brokerId -> changes.getImage().getBroker(brokerId) == null);
       bursts.recordImage(changes.getCommittedImage(), nowMs);
       monitored.stream()
-          .filter(
-              health -> health.findSuspicion() == null && health.looksSlow(minRemovalCount, nowMs))
+          .filter(health ->
+              health.findSuspicion() == null && health.hasSlownessEvidence(minRemovalCount))
           .forEach(health -> health.discardObsoleteRemovals(changes.getImage()));
     }
     overload.recordSlowBrokers(
         monitored.stream()
             .filter(health ->
                 nowMs - health.heartbeatMs <= timeoutMs / 2
-                    && health.looksSlow(minRemovalCount, nowMs))
+                    && health.hasSlownessEvidence(minRemovalCount))
             .map(health -> requireNonNull(changes.getImage().getBroker(health.brokerId)))
             .toList(),
         monitored.size(),
@@ -241,7 +239,7 @@ public final class FailureDetector implements Suspects {
     var monitored = new ArrayList<BrokerHealth>();
     for (Broker broker : changes.getImage().cluster().brokers()) {
       if (broker.isActive() && IncarnationIds.supportsLeases(broker.incarnationId())) {
-        monitored.add(getHealth(changes, broker));
+        monitored.add(getOrCreateHealth(changes, broker));
       }
     }
     return monitored;
@@ -264,7 +262,7 @@ public final class FailureDetector implements Suspects {
         && isReliable
         && !overload.isOverloaded(nowMs)
         && health.condition != BrokerCondition.CPU_BOUND
-        && health.looksSlow(minRemovalCount, nowMs)) {
+        && health.hasSlownessEvidence(minRemovalCount)) {
       List<Integer> leaderIds = health.listExcludingLeaders(bursts.hasRecentBurst(nowMs), nowMs);
       if (health.condition == BrokerCondition.SLOW_DISK) {
         String reason = "its disk syncs much more slowly than its followers";

@@ -75,7 +75,7 @@ class FailureDetectorTest {
   }
 
   @Test
-  void suspectsNoOneIfMostAreSilent() {
+  void suspectsNoBrokerIfMostAreSilent() {
     controller.runFor(3_000, 4, 5);
     controller.runFor(200, OTHER_IDS);
     controller.runFor(1_000, ALL_IDS);
@@ -83,7 +83,7 @@ class FailureDetectorTest {
   }
 
   @Test
-  void suspectsNoOneAfterItsOwnPause() {
+  void suspectsNoBrokerAfterItsOwnPause() {
     controller.pause(3_000);
     for (int brokerId : OTHER_IDS) {
       var _ = controller.submit(controller.beginHeartbeat(brokerId).build());
@@ -223,7 +223,7 @@ class FailureDetectorTest {
   }
 
   @Test
-  void readmitsASuspectAtOnceBelowTheMinimumIsr() {
+  void readmitsASuspectImmediatelyBelowTheMinimumIsr() {
     controller.runFor(SILENCE_MS, OTHER_IDS);
     assertThat(proposeIsr("led", 2, 3, 1)).isEqualTo(ErrorCode.INELIGIBLE_REPLICA);
     controller.killBrokers(3);

@@ -164,10 +164,7 @@ public final class BrokerConfigs {
             .configs()
             .get(ConfigResource.CLUSTER_DEFAULT)
             .getOrDefault(FIXED_REPLICATION_TOPICS, "");
-    return Stream.of(value.split(",", -1))
-        .map(String::strip)
-        .filter(name -> !name.isEmpty())
-        .toList();
+    return Setting.parseList(value);
   }
 
   /** Returns the broker keys that supply the defaults of topic configs. */

@@ -76,7 +76,7 @@ class ConvertedLogTest {
     stopAsStock();
     damageFile(suffix, damage);
     startConverted();
-    electOnceInSync();
+    cluster.electLeaderOnceInSync(1);
 
     for (long offset = 0; offset < firstTransactionOffset; offset++) {
       assertThat(readBatch(offset).baseOffset()).isEqualTo(offset - offset % 2);
@@ -119,7 +119,7 @@ class ConvertedLogTest {
       broker.disk.killProcess();
       cluster.start(1);
     }
-    electOnceInSync();
+    cluster.electLeaderOnceInSync(1);
 
     assertThat(produceSequence(3)).isEqualTo(ErrorCode.NONE);
     assertThat(produceSequence(1)).isEqualTo(ErrorCode.REQUEST_TIMED_OUT);
@@ -142,7 +142,7 @@ class ConvertedLogTest {
     stopAsStock();
     broker.isIsolated = false;
     startConverted();
-    electOnceInSync();
+    cluster.electLeaderOnceInSync(1);
 
     assertThat(getLog().getEndOffset()).isEqualTo(openOffset + 1);
     assertThat(transactions.readCommitted(firstTransactionOffset))
@@ -159,15 +159,11 @@ class ConvertedLogTest {
   void keepsTheLatestMarkersThroughCompaction() throws IOException {
     stopAsStock();
     startConverted();
-    electOnceInSync();
+    cluster.electLeaderOnceInSync(1);
     cluster.setTopicConfig("cleanup.policy", "compact");
     for (int pass = 0; pass < 4; pass++) {
       cluster.writeAndCommit(Batches.createKeyedBatch("c", pass, LARGE_VALUE));
-      getLog().roll();
-      broker
-          .getReplica(0)
-          .getStore()
-          .compact(Batches.TIMESTAMP + Duration.ofDays(2L * pass).toMillis());
+      broker.compactLog(Duration.ofDays(2L * pass));
     }
     var batches = new ArrayList<RecordBatch>();
     getLog().forEachBatch(0, bytes -> batches.add(RecordBatch.wrap(bytes)));
@@ -208,13 +204,6 @@ class ConvertedLogTest {
       case "other epoch" -> broker.disk.replace(path, "0\n1\n9 0\n".getBytes(UTF_8));
       default -> assertThat(damage).isEqualTo("none");
     }
-  }
-
-  private void electOnceInSync() {
-    cluster.runFor(5 * ScriptedCluster.MAX_LAG_MS);
-    assertThat(cluster.getPartition().isr()).hasSize(3);
-    cluster.electLeader(1, 1, 2, 3);
-    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
   }
 
   private ErrorCode produceSequence(int sequence) {

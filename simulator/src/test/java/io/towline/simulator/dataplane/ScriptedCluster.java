@@ -146,6 +146,13 @@ final class ScriptedCluster {
     applyRecord(buildChange().setLeader(leaderId).setIsr(isr).build());
   }
 
+  void electLeaderOnceInSync(int brokerId) {
+    runFor(5 * MAX_LAG_MS);
+    assertThat(getPartition().isr()).hasSize(3);
+    electLeader(brokerId, 1, 2, 3);
+    runFor(EXCHANGE_MS);
+  }
+
   void setTopicConfig(String key, String value) {
     applyRecord(new ConfigRecord(ConfigResource.TOPIC, TOPIC, key, value));
   }

@@ -99,7 +99,7 @@ class TransactionStateTest {
     if (restarts) {
       cluster.start(1);
     }
-    electOnceInSync(1);
+    cluster.electLeaderOnceInSync(1);
 
     assertThat(first.getReplica(0).getLog().getEndOffset()).isEqualTo(openOffset + 1);
     assertThat(transactions.fetchCommitted(1).lastStableOffset()).isEqualTo(openOffset);
@@ -225,14 +225,7 @@ class TransactionStateTest {
       cluster.electLeader(1, 1, 3);
       cluster.start(2);
     }
-    electOnceInSync(2);
-  }
-
-  private void electOnceInSync(int brokerId) {
-    cluster.runFor(5 * ScriptedCluster.MAX_LAG_MS);
-    assertThat(cluster.getPartition().isr()).hasSize(3);
-    cluster.electLeader(brokerId, 1, 2, 3);
-    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    cluster.electLeaderOnceInSync(2);
   }
 
   private static List<Long> listMarkerOffsets(ScriptedBroker broker) throws IOException {

@@ -32,15 +32,15 @@ final class RecordOrigins {
       }
     }
     for (Consumed record : history.selectEvents(Consumed.class)) {
-      getEpochsByOffset(record.partition()).put(record.offset(), record.leaderEpoch());
+      getOrCreateEpochsByOffset(record.partition()).put(record.offset(), record.leaderEpoch());
     }
   }
 
   /** Returns false unless the history proves that a stock leader appended {@code offset}. */
   boolean isAppendedByStock(String partition, long offset) {
     // The epoch of a record that no consumer has read is between those of its neighbors.
-    Map.Entry<Long, Integer> previous = getEpochsByOffset(partition).floorEntry(offset);
-    Map.Entry<Long, Integer> next = getEpochsByOffset(partition).ceilingEntry(offset);
+    Map.Entry<Long, Integer> previous = getOrCreateEpochsByOffset(partition).floorEntry(offset);
+    Map.Entry<Long, Integer> next = getOrCreateEpochsByOffset(partition).ceilingEntry(offset);
     return areAllBrokersStock
         || (previous != null
             && next != null
@@ -49,7 +49,7 @@ final class RecordOrigins {
                 .allMatch(epoch -> stockEpochs.contains(new PartitionEpoch(partition, epoch))));
   }
 
-  private NavigableMap<Long, Integer> getEpochsByOffset(String partition) {
+  private NavigableMap<Long, Integer> getOrCreateEpochsByOffset(String partition) {
     return epochsByPartition.computeIfAbsent(partition, _ -> new TreeMap<>());
   }
 }
