@@ -56,7 +56,7 @@ public final class Recovery {
   public boolean evaluateVoteRequest(VoteRequest.Partition vote) {
     return switch (state) {
       case Verifying _, Surveying _ -> false;
-      case Unconfirmed(EpochSurvey _, LogSurvey logs) -> {
+      case Unconfirmed(EpochSurvey _, LogSurvey logs, LeaderCatchUp _) -> {
         logs.recordVoteRequest(vote);
         yield false;
       }
@@ -80,16 +80,23 @@ public final class Recovery {
     boolean isRecovering = replica.getRecoveryPhase().isRecovering();
     return switch (state) {
       case Verifying _, Current _ when isRecovering ->
-          new Surveying(new EpochSurvey(context, replica, isWitnessInMemory));
+          new Surveying(new EpochSurvey(context, replica, isWitnessInMemory), new LeaderCatchUp(context, replica));
       case Verifying(StartupCheck check) -> check.poll() ? becomeCurrent(null) : null;
-      case Surveying(EpochSurvey epochs) -> pollSurveying(epochs);
-      case Unconfirmed(EpochSurvey epochs, LogSurvey logs) -> pollUnconfirmed(epochs, logs);
+      case Surveying surveying -> pollSurveying(surveying);
+      case Unconfirmed unconfirmed -> pollUnconfirmed(unconfirmed);
       case CatchingUp catchingUp -> pollCatchingUp(catchingUp);
       case Current _ -> null;
     };
   }
 
-  private @Nullable RecoveryState pollSurveying(EpochSurvey epochs) {
+  private @Nullable RecoveryState pollSurveying(Surveying current) {
+    Follower follower = replica.findAvailableLeader();
+    if (follower != null && context.log().getVoterHistory().kraftVersion() > 0) {
+      // This survey fetches the committed log first. A log floor that is read after that would
+      // include all that has committed meanwhile.
+      current.catchUp().pollLeader(follower);
+    }
+    EpochSurvey epochs = current.epochs();
     epochs.observeHighWatermark();
     epochs.poll();
     String blockingReason = epochs.findBlockingReason();
@@ -99,18 +106,20 @@ public final class Recovery {
     int epochFloor = epochs.getEpochFloor();
     replica.observeLeader(LeaderHint.createLeaderless(epochFloor));
     replica.closeEpoch();
-    return new Unconfirmed(epochs, new LogSurvey(context, replica, epochs, epochFloor));
+    return new Unconfirmed(epochs, new LogSurvey(context, replica, epochs, epochFloor), current.catchUp());
   }
 
-  private @Nullable RecoveryState pollUnconfirmed(EpochSurvey epochs, LogSurvey logs) {
+  private @Nullable RecoveryState pollUnconfirmed(Unconfirmed current) {
+EpochSurvey epochs = current.epochs();
+LogSurvey logs = current.logs();
     epochs.observeHighWatermark();
     // A voter that has recovered meanwhile may report a later epoch.
     if (logs.hasOtherVoters() || epochs.getEpochFloor() > logs.getEpochFloor()) {
       logs.cancel();
-      return new Surveying(epochs);
+      return new Surveying(epochs, current.catchUp());
     }
     if (logs.isVoterSetUsable() && (epochs.isSufficient() || logs.isConclusive())) {
-      return new CatchingUp(epochs, logs, new LeaderCatchUp(context, replica));
+      return new CatchingUp(epochs, logs, current.catchUp());
     }
     epochs.poll();
     Follower follower = replica.findAvailableLeader();
@@ -127,7 +136,7 @@ public final class Recovery {
     LogSurvey logs = current.logs();
     if (logs.hasOtherVoters()) {
       logs.cancel();
-      return new Surveying(current.epochs());
+      return new Surveying(current.epochs(), current.catchUp());
     }
     Follower follower = replica.findAvailableLeader();
     if (follower == null ? !logs.isFloorReached() : !current.catchUp().isComplete()) {

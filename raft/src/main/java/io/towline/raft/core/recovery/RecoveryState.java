@@ -23,13 +23,13 @@ sealed interface RecoveryState {
   record Verifying(StartupCheck check) implements RecoveryState {}
 
   /** The epoch floor is unknown. The voter makes no promise. */
-  record Surveying(EpochSurvey epochs) implements RecoveryState {}
+  record Surveying(EpochSurvey epochs, LeaderCatchUp catchUp) implements RecoveryState {}
 
   /**
    * A majority may have lost data, and would then confirm a deposed leader. The voter makes no
    * promise.
    */
-  record Unconfirmed(EpochSurvey epochs, LogSurvey logs) implements RecoveryState {}
+  record Unconfirmed(EpochSurvey epochs, LogSurvey logs, LeaderCatchUp catchUp) implements RecoveryState {}
 
   /** The voter acknowledges. It votes once {@code logs} has the log floor. */
   record CatchingUp(EpochSurvey epochs, LogSurvey logs, LeaderCatchUp catchUp)
