@@ -102,6 +102,29 @@ class RebootTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void twoRestoredVolumesOfFiveLoseNoCommit(boolean isLeaderAbsent, boolean isDynamic) {
+    ScriptedQuorum quorum = startQuorum(5, isDynamic);
+    QuorumNode leader = quorum.getLeader();
+    List<QuorumNode> followers = quorum.getFollowers();
+    List<MemoryDisk.Backup> backups =
+        followers.stream().map(node -> node.createBackup(QuorumNode.METADATA_DIRECTORY)).toList();
+    followers.subList(2, 4).forEach(QuorumNode::kill);
+    quorum.commitRecord();
+
+    leader.kill();
+    for (int index = 0; index < 2; index++) {
+      followers.get(index).losePower();
+      followers.get(index).restore(backups.get(index));
+    }
+    followers.forEach(QuorumNode::start);
+    quorum.runFor(isLeaderAbsent ? ABSTENTION_MS : 1000);
+
+    leader.start();
+    quorum.waitForConvergence();
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void rebootedMajorityElectsSurvivorWithLongerLog(boolean isDynamic) {
     ScriptedQuorum quorum = startQuorum(3, isDynamic);
@@ -221,6 +244,34 @@ class RebootTest {
         .isEqualTo(isIsolated ? RecoveryPhase.SURVEYING : RecoveryPhase.CURRENT);
     quorum.network.heal();
     quorum.waitForConvergence();
+  }
+
+  @Test
+  void rebootedVoterOfFourCompletesAMajorityOfCurrentOnes() {
+    ScriptedQuorum quorum = startQuorum(4, false);
+    QuorumNode rebooted = quorum.getFollowers().getFirst();
+    quorum.getLeader().kill();
+    rebooted.losePower();
+    rebooted.start();
+    quorum.commitRecord();
+  }
+
+  @Test
+  void commitsDuringTheWaitForTheVoterSetDoNotRaiseTheLogFloor() {
+    var quorum =
+        new ScriptedQuorum(
+            ClusterSpec.create(3).withDynamicVoters(0, false).withFetchMaxBytes(1), 0, true);
+    QuorumNode rebooted = quorum.getFollowers().getFirst();
+    rebooted.losePower();
+    IntStream.range(0, 100).forEach(_ -> quorum.commitRecord());
+    long startOffset = quorum.getCommitOffset();
+    rebooted.getMachine().setDiskLatencyUs(20_000);
+    rebooted.start();
+    quorum.waitUntil(() -> rebooted.getView().log().endOffset() > startOffset / 2);
+    IntStream.range(0, 100).forEach(_ -> quorum.appendRecord(quorum.getLeader()));
+
+    quorum.waitUntil(() -> rebooted.getView().recoveryPhase() == RecoveryPhase.CURRENT);
+    assertThat(rebooted.getView().log().endOffset()).isBetween(startOffset, startOffset + 10);
   }
 
   private static ScriptedQuorum startQuorum(int voterCount, boolean isDynamic) {

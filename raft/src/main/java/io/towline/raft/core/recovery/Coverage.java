@@ -4,7 +4,9 @@ import io.towline.raft.core.model.RaftConfig;
 import io.towline.raft.core.model.VoterSet;
 import io.towline.raft.core.state.Replica;
 import io.towline.raft.core.state.ReplicaContext;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntFunction;
 
 /**
@@ -32,6 +34,9 @@ final class Coverage {
    */
   private final long absenceDeadlineMs;
 
+  /** The voters that were not recovering at their first answer. */
+  private final Set<Integer> initiallyCurrentIds = new HashSet<>();
+
   Coverage(ReplicaContext context, Replica replica, boolean isWitnessInMemory) {
     this.context = context;
     this.replica = replica;
@@ -54,11 +59,13 @@ final class Coverage {
             ? Math.ceilDiv(voterSet.size(), 2)
             : voterSet.getMajoritySize();
     int maxAbsentCount = voterSet.size() - quorumSize;
-    // After a reboot, a voter with its witness in memory is INTACT at best. At most one INTACT log
-    // is assumed to be an old copy, so one more answer is required.
     return hasAbsenceTimeoutExpired()
         && (countVoters(answers, Evidence.CURRENT) > maxAbsentCount
-            || (isWitnessInMemory && countVoters(answers, Evidence.INTACT) > maxAbsentCount + 1));
+            || (isWitnessInMemory && areIntactLogsSufficient(answers, maxAbsentCount)));
+  }
+
+  void recordInitiallyCurrent(int voterId) {
+    initiallyCurrentIds.add(voterId);
   }
 
   boolean hasAbsenceTimeoutExpired() {
@@ -80,6 +87,21 @@ final class Coverage {
         .filter(id ->
             (id == context.config().localId() ? local : answers.apply(id)).compareTo(minimum) < 0)
         .toList();
+  }
+
+  /**
+   * After a power loss of all voters, none has a witness, and of two intact logs one is taken to be
+   * no old copy. If any voter is current, the others may instead be a minority that was restored.
+   */
+  private boolean areIntactLogsSufficient(IntFunction<Evidence> answers, int maxAbsentCount) {
+    IntFunction<Evidence> verifiedAnswers =
+        id ->
+            initiallyCurrentIds.contains(id) && answers.apply(id) == Evidence.INTACT
+                ? Evidence.CURRENT
+                : answers.apply(id);
+    return countVoters(answers, Evidence.INTACT) > maxAbsentCount + 1
+        && (initiallyCurrentIds.isEmpty()
+            || countVoters(verifiedAnswers, Evidence.CURRENT) > maxAbsentCount);
   }
 
   private int countVoters(IntFunction<Evidence> answers, Evidence minimum) {

@@ -112,6 +112,9 @@ final class EpochSurvey {
     if (answer.isRecovering()) {
       evidence = answer.logEnd() == null ? Evidence.NO_HISTORY : Evidence.INTACT;
     }
+    if (evidence == Evidence.CURRENT && !answers.containsKey(voterId)) {
+      coverage.recordInitiallyCurrent(voterId);
+    }
     if (evidence.compareTo(getEvidence(voterId)) > 0) {
       answers.put(voterId, new Answer(evidence, answer.hint().epoch()));
     }

@@ -80,7 +80,9 @@ public final class Recovery {
     boolean isRecovering = replica.getRecoveryPhase().isRecovering();
     return switch (state) {
       case Verifying _, Current _ when isRecovering ->
-          new Surveying(new EpochSurvey(context, replica, isWitnessInMemory), new LeaderCatchUp(context, replica));
+          new Surveying(
+              new EpochSurvey(context, replica, isWitnessInMemory),
+              new LeaderCatchUp(context, replica));
       case Verifying(StartupCheck check) -> check.poll() ? becomeCurrent(null) : null;
       case Surveying surveying -> pollSurveying(surveying);
       case Unconfirmed unconfirmed -> pollUnconfirmed(unconfirmed);
@@ -106,12 +108,13 @@ public final class Recovery {
     int epochFloor = epochs.getEpochFloor();
     replica.observeLeader(LeaderHint.createLeaderless(epochFloor));
     replica.closeEpoch();
-    return new Unconfirmed(epochs, new LogSurvey(context, replica, epochs, epochFloor), current.catchUp());
+    return new Unconfirmed(
+        epochs, new LogSurvey(context, replica, epochs, epochFloor), current.catchUp());
   }
 
   private @Nullable RecoveryState pollUnconfirmed(Unconfirmed current) {
-EpochSurvey epochs = current.epochs();
-LogSurvey logs = current.logs();
+    EpochSurvey epochs = current.epochs();
+    LogSurvey logs = current.logs();
     epochs.observeHighWatermark();
     // A voter that has recovered meanwhile may report a later epoch.
     if (logs.hasOtherVoters() || epochs.getEpochFloor() > logs.getEpochFloor()) {

@@ -29,7 +29,8 @@ sealed interface RecoveryState {
    * A majority may have lost data, and would then confirm a deposed leader. The voter makes no
    * promise.
    */
-  record Unconfirmed(EpochSurvey epochs, LogSurvey logs, LeaderCatchUp catchUp) implements RecoveryState {}
+  record Unconfirmed(EpochSurvey epochs, LogSurvey logs, LeaderCatchUp catchUp)
+      implements RecoveryState {}
 
   /** The voter acknowledges. It votes once {@code logs} has the log floor. */
   record CatchingUp(EpochSurvey epochs, LogSurvey logs, LeaderCatchUp catchUp)
