@@ -29,6 +29,7 @@ import org.apache.kafka.common.TopicPartition;
 final class LeaderProbes {
   private static final String TOPIC = "leader-probe";
   private static final int PARTITION_COUNT = 8;
+  private static final long ELECTION_RETRY_INTERVAL_MS = 1000;
 
   final Samples written = new Samples();
 
@@ -84,25 +85,32 @@ final class LeaderProbes {
             dueMs += PARTITION_COUNT * intervalMs;
           }
           Threads.sleepUntil(dueMs);
-          var election = admin.electLeaders(ElectionType.PREFERRED, Set.of(partition));
-          writeRecord(connection, index, dueMs + Waits.TIMEOUT.toMillis());
-          written.addCompletion(dueMs);
-          election.partitions().get();
+          timeElection(admin, connection, partition, dueMs);
         }
       }
     }
   }
 
-  private void writeRecord(WireConnection connection, int index, long deadlineMs)
-      throws IOException {
+  /** An election of a replica outside the ISR is refused. Its repetitions count as latency. */
+  private void timeElection(
+      Admin admin, WireConnection connection, TopicPartition partition, long dueMs)
+      throws IOException, ExecutionException, InterruptedException {
+    var election = admin.electLeaders(ElectionType.PREFERRED, Set.of(partition)).partitions();
+    long retryMs = dueMs + ELECTION_RETRY_INTERVAL_MS;
     while (true) {
       long sentMs = System.currentTimeMillis();
-      var result = sendRecord(connection, new TopicPartition(TOPIC, index));
+      var result = sendRecord(connection, partition);
       if (result.errorCode() == ErrorCode.NONE.code()) {
+        written.addCompletion(dueMs);
+        election.get();
         return;
       }
-      if (sentMs > deadlineMs) {
+      if (sentMs > dueMs + Waits.TIMEOUT.toMillis()) {
         throw new IllegalStateException("The elected leader still answers " + result);
+      }
+      if (sentMs >= retryMs && election.isDone()) {
+        election = admin.electLeaders(ElectionType.PREFERRED, Set.of(partition)).partitions();
+        retryMs = sentMs + ELECTION_RETRY_INTERVAL_MS;
       }
       Threads.sleepUntil(sentMs + target.workload.getInt("poll.interval.ms"));
     }
