@@ -17,6 +17,9 @@ final class AdmissionControl {
   /** An election has a quarter of a reassignment's bytes, and costs a broker about as much. */
   private static final int MIN_BULK_RECORD_BYTES = 132;
 
+  /** A stock broker needs at least this long for a bulk batch, and a Towline broker a third. */
+  private static final int MIN_SLOW_APPLY_DELAY_MS = 100;
+
   private final ApplyDelays applyDelays;
   private final AdmissionWindow unfetchedSmall;
   private final AdmissionWindow unfetchedBulk;
@@ -87,6 +90,10 @@ final class AdmissionControl {
 
   boolean canAdmitCompletions() {
     return unappliedBulk.hasCapacity();
+  }
+
+  boolean hasSlowBrokers(long nowMs) {
+    return applyDelays.getDelayMs(nowMs) >= MIN_SLOW_APPLY_DELAY_MS;
   }
 
   boolean hasUnfetchedBulkBatch() {

@@ -54,7 +54,7 @@ final class ApplyDelays {
   }
 
   /** Returns the longest delay, up to twice the second longest: one stuck broker sets no pace. */
-  private long getDelayMs(long nowMs) {
+  long getDelayMs(long nowMs) {
     reportsByBrokerId.values().removeIf(report -> report.timeMs < nowMs - HISTORY_MS);
     long longestMs = 0;
     long secondLongestMs = 0;

@@ -200,7 +200,7 @@ public final class ControllerEngine {
     boolean hasSmallWork = executeSmallOperations(active, time);
     // Decided first, so that completions cannot take all the capacity from bulk operations.
     boolean admitsBulkBatch = !isQuorumBehind(active) && getAdmission().canAdmitBulkBatch();
-    hasSmallWork |= executeUncompressedCompletions(active, time);
+    hasSmallWork |= executeUnbatchedCompletions(active, time);
     if (active.needsNoOp() || nowMs >= getIdleDeadlineMs(active)) {
       ChangeSet changes = active.beginChanges(time, random);
       changes.append(new NoOpRecord());
@@ -280,11 +280,13 @@ public final class ControllerEngine {
 
   /**
    * Returns whether it executed any. A waiting completion blocks its broker's next ISR change, so
-   * it waits for a bulk batch only if that makes it compress better.
+   * it waits for a bulk batch only if that makes it compress better, or saves slow brokers the
+   * fixed cost of applying one more batch.
    */
-  private boolean executeUncompressedCompletions(WritePipeline active, Instants time) {
+  private boolean executeUnbatchedCompletions(WritePipeline active, Instants time) {
     if (completionQueue.isEmpty()
         || active.shouldCompress()
+        || getAdmission().hasSlowBrokers(time.monotonicMs())
         || isQuorumBehind(active)
         || !getAdmission().canAdmitCompletions()) {
       return false;

@@ -142,16 +142,33 @@ class ControllerEngineTest {
     assertThat(getError(controller.awaitResponse(second))).isEqualTo(ErrorCode.NONE);
   }
 
-  @Test
-  void bulkWorkWaitsUntilHeartbeatsShowThatEarlierWorkIsApplied() {
+  private void reportApplyDelay(long delayMs) {
     long appliedOffset = controller.getImage().endOffset() - 1;
     controller.pause(1);
     controller.call(buildCreation("small", 1, 3));
-    controller.pause(400);
+    controller.pause(delayMs);
     for (int brokerId : new int[] {1, 2}) {
       controller.call(
           controller.beginHeartbeat(brokerId).setCurrentMetadataOffset(appliedOffset).build());
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20, 2", "400, 1"})
+  void completionSharesABulkBatchOnlyIfBrokersApplySlowly(int delayMs, int expectedBatchCount) {
+    controller.createTopic("moved", 1, 2);
+    controller.reassignPartition("moved", 1, 3);
+    reportApplyDelay(delayMs);
+    controller.takeBatches();
+    var _ = controller.submit(controller.buildIsrChange("moved", 1, 2, 3));
+    controller.call(buildCreation("bulk", 500, 3));
+    assertThat(controller.getPartition("moved").replicas()).containsExactly(1, 3);
+    assertThat(controller.takeBatches()).hasSize(expectedBatchCount);
+  }
+
+  @Test
+  void bulkWorkWaitsUntilHeartbeatsShowThatEarlierWorkIsApplied() {
+    reportApplyDelay(400);
     controller.call(buildCreation("unapplied", 3_000, 3));
     var bulk = controller.submit(buildCreation("bulk", 2_000, 3));
     controller.runFor(200);
