@@ -101,6 +101,20 @@ final class CommittedOffsets {
     return isTransactional ? PENDING_COST_FACTOR * addedBytes : addedBytes;
   }
 
+  boolean lowersOffset(OffsetCommitRequest request) {
+    Map<OffsetKey, OffsetValue> offsets = getOffsets(request.groupId());
+    for (OffsetCommitRequest.Topic topic : request.topics()) {
+      for (OffsetCommitRequest.Partition partition : topic.partitions()) {
+        OffsetValue stored =
+            offsets.get(new OffsetKey(request.groupId(), topic.name(), partition.partitionIndex()));
+        if (stored != null && partition.committedOffset() < stored.offset()) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
   boolean hasOffsets(String groupId) {
     return !getOffsets(groupId).isEmpty() || !listPendingKeys(groupId).isEmpty();
   }

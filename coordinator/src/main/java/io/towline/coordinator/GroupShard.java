@@ -11,6 +11,7 @@ import io.towline.coordinator.record.RecordType;
 import io.towline.coordinator.shard.Client;
 import io.towline.coordinator.shard.Group;
 import io.towline.coordinator.shard.GroupMemory;
+import io.towline.coordinator.shard.RequestOrder;
 import io.towline.coordinator.shard.Shard;
 import io.towline.coordinator.shard.ShardContext;
 import io.towline.coordinator.shard.ShardHost;
@@ -170,6 +171,15 @@ public final class GroupShard implements Shard {
             : new ConsumerGroup(context, request.groupId());
     groups.put(request.groupId(), consumer);
     return ConsumerHeartbeats.handle(consumer, request, client);
+  }
+
+  /**
+   * Returns whether {@code request} lowers an offset, and may have been overtaken by its sender's
+   * later commits.
+   */
+  public boolean detectDelayedCommit(OffsetCommitRequest request, RequestOrder.Origin origin) {
+    return !context.getHost().getRequestOrder().recordRequest(origin)
+        && offsets.lowersOffset(request);
   }
 
   /** Commits offsets and returns the outcome for each, in order. Topics need name and id. */

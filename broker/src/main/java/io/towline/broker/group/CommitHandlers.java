@@ -22,6 +22,7 @@ import io.towline.protocol.message.transaction.TxnOffsetCommitResponse;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -94,6 +95,9 @@ record CommitHandlers(
   private void handleCommit(Exchange<OffsetCommitRequest, OffsetCommitResponse> exchange) {
     Commit commit = resolveCommit(exchange, exchange.request());
     OffsetCommitRequest filtered = commit.filterPartitions();
+    RequestOrder.Origin origin =
+        RequestOrigins.createOrigin(
+            exchange, Objects.hash(filtered.groupId(), filtered.memberId()));
     short version = exchange.version();
     Responses.respond(
         exchange,
@@ -101,7 +105,15 @@ record CommitHandlers(
             exchange,
             AclOperation.READ,
             filtered.groupId(),
-            shard -> commit.reportOutcomes(shard.commitOffsets(filtered, version)),
+            shard -> {
+              if (shard.detectDelayedCommit(filtered, origin)) {
+                // A consumer pipelines its commits, so only a new connection shows that it has seen
+                // a refusal.
+                exchange.connection().close();
+                throw new ApiException(ErrorCode.NOT_COORDINATOR);
+              }
+              return commit.reportOutcomes(shard.commitOffsets(filtered, version));
+            },
             refused -> commit.reportRefusal(refused.error())));
   }
 

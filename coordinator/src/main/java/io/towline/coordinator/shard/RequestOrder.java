@@ -40,10 +40,17 @@ public final class RequestOrder {
    * request is in order.
    */
   void admitRequest(Origin origin, long nowMs) {
-    long minSendTimeMs = origin.connection.recordRequest(origin.api);
-    if (minSendTimeMs < minSendTimesMs.getOrDefault(origin.sender, defaultMinSendTimeMs)) {
+    if (!recordRequest(origin)) {
       origin.connection.recordRefusal(origin.api, nowMs);
       throw new ApiException(ErrorCode.COORDINATOR_LOAD_IN_PROGRESS);
+    }
+  }
+
+  /** Returns false if the sender may have used a newer connection. */
+  public boolean recordRequest(Origin origin) {
+    long minSendTimeMs = origin.connection.recordRequest(origin.api);
+    if (minSendTimeMs < minSendTimesMs.getOrDefault(origin.sender, defaultMinSendTimeMs)) {
+      return false;
     }
     minSendTimesMs.putLast(origin.sender, minSendTimeMs);
     if (minSendTimesMs.size() > MAX_SENDER_COUNT) {
@@ -51,5 +58,6 @@ public final class RequestOrder {
           Math.max(
               defaultMinSendTimeMs, requireNonNull(minSendTimesMs.pollFirstEntry()).getValue());
     }
+    return true;
   }
 }

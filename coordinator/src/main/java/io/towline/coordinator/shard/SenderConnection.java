@@ -4,7 +4,7 @@ import io.towline.protocol.ApiKey;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Bounds the time at which a producer sent its requests on one connection. Thread-safe. */
+/** Bounds the time at which a client sent its requests on one connection. Thread-safe. */
 public final class SenderConnection {
   private final Map<ApiKey, Long> refusalTimesMs = new HashMap<>();
   private long minSendTimeMs;

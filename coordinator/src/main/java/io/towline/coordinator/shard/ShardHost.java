@@ -17,6 +17,8 @@ public interface ShardHost {
 
   int getLeaderEpoch();
 
+  RequestOrder getRequestOrder();
+
   /**
    * Appends the records written so far, and then runs {@code append}. A refusal leaves the shard
    * loaded, so the caller changes its state only after this call.

@@ -199,7 +199,8 @@ final class ShardRuntime<S extends Shard> implements ShardHost {
     }
   }
 
-  RequestOrder getRequestOrder() {
+  @Override
+  public RequestOrder getRequestOrder() {
     return requestOrder;
   }
 

@@ -2,6 +2,7 @@ package io.towline.systemtests.group;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.coordinator.GroupCoordinator;
 import io.towline.coordinator.transaction.TransactionCoordinator;
@@ -14,6 +15,7 @@ import io.towline.protocol.message.common.ApiVersionsRequest;
 import io.towline.protocol.message.data.InitProducerIdRequest;
 import io.towline.protocol.message.data.InitProducerIdResponse;
 import io.towline.protocol.message.data.ProduceRequest;
+import io.towline.protocol.message.group.OffsetCommitRequest;
 import io.towline.protocol.message.transaction.AddOffsetsToTxnRequest;
 import io.towline.protocol.message.transaction.AddOffsetsToTxnResponse;
 import io.towline.protocol.message.transaction.AddPartitionsToTxnRequest;
@@ -50,12 +52,12 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /**
- * Delivers a request of the protocol before {@code transaction.version} 2 after its retry, on the
- * connection that its sender has abandoned. Some cases move the coordinator, so they run in
- * sequence.
+ * Delivers an offset commit, or a transaction request of the protocol before {@code
+ * transaction.version} 2 after its retry, on the connection that its sender has abandoned. Some
+ * cases move the coordinator, so they run in sequence.
  */
 @Execution(ExecutionMode.SAME_THREAD)
-class DelayedTransactionRequestTest {
+class DelayedRequestTest {
   private static final int BROKER_ID = 101;
   private static final int OTHER_BROKER_ID = 102;
   private static final int VERSION = 3;
@@ -180,6 +182,21 @@ class DelayedTransactionRequestTest {
   }
 
   @Test
+  void delayedOffsetCommitsDoNotLowerTheOffset() throws Exception {
+    commitOffset(3);
+    assertThatThrownBy(() -> abandoned.send(createPlainCommit(1), VERSION))
+        .isInstanceOf(IOException.class);
+    assertThat(group.readCommittedOffsets()).isEqualTo(Map.of(0, 3L));
+
+    WireConnection pooled = connections.getLast();
+    openConnection();
+    commitOffset(2);
+    assertThat(group.readCommittedOffsets()).isEqualTo(Map.of(0, 2L));
+    pooled.send(createPlainCommit(4), VERSION);
+    assertThat(group.readCommittedOffsets()).isEqualTo(Map.of(0, 4L));
+  }
+
+  @Test
   void clientWithAConnectionPoolSucceedsOnItsRetry() throws Exception {
     writeRecord("first");
     abandoned.send(createEnd(true), VERSION);
@@ -255,6 +272,12 @@ class DelayedTransactionRequestTest {
         response -> response.topics().getFirst().partitions().getFirst().errorCode());
   }
 
+  private void commitOffset(long offset) {
+    sendWithRetries(
+        createPlainCommit(offset),
+        response -> response.topics().getFirst().partitions().getFirst().errorCode());
+  }
+
   private void endTransaction(boolean isCommit) {
     sendWithRetries(createEnd(isCommit), EndTxnResponse::errorCode);
   }
@@ -294,6 +317,13 @@ class DelayedTransactionRequestTest {
         new TxnOffsetCommitRequest.Topic(
             name, Uuid.ZERO, List.of(new TxnOffsetCommitRequest.Partition(0, offset, -1, "")));
     return new TxnOffsetCommitRequest(name, name, producerId, epoch, -1, "", null, List.of(topic));
+  }
+
+  private OffsetCommitRequest createPlainCommit(long offset) {
+    var topic =
+        new OffsetCommitRequest.Topic(
+            name, Uuid.ZERO, List.of(new OffsetCommitRequest.Partition(0, offset, -1, "")));
+    return new OffsetCommitRequest(name, -1, "", null, -1, List.of(topic));
   }
 
   private EndTxnRequest createEnd(boolean isCommit) {
