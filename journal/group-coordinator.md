@@ -51,7 +51,8 @@ listing. Now every client gets 60 s, and the successor returns a partition only 
 that time. That avoids duplicates in a new cluster and for an occasional listing. A monitor that lists every few seconds still sees moved
 groups twice for a minute, where it was 1 s. The state filter stays: without it the former coordinator would have to fetch all of its
 successor's groups, and could not tell a partition that is empty from one that has moved on. ListTransactions uses the same class.
-A successor on 51e5617 answers that filter with no groups.
+A successor on stock or 51e5617 answers that filter with no groups, so it gets a plain listing, which the former coordinator filters by partition.
+Such a successor cannot say what it has omitted, so its entries are duplicates for the whole 60 s.
 
 ## What the comparison with stock found
 

@@ -54,4 +54,4 @@ All were found by reading, not by a failing test.
 A topic that the coordinator's image lacks is not necessarily deleted: a new coordinator may be behind the old one. Its marker is skipped only
 once the image has reached a high watermark that was read after the decision.
 
-Below version 2, a delayed duplicate of EndTxn or of a marker is identical to the next transaction's. The waits above do not change that.
+Below version 2, a delayed duplicate of EndTxn or of a marker is identical to the next transaction's. [delayed-requests.md](delayed-requests.md) has the defence.

@@ -28,6 +28,19 @@ acknowledged records. So all directories replay before any of them starts a new 
 source's entries. Holding all write-ahead logs in memory at once would multiply the heap of a start by the number of directories,
 so a broker with several reads each twice: once for identities, once for records.
 
+## A missing middle segment
+
+Recovery cut the log at the gap and kept the later segments as a stray, where stock serves them.
+
+| Option | Verdict |
+|---|---|
+| Close the gap with an empty batch everywhere | A replica would later lead, and hide records that the others have |
+| Repair the gap in place | Not built. Leader epochs and transactions that began in the gap would have to be rebuilt too |
+| Close it on the only replica, and fetch any other again | Chosen, as for a missing first segment. It copies the whole partition |
+
+Serving the rest whenever no other replica is eligible would help if all replicas lack the segment. But a log comparison sees only log ends, so
+it could elect the gap over a complete copy. All replicas become strays in that case. A filled gap looks like compaction, hence the file `towline-gap`.
+
 ## Deletion and checkpoints
 
 The same rename fixes L2. The checkpoint thread removed each deleted directory with three syncs. Deleting 10,000 non-empty

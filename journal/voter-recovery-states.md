@@ -43,7 +43,12 @@ election timeout voted for a 3.9 candidate in every epoch, and so never sent a p
 A later report of an empty log now replaces it.
 
 After these changes, `quorum` seeds 0 to 49,999 pass. Of `disk-loss` seeds 40,000 to 69,999, seed 66,783 misses the deadline for progress: a forced recovery leaves one
-voter, which commits faster than observers can fetch at 106 bytes a request. The scenario's limit on uncommitted records does not bound that load. We left it as it is.
+voter, which commits faster than observers can fetch at 106 bytes a request. We first blamed that load. The cause was that a node of a dynamic quorum chased two
+targets in turn: it fetched to the first high watermark to confirm the voter set, which took 20 s, and only then asked for the leader's log end, by then
+offset 3,128. It now asks at the start. Any log end of that epoch that is read after the recovery began covers the forgotten acknowledgements.
+
+The seed fails at e98c92ab, and passed from 0a32b287 on only because its run changed. With the fix applied to e98c92ab from the forced epoch on,
+so that the run up to there is the same, the node is current after 20.3 s. `RebootTest` has the scripted case.
 
 ## The search
 

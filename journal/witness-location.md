@@ -50,6 +50,12 @@ the other two lag and the third holder is the absent one. Requiring 5 of 5 would
 failure needs an operator, which is far more likely. A survey still waits 4 s for all five. A voter with a witness on a device never
 makes the assumption, since for it a missing witness is already a fault.
 
+The first version also made that assumption beside voters that had never rebooted. Two restored volumes, a minority, then lost a commit while
+the third holder was absent (`twoRestoredVolumesOfFiveLoseNoCommit`). It now applies only if no voter was current at its *first* answer. Counting later
+answers would let the first voter that recovers from a power loss block the other three. A stock voter's answer cannot be told from a
+current one's, so a mixed quorum does not get the assumption. Of 6,000 seeds each, those that need an operator rose from 97 to 98 in `quorum`
+and from 58 to 67 in `disk-loss`.
+
 **Waits that were rare are less so.** Of 6,000 `quorum` seeds, 86 ended waiting for the operator without a wiped majority; the older journal
 entry has 3 in 10,000. We read 36, all with witnesses in memory. In 22 a majority lost power before it had the cluster's first record, which looks like a reformatted majority; the scenario
 starts its faults at time 0. In the other 14 a majority rebooted while the voter set was changing or named a replaced disk. None lost a record.

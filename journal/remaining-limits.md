@@ -1,0 +1,70 @@
+# What each remaining limit needs
+
+The rule: no limit may be data loss or a wrong answer from one fault, under default settings, in something that Towline decides. We read every
+limit of docs/guarantees.md, the warnings and safety options of the other pages and of `preflight`, and every log message at WARN.
+
+## Fixed
+
+| Limit | Test | Decision |
+|---|---|---|
+| A delayed EndTxn, marker, TxnOffsetCommit or InitProducerId affects the next transaction | `DelayedRequestTest` | [delayed-requests.md](delayed-requests.md) |
+| A delayed OffsetCommit lowers an offset (it was undocumented) | `DelayedRequestTest` | The same |
+| Adding replicas replaces a reassignment | `ReplicaExpansionTest`, `GrowingClusterTest` | [replica-expansion.md](replica-expansion.md) |
+| Records after a deleted segment are not served | `ManualDirectoryChangesTest` | [unknown-data.md](unknown-data.md) |
+| A listing misses a group that moves to a stock broker | `TransactionTakeoverTest` | [group-coordinator.md](group-coordinator.md) |
+| Without ELR, a stock last in-sync replica leads from a backup of a stopped broker | `LogComparisonTest` | Its shutdown epoch shows the rollback. A crash between its registration and the loading of its logs looks the same, and costs a comparison |
+| Two restored voters of five lose a commit beside two that never rebooted | `RebootTest` | [witness-location.md](witness-location.md) |
+
+## Closest to the rule
+
+| Limit | Why it remains |
+|---|---|
+| A listing shows an entry more than once for 60 s after a move or a start | One fault suffices. Each entry is current, and the client concatenates the answers. No field ties a request to its listing, so brokers can avoid either duplicates or omissions. Tracking omissions by client id would fail for two clients with one id |
+| Without ELR, a stock last in-sync replica leads from a snapshot of a running broker | Needs every other replica out of the ISR first, which a planned shutdown also causes. Its registration equals that after a crash. An empty ISR after every crash would leave partitions offline under a stock controller, or where controllers cannot reach brokers |
+| A damaged base offset within a gap of compaction | One flipped bit, with `cleanup.policy=compact`. The record keeps its content and order. Stock's format has no checksum over that field |
+| A delayed commit raises an offset that its client has since lowered | Needs a delay and a deliberate rewind within it |
+
+## Limits of guarantees.md
+
+| Limit | Needs |
+|---|---|
+| `quorum recover` discards changes; later topics are unknown | A lost majority, and an operator |
+| An old prefix in Metadata and Describe; a follower's high watermark; lag from a Fetch | No wrong answer: they are committed prefixes, and promised as such |
+| A change is resent; a refusal from outdated state; no sync; a delayed request; a listing after a move from stock; a voter without recovery; no pre-vote | A stock node |
+| Fewer than 3 replicas, minimum ISR 1, unclean election, a lost marker | A setting, or fewer than three brokers |
+| `acks=1` loses records in an election | The client's choice. kafka-python 2.3.0 has it by default |
+| Duplicates without idempotence | The client sends no sequence |
+| Duplicates after `delivery.timeout.ms` | An outage of 2 minutes, after which the client changes the batch's epoch and sequence |
+| A late retry without an offset; an evicted producer | No wrong answer: a success, or an error that says the outcome is unknown |
+| Tombstones expire | A consumer that lags by a day, which the topic's setting allows |
+| Strays take space | No loss |
+| All replicas become strays | A deleted segment on each at once |
+| A listing of over 60 s | A raised client timeout, or a client that retries one broker for that long |
+| Two undetected rollbacks among five voters | Four reboots, two rollbacks, two lagging voters and an absent one |
+| Two lost disks of a partition; a witness restored with its data | Two faults; a configured witness and two restored devices |
+| Retriable errors without a proof of leadership; all limits under Availability | Time only |
+
+## Other pages, `preflight` and log messages
+
+| Warning or option | Needs |
+|---|---|
+| quorum.md, Limits: a rolled-back witness, half of the voters, a 3.9 candidate, a LeaderChange's epoch | That fault, a lagging voter and absent holders |
+| quorum.md: a quorum of one or two | That size, and a restored or damaged disk |
+| controller.md: two replicas with minimum ISR 1 | That factor, one replica out of sync, and the other's disk lost |
+| controller.md: a delayed registration | A stock node. It costs a restart |
+| replication.md: an automatically created topic keeps too few replicas | Creation before three brokers exist, a restart or a stock controller, and then a lost disk |
+| replication.md: unread records are not checked | Damage on every replica |
+| storage.md: a transaction whose marker was in a deleted segment | One replica, and a deletion by hand |
+| slow-brokers.md: leases of a deposed controller | `acks=1` |
+| consumer-groups.md: an offset without a topic id | A client's own retention time, a failover and a re-created topic |
+| transactions.md: PRODUCER_FENCED after a lost InitProducerId response | An earlier error, a lost response and a failover. Nothing commits |
+| swap.md: deleting the guard directory. recovery.md: `--standalone`, `trust`, `--accept-loss`, `--keep-leaders` | An operator acts against the instruction |
+| `towline.controller.elect.last.known.leader`, `unclean.leader.election.enable` | Off by default |
+| `towline.witness.dir`, `towline.quorum.witness.sync.always`, fast fencing, suspicion and stall timeouts | Each value is safe for `acks=all` and one fault; they trade time |
+| `preflight`: replicas, minimum ISR, unclean elections, no ELR | The rows above |
+| `preflight`: ignored keys, slow disk, certificates, unused witness directory, unreachable peer, differing snapshot | No loss |
+| Log: "Unclean election", "loses committed records", "accept that risk" | A setting or an operator |
+| Log: "Records may be missing", "is damaged", "Repairing", "Keeping the part", "Renaming", "Moving the segments", "Ignoring damaged snapshot" | Another replica restores the data, unless there is only one |
+| Log: "forget their least recent ones" | The evicted producer above |
+| Log: "Skipping the marker" | The partition has no open transaction of that epoch |
+| All other warnings | A retry, a refusal or an ignored key |
