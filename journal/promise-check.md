@@ -53,6 +53,9 @@ The first mixed run under these rules had 159 duplicates, and failed on the one 
 stock's log showed the cause: a stock leader had refused a retry with a sequence error, and the client resent four batches under a new
 producer epoch. The leadership moved before the last, which no broker can recognize. A resend now belongs to the leader of its first record.
 
+The load also avoided a documented limit: a transactional producer restarted after any EndTxn that it may have resent, so a delayed
+copy never met the next transaction. It now continues.
+
 Two exemptions remain and name the node: a stock broker's resend, and the answers of a node that is not yet upgraded. No rule
 exempts a limit of Towline.
 

@@ -86,13 +86,8 @@ final class TransactionalProducer implements Client {
           attempt.sendRecords()
               && attempt.sendOffset()
               && ThreadLocalRandom.current().nextInt(TRANSACTIONS_PER_ABORT) > 0;
-      long startMicros = history.getTimeMicros();
       boolean hasEnded = commits ? attempt.commit() : attempt.abort();
-      // Below transaction.version 2, a resent EndTxn can end the next transaction of the same
-      // epoch.
-      if (!hasEnded
-          || history.getTimeMicros() - startMicros
-              >= TimeUnit.MICROSECONDS.convert(Target.REQUEST_TIMEOUT)) {
+      if (!hasEnded) {
         close();
       }
     }
