@@ -53,12 +53,17 @@ final class ApplyDelays {
     return unapplied == null ? committedOffset : unapplied.getValue();
   }
 
-  /** Returns the longest delay, up to twice the second longest: one stuck broker sets no pace. */
+  /**
+   * Returns the longest recent delay, capped at twice the second longest so that one stalled broker
+   * does not limit the admission rate.
+   */
   long getDelayMs(long nowMs) {
-    reportsByBrokerId.values().removeIf(report -> report.timeMs < nowMs - HISTORY_MS);
     long longestMs = 0;
     long secondLongestMs = 0;
     for (Report report : reportsByBrokerId.values()) {
+      if (report.timeMs < nowMs - HISTORY_MS) {
+        continue;
+      }
       secondLongestMs = Math.max(secondLongestMs, Math.min(longestMs, report.delayMs));
       longestMs = Math.max(longestMs, report.delayMs);
     }

@@ -148,11 +148,7 @@ class ProducerStateTest {
       } else {
         second.losePower();
       }
-      if (stateSource.equals("new replica")) {
-        second.disk.erase(second.paths.getFirst());
-      }
-      cluster.electLeader(1, 1, 3);
-      cluster.start(2);
+      cluster.restartSecondBroker(/* erasesDisk= */ stateSource.equals("new replica"));
       cluster.runFor(ScriptedCluster.FETCH_TIMEOUT_MS);
     }
     assertThat(cluster.getPartition().isr()).contains(2);

@@ -146,6 +146,15 @@ final class ScriptedCluster {
     applyRecord(buildChange().setLeader(leaderId).setIsr(isr).build());
   }
 
+  /** Removes the stopped broker 2 from the ISR, and starts it. */
+  void restartSecondBroker(boolean erasesDisk) throws IOException {
+    if (erasesDisk) {
+      getBroker(2).disk.erase(getBroker(2).paths.getFirst());
+    }
+    electLeader(1, 1, 3);
+    start(2);
+  }
+
   void electLeaderOnceInSync(int brokerId) {
     runFor(5 * MAX_LAG_MS);
     assertThat(getPartition().isr()).hasSize(3);

@@ -219,11 +219,7 @@ class TransactionStateTest {
       } else {
         second.losePower();
       }
-      if (stateSource.equals("new replica")) {
-        second.disk.erase(second.paths.getFirst());
-      }
-      cluster.electLeader(1, 1, 3);
-      cluster.start(2);
+      cluster.restartSecondBroker(/* erasesDisk= */ stateSource.equals("new replica"));
     }
     cluster.electLeaderOnceInSync(2);
   }

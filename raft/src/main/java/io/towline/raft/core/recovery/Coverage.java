@@ -90,8 +90,9 @@ final class Coverage {
   }
 
   /**
-   * After a power loss of all voters, none has a witness, and of two intact logs one is taken to be
-   * no old copy. If any voter is current, the others may instead be a minority that was restored.
+   * After a power loss of all voters, none has a witness, and at most one INTACT log is assumed to
+   * be an old copy. If any voter is current, the others may instead be a minority that was
+   * restored.
    */
   private boolean areIntactLogsSufficient(IntFunction<Evidence> answers, int maxAbsentCount) {
     IntFunction<Evidence> verifiedAnswers =
