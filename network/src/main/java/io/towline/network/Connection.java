@@ -1,7 +1,9 @@
 package io.towline.network;
 
 import io.netty.channel.EventLoop;
+import io.netty.util.AttributeKey;
 import io.netty.util.AttributeMap;
+import java.util.function.Supplier;
 
 /** An accepted connection. The same object is seen by all of its requests. */
 public interface Connection {
@@ -12,6 +14,18 @@ public interface Connection {
 
   /** Returns when the connection was accepted, in milliseconds of {@link System#nanoTime}. */
   long getOpenTimeMs();
+
+  /**
+   * Returns the attribute {@code key}, which {@code factory} creates at the first call. Call it
+   * from a handler.
+   */
+  default <T> T getOrCreateAttribute(AttributeKey<T> key, Supplier<T> factory) {
+    var attribute = attributes().attr(key);
+    if (attribute.get() == null) {
+      attribute.set(factory.get());
+    }
+    return attribute.get();
+  }
 
   /** Runs {@code listener} on the connection's event loop once it has closed, for any reason. */
   void addCloseListener(Runnable listener);

@@ -3,6 +3,7 @@ package io.towline.broker.coordinator;
 import io.netty.util.AttributeKey;
 import io.towline.coordinator.shard.RequestOrder;
 import io.towline.coordinator.shard.SenderConnection;
+import io.towline.network.Connection;
 import io.towline.network.Exchange;
 
 /** Describes a request's connection to a coordinator's {@link RequestOrder}. */
@@ -14,10 +15,11 @@ public final class RequestOrigins {
 
   /** Must be called by the handler of {@code exchange}. */
   public static RequestOrder.Origin createOrigin(Exchange<?, ?> exchange, Object sender) {
-    var attribute = exchange.connection().attributes().attr(CONNECTION);
-    if (attribute.get() == null) {
-      attribute.set(new SenderConnection(exchange.connection().getOpenTimeMs()));
-    }
-    return new RequestOrder.Origin(sender, attribute.get(), exchange.api());
+    Connection connection = exchange.connection();
+    return new RequestOrder.Origin(
+        sender,
+        connection.getOrCreateAttribute(
+            CONNECTION, () -> new SenderConnection(connection.getOpenTimeMs())),
+        exchange.api());
   }
 }

@@ -1,10 +1,12 @@
 package io.towline.broker.latency;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+
 /** The recent latency of one broker, over all partitions that this broker leads. Thread-safe. */
 final class BrokerLatency {
 
   /** A broker is slow once it has been overdue for about a third of the recent time. */
-  static final double SLOW_OVERDUE_MS = 900;
+  private static final double SLOW_OVERDUE_MS = 900;
 
   private static final double RECOVERED_OVERDUE_MS = 200;
 
@@ -20,12 +22,18 @@ final class BrokerLatency {
   private static final int MEAN_SAMPLE_COUNT = 8;
 
   /** The recent time in which some record waited for this broker for longer than it should. */
+  @GuardedBy("this")
   private final RecentDuration overdue;
 
+  @GuardedBy("this")
   private double meanMs;
 
+  @GuardedBy("this")
   private long countedUntilMs = Long.MIN_VALUE / 2;
+
+  @GuardedBy("this")
   private long lastSampleMs = Long.MIN_VALUE / 2;
+
   private volatile boolean isSlow;
 
   BrokerLatency(long nowMs) {
@@ -64,7 +72,7 @@ final class BrokerLatency {
    *
    * @param isClusterSlow whether the typical broker is slow too, or was until recently
    */
-  boolean updateSlowness(
+  synchronized boolean updateSlowness(
       double typicalMeanMs, double typicalOverdueMs, boolean isClusterSlow, long nowMs) {
     boolean wasSlow = isSlow;
     if (wasSlow) {

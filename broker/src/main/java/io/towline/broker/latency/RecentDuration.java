@@ -16,14 +16,11 @@ final class RecentDuration {
   }
 
   double getMs(long nowMs) {
-    if (nowMs > decayedAtMs) {
-      sumMs *= StrictMath.exp((double) (decayedAtMs - nowMs) / DECAY_MS);
-      decayedAtMs = nowMs;
-    }
-    return sumMs;
+    return sumMs * StrictMath.exp((double) Math.min(0, decayedAtMs - nowMs) / DECAY_MS);
   }
 
   void addMs(long durationMs, long nowMs) {
     sumMs = Math.min(MAX_SUM_MS, getMs(nowMs) + (double) durationMs);
+    decayedAtMs = Math.max(decayedAtMs, nowMs);
   }
 }

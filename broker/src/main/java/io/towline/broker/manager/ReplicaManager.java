@@ -221,17 +221,14 @@ public final class ReplicaManager implements Closeable {
   }
 
   private void handleFetch(Exchange<FetchRequest, FetchResponse> exchange) {
-    var confirmations = exchange.connection().attributes().attr(CONFIRMATIONS);
-    if (confirmations.get() == null) {
-      confirmations.set(new ConsumerConfirmations());
-    }
+
     var fetcher =
         new FetchOrigin(
             exchange.caller(),
             exchange.version(),
             exchange.listenerName(),
             new EventLoopScheduler(exchange.eventLoop()),
-            confirmations.get(),
+            exchange.connection().getOrCreateAttribute(CONFIRMATIONS, ConsumerConfirmations::new),
             exchange.memory(),
             exchange::sendResponse);
     FetchHandler handler = plane.getFetchHandler();

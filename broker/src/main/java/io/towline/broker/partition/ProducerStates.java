@@ -97,7 +97,10 @@ final class ProducerStates {
     sequenceScan = new SequenceScan(endOffset);
   }
 
-  /** Throws a retriable {@link ApiException} while only {@code log} knows if this is a retry. */
+  /**
+   * Throws a retriable {@link ApiException} until {@code sequenceScan} can tell whether {@code
+   * batch} is a retry.
+   */
   void requireKnownSequences(RecordBatch batch, PartitionLog log, Executor diskExecutor) {
     if (sequenceScan == null) {
       return;

@@ -49,7 +49,9 @@ final class SequenceScan {
     }
     if (result.state() != CompletableFuture.State.SUCCESS) {
       throw new ApiException(
-          ErrorCode.REQUEST_TIMED_OUT, "The broker is reading the log to recognize this retry");
+          ErrorCode.REQUEST_TIMED_OUT,
+          "The broker is reading %s-%d below offset=%d to recognize this retry"
+              .formatted(log.getTopic(), log.getPartition(), endOffset));
     }
     Map<Long, ProducerEntry> earlierEntries = result.resultNow();
     states.forEachEntry((entry, id) -> {

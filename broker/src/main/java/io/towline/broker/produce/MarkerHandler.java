@@ -1,5 +1,6 @@
 package io.towline.broker.produce;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.netty.util.AttributeKey;
 import io.towline.broker.partition.AppendRequest;
 import io.towline.broker.partition.PartitionReplica;
@@ -38,7 +39,10 @@ public final class MarkerHandler {
       AttributeKey.valueOf(MarkerHandler.class, "previousArrivalMs");
 
   private final Replicas replicas;
+
+  @GuardedBy("itself")
   private final MarkerOrder order = new MarkerOrder();
+
   private volatile @Nullable BiFunction<Integer, Marker, CompletableFuture<ErrorCode>>
       offsetsWriter;
 

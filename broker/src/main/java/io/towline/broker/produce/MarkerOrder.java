@@ -30,7 +30,8 @@ final class MarkerOrder {
   private long evictedArrivalMs = Long.MIN_VALUE;
 
   /**
-   * Returns whether {@code marker} is in order. Its retry on the same connection is.
+   * Returns whether {@code marker} is in order. After a refusal, a retry on the same connection is
+   * admitted.
    *
    * @param electionTimeMs until this time, another leader may have received the retry
    */

@@ -36,7 +36,7 @@ final class LatencyMonitorTest {
   }
 
   @Test
-  void takesOccasionalPausesForNoContention() {
+  void reportsNoContentionAfterOccasionalPauses() {
     for (int count = 0; count < 10; count++) {
       nowMs += 150;
       runLoad(3_000, 0, 2, 2, 2, 2);

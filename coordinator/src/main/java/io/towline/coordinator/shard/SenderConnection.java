@@ -1,12 +1,16 @@
 package io.towline.coordinator.shard;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.protocol.ApiKey;
 import java.util.HashMap;
 import java.util.Map;
 
 /** Bounds the time at which a client sent its requests on one connection. Thread-safe. */
 public final class SenderConnection {
+  @GuardedBy("this")
   private final Map<ApiKey, Long> refusalTimesMs = new HashMap<>();
+
+  @GuardedBy("this")
   private long minSendTimeMs;
 
   /** {@code openTimeMs} is on the clock of {@link CoordinatorEnvironment#getNowMs}. */

@@ -79,8 +79,8 @@ final class Lz4Input extends BlockInput {
     }
     int sizeBytes = length;
     if (blockHeader < 0) {
-      source.get(
-          start, ensureBlockCapacity(length), 0, length); // The highest bit marks a stored block.
+      // The highest bit marks a stored block.
+      source.get(start, ensureBlockCapacity(length), 0, length);
     } else {
       sizeBytes = decompressBlock(start, length);
     }

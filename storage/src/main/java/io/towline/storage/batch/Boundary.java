@@ -7,6 +7,6 @@ package io.towline.storage.batch;
  * @param position the byte position in the segment
  */
 public record Boundary(long offset, int position) {
-  /** The offset of a search's result if only this is known: the next batch precedes the target. */
+  /** The {@code offset} of a {@code position} from stock's index, which lacks base offsets. */
   public static final long UNKNOWN_OFFSET = -1;
 }

@@ -17,6 +17,10 @@ public final class DirectoryNames {
       Pattern.compile(
           "(leader-epoch-checkpoint|\\d{20}\\.(index|timeindex|txnindex|snapshot))(\\.\\w+)?");
 
+  /** The files that only Towline keeps in a partition's directory. */
+  public static final Pattern TOWLINE_FILE_NAME =
+      Pattern.compile("towline-(gap|(start-)?state)|\\d{20}\\.towline-index");
+
   /** Stock also removes a directory with this suffix. */
   private static final String DELETED_SUFFIX = "-towline-delete";
 
@@ -29,8 +33,12 @@ public final class DirectoryNames {
 
   private static final Pattern LOG_FILE_NAME =
       Pattern.compile(
-          "\\d{20}\\.(log(\\.cleaned|\\.deleted)?|towline-index)|towline-(gap|(start-)?state)|partition\\.metadata(\\.tmp)?|"
-              + STOCK_FILE_NAME.pattern());
+          String.join(
+              "|",
+              "\\d{20}\\.log(\\.cleaned|\\.deleted)?",
+              "partition\\.metadata(\\.tmp)?",
+              TOWLINE_FILE_NAME.pattern(),
+              STOCK_FILE_NAME.pattern()));
 
   private DirectoryNames() {}
 

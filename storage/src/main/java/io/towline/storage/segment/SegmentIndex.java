@@ -32,17 +32,18 @@ public final class SegmentIndex {
 
   /** Offers a batch boundary, which is kept if it is far enough from the last entry. */
   public void offer(long offset, int position, long maxTimestamp) {
-    if (position - getPosition(offsets.size() - 1) >= intervalBytes) {
-      halveIfFull();
-      addEntry(offset, position, maxTimestamp);
-    }
+    offerEntry(offset, position, maxTimestamp);
   }
 
   /** Offers the position of a batch that ends at or before {@code offset}, as stock indexes it. */
   void offerEarlierPosition(long offset, int position, long maxTimestamp) {
-    if (position - getPosition(offsets.size() - 1) >= intervalBytes) {
+    offerEntry(offset, ~position, maxTimestamp);
+  }
+
+  private void offerEntry(long offset, int encodedPosition, long maxTimestamp) {
+    if (decodePosition(encodedPosition) - decodePosition(positions.topInt()) >= intervalBytes) {
       halveIfFull();
-      addEntry(offset, ~position, maxTimestamp);
+      addEntry(offset, encodedPosition, maxTimestamp);
     }
   }
 
@@ -63,7 +64,7 @@ public final class SegmentIndex {
     int index = findIndex(offset);
     return new Boundary(
         positions.getInt(index) < 0 ? Boundary.UNKNOWN_OFFSET : offsets.getLong(index),
-        getPosition(index));
+        decodePosition(positions.getInt(index)));
   }
 
   /** Returns the last indexed offset at or before {@code offset}. */
@@ -108,9 +109,8 @@ public final class SegmentIndex {
     }
   }
 
-  private int getPosition(int index) {
-    int position = positions.getInt(index);
-    return position < 0 ? ~position : position;
+  private static int decodePosition(int encodedPosition) {
+    return encodedPosition < 0 ? ~encodedPosition : encodedPosition;
   }
 
   private int findIndex(long offset) {

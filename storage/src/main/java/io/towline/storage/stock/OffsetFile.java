@@ -10,7 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
-import java.util.regex.Matcher;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 
 /**
@@ -39,21 +39,15 @@ enum OffsetFile {
   /** Returns the offsets by the name of the partition's directory. */
   Map<String, Long> readOffsets(Disk disk, Path directory) throws IOException {
     Path path = getPath(directory);
-    List<String> lines =
-        disk.exists(path) ? new String(disk.readAll(path), UTF_8).lines().toList() : List.of();
+    List<MatchResult> entries =
+        CheckpointText.readEntries(disk, path, ENTRY)
+            .orElseThrow(() ->
+                new IOException(
+                    "%s is malformed. Start and stop stock Kafka, which rewrites it"
+                        .formatted(path)));
     var offsets = new HashMap<String, Long>();
-    lines.stream()
-        .map(ENTRY::matcher)
-        .filter(Matcher::matches)
-        .forEach(entry ->
-            offsets.put(entry.group(1) + "-" + entry.group(2), Long.parseLong(entry.group(3))));
-    if (!lines.isEmpty()
-        && !lines.stream()
-            .limit(2)
-            .toList()
-            .equals(List.of("0", Integer.toString(offsets.size())))) {
-      throw new IOException(
-          "%s is malformed. Start and stop stock Kafka, which rewrites it".formatted(path));
+    for (MatchResult entry : entries) {
+      offsets.put(entry.group(1) + "-" + entry.group(2), Long.parseLong(entry.group(3)));
     }
     return offsets;
   }

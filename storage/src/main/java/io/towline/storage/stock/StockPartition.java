@@ -1,7 +1,5 @@
 package io.towline.storage.stock;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.EpochCache;
 import io.towline.storage.batch.Boundary;
@@ -27,6 +25,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -40,8 +39,6 @@ record StockPartition(Disk disk, Path directory) {
   private static final Logger LOG = LoggerFactory.getLogger(StockPartition.class);
 
   private static final Pattern OFFSET_FILE_NAME = Pattern.compile("(0\\d{19})(\\..+)");
-  private static final Pattern TOWLINE_FILE_NAME =
-      Pattern.compile("towline-(start-)?state|\\d{20}\\.towline-index");
 
   private static final Pattern EPOCH_ENTRY = Pattern.compile("(\\d{1,9}) (\\d{1,18})");
 
@@ -69,7 +66,7 @@ record StockPartition(Disk disk, Path directory) {
 
   /** Deletes the files of an earlier Towline run, and completes an interrupted compaction. */
   void prepareScan() throws IOException {
-    deleteFiles(TOWLINE_FILE_NAME);
+    deleteFiles(DirectoryNames.TOWLINE_FILE_NAME);
     // Stock renames its output from .cleaned to .swap in descending order, and then removes the
     // input.
     NavigableMap<Long, Path> unfinished = listFiles(".log.cleaned");
@@ -85,8 +82,8 @@ record StockPartition(Disk disk, Path directory) {
   }
 
   /**
-   * Spares {@link #scanSegments} what stock has indexed, and returns its size. Requires a clean
-   * shutdown.
+   * Converts stock's indexes, and returns the bytes that {@link #scanSegments} then skips. Requires
+   * a clean shutdown.
    */
   long convertIndexes(long checkpointedStartOffset) throws IOException {
     EpochCache epochs = readEpochs();
@@ -184,28 +181,21 @@ record StockPartition(Disk disk, Path directory) {
   }
 
   /**
-   * Reads a line with the version 0, one with the number of entries, and {@code EPOCH START_OFFSET}
-   * for each. Returns no epochs if the file is missing or malformed.
+   * Reads entries of the form {@code EPOCH START_OFFSET}. Returns no epochs if the file is missing
+   * or malformed.
    */
   private EpochCache readEpochs() throws IOException {
     Path path = directory.resolve("leader-epoch-checkpoint");
-    List<String> lines =
-        disk.exists(path) ? new String(disk.readAll(path), UTF_8).lines().toList() : List.of();
-    if (!lines.stream()
-        .limit(2)
-        .toList()
-        .equals(List.of("0", Integer.toString(lines.size() - 2)))) {
-      return EpochCache.EMPTY;
-    }
+    List<MatchResult> entries =
+        CheckpointText.readEntries(disk, path, EPOCH_ENTRY).orElse(List.of());
     EpochCache epochs = EpochCache.EMPTY;
-    for (String line : lines.subList(2, lines.size())) {
-      Matcher entry = EPOCH_ENTRY.matcher(line);
-      if (!entry.matches() || Integer.parseInt(entry.group(1)) <= epochs.getLastEpoch()) {
+    for (MatchResult entry : entries) {
+      if (Integer.parseInt(entry.group(1)) <= epochs.getLastEpoch()) {
         return EpochCache.EMPTY;
       }
       epochs = epochs.assign(Integer.parseInt(entry.group(1)), Long.parseLong(entry.group(2)));
     }
-    return epochs.entries().size() == lines.size() - 2 ? epochs : EpochCache.EMPTY;
+    return epochs.entries().size() == entries.size() ? epochs : EpochCache.EMPTY;
   }
 
   private static boolean isLegacyHeader(ByteBuffer header, long baseOffset) {

@@ -35,7 +35,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
-import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TransactionState;
@@ -223,15 +222,7 @@ class DelayedRequestTest {
 
   private void movePartition(String topic, int brokerId) throws Exception {
     var partition = new TopicPartition(topic, 0);
-    cluster
-        .getAdmin()
-        .alterPartitionReassignments(
-            Map.of(partition, Optional.of(new NewPartitionReassignment(List.of(brokerId)))))
-        .all()
-        .get();
-    cluster.waitUntil(
-        topic + " on broker " + brokerId,
-        () -> group.describePartitions(topic).getFirst().leader().id() == brokerId);
+    group.movePartition(topic, brokerId);
     cluster.getAdmin().listOffsets(Map.of(partition, OffsetSpec.latest())).all().get();
   }
 

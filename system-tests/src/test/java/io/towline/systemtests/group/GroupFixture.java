@@ -14,10 +14,12 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.ConsumerGroupDescription;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -70,6 +72,24 @@ record GroupFixture(Cluster cluster, String name) {
     properties.putIfAbsent("auto.offset.reset", "earliest");
     properties.putIfAbsent("auto.commit.interval.ms", "200");
     return new KafkaConsumer<>(properties, new StringDeserializer(), new StringDeserializer());
+  }
+
+  /**
+   * Makes {@code brokerId} the only replica of partition 0 of {@code topic}, and waits until it
+   * leads.
+   */
+  void movePartition(String topic, int brokerId) throws Exception {
+    cluster
+        .getAdmin()
+        .alterPartitionReassignments(
+            Map.of(
+                new TopicPartition(topic, 0),
+                Optional.of(new NewPartitionReassignment(List.of(brokerId)))))
+        .all()
+        .get();
+    cluster.waitUntil(
+        topic + " on broker " + brokerId,
+        () -> describePartitions(topic).getFirst().leader().id() == brokerId);
   }
 
   /** Returns an initialized producer whose transactional id is {@code name}. */

@@ -19,9 +19,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -107,8 +105,7 @@ class TransactionTakeoverTest {
         List<String> values = TransactionTest.beginTransaction(group, producer, "value" + index);
         producer.sendOffsetsToTransaction(
             Map.of(partition, new OffsetAndMetadata(index)), consumer.groupMetadata());
-        moveCoordinator(
-            group,
+        group.movePartition(
             index % 2 == 0 ? TransactionCoordinator.TOPIC : GroupCoordinator.TOPIC,
             index % 4 < 2 ? TOWLINE_ID : STOCK_ID);
         if (index < 4) {
@@ -135,23 +132,5 @@ class TransactionTakeoverTest {
           .map(ListTransactionsResponse.Transaction::transactionalId)
           .containsExactly(group.name());
     }
-  }
-
-  private static void moveCoordinator(GroupFixture group, String topic, int brokerId)
-      throws Exception {
-    group
-        .cluster()
-        .getAdmin()
-        .alterPartitionReassignments(
-            Map.of(
-                new TopicPartition(topic, 0),
-                Optional.of(new NewPartitionReassignment(List.of(brokerId)))))
-        .all()
-        .get();
-    group
-        .cluster()
-        .waitUntil(
-            topic + " on broker " + brokerId,
-            () -> group.describePartitions(topic).getFirst().leader().id() == brokerId);
   }
 }
