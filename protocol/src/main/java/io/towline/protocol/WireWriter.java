@@ -204,7 +204,16 @@ public final class WireWriter {
     writeStringLength(-1, compact);
   }
 
+  @SuppressWarnings("deprecation") // That getBytes keeps each low byte, which is right for ASCII.
   public void writeString(String value, boolean compact) {
+    int length = value.length();
+    // With an array for each string, a large response would allocate its own size on the heap.
+    if (length <= Short.MAX_VALUE && isAscii(value)) {
+      writeStringLength(length, compact);
+      int start = advance(length);
+      value.getBytes(0, length, bytes, start);
+      return;
+    }
     byte[] encoded = value.getBytes(StandardCharsets.UTF_8);
     if (encoded.length > Short.MAX_VALUE) {
       throw new IllegalArgumentException(
@@ -296,6 +305,14 @@ public final class WireWriter {
       putUnsignedVarlong(start - 1, size);
     }
     openTaggedFieldCount--;
+  }
+
+  private static boolean isAscii(String value) {
+    int bits = 0;
+    for (int index = 0; index < value.length(); index++) {
+      bits |= value.charAt(index);
+    }
+    return bits <= Byte.MAX_VALUE;
   }
 
   private void clearContent() {
