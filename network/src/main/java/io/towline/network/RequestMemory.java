@@ -1,6 +1,7 @@
 package io.towline.network;
 
 import io.towline.protocol.MemoryMeter;
+import java.nio.ByteBuffer;
 
 /**
  * The memory of one request, all of which is released when the request is answered. It already
@@ -16,6 +17,11 @@ public interface RequestMemory extends MemoryMeter {
 
         @Override
         public void release(long sizeBytes) {}
+
+        @Override
+        public ByteBuffer allocateResponseBuffer(int capacity) {
+          return ByteBuffer.allocate(capacity);
+        }
 
         @Override
         public long getLimitBytes() {
@@ -38,6 +44,13 @@ public interface RequestMemory extends MemoryMeter {
   void reserve(long sizeBytes);
 
   void release(long sizeBytes);
+
+  /**
+   * Reserves and returns a buffer for records, which the response sends without a copy. It is valid
+   * until the handler answers, which it must do even if the connection has closed. Calls must not
+   * be concurrent.
+   */
+  ByteBuffer allocateResponseBuffer(int capacity);
 
   /** Returns the memory that all connections of this traffic class may hold together. */
   long getLimitBytes();

@@ -46,13 +46,19 @@ public final class ResponseReader {
 
   private final Replicas replicas;
   private final TrafficCounters traffic;
-  private final Executor diskExecutor;
+  private final Executor followerDiskExecutor;
+  private final Executor consumerDiskExecutor;
   private final int maxResponseBytes;
 
-  public ResponseReader(Replicas replicas, Executor diskExecutor, int maxResponseBytes) {
+  public ResponseReader(
+      Replicas replicas,
+      Executor followerDiskExecutor,
+      Executor consumerDiskExecutor,
+      int maxResponseBytes) {
     this.replicas = replicas;
     traffic = replicas.getBroker().getTraffic();
-    this.diskExecutor = diskExecutor;
+    this.followerDiskExecutor = followerDiskExecutor;
+    this.consumerDiskExecutor = consumerDiskExecutor;
     this.maxResponseBytes = maxResponseBytes;
   }
 
@@ -132,7 +138,7 @@ public final class ResponseReader {
         try {
           Records records = readRecords(plan, mayBlock);
           if (records == null) {
-            diskExecutor.execute(() -> run(true));
+            (isConsumer ? consumerDiskExecutor : followerDiskExecutor).execute(() -> run(true));
             return;
           }
           if (plan.mustReport() || records.sizeBytes() > 0) {
@@ -184,12 +190,19 @@ public final class ResponseReader {
       long maxOffset = plan.bounds().maxOffset();
       AbortedTransactions aborted = readsCommitted ? log.getTransactionOutcomes().aborted() : null;
       // The first batch goes out whole even above the limits, so that the fetcher makes progress.
-      Records records =
-          mayBlock
-              ? readFromDisk(log, offset, maxOffset, maxBytes)
-              : log.readCached(offset, maxOffset, maxBytes, !hasRecords);
+      Records records = log.readCached(offset, maxOffset, maxBytes, !hasRecords);
       if (records == null) {
-        return null;
+        if (!mayBlock) {
+          return null;
+        }
+        records =
+            new Records.Memory(
+                log.read(
+                    offset,
+                    maxOffset,
+                    maxBytes,
+                    !hasRecords,
+                    fetcher.memory()::allocateResponseBuffer));
       }
       if (aborted != null) {
         // This precedes the checks, which then also cover a change of the aborted ranges.
@@ -213,21 +226,6 @@ public final class ResponseReader {
       }
       boolean mayBeCompacted = mayBlock || log.getPolicy().compacts();
       return isConsumer && mayBeCompacted ? EmptyBatches.omitAllButLast(records) : records;
-    }
-
-    @SuppressWarnings("ByteBufferBackingArray") // A slice keeps its whole array in memory.
-    private Records readFromDisk(PartitionLog log, long offset, long maxOffset, int maxBytes)
-        throws IOException {
-      fetcher.memory().reserve(maxBytes);
-      ByteBuffer batches = log.read(offset, maxOffset, maxBytes, !hasRecords);
-      int excessBytes =
-          (batches.hasArray() ? batches.array().length : batches.capacity()) - maxBytes;
-      if (excessBytes > 0) {
-        fetcher.memory().reserve(excessBytes);
-      } else {
-        fetcher.memory().release(-excessBytes);
-      }
-      return new Records.Memory(batches);
     }
 
     private void addRestart(ReadPlan plan) {

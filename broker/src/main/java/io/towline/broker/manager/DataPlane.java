@@ -77,7 +77,10 @@ public final class DataPlane {
         new FetchHandler(
             replicas,
             new ResponseReader(
-                replicas, environment.diskExecutor(), config.get(ReplicaSettings.FETCH_MAX_BYTES)),
+                replicas,
+                environment.diskExecutor(),
+                environment.clientDiskExecutor(),
+                config.get(ReplicaSettings.FETCH_MAX_BYTES)),
             config.get(ReplicaSettings.FETCH_SESSION_COUNT),
             environment.resources().getPool(MemoryOwner.FETCH_SESSIONS),
             environment.random());

@@ -12,10 +12,12 @@ import java.util.random.RandomGenerator;
  *
  * @param scheduler runs timers and the exchanges with the controller
  * @param diskExecutor runs the reads that may wait for a disk
+ * @param clientDiskExecutor runs those of clients, behind which replication must not queue
  */
 public record Environment(
     Scheduler scheduler,
     Executor diskExecutor,
+    Executor clientDiskExecutor,
     Peers peers,
     ControllerChannel controller,
     RandomGenerator random,

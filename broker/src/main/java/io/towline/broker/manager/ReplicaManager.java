@@ -43,7 +43,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -57,26 +59,17 @@ public final class ReplicaManager implements Closeable {
   private final LogDirectories directories;
   private final DataPlane plane;
 
-  private final Executor diskExecutor;
-
-  /** Its queue is bounded by the connections, each of which has one read in progress at most. */
-  private final ExecutorService diskThreads =
-      Executors.newFixedThreadPool(
-          DISK_THREAD_COUNT, Thread.ofPlatform().daemon().name("disk-read-", 0).factory());
+  private final ExecutorService diskExecutor = createDiskExecutor("disk-read-");
+  private final ExecutorService clientDiskExecutor = createDiskExecutor("client-disk-read-");
 
   private ReplicaManager(
       Config config, LogDirectories directories, Network network, ControllerChannel controller) {
     this.directories = directories;
-    diskExecutor =
-        task -> {
-          if (!diskThreads.isShutdown()) {
-            diskThreads.execute(task);
-          }
-        };
     var environment =
         new Environment(
             new EventLoopScheduler(network.clusterEventLoops().next()),
             diskExecutor,
+            clientDiskExecutor,
             new NetworkPeers(network, config.get(NodeSettings.NODE_ID)),
             controller,
             new SecureRandom(),
@@ -147,7 +140,9 @@ public final class ReplicaManager implements Closeable {
         ListOffsetsRequest.class,
         exchange -> {
           Executor executor =
-              OffsetLookups.needsDisk(exchange.request()) ? diskExecutor : exchange.eventLoop();
+              OffsetLookups.needsDisk(exchange.request())
+                  ? clientDiskExecutor
+                  : exchange.eventLoop();
           lookups.listOffsets(
               exchange.request(),
               exchange.version(),
@@ -171,11 +166,12 @@ public final class ReplicaManager implements Closeable {
                 exchange.request(),
                 exchange.caller(),
                 new EventLoopScheduler(exchange.eventLoop()),
-                response -> diskExecutor.execute(() -> respondOnceDurable(exchange, response))));
+                response ->
+                    clientDiskExecutor.execute(() -> respondOnceDurable(exchange, response))));
     registry.register(
         DescribeLogDirsRequest.class,
         exchange ->
-            diskExecutor.execute(() ->
+            clientDiskExecutor.execute(() ->
                 exchange.sendResponse(logDirs.describe(exchange.request(), exchange.caller()))));
     registry.register(
         AlterReplicaLogDirsRequest.class,
@@ -207,7 +203,8 @@ public final class ReplicaManager implements Closeable {
   @Override
   public void close() throws IOException {
     plane.close();
-    diskThreads.shutdown();
+    diskExecutor.shutdown();
+    clientDiskExecutor.shutdown();
     long brokerEpoch = plane.getReplicas().getBroker().getEpoch();
     for (DataDirectory directory : directories.getAll()) {
       LogStore store = directory.store();
@@ -218,6 +215,21 @@ public final class ReplicaManager implements Closeable {
         store.close();
       }
     }
+  }
+
+  /**
+   * The queue is bounded by the connections, each of which has one read in progress at most. Tasks
+   * that arrive after the shutdown are dropped.
+   */
+  private static ExecutorService createDiskExecutor(String namePrefix) {
+    return new ThreadPoolExecutor(
+        DISK_THREAD_COUNT,
+        DISK_THREAD_COUNT,
+        0,
+        TimeUnit.SECONDS,
+        new LinkedBlockingQueue<>(),
+        Thread.ofPlatform().daemon().name(namePrefix, 0).factory(),
+        new ThreadPoolExecutor.DiscardPolicy());
   }
 
   private void handleFetch(Exchange<FetchRequest, FetchResponse> exchange) {

@@ -53,7 +53,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private final ClientLogin login;
 
   /** A response is bounded by what its request asks for. */
-  private final FrameReader input = new FrameReader(FrameReader.Memory.UNCOUNTED);
+  private final FrameReader input = new FrameReader(new ResponseFrameBuffer());
 
   private final ArrayDeque<Call<?>> heldCalls = new ArrayDeque<>(2);
   private final ArrayDeque<Call<?>> sentCalls = new ArrayDeque<>(2);

@@ -23,7 +23,7 @@ final class CodecMeter implements MemoryMeter {
   private final MemoryMeter reservation;
   private final LoopAssignment loops;
   private final int maxInlineBytes;
-  private long reservedBytes;
+  private long workBytes;
 
   CodecMeter(MemoryMeter reservation, LoopAssignment loops, int maxInlineBytes) {
     this.maxInlineBytes = maxInlineBytes;
@@ -34,8 +34,13 @@ final class CodecMeter implements MemoryMeter {
   @Override
   public void reserve(long sizeBytes) {
     reservation.reserve(sizeBytes);
-    reservedBytes += sizeBytes;
-    if (reservedBytes > maxInlineBytes && !loops.tryStartBulkWork()) {
+    countWork(sizeBytes);
+  }
+
+  /** Counts the work on {@code sizeBytes} that are already reserved. */
+  void countWork(long sizeBytes) {
+    workBytes += sizeBytes;
+    if (workBytes > maxInlineBytes && !loops.tryStartBulkWork()) {
       throw new BulkWorkException();
     }
   }

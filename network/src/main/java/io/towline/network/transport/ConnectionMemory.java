@@ -2,6 +2,8 @@ package io.towline.network.transport;
 
 import io.towline.network.MemoryLimitException;
 import io.towline.network.RequestMemory;
+import io.towline.protocol.MemoryMeter;
+import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -9,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * What one connection holds of its class's {@link TrafficMemory}: frames and unsent responses,
  * which closing it frees, and the memory of handlers, which it does not. Thread-safe.
  */
-final class ConnectionMemory implements FrameReader.Memory {
+final class ConnectionMemory implements MemoryMeter {
   /** Holdings are rounded down to this, so that a small request touches no shared counter. */
   private static final long GRANULE_BYTES = 2048;
 
@@ -34,6 +36,9 @@ final class ConnectionMemory implements FrameReader.Memory {
     private boolean isReleased;
     private @Nullable Runnable cancellation;
 
+    /** Belongs to the handler until it answers, so {@link #close} must not release it. */
+    private @Nullable ResponseBuffers buffers;
+
     @Override
     public void reserve(long addedBytes) {
       synchronized (ConnectionMemory.this) {
@@ -49,6 +54,15 @@ final class ConnectionMemory implements FrameReader.Memory {
       synchronized (ConnectionMemory.this) {
         resize(-Math.min(releasedBytes, sizeBytes));
       }
+    }
+
+    @Override
+    public ByteBuffer allocateResponseBuffer(int capacity) {
+      reserve(capacity);
+      if (buffers == null) {
+        buffers = new ResponseBuffers();
+      }
+      return buffers.allocateBuffer(capacity);
     }
 
     @Override
@@ -68,6 +82,18 @@ final class ConnectionMemory implements FrameReader.Memory {
           update(sizeBytes, -sizeBytes);
         }
         cancellation = action;
+      }
+    }
+
+    @Nullable ResponseBuffers findBuffers() {
+      return buffers;
+    }
+
+    /** Call it only after the handler has answered. */
+    void releaseBuffers() {
+      if (buffers != null) {
+        buffers.release();
+        buffers = null;
       }
     }
 
@@ -113,8 +139,7 @@ final class ConnectionMemory implements FrameReader.Memory {
     update(sizeBytes, 0);
   }
 
-  @Override
-  public synchronized void release(long sizeBytes) {
+  synchronized void release(long sizeBytes) {
     update(-sizeBytes, 0);
   }
 

@@ -11,7 +11,7 @@ import io.towline.protocol.Records;
 import io.towline.protocol.Request;
 import io.towline.protocol.RequestHeader;
 import io.towline.protocol.Response;
-import io.towline.protocol.message.fetch.FetchResponse;
+import io.towline.protocol.WireWriter;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -135,19 +135,12 @@ final class DirectExchange<Q extends Request<R>, R extends Response> extends Rec
   /** Queues the response, and returns the bytes that it holds until it is written. */
   long writeTo(FrameWriter output) {
     long queuedBytes = 0;
-    if (response instanceof FetchResponse fetch) {
-      // The encoded copy replaces these records. Counting both would make a large batch unreadable.
-      memory.release(fetch.countRecordBytes());
-    }
     if (response != null || encodedResponse != null) {
-      queuedBytes =
-          output.writeFrame(
-              writer -> writeResponse(writer, response),
-              encodedResponse,
-              new CodecMeter(memory, connection.getLoops(), CodecMeter.MAX_INLINE_RESPONSE_BYTES));
+      queuedBytes = writeFrame(output);
       response = null;
       encodedResponse = null;
     }
+    memory.releaseBuffers();
     if (writeListener != null) {
       output.addWriteListener(writeListener);
       writeListener = null;
@@ -159,6 +152,7 @@ final class DirectExchange<Q extends Request<R>, R extends Response> extends Rec
   /** Releases a response that can no longer be written. */
   void discard() {
     memory.close(0);
+    memory.releaseBuffers();
     response = null;
     if (encodedResponse != null) {
       encodedResponse.release();
@@ -169,6 +163,19 @@ final class DirectExchange<Q extends Request<R>, R extends Response> extends Rec
     if (listener != null) {
       listener.run();
     }
+  }
+
+  private long writeFrame(FrameWriter output) {
+    var meter = new CodecMeter(memory, connection.getLoops(), CodecMeter.MAX_INLINE_RESPONSE_BYTES);
+    Consumer<WireWriter> content = writer -> writeResponse(writer, response);
+    ResponseBuffers buffers = memory.findBuffers();
+    if (buffers == null) {
+      return output.writeFrame(content, encodedResponse, meter);
+    }
+    // The encoder does not copy these bytes, but the kernel or the cipher does.
+    meter.countWork(buffers.getSizeBytes());
+    return buffers.getSizeBytes()
+        + output.writeFrame(content, encodedResponse, meter, buffers::createMessage);
   }
 
   private void runHandler(Runnable handler) {

@@ -1,50 +1,18 @@
 package io.towline.network.transport;
 
 import io.netty.buffer.ByteBuf;
-import io.towline.protocol.EmptyArrays;
 import io.towline.protocol.MalformedInputException;
-import io.towline.protocol.MemoryMeter;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Splits a byte stream into size-prefixed frames, each in a heap array of its own. The declared
- * size allocates nothing: an incomplete frame holds a bounded multiple of the bytes received.
- */
+/** Splits a byte stream into size-prefixed frames, each in a heap array of its own. */
 final class FrameReader {
-  private static final int GROWTH_FACTOR = 4;
-
-  /** A frame's buffer object, array header and queue slot. */
-  private static final int FRAME_OVERHEAD_BYTES = 96;
-
-  /** Counts the arrays. A complete frame stays reserved, with {@link #getHeldBytes}. */
-  interface Memory extends MemoryMeter {
-    Memory UNCOUNTED =
-        new Memory() {
-          @Override
-          public void reserve(long sizeBytes) {}
-
-          @Override
-          public void release(long sizeBytes) {}
-        };
-
-    void release(long sizeBytes);
-  }
-
-  private final Memory memory;
+  private final FrameBuffer buffer;
   private int prefixByteCount;
   private int frameSize;
-  private byte[] frame = EmptyArrays.BYTES;
-  private int receivedBytes;
-  private long reservedBytes;
 
-  FrameReader(Memory memory) {
-    this.memory = memory;
-  }
-
-  static long getHeldBytes(int frameSize) {
-    return (long) FRAME_OVERHEAD_BYTES + frameSize;
+  FrameReader(FrameBuffer buffer) {
+    this.buffer = buffer;
   }
 
   /** Returns the declared size of the incomplete frame, or 0 if there is none. */
@@ -66,31 +34,18 @@ final class FrameReader {
       throw new MalformedInputException(
           "frame size=%d is outside 0 to %d".formatted(frameSize, maxSizeBytes));
     }
-    int length = Math.min(input.readableBytes(), frameSize - receivedBytes);
-    if (receivedBytes + length > frame.length || frameSize == 0) {
-      growFrame(receivedBytes + length);
-    }
-    input.readBytes(frame, receivedBytes, length);
-    receivedBytes += length;
-    if (receivedBytes < frameSize) {
+    byte[] frame = buffer.appendBytes(input, frameSize);
+    if (frame == null) {
       return null;
     }
-    ByteBuffer complete = ByteBuffer.wrap(frame);
-    reservedBytes = 0;
-    reset();
-    return complete;
+    prefixByteCount = 0;
+    return ByteBuffer.wrap(frame);
   }
 
   /** Discards any incomplete frame. */
   void reset() {
-    if (reservedBytes > 0) {
-      memory.release(reservedBytes);
-      reservedBytes = 0;
-    }
-    frame = EmptyArrays.BYTES;
+    buffer.clear();
     prefixByteCount = 0;
-    frameSize = 0;
-    receivedBytes = 0;
   }
 
   private boolean readPrefix(ByteBuf input) {
@@ -102,16 +57,5 @@ final class FrameReader {
       frameSize = frameSize << Byte.SIZE | input.readUnsignedByte();
     }
     return prefixByteCount == Integer.BYTES;
-  }
-
-  private void growFrame(int requiredBytes) {
-    // Counting down from the final size keeps all copies together below a third of it.
-    int capacity = frameSize;
-    while (capacity > (long) GROWTH_FACTOR * requiredBytes) {
-      capacity = Math.ceilDiv(capacity, GROWTH_FACTOR);
-    }
-    memory.reserve(getHeldBytes(capacity) - reservedBytes);
-    reservedBytes = getHeldBytes(capacity);
-    frame = Arrays.copyOf(frame, capacity);
   }
 }

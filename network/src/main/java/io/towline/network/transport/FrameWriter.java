@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 final class FrameWriter {
   private static final int SCRATCH_BYTES = 64 << 10;
   private static final int MAX_SCRATCH_BYTES = 512 << 10;
+
+  /** A larger buffer would fragment the pool, and a longer copy would delay a safepoint. */
+  private static final int MAX_BUFFER_BYTES = 256 << 10;
 
   /** Netty's objects for one queued buffer. */
   private static final int BUFFER_OVERHEAD_BYTES = 192;
@@ -51,8 +55,17 @@ final class FrameWriter {
    * @return the bytes that the frame holds until it is written, which {@code meter} has reserved
    */
   long writeFrame(Consumer<WireWriter> content, @Nullable ByteBuf body, MemoryMeter meter) {
+    return writeFrame(content, body, meter, Unpooled::wrappedBuffer);
+  }
+
+  /** The same, where {@code wrapper} creates the message for the records in a direct buffer. */
+  long writeFrame(
+      Consumer<WireWriter> content,
+      @Nullable ByteBuf body,
+      MemoryMeter meter,
+      Function<ByteBuffer, ByteBuf> wrapper) {
     WireWriter writer = SCRATCH.get();
-    var frame = new Frame(meter);
+    var frame = new Frame(meter, wrapper);
     try {
       writer.reset();
       writer.setMeter(meter);
@@ -95,12 +108,14 @@ final class FrameWriter {
   /** The messages of one frame, which are queued once its size is known. */
   private final class Frame {
     private final MemoryMeter meter;
+    private final Function<ByteBuffer, ByteBuf> wrapper;
     private final List<Object> messages = new ArrayList<>(2);
     private int sizeBytes;
     private long heldBytes;
 
-    Frame(MemoryMeter meter) {
+    Frame(MemoryMeter meter, Function<ByteBuffer, ByteBuf> wrapper) {
       this.meter = meter;
+      this.wrapper = wrapper;
     }
 
     void addSegments(List<Records> segments) {
@@ -119,7 +134,7 @@ final class FrameWriter {
           messages.add(
               segment instanceof Records.File file
                   ? createRegion(file)
-                  : Unpooled.wrappedBuffer(((Records.Memory) segment).buffer()));
+                  : wrapper.apply(((Records.Memory) segment).buffer()));
           index++;
         }
       }
@@ -140,22 +155,29 @@ final class FrameWriter {
       return heldBytes;
     }
 
-    /** Copies consecutive heap segments into one direct buffer, and returns the next index. */
+    /** Copies consecutive heap segments into direct buffers, and returns the next index. */
     private int addHeapSegments(List<Records> segments, int start) {
       int end = start;
-      int runBytes = 0;
+      int remainingBytes = 0;
       for (; end < segments.size() && isOnHeap(segments.get(end)); end++) {
-        runBytes += segments.get(end).sizeBytes();
+        remainingBytes += segments.get(end).sizeBytes();
       }
-      ByteBuf output = channel.alloc().directBuffer(runBytes);
-      messages.add(output);
+      ByteBuf output = Unpooled.EMPTY_BUFFER;
       for (int index = start; index < end; index++) {
         ByteBuffer source = ((Records.Memory) segments.get(index)).buffer();
-        if (source.hasArray()) {
-          output.writeBytes(
-              source.array(), source.arrayOffset() + source.position(), source.remaining());
-        } else {
-          output.writeBytes(source.duplicate());
+        for (int position = source.position(); position < source.limit(); ) {
+          if (!output.isWritable()) {
+            output = channel.alloc().directBuffer(Math.min(remainingBytes, MAX_BUFFER_BYTES));
+            messages.add(output);
+          }
+          int length = Math.min(source.limit() - position, output.writableBytes());
+          if (source.hasArray()) {
+            output.writeBytes(source.array(), source.arrayOffset() + position, length);
+          } else {
+            output.writeBytes(source.slice(position, length));
+          }
+          position += length;
+          remainingBytes -= length;
         }
       }
       return end;

@@ -92,7 +92,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
         traffic
             .slots()
             .addConnection(channel.remoteAddress().getAddress(), () -> execute(this::evict));
-    input = new FrameReader(memory);
+    input = new FrameReader(new RequestFrameBuffer(channel.alloc(), memory));
     responses = new ResponseQueue(channel, listener.security().tls() != null, memory);
     loops = new LoopAssignment(this, channel, traffic);
     identity = new ConnectionIdentity(this, channel.remoteAddress().getAddress(), listener);
@@ -366,7 +366,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
   }
 
   private void dispatchFrame(ByteBuffer frame) {
-    long frameBytes = FrameReader.getHeldBytes(frame.limit());
+    long frameBytes = RequestFrameBuffer.getHeldBytes(frame.limit());
     ConnectionMemory.Reservation reservation = memory.openReservation(frameBytes);
     try {
       if (!dispatch(frame, reservation)) {
@@ -504,7 +504,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
     timeouts.cancel();
     input.reset();
     slot.remove();
-    waitingFrames.forEach(frame -> memory.release(FrameReader.getHeldBytes(frame.limit())));
+    waitingFrames.forEach(frame -> memory.release(RequestFrameBuffer.getHeldBytes(frame.limit())));
     waitingFrames.clear();
     List<ConnectionMemory.Reservation> abandoned = responses.close();
     memory.close();

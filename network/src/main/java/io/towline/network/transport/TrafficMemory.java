@@ -7,9 +7,9 @@ import io.towline.config.resource.MemoryPool;
 import io.towline.network.MemoryLimitException;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
@@ -41,7 +41,9 @@ final class TrafficMemory {
   private final String limitName;
   private final MemoryPool pool;
   private final LongSupplier clockNanos;
-  private final Set<ConnectionMemory> accounts = new HashSet<>();
+
+  /** Concurrent, so that accepting a connection never waits for a scan. */
+  private final Set<ConnectionMemory> accounts = ConcurrentHashMap.newKeySet();
 
   /** The part of the pool that handlers hold. */
   private final AtomicLong handlerBytes = new AtomicLong();
@@ -64,7 +66,7 @@ final class TrafficMemory {
     return clockNanos.getAsLong();
   }
 
-  synchronized void addAccount(ConnectionMemory account) {
+  void addAccount(ConnectionMemory account) {
     accounts.add(account);
   }
 

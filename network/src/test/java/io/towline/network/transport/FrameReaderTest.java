@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.buffer.UnpooledByteBufAllocator;
 import io.towline.config.resource.MemoryPool;
 import io.towline.network.MemoryLimitException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -17,6 +19,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 final class FrameReaderTest {
   private static final int MAX_BYTES = 100 << 20;
+
+  private final UnpooledByteBufAllocator allocator = new UnpooledByteBufAllocator(true);
 
   @ParameterizedTest
   @ValueSource(ints = {1, 3, 1000, 1 << 20})
@@ -30,7 +34,20 @@ final class FrameReaderTest {
       expected.add(ByteBuffer.wrap(frame));
       stream.writeInt(size).writeBytes(frame);
     }
-    var reader = new FrameReader(FrameReader.Memory.UNCOUNTED);
+    assertThat(readFrames(new ResponseFrameBuffer(), stream.duplicate(), chunkBytes))
+        .isEqualTo(expected);
+    var pool = new MemoryPool(MAX_BYTES);
+    var memory = new ConnectionMemory(new TrafficMemory("limit", pool, () -> 0), _ -> {});
+    assertThat(readFrames(new RequestFrameBuffer(allocator, memory), stream, chunkBytes))
+        .isEqualTo(expected);
+    assertThat(allocator.metric().usedDirectMemory()).isZero();
+    assertThat(pool.getUsedBytes()).isBetween(77_000L, 80_000L);
+    expected.forEach(frame -> memory.release(RequestFrameBuffer.getHeldBytes(frame.limit())));
+    assertThat(pool.getUsedBytes()).isZero();
+  }
+
+  private static List<ByteBuffer> readFrames(FrameBuffer buffer, ByteBuf stream, int chunkBytes) {
+    var reader = new FrameReader(buffer);
     var frames = new ArrayList<ByteBuffer>();
     while (stream.isReadable()) {
       for (ByteBuf chunk = stream.readSlice(Math.min(chunkBytes, stream.readableBytes()));
@@ -38,7 +55,7 @@ final class FrameReaderTest {
         Optional.ofNullable(reader.readFrame(chunk, MAX_BYTES)).ifPresent(frames::add);
       }
     }
-    assertThat(frames).isEqualTo(expected);
+    return frames;
   }
 
   @Test
@@ -46,14 +63,19 @@ final class FrameReaderTest {
     var pool = new MemoryPool(100_000);
     var reader =
         new FrameReader(
-            new ConnectionMemory(
-                new TrafficMemory("towline.network.request.memory.bytes", pool, () -> 0), _ -> {}));
+            new RequestFrameBuffer(
+                allocator,
+                new ConnectionMemory(
+                    new TrafficMemory("towline.network.request.memory.bytes", pool, () -> 0),
+                    _ -> {})));
     assertThat(reader.readFrame(Unpooled.buffer().writeInt(MAX_BYTES).writeZero(10_000), MAX_BYTES))
         .isNull();
-    assertThatThrownBy(() -> reader.readFrame(Unpooled.buffer().writeZero(50_000), MAX_BYTES))
+    assertThat(allocator.metric().usedDirectMemory()).isEqualTo(10_000);
+    assertThatThrownBy(() -> reader.readFrame(Unpooled.buffer().writeZero(100_000), MAX_BYTES))
         .isInstanceOf(MemoryLimitException.class)
         .hasMessageContaining("towline.network.request.memory.bytes");
     reader.reset();
+    assertThat(allocator.metric().usedDirectMemory()).isZero();
     assertThat(pool.getUsedBytes()).isZero();
   }
 }

@@ -41,6 +41,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
@@ -60,6 +61,14 @@ final class TlsTest {
       assertThat(TestNode.getPrincipal(node.createSender())).isEqualTo("User:CN=node,O=Towline");
       assertThat(node.network.getStatus().certificateExpiries())
           .isEqualTo(Map.of("CONTROLLER", expiry));
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void sendsAndReleasesPooledRecords(PooledTransfer.CloseTime closeTime) throws Exception {
+    try (var node = new TestNode(createConfig("PEM", issueCertificate("node", TestNode.HOST)))) {
+      PooledTransfer.verifyTransfer(node, closeTime);
     }
   }
 

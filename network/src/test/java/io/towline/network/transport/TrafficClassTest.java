@@ -6,7 +6,6 @@ import io.towline.config.resource.MemoryOwner;
 import io.towline.config.resource.MemoryPool;
 import io.towline.config.resource.ResourceBudget;
 import io.towline.network.sasl.CredentialStore;
-import io.towline.protocol.Records;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.client.MetadataRequest;
 import io.towline.protocol.message.client.MetadataRequestBuilder;
@@ -17,12 +16,7 @@ import io.towline.protocol.message.cluster.BrokerHeartbeatResponseBuilder;
 import io.towline.protocol.message.data.ProduceRequest;
 import io.towline.protocol.message.data.ProduceRequestBuilder;
 import io.towline.protocol.message.data.ProduceResponseBuilder;
-import io.towline.protocol.message.fetch.FetchRequest;
-import io.towline.protocol.message.fetch.FetchRequestBuilder;
-import io.towline.protocol.message.fetch.FetchResponse;
-import io.towline.protocol.message.fetch.FetchResponseBuilder;
 import java.net.InetAddress;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -31,6 +25,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 @Timeout(60)
 final class TrafficClassTest {
@@ -62,26 +58,11 @@ final class TrafficClassTest {
     }
   }
 
-  @Test
-  void sendsRecordsThatFillMoreThanHalfOfTheMemory() throws Exception {
-    int sizeBytes = 6 << 20;
-    FetchResponse.Partition partition =
-        new FetchResponseBuilder.Partition()
-            .setRecords(new Records.Memory(ByteBuffer.allocate(sizeBytes)))
-            .build();
-    var topic = new FetchResponse.Topic("orders", Uuid.ZERO, List.of(partition));
+  @ParameterizedTest
+  @EnumSource
+  void sendsAndReleasesPooledRecords(PooledTransfer.CloseTime closeTime) throws Exception {
     try (var node = new TestNode(Map.of())) {
-      node.network.resources().getPool(MemoryOwner.CLUSTER_TRAFFIC).setLimitBytes(8 << 20);
-      node.server.register(
-          FetchRequest.class,
-          exchange -> {
-            exchange.memory().reserve(sizeBytes);
-            exchange.sendResponse(new FetchResponseBuilder().setResponses(List.of(topic)).build());
-          });
-      try (var follower = new RawClient(node.start().port)) {
-        assertThat(follower.send(new FetchRequestBuilder().build(), 12).countRecordBytes())
-            .isEqualTo(sizeBytes);
-      }
+      PooledTransfer.verifyTransfer(node, closeTime);
     }
   }
 

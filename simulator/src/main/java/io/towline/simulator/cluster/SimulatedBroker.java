@@ -200,6 +200,7 @@ final class SimulatedBroker implements MetadataListener, Peers {
             new Environment(
                 thread,
                 thread,
+                thread,
                 this,
                 controller,
                 cluster.getScheduler().getRandom(),

@@ -158,6 +158,7 @@ final class ScriptedBroker {
             new Environment(
                 scheduler,
                 scheduler,
+                scheduler,
                 new DirectPeers(),
                 cluster.controller,
                 new Random(brokerEpoch),

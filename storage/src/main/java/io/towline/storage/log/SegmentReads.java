@@ -8,6 +8,7 @@ import io.towline.storage.segment.Segment;
 import io.towline.storage.segment.SegmentScanner;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.function.IntFunction;
 
 /**
  * Reads what a log no longer caches from its files, without holding its monitor during I/O. Callers
@@ -68,7 +69,13 @@ final class SegmentReads {
 
   /** Implements {@link Log#read}. */
   static ByteBuffer readBatches(
-      Log log, long offset, long maxOffset, int maxBytes, boolean minOneBatch) throws IOException {
+      Log log,
+      long offset,
+      long maxOffset,
+      int maxBytes,
+      boolean minOneBatch,
+      IntFunction<ByteBuffer> allocator)
+      throws IOException {
     Plan plan;
     synchronized (log) {
       Records cached = log.readCached(offset, maxOffset, maxBytes, minOneBatch);
@@ -83,7 +90,8 @@ final class SegmentReads {
       try {
         scanner.seek(offset);
         batches =
-            scanner.read(maxOffset, maxBytes, minOneBatch, plan.epochs, plan.segmentEndOffset);
+            scanner.read(
+                maxOffset, maxBytes, minOneBatch, plan.epochs, plan.segmentEndOffset, allocator);
       } catch (IOException e) {
         log.onReadFailure(plan.segment, offset, e);
         throw e;

@@ -7,6 +7,7 @@ import io.towline.storage.disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
 
 /** A cursor over the batches in a segment file, which reads ahead through a window. */
@@ -110,7 +111,12 @@ public final class SegmentScanner {
    * Reads as {@code Log.read} does from the batch that {@link #seek} found, and moves past them.
    */
   public ByteBuffer read(
-      long maxOffset, int maxBytes, boolean minOneBatch, EpochCache epochs, long segmentEndOffset)
+      long maxOffset,
+      int maxBytes,
+      boolean minOneBatch,
+      EpochCache epochs,
+      long segmentEndOffset,
+      IntFunction<ByteBuffer> allocator)
       throws IOException {
     LongPredicate isValidEnd = endOffset -> endOffset <= segmentEndOffset;
     // A base offset that was raised past maxOffset would otherwise give empty results forever.
@@ -118,7 +124,12 @@ public final class SegmentScanner {
       throw createCorruptionError();
     }
     int firstSize = Batches.getSize(window, position - windowPosition);
-    ByteBuffer bytes = peek(minOneBatch ? Math.max(maxBytes, firstSize) : Math.max(maxBytes, 0));
+    if (firstSize > maxBytes && !minOneBatch) {
+      return ByteBuffer.allocate(0);
+    }
+    ByteBuffer bytes =
+        allocator.apply((int) Math.min(Math.max(maxBytes, firstSize), limit - position));
+    replaceWindow(bytes);
     int end = Batches.skipBatches(bytes, 0, maxOffset, Integer.MAX_VALUE);
     int index = 0;
     while (index < end
@@ -136,6 +147,17 @@ public final class SegmentScanner {
       throw createCorruptionError();
     }
     return bytes.slice(0, index);
+  }
+
+  /** Fills {@code target} with the bytes at the cursor, and continues with it as the window. */
+  private void replaceWindow(ByteBuffer target) throws IOException {
+    if (position - windowPosition + target.limit() <= window.limit()) {
+      target.put(peek(target.limit()));
+    } else {
+      file.read(target, position);
+    }
+    window = target.flip();
+    windowPosition = position;
   }
 
   /** Returns {@code sizeBytes} bytes at the cursor, or fewer at the limit. */
