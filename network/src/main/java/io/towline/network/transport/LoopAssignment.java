@@ -1,7 +1,7 @@
 package io.towline.network.transport;
 
-import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
+import io.netty.channel.epoll.EpollSocketChannel;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,8 +15,14 @@ final class LoopAssignment {
   /** A connection leaves its bulk loop after this many requests without bulk work. */
   private static final int RETURN_REQUEST_COUNT = 8;
 
+  /**
+   * What the kernel takes of a client's large response beyond the bytes in flight. It would
+   * otherwise copy and hold megabytes for a client that does not read, outside any budget.
+   */
+  private static final int MAX_UNSENT_KERNEL_BYTES = 256 << 10;
+
   private final ServerConnection connection;
-  private final Channel channel;
+  private final EpollSocketChannel channel;
   private final Traffic traffic;
   private final EventLoop sharedLoop;
 
@@ -28,7 +34,7 @@ final class LoopAssignment {
   private boolean isClusterTraffic;
   private int smallRequestCount;
 
-  LoopAssignment(ServerConnection connection, Channel channel, Traffic traffic) {
+  LoopAssignment(ServerConnection connection, EpollSocketChannel channel, Traffic traffic) {
     this.connection = connection;
     this.channel = channel;
     this.traffic = traffic;
@@ -88,6 +94,7 @@ final class LoopAssignment {
     } else if (tryStartBulkWork() || !channel.isOpen()) {
       task.run();
     } else {
+      channel.config().setTcpNotSentLowAt(MAX_UNSENT_KERNEL_BYTES);
       startMove(traffic.bulkLoops().next(), new ArrayList<>(List.of(task)));
     }
   }

@@ -106,7 +106,13 @@ public final class StockIndexes {
     try {
       scanner.seek(segment.endOffset - 1);
       batch =
-          scanner.read(segment.endOffset, 0, /* minOneBatch= */ true, epochs, segment.endOffset, ByteBuffer::allocate);
+          scanner.read(
+              segment.endOffset,
+              0,
+              /* minOneBatch= */ true,
+              epochs,
+              segment.endOffset,
+              ByteBuffer::allocate);
     } catch (CorruptLogException _) {
       return false;
     }
