@@ -4,10 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.config.ConfigResource;
 import org.jspecify.annotations.Nullable;
@@ -29,5 +32,13 @@ public final class AdminOperations {
     var type = value == null ? AlterConfigOp.OpType.DELETE : AlterConfigOp.OpType.SET;
     var operation = new AlterConfigOp(new ConfigEntry(key, value), type);
     admin.incrementalAlterConfigs(Map.of(resource, List.of(operation))).all().get();
+  }
+
+  /** Starts a reassignment, and does not wait for its completion. */
+  public static void reassignPartition(
+      Admin admin, String topic, int index, List<Integer> replicaIds)
+      throws ExecutionException, InterruptedException {
+    var target = Optional.of(new NewPartitionReassignment(replicaIds));
+    admin.alterPartitionReassignments(Map.of(new TopicPartition(topic, index), target)).all().get();
   }
 }

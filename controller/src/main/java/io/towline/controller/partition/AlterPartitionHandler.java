@@ -128,6 +128,9 @@ public final class AlterPartitionHandler
         .setRecoveryState(proposal.leaderRecoveryState())
         .append(Election.CONFIGURED);
     Partition result = requireNonNull(image.getPartition(topicId, index));
+    if (TwoReplicaTopics.isCopyingSingleReplica(partition) && !result.isReassigning()) {
+      TwoReplicaTopics.updateOverride(changes, topic.name());
+    }
     if (result.leader() != senderId) {
       return createError(index, ErrorCode.NEW_LEADER_ELECTED);
     }

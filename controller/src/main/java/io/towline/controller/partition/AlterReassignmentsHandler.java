@@ -49,6 +49,7 @@ public final class AlterReassignmentsHandler
     var topics = new ArrayList<AlterPartitionReassignmentsResponse.Topic>(request.topics().size());
     for (AlterPartitionReassignmentsRequest.Topic topic : request.topics()) {
       boolean hadTwoReplicas = TwoReplicaTopics.hasTwoReplicas(changes.getImage(), topic.name());
+      boolean changesSingleReplica = false;
       var results =
           new ArrayList<AlterPartitionReassignmentsResponse.Partition>(topic.partitions().size());
       for (AlterPartitionReassignmentsRequest.Partition partition : topic.partitions()) {
@@ -67,6 +68,7 @@ public final class AlterReassignmentsHandler
               ReplicaExpansions.recordReassignment(changes, topic.name(), partition.replicas());
             }
           }
+          changesSingleReplica |= TwoReplicaTopics.hasSingleOriginalReplica(entry.partition());
           results.add(
               new AlterPartitionReassignmentsResponse.Partition(
                   index, ErrorCode.NONE.code(), null));
@@ -76,7 +78,10 @@ public final class AlterReassignmentsHandler
                   index, e.error().code(), e.getMessage()));
         }
       }
-      TwoReplicaTopics.updateOverride(changes, topic.name(), hadTwoReplicas);
+      if (changesSingleReplica
+          || TwoReplicaTopics.hasTwoReplicas(changes.getImage(), topic.name()) != hadTwoReplicas) {
+        TwoReplicaTopics.updateOverride(changes, topic.name());
+      }
       topics.add(new AlterPartitionReassignmentsResponse.Topic(topic.name(), results));
     }
     return new AlterPartitionReassignmentsResponse(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.towline.controller.ControllerFixture;
 import io.towline.metadata.ConfigResource;
 import io.towline.metadata.feature.MetadataVersion;
+import io.towline.protocol.ErrorCode;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -23,6 +24,29 @@ class TwoReplicaTopicsTest {
     assertThat(getOverrides("a")).containsEntry(MIN_ISR, "1");
     controller.reassignPartition("a", 1, 2, 3);
     assertThat(getOverrides("a")).isEmpty();
+  }
+
+  @Test
+  void lowersTheMinimumUntilASingleReplicaHasBeenCopied() {
+    controller.createTopic("a", 1);
+
+    controller.reassignPartition("a", 1, 2, 3);
+    assertThat(getOverrides("a")).containsEntry(MIN_ISR, "1");
+
+    assertThat(controller.alterIsr(controller.buildIsrChange("a", 1, 2, 3)))
+        .isEqualTo(ErrorCode.NONE);
+    assertThat(getOverrides("a")).isEmpty();
+  }
+
+  @Test
+  void keepsTheOnlyReplicaOfAnOfflinePartitionEligible() {
+    controller.createTopic("a", 1);
+    controller.killBrokers(1);
+
+    controller.reassignPartition("a", 2);
+
+    assertThat(getOverrides("a")).containsEntry(MIN_ISR, "1");
+    assertThat(controller.getPartition("a").elr()).containsExactly(1);
   }
 
   @Test

@@ -9,6 +9,8 @@ import io.towline.testkit.ClusterBuilder;
 import io.towline.testkit.Distribution;
 import io.towline.testkit.Node;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,6 +38,7 @@ class TwoReplicaRestartTest {
         broker.start();
         cluster.waitUntilServing();
       }
+      assertWritableWhileOnlyReplicaMoves(cluster);
       topic.waitForIsrSize(2);
       topic.assertRecords();
 
@@ -50,6 +53,22 @@ class TwoReplicaRestartTest {
       assertThat(refusal.output()).contains("waiting does not help", "[strict-0]");
       assertThat(cluster.findStockFaults()).isEmpty();
     }
+  }
+
+  /** The target broker is stopped, so the copy lasts as long as one of a large log. */
+  private static void assertWritableWhileOnlyReplicaMoves(Cluster cluster) throws Exception {
+    var topic = new TopicFixture(cluster, new NewTopic("single", Map.of(0, List.of(101))));
+    cluster.getNode(102).terminate();
+    AdminOperations.reassignPartition(cluster.getAdmin(), "single", 0, List.of(102));
+    cluster.waitUntil(
+        "the start of the move", () -> topic.describePartition().replicas().size() == 2);
+
+    topic.sendRecords(5);
+
+    cluster.getNode(102).start();
+    cluster.waitUntil(
+        "the end of the move", () -> topic.describePartition().replicas().size() == 1);
+    topic.assertRecords();
   }
 
   private ChildProcess.Result runSafeToStop(Node broker) {
