@@ -129,7 +129,7 @@ public final class CreateTopicsHandler
     TieredTopics.validateChange(image, Map.of(), overrides);
     List<int[]> assignments =
         topic.assignments().isEmpty()
-            ? placeReplicas(image, topic, partitions)
+            ? placeReplicas(topic, partitions)
             : readAssignments(topic, partitions);
     account.charge(assignments.size());
     TwoReplicaTopics.addOverride(image, assignments.getFirst().length, overrides);
@@ -180,11 +180,10 @@ public final class CreateTopicsHandler
     }
   }
 
-  private List<int[]> placeReplicas(
-      MetadataView image, CreateTopicsRequest.Topic topic, NewPartitions partitions) {
+  private List<int[]> placeReplicas(CreateTopicsRequest.Topic topic, NewPartitions partitions) {
     int factor =
         topic.replicationFactor() == USE_DEFAULT
-            ? defaultReplicationFactor.orElseGet(image.cluster()::getSafeReplicationFactor)
+            ? defaultReplicationFactor.orElseGet(partitions::getDefaultReplicationFactor)
             : topic.replicationFactor();
     if (factor < 1) {
       throw new ApiException(

@@ -20,6 +20,7 @@ final class NewPartitions {
   private final ChangeSet changes;
   private final MetadataView image;
   private final ReplicaPlacer placer;
+  private final int candidateCount;
 
   NewPartitions(ChangeSet changes) {
     this.changes = changes;
@@ -31,6 +32,12 @@ final class NewPartitions {
       }
     }
     placer = new ReplicaPlacer(candidates, changes.getRandom());
+    candidateCount = candidates.size();
+  }
+
+  /** Returns the cluster's safe replica count, or less if brokers are fully cordoned. */
+  int getDefaultReplicationFactor() {
+    return Math.clamp(candidateCount, 1, image.cluster().getSafeReplicationFactor());
   }
 
   /** Refuses a request before its partitions are allocated, if they cannot fit one batch. */

@@ -89,4 +89,15 @@ class LogDirectoryTest {
         .hasSize(2)
         .allMatch(entry -> entry.partition().leader() == 1);
   }
+
+  @Test
+  void defaultReplicationFactorDoesNotCountAFullyCordonedBroker() {
+    controller.call(
+        controller.beginHeartbeat(1).setCordonedLogDirs(List.of(FIRST, SECOND)).build());
+
+    var response = controller.call(ControllerFixture.buildCreation("c", 1, -1));
+
+    assertThat(response.topics().getFirst().errorCode()).isZero();
+    assertThat(controller.getPartition("c").replicas()).containsExactly(2);
+  }
 }
