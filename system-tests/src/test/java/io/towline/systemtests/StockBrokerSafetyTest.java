@@ -2,13 +2,17 @@ package io.towline.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.admin.AlterClientQuotasRequest;
+import io.towline.protocol.message.admin.IncrementalAlterConfigsRequest;
 import io.towline.protocol.message.topic.AlterPartitionReassignmentsRequest;
 import io.towline.protocol.metadata.QuotaEntityPart;
+import io.towline.testkit.AdminOperations;
 import io.towline.testkit.Cluster;
 import io.towline.testkit.ClusterBuilder;
 import io.towline.testkit.Distribution;
 import io.towline.testkit.Node;
+import io.towline.testkit.TopicAccess;
 import io.towline.testkit.WireConnection;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,7 +22,10 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -84,6 +91,89 @@ class StockBrokerSafetyTest {
           "a log that starts at a snapshot",
           () -> Node.parseOffset(paused.listMetadataFiles(".log").getFirst()) > 100_000);
     }
+  }
+
+  @Test
+  void towlineBrokerServesOnlyTheCommittedRecordsOfAMovedPartition() throws Exception {
+    try (Cluster cluster = describeMixedCluster().format()) {
+      cluster.getNode(1).start();
+      cluster.getNode(101).start();
+      cluster.waitUntilServing();
+      Admin admin = cluster.getAdmin();
+      createTopic(admin, List.of(101));
+      try (var producer = TopicAccess.createTransactionalProducer(cluster, "writer")) {
+        producer.beginTransaction();
+        producer.send(new ProducerRecord<>(PARTITION.topic(), "key", "committed")).get();
+        producer.commitTransaction();
+        producer.beginTransaction();
+        producer.send(new ProducerRecord<>(PARTITION.topic(), "key", "aborted")).get();
+        producer.abortTransaction();
+      }
+
+      cluster.getNode(102).start();
+      cluster.waitUntilServing();
+      AdminOperations.reassignPartition(admin, PARTITION.topic(), 0, List.of(102));
+      cluster.waitUntil(
+          "the move",
+          () ->
+              AdminOperations.describePartitions(admin, PARTITION.topic()).getFirst().leader().id()
+                  == 102);
+
+      assertThat(TopicAccess.readCommitted(cluster, PARTITION.topic()))
+          .map(ConsumerRecord::value)
+          .containsExactly("committed");
+    }
+  }
+
+  @Test
+  void towlineBrokerRefusesAClusterDefaultThatAStockBrokerCannotApply() throws Exception {
+    try (Cluster cluster = describeMixedCluster().start();
+        var connection = new WireConnection(cluster.getNode(102))) {
+      Admin admin = cluster.getAdmin();
+      // The response also shows that broker 102 has the registration of broker 101.
+      assertThat(setClusterDefault(connection, "num.io.threads", "16")).isEqualTo(ErrorCode.NONE);
+
+      // Stock at most doubles a thread pool, and applies no default while one is invalid.
+      ErrorCode error = setClusterDefault(connection, "num.io.threads", "64");
+      assertThat(setClusterDefault(connection, "log.retention.ms", "1234567"))
+          .isEqualTo(ErrorCode.NONE);
+
+      var stockBroker = new ConfigResource(ConfigResource.Type.BROKER, "101");
+      cluster.waitUntil(
+          "log.retention.ms on the stock broker",
+          () ->
+              "1234567"
+                  .equals(
+                      admin
+                          .describeConfigs(List.of(stockBroker))
+                          .all()
+                          .get()
+                          .get(stockBroker)
+                          .get("log.retention.ms")
+                          .value()));
+      assertThat(error).isEqualTo(ErrorCode.INVALID_REQUEST);
+    }
+  }
+
+  private ClusterBuilder describeMixedCluster() {
+    return new ClusterBuilder(directory)
+        .addControllers(1, Distribution.TOWLINE)
+        .addBrokers(1, Distribution.STOCK_4_4)
+        .addBrokers(1, Distribution.TOWLINE)
+        .setProperty("transaction.state.log.num.partitions", "1")
+        .setProperty("transaction.state.log.replication.factor", "1");
+  }
+
+  private static ErrorCode setClusterDefault(WireConnection broker, String key, String value)
+      throws IOException {
+    var operation =
+        new IncrementalAlterConfigsRequest.Operation(
+            key, IncrementalAlterConfigsRequest.SET, value);
+    var resource =
+        new IncrementalAlterConfigsRequest.Resource(
+            ConfigResource.Type.BROKER.id(), "", List.of(operation));
+    var request = new IncrementalAlterConfigsRequest(List.of(resource), false);
+    return ErrorCode.forCode(broker.send(request, 1).responses().getFirst().errorCode());
   }
 
   private static void createTopic(Admin admin, List<Integer> replicaIds) throws Exception {

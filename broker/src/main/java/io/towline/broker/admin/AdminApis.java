@@ -124,6 +124,7 @@ public final class AdminApis implements AutoCloseable {
         new AlterConfigsHandler(
             images,
             new BrokerConfigChecks(config, network, localAdmin.getSettings()),
+            new StockConfigCheck(network, brokerId),
             localAdmin.getLoggers(),
             forwarder);
     registry.register(

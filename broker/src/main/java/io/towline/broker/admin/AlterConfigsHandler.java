@@ -30,11 +30,13 @@ import java.util.stream.Stream;
 
 /**
  * Checks AlterConfigs and IncrementalAlterConfigs, applies logger changes, and forwards the
- * remaining resources to the active controller. It may block, to read a key store.
+ * remaining resources to the active controller. It may block, to read a key store or to ask a stock
+ * broker.
  */
 record AlterConfigsHandler(
     Supplier<MetadataImage> images,
     BrokerConfigChecks brokerChecks,
+    StockConfigCheck stockCheck,
     LoggerConfigs loggers,
     Forwarder forwarder) {
   void handleIncremental(
@@ -162,6 +164,9 @@ record AlterConfigsHandler(
     }
     result.putAll(changes);
     brokerChecks.validateChanges(images.get(), resource.resourceName(), changes, result);
+    if (resource.resourceName().isEmpty()) {
+      stockCheck.validateChange(images.get(), resource);
+    }
   }
 
   private static IncrementalAlterConfigsRequest.Resource toOperations(

@@ -1,0 +1,69 @@
+package io.towline.broker.admin;
+
+import io.towline.config.NodeSettings;
+import io.towline.metadata.Broker;
+import io.towline.metadata.MetadataImage;
+import io.towline.network.Client;
+import io.towline.network.Network;
+import io.towline.network.RequestSender;
+import io.towline.node.IncarnationIds;
+import io.towline.protocol.ApiException;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.message.admin.AlterConfigsResult;
+import io.towline.protocol.message.admin.IncrementalAlterConfigsRequest;
+import io.towline.protocol.metadata.RegisteredEndpoint;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+
+/**
+ * Has a stock broker validate a change of the cluster defaults, as it would if the client had sent
+ * the request to it. Its rules depend on its properties file, such as that a thread pool at most
+ * doubles, and it applies no later default while a stored one violates them.
+ */
+final class StockConfigCheck {
+  private static final int TIMEOUT_MS = 10_000;
+
+  private final Client client;
+  private final String listenerName;
+
+  StockConfigCheck(Network network, int brokerId) {
+    client =
+        network.createClient(
+            NodeSettings.Role.BROKER, "broker-%d-config-check".formatted(brokerId));
+    listenerName = network.listeners().getOutboundName(NodeSettings.Role.BROKER);
+  }
+
+  /**
+   * Blocks, and throws {@link ApiException} if the first active stock broker refuses {@code change}
+   * or does not answer.
+   */
+  void validateChange(MetadataImage image, IncrementalAlterConfigsRequest.Resource change) {
+    for (Broker broker : image.getBrokers()) {
+      RegisteredEndpoint endpoint = broker.getEndpoint(listenerName);
+      if (endpoint != null
+          && broker.isActive()
+          && !IncarnationIds.isFromTowline(broker.incarnationId())) {
+        requestValidation(broker.id(), endpoint, change);
+        return;
+      }
+    }
+  }
+
+  private void requestValidation(
+      int brokerId, RegisteredEndpoint endpoint, IncrementalAlterConfigsRequest.Resource change) {
+    var request = new IncrementalAlterConfigsRequest(List.of(change), /* validateOnly= */ true);
+    try (RequestSender sender = client.createSender(endpoint.host(), endpoint.port())) {
+      for (AlterConfigsResult result : sender.send(request, TIMEOUT_MS).join().responses()) {
+        // Any other error is the controller's, or denies ALTER_CONFIGS to this broker's principal.
+        ApiException.requireValidRequest(
+            result.errorCode() != ErrorCode.INVALID_REQUEST.code(),
+            "Stock broker %d refuses the change: %s".formatted(brokerId, result.errorMessage()));
+      }
+    } catch (CompletionException e) {
+      throw new ApiException(
+          ErrorCode.REQUEST_TIMED_OUT,
+          "Nothing was changed, because stock broker %d did not validate the change: %s"
+              .formatted(brokerId, e.getCause()));
+    }
+  }
+}
