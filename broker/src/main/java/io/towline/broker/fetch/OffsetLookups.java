@@ -29,7 +29,7 @@ import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Serves ListOffsets and OffsetForLeaderEpoch, from confirmed leaders only. */
+/** Serves ListOffsets and OffsetForLeaderEpoch. Only a confirmed leader answers a client. */
 public final class OffsetLookups {
   private static final Logger LOG = LoggerFactory.getLogger(OffsetLookups.class);
   private static final int FIRST_OFFSET_NOT_AVAILABLE_VERSION = 5;
@@ -65,7 +65,9 @@ public final class OffsetLookups {
             request.topics(),
             ListOffsetsRequest.Topic::name,
             topic ->
-                topic.partitions().stream().mapToInt(ListOffsetsRequest.Partition::partitionIndex),
+                topic.partitions().stream()
+                    .filter(lookup -> needsConfirmation(request, lookup, caller))
+                    .mapToInt(ListOffsetsRequest.Partition::partitionIndex),
             name -> caller.isAllowed(AclOperation.DESCRIBE, ResourceType.TOPIC, name));
     replicas
         .getConfirmer()
@@ -121,7 +123,9 @@ public final class OffsetLookups {
             throw new ApiException(ErrorCode.INVALID_REQUEST);
           }
           LeaderView leader = replica.getLeaderView(lookup.currentLeaderEpoch());
-          confirmed.requireLeader(replica, leader.leaderEpoch());
+          if (needsConfirmation(request, lookup, caller)) {
+            confirmed.requireLeader(replica, leader.leaderEpoch());
+          }
           TimestampedOffset candidate = findOffset(leader, lookup.timestamp(), version, request);
           replica.confirmRead(leader.log(), leader.leaderEpoch());
           found = candidate;
@@ -179,6 +183,17 @@ public final class OffsetLookups {
       topics.add(new OffsetForLeaderEpochResponse.Topic(topic.topic(), results));
     }
     return new OffsetForLeaderEpochResponse(0, topics);
+  }
+
+  /**
+   * A follower's leader epoch fences its lookup, as it does its Fetch. A stock follower cannot take
+   * part in a confirmation: its fetcher thread blocks until the response.
+   */
+  private static boolean needsConfirmation(
+      ListOffsetsRequest request, ListOffsetsRequest.Partition lookup, Caller caller) {
+    return request.replicaId() < 0
+        || lookup.currentLeaderEpoch() < 0
+        || !caller.isAllowedOnCluster(AclOperation.CLUSTER_ACTION);
   }
 
   private static TimestampedOffset findOffset(

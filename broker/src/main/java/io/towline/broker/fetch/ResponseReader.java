@@ -19,6 +19,7 @@ import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.batch.AbortedTransactions;
 import io.towline.storage.batch.Batches;
 import io.towline.storage.batch.EmptyBatches;
+import io.towline.storage.log.BatchCursor;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.TransactionOutcomes;
 import io.towline.storage.segment.CorruptLogException;
@@ -95,6 +96,25 @@ public final class ResponseReader {
         && RecordBatch.split(lastBuffer).getLast().endOffset() < offset;
   }
 
+  /**
+   * Returns the base offset of the next batch with records, or else of the last below {@code
+   * maxOffset}.
+   */
+  private static long skipEmptyBatches(PartitionLog log, long offset, long maxOffset)
+      throws IOException {
+    var cursor = new BatchCursor(log, offset, maxOffset);
+    long baseOffset = offset;
+    for (ByteBuffer bytes = cursor.next(); bytes != null; bytes = cursor.next()) {
+      RecordBatch batch = RecordBatch.wrap(bytes);
+      baseOffset = batch.baseOffset();
+      if (batch.recordCount() > 0) {
+        break;
+      }
+    }
+    // The start offset can lie inside the first batch.
+    return Math.max(offset, baseOffset);
+  }
+
   void respond(int sessionId, List<ReadPlan> plans, FetchRequest request, FetchOrigin fetcher) {
     new Assembly(sessionId, plans, request, fetcher).run(false);
   }
@@ -105,6 +125,7 @@ public final class ResponseReader {
     private final List<ReadPlan> plans;
     private final boolean readsCommitted;
     private final boolean isConsumer;
+    private final boolean isStockFollower;
     private final boolean acceptsFollower;
     private final FetchOrigin fetcher;
     private final Map<SessionEntry.Key, FetchResponse.Topic> topics = new LinkedHashMap<>();
@@ -123,6 +144,8 @@ public final class ResponseReader {
       acceptsFollower = replicas.getBroker().getFollowerReads().appliesTo(request);
       readsCommitted = request.isolationLevel() != 0;
       isConsumer = request.getSenderId() == -1;
+      isStockFollower =
+          request.getSenderId() >= 0 && replicas.getBroker().isStockBroker(request.getSenderId());
       remainingBytes = Math.min(request.maxBytes(), maxResponseBytes);
     }
 
@@ -186,23 +209,26 @@ public final class ResponseReader {
         throw new ApiException(ErrorCode.UNSUPPORTED_COMPRESSION_TYPE);
       }
       PartitionLog log = replica.getLog();
+      if (isStockFollower) {
+        // Stock stops replicating after an append above segment.bytes, and a segment that was
+        // replayed from the write-ahead log can be larger.
+        maxBytes = Math.min(maxBytes, log.getPolicy().segmentBytes());
+      }
       long offset = plan.position().fetchOffset();
       long maxOffset = plan.bounds().maxOffset();
       AbortedTransactions aborted = readsCommitted ? log.getTransactionOutcomes().aborted() : null;
-      // The first batch goes out whole even above the limits, so that the fetcher makes progress.
-      Records records = log.readCached(offset, maxOffset, maxBytes, !hasRecords);
-      if (records == null) {
+      Records records = readBatches(log, offset, maxOffset, maxBytes, mayBlock);
+      boolean omitsEmptyBatches = isConsumer && (mayBlock || log.getPolicy().compacts());
+      if (records != null && omitsEmptyBatches && EmptyBatches.hasOnlyEmptyBatches(records)) {
         if (!mayBlock) {
           return null;
         }
-        records =
-            new Records.Memory(
-                log.read(
-                    offset,
-                    maxOffset,
-                    maxBytes,
-                    !hasRecords,
-                    fetcher.memory()::allocateResponseBuffer));
+        // kafka-go rewinds to offset 1 after a response that has only empty batches.
+        long nextOffset = skipEmptyBatches(log, offset, maxOffset);
+        records = readBatches(log, nextOffset, maxOffset, maxBytes, mayBlock);
+      }
+      if (records == null) {
+        return null;
       }
       if (aborted != null) {
         // This precedes the checks, which then also cover a change of the aborted ranges.
@@ -224,8 +250,21 @@ public final class ResponseReader {
       if (plan.throttle() != null) {
         plan.throttle().recordBytes(records.sizeBytes());
       }
-      boolean mayBeCompacted = mayBlock || log.getPolicy().compacts();
-      return isConsumer && mayBeCompacted ? EmptyBatches.omitAllButLast(records) : records;
+      return omitsEmptyBatches ? EmptyBatches.omitAllButLast(records) : records;
+    }
+
+    /** Returns null if the read needs the disk and must not block. */
+    private @Nullable Records readBatches(
+        PartitionLog log, long offset, long maxOffset, int maxBytes, boolean mayBlock)
+        throws IOException {
+      // The first batch goes out whole even above the limits, so that the fetcher makes progress.
+      Records cached = log.readCached(offset, maxOffset, maxBytes, !hasRecords);
+      if (cached != null || !mayBlock) {
+        return cached;
+      }
+      return new Records.Memory(
+          log.read(
+              offset, maxOffset, maxBytes, !hasRecords, fetcher.memory()::allocateResponseBuffer));
     }
 
     private void addRestart(ReadPlan plan) {

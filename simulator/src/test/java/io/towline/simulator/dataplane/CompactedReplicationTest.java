@@ -76,8 +76,23 @@ class CompactedReplicationTest {
     }
     compactLog(cluster.getBroker(1));
     assertThat(fetchBatches(1 << 20)).map(RecordBatch::recordCount).containsExactly(1);
-    // The consumer needs one header to advance past a range that has no records.
-    assertThat(fetchBatches(500)).map(RecordBatch::endOffset).containsExactly(9L);
+    // Only empty batches fit in these bytes.
+    assertThat(fetchBatches(500)).map(RecordBatch::recordCount).containsExactly(1);
+  }
+
+  @Test
+  void sendsAConsumerTheLastEmptyBatchOfALogWithoutRecords() throws IOException {
+    cluster.setTopicConfig("cleanup.policy", "delete");
+    for (int sequence = 0; sequence < 10; sequence++) {
+      cluster.writeAndCommit(Batches.createIdempotentBatch(0, sequence, "without a key"));
+    }
+    cluster.setTopicConfig("cleanup.policy", "compact");
+    compactLog(cluster.getBroker(1));
+
+    // The Java consumer needs this header to advance its position to the end offset.
+    assertThat(fetchBatches(100))
+        .map(RecordBatch::recordCount, RecordBatch::endOffset)
+        .containsExactly(tuple(0, 10L));
   }
 
   private List<RecordBatch> fetchBatches(int maxBytes) {

@@ -3,10 +3,15 @@ package io.towline.simulator.dataplane;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.broker.fetch.OffsetLookups;
 import io.towline.broker.partition.ConfirmedLeaders;
+import io.towline.broker.partition.LeadershipConfirmer;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.network.Futures;
 import io.towline.protocol.ErrorCode;
+import io.towline.protocol.message.data.ListOffsetsRequest;
+import io.towline.protocol.message.data.ListOffsetsRequestBuilder;
+import io.towline.protocol.message.data.ListOffsetsResponse;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchRequestBuilder;
 import io.towline.protocol.message.fetch.FetchResponse;
@@ -29,6 +34,7 @@ class StockFollowerTest {
   private final ScriptedCluster cluster = new ScriptedCluster(1);
   private final ScriptedBroker leader = cluster.getBroker(1);
   private final List<FetchResponse> responses = new ArrayList<>();
+  private boolean isFetcherBlocked;
 
   StockFollowerTest() throws IOException {
     cluster.getBroker(2).losePower();
@@ -91,6 +97,63 @@ class StockFollowerTest {
         .isEqualTo(ErrorCode.UNKNOWN_LEADER_EPOCH.code());
   }
 
+  /**
+   * Stock's fetcher blocks in this request, so it cannot send the Fetch that a confirmation needs.
+   */
+  @Test
+  void listsOffsetsForAFollowerWithoutAConfirmation() {
+    isFetcherBlocked = true;
+
+    assertThat(listStartOffset(leader.getReplica(0).getLeaderEpoch())).isEqualTo(ErrorCode.NONE);
+    // A client that sets a replica id names no leader epoch.
+    assertThat(listStartOffset(-1)).isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER);
+  }
+
+  /** Stock stops replicating a partition whose records in one response exceed segment.bytes. */
+  @Test
+  void sendsAtMostSegmentBytesFromARecoveredLog() throws IOException {
+    isFetcherBlocked = true;
+    cluster.setTopicConfig("segment.bytes", "3000");
+    for (int count = 0; count < 10; count++) {
+      assertThat(cluster.awaitError(leader.produce(1, Batches.createBatch("x".repeat(1000)))))
+          .isEqualTo(ErrorCode.NONE);
+    }
+    leader.losePower();
+    cluster.start(1);
+    cluster.electLeader(1, 1, 2);
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+
+    FetchRequest request =
+        Batches.buildFetch(cluster.getTopicId(), Batches.createPosition(0, 0))
+            .setReplicaState(new FetchRequest.ReplicaState(2, BROKER_EPOCH))
+            .build();
+    FetchResponse response = cluster.awaitResponse(leader.fetch(request, ScriptedBroker.CALLER));
+
+    assertThat(response.responses().getFirst().partitions().getFirst().records().sizeBytes())
+        .isBetween(1000, 3000);
+  }
+
+  private ErrorCode listStartOffset(int leaderEpoch) {
+    var lookup =
+        new ListOffsetsRequestBuilder.Partition()
+            .setCurrentLeaderEpoch(leaderEpoch)
+            .setTimestamp(ListOffsetsRequest.EARLIEST)
+            .build();
+    var request =
+        new ListOffsetsRequestBuilder()
+            .setReplicaId(2)
+            .setTopics(
+                List.of(new ListOffsetsRequest.Topic(ScriptedCluster.TOPIC, List.of(lookup))))
+            .build();
+    var result = new CompletableFuture<ListOffsetsResponse>();
+    new OffsetLookups(leader.getPlane().getReplicas())
+        .listOffsets(
+            request, (short) 9, ScriptedBroker.CALLER, leader.getScheduler(), result::complete);
+    cluster.runFor(LeadershipConfirmer.TIMEOUT_MS);
+    return ErrorCode.forCode(
+        cluster.awaitResponse(result).topics().getFirst().partitions().getFirst().errorCode());
+  }
+
   private FetchRequest buildPoll(int partition, int leaderEpoch, int sessionId, int sessionEpoch) {
     FetchRequest.Partition position =
         new FetchRequestBuilder.Partition(Batches.createPosition(partition, 0))
@@ -114,7 +177,7 @@ class StockFollowerTest {
         (result, _) -> {
           FetchResponse response = requireNonNull(result);
           responses.add(response);
-          if (response.errorCode() == 0) {
+          if (response.errorCode() == 0 && !isFetcherBlocked) {
             leader
                 .getScheduler()
                 .schedule(

@@ -35,7 +35,7 @@ public final class EmptyBatches {
       for (int index = start; index < bytes.limit(); ) {
         int size = Batches.getSize(bytes, index);
         remainingBytes -= size;
-        if (remainingBytes > 0 && bytes.getInt(index + RecordBatch.RECORD_COUNT_INDEX) == 0) {
+        if (remainingBytes > 0 && isEmpty(bytes, index)) {
           addSlice(kept, bytes, start, index);
           start = index + size;
         }
@@ -44,6 +44,20 @@ public final class EmptyBatches {
       addSlice(kept, bytes, start, bytes.limit());
     }
     return Records.concatenate(kept);
+  }
+
+  /** Returns whether {@code records} has at least one batch, and no batch with a record. */
+  public static boolean hasOnlyEmptyBatches(Records records) {
+    for (ByteBuffer bytes : Batches.listBuffers(records)) {
+      for (int index = bytes.position();
+          index < bytes.limit();
+          index += Batches.getSize(bytes, index)) {
+        if (!isEmpty(bytes, index)) {
+          return false;
+        }
+      }
+    }
+    return records.sizeBytes() > 0;
   }
 
   /** Returns the header of {@code batch} without its records. */
@@ -76,5 +90,9 @@ public final class EmptyBatches {
     if (start < end) {
       slices.add(bytes.slice(start, end - start));
     }
+  }
+
+  private static boolean isEmpty(ByteBuffer bytes, int index) {
+    return bytes.getInt(index + RecordBatch.RECORD_COUNT_INDEX) == 0;
   }
 }
