@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import net.jpountz.lz4.LZ4FrameOutputStream;
@@ -53,9 +54,14 @@ class StreamingDecompressionTest {
 
   @Test
   void allocatesNothingForTheBlockSizeThatAnLz4FrameDeclares() throws IOException {
-    ByteBuffer frame = compressLz4(new byte[1000], BLOCKSIZE.SIZE_4MB);
-    assertThat(measureAllocatedBytes(() -> Compression.LZ4.decompress(frame, 1000)))
-        .isLessThan(64 << 10);
+    // lz4-java allocates up to 255 times the compressed size, so half of the content is random.
+    byte[] randomHalf = new byte[16_000];
+    new Random(1).nextBytes(randomHalf);
+    byte[] content = Arrays.copyOf(randomHalf, 2 * randomHalf.length);
+    ByteBuffer frame = compressLz4(content, BLOCKSIZE.SIZE_4MB);
+
+    assertThat(measureAllocatedBytes(() -> Compression.LZ4.decompress(frame, content.length)))
+        .isLessThan(2L * content.length);
   }
 
   @ParameterizedTest

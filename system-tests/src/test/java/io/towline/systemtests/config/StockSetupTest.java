@@ -2,6 +2,7 @@ package io.towline.systemtests.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.towline.testkit.AdminOperations;
 import io.towline.testkit.Cluster;
@@ -71,30 +72,11 @@ class StockSetupTest {
     try (Cluster cluster =
         describeTowlineCluster().setProperty("remote.log.storage.system.enable", "false").start()) {
       Admin admin = cluster.getAdmin();
-      Node broker = cluster.getNode(101);
-
-      AdminOperations.setConfig(admin, BROKER, "sasl.kerberos.min.time.before.relogin", "1000");
-      AdminOperations.setConfig(admin, CLUSTER_DEFAULT, "num.io.threads", "9");
-
-      cluster.waitUntil(
-          "the warning",
-          () ->
-              broker
-                  .readLog()
-                  .contains(
-                      "no effect in Towline: num.io.threads, sasl.kerberos.min.time.before.relogin"));
-      assertThat(broker.readLog()).doesNotContain("remote.log.storage.system.enable");
-      Map.of(
-              "metric.reporters",
-              "com.example.Missing",
-              "log.retention.ms",
-              "0",
-              "ssl.client.auth",
-              "required")
-          .forEach((key, value) ->
-              assertThatThrownBy(() -> AdminOperations.setConfig(admin, BROKER, key, value))
-                  .hasCauseInstanceOf(InvalidRequestException.class)
-                  .hasMessageContaining(key));
+      assertAll(
+          () -> assertWarningForKeysWithoutEffect(cluster),
+          () -> assertRefused(admin, "metric.reporters", "com.example.Missing"),
+          () -> assertRefused(admin, "log.retention.ms", "0"),
+          () -> assertRefused(admin, "ssl.client.auth", "required"));
     }
   }
 
@@ -121,6 +103,24 @@ class StockSetupTest {
 
       assertThat(offsets).containsExactly(0L, 1L, 2L);
     }
+  }
+
+  private static void assertWarningForKeysWithoutEffect(Cluster cluster) throws Exception {
+    Admin admin = cluster.getAdmin();
+    Node broker = cluster.getNode(101);
+    AdminOperations.setConfig(admin, BROKER, "sasl.kerberos.min.time.before.relogin", "1000");
+    AdminOperations.setConfig(admin, CLUSTER_DEFAULT, "num.io.threads", "9");
+    String expectedWarning =
+        "no effect in Towline: num.io.threads, sasl.kerberos.min.time.before.relogin";
+    cluster.waitUntil("the warning", () -> broker.readLog().contains(expectedWarning));
+    assertThat(broker.readLog()).doesNotContain("remote.log.storage.system.enable");
+  }
+
+  private static void assertRefused(Admin admin, String key, String value) {
+    assertThatThrownBy(
+            () -> AdminOperations.setConfig(admin, BROKER, key, value), "%s=%s", key, value)
+        .hasCauseInstanceOf(InvalidRequestException.class)
+        .hasMessageContaining(key);
   }
 
   private ClusterBuilder describeTowlineCluster() {

@@ -25,6 +25,7 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringSerializer;
+import org.assertj.core.api.AutoCloseableSoftAssertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,6 +43,7 @@ class DeposedLeaderTest {
                 .addControllers(1, Distribution.TOWLINE)
                 .addBrokers(3, Distribution.TOWLINE)
                 .start();
+        var softly = new AutoCloseableSoftAssertions();
         var producer =
             new KafkaProducer<>(
                 Map.<String, Object>of(
@@ -70,18 +72,20 @@ class DeposedLeaderTest {
               producer.partitionsFor(TOPIC).stream()
                   .allMatch(info -> info.leader().id() == successor.getId()));
       var second = producer.send(new ProducerRecord<>(TOPIC, 0, null, "second"));
-      assertThat(second.get().offset()).isEqualTo(1);
-      assertThat(first.get().offset()).isZero();
+      softly.assertThat(second.get().offset()).as("offset of the second batch").isEqualTo(1);
+      softly
+          .assertThatCode(() -> assertThat(first.get().offset()).isZero())
+          .doesNotThrowAnyException();
 
       assertThat(produceBatch(successor, 0)).isEqualTo(ErrorCode.NONE);
       cluster.getNodes().stream().filter(node -> !node.equals(former)).forEach(Node::pause);
       former.resume();
       // An empty response would be an end of file for librdkafka.
-      assertThat(fetchRecords(former, 0)).isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER);
-      assertThat(listEndOffset(former)).isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER);
-      assertThat(fetchRecords(former, 2)).isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER);
-      assertThat(produceBatch(former, 0).isRetriable()).isTrue();
-      assertThat(produceBatch(former, 2)).isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER);
+      softly.assertThat(fetchRecords(former, 0)).isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER);
+      softly.assertThat(listEndOffset(former)).isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER);
+      softly.assertThat(fetchRecords(former, 2)).isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER);
+      softly.assertThat(produceBatch(former, 0).isRetriable()).isTrue();
+      softly.assertThat(produceBatch(former, 2)).isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER);
     }
   }
 

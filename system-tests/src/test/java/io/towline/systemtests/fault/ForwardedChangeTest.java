@@ -57,10 +57,10 @@ class ForwardedChangeTest {
       Node broker = cluster.getBrokers().getFirst();
       assertThat(createTopic(broker)).isEqualTo(ErrorCode.NONE);
 
+      verifyCommittedDeletionIsNotResent(cluster, network, broker);
       if (!controllers.isStock()) {
         verifyDelayedCopyIsRefused(cluster);
       }
-      verifyCommittedDeletionIsNotResent(cluster, network, broker);
       verifyUndeliveredDeletionIsResent(cluster, network, broker);
     }
   }
@@ -100,8 +100,9 @@ class ForwardedChangeTest {
     cluster.waitUntil("the deletion", () -> createTopic(leader) == ErrorCode.NONE);
     leader.kill();
     network.closeListeners(leader);
-    assertThat(deletion.get()).isEqualTo(ErrorCode.REQUEST_TIMED_OUT);
+    ErrorCode deletionError = deletion.get();
     assertThat(createTopic(broker)).isEqualTo(ErrorCode.TOPIC_ALREADY_EXISTS);
+    assertThat(deletionError).isEqualTo(ErrorCode.REQUEST_TIMED_OUT);
     network.removeImpairment(responses);
     network.openListeners(leader);
     leader.start();

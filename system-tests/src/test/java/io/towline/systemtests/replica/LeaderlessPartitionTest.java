@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every broker stops at once. No case uses an unclean election. */
 class LeaderlessPartitionTest {
@@ -114,13 +115,16 @@ class LeaderlessPartitionTest {
     }
   }
 
-  @Test
-  void topicIsCreatedBesideStoppedBrokersAndSurvivesAWipeOfItsOnlyInSyncReplica() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void topicIsCreatedBesideStoppedBrokersAndSurvivesAWipeOfItsOnlyInSyncReplica(
+      boolean isControlledShutdown) throws Exception {
     try (Cluster cluster = describeCluster(Distribution.TOWLINE).start()) {
       // Only a broker that leads a partition is marked as in controlled shutdown.
       TopicFixture.create(cluster, "events").sendRecords(1);
-      cluster.getNode(101).terminate();
-      cluster.getNode(102).terminate();
+      List<Node> stopped = cluster.getBrokers().subList(0, 2);
+      stopped.forEach(isControlledShutdown ? Node::terminate : Node::kill);
+      cluster.waitUntilServing();
       var topic =
           new TopicFixture(cluster, new NewTopic("empty", Optional.of(1), Optional.empty()));
       topic.waitForIsrSize(1);

@@ -2,6 +2,7 @@ package io.towline.systemtests.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.testkit.AdminOperations;
 import io.towline.testkit.ChildProcess;
 import io.towline.testkit.Cluster;
 import io.towline.testkit.ClusterBuilder;
@@ -43,8 +44,13 @@ class RestoredMetadataTest {
       topic.sendRecords(1);
       cluster.getNode(103).swap(distribution);
       topic.waitForIsrSize(3);
-      singleReplicaTopic.sendRecords(1);
       cluster.getNode(101).terminate();
+      for (int count = 0; count < 6; count++) {
+        // The removal of a replica raises the leader epoch.
+        AdminOperations.reassignPartition(cluster.getAdmin(), "single", 0, List.of(103, 101));
+        AdminOperations.reassignPartition(cluster.getAdmin(), "single", 0, List.of(103));
+      }
+      singleReplicaTopic.sendRecords(1);
       topic.sendRecords(1);
       cluster.getNodes().stream().filter(Node::isStarted).forEach(Node::kill);
 
@@ -67,11 +73,11 @@ class RestoredMetadataTest {
       cluster.waitUntilServing();
 
       topic.waitForIsrSize(3);
-      for (TopicFixture restored : List.of(topic, singleReplicaTopic)) {
-        // With a reused producer id, this first batch would be dropped as a duplicate.
-        restored.sendRecords(1);
-        restored.assertRecords();
-      }
+      // With a reused producer id, this first batch would be dropped as a duplicate.
+      topic.sendRecords(1);
+      singleReplicaTopic.sendRecords(1);
+      topic.assertRecords();
+      singleReplicaTopic.assertRecords();
       assertThat(cluster.findStockFaults()).isEmpty();
     }
   }
