@@ -64,7 +64,8 @@ record NodeReport(
                 .orElseGet(() -> describeWithoutProgress(quorum.status(), quorum.getLeaderId())),
             node.publisher().getImage(),
             brokerId -> suspicions.containsKey(brokerId) ? suspicions.get(brokerId).reason() : null,
-            /* handovers= */ _ -> null),
+            voterId ->
+                voterContacts.containsKey(voterId) ? voterContacts.get(voterId).handover() : null),
         Latency.summarize(history.getCommitLatenciesNanos()),
         Latency.summarize(history.getSyncLatenciesNanos()),
         history.getElections(),

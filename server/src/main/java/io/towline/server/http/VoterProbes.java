@@ -3,27 +3,35 @@ package io.towline.server.http;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.config.NodeSettings.Role;
 import io.towline.network.RequestSender;
+import io.towline.node.admin.StatusValues;
 import io.towline.protocol.message.common.ApiVersionsRequest;
 import io.towline.protocol.message.quorum.Listener;
+import io.towline.raft.Handovers;
 import io.towline.server.client.ToolClient;
 import io.towline.server.status.NodeComponents;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Checks which voters answer this node, since only a leader learns that from the Raft protocol. It
- * sends requests only while a status page is open. Thread-safe.
+ * Checks which voters answer this node, since only a leader learns that from the Raft protocol, and
+ * reads their last handovers. It sends requests only while a status page is open. Thread-safe.
  */
 final class VoterProbes {
   private static final int TIMEOUT_MS = 1500;
   private static final long MAX_AGE_NANOS = Duration.ofSeconds(2).toNanos();
 
-  /** The {@code address} of a voter's controller listener, and whether it answered there. */
-  record Contact(String address, boolean reachable) {}
+  /**
+   * The {@code address} of a voter's controller listener, and whether it answered there.
+   *
+   * @param handover the voter's {@link Handovers#describeLastHandover}, or null if it reported none
+   */
+  record Contact(String address, boolean reachable, @Nullable String handover) {}
 
   private final NodeComponents node;
 
@@ -52,7 +60,7 @@ final class VoterProbes {
               listeners.stream()
                   .filter(listener -> listener.name().equals(listenerName))
                   .findFirst()
-                  .ifPresent(listener -> probes.put(id, probeVoter(listener))));
+                  .ifPresent(listener -> probes.put(id, probeVoter(id, listener))));
       contacts =
           probes.entrySet().stream()
               .collect(Collectors.toMap(Map.Entry::getKey, probe -> probe.getValue().join()));
@@ -61,7 +69,7 @@ final class VoterProbes {
     return contacts;
   }
 
-  private CompletableFuture<Contact> probeVoter(Listener listener) {
+  private CompletableFuture<Contact> probeVoter(int voterId, Listener listener) {
     String address =
         ToolClient.formatAddress(
             InetSocketAddress.createUnresolved(listener.host(), listener.port()));
@@ -71,9 +79,17 @@ final class VoterProbes {
             .createSender(listener.host(), listener.port());
     return sender
         .send(ApiVersionsRequest.DEFAULT, TIMEOUT_MS)
-        .handle((_, failure) -> {
-          sender.close();
-          return new Contact(address, failure == null);
-        });
+        .thenCompose(_ ->
+            sender
+                .send(StatusValues.buildRequest(voterId, Handovers.STATUS_KEY), TIMEOUT_MS)
+                .thenApply(StatusValues::readValue)
+                .exceptionally(_ -> Optional.empty()))
+        .thenApply(handover ->
+            new Contact(
+                address,
+                /* reachable= */ true,
+                handover.filter(text -> !text.isEmpty()).orElse(null)))
+        .exceptionally(_ -> new Contact(address, /* reachable= */ false, null))
+        .whenComplete((_, _) -> sender.close());
   }
 }

@@ -89,5 +89,12 @@ class SlowControllerTest {
     cluster.waitUntil(
         "the reason in the status",
         () -> ChildProcess.run(command, cluster.getDirectory()).requireSuccess().contains(reason));
+    for (Node voter : cluster.getControllers()) {
+      if (!voter.getDistribution().isStock()) {
+        cluster.waitUntil(
+            "the reason in /status.json of " + voter,
+            () -> voter.fetchHttp("/status.json").body().contains(reason));
+      }
+    }
   }
 }
