@@ -35,9 +35,34 @@ that a power loss had removed from a newly rolled segment.
 
 ## The scan
 
-Stock's `.index`, `.timeindex`, `.txnindex`, `.snapshot` and epoch files could replace the two reads of every segment. That was not
-built: the scan has one source of truth and also checks each checksum. It is the main cost for large brokers. State that only
-stock's snapshot has, that of producers whose records are all deleted, is lost; such a producer continues after one retry.
+The first conversion read every segment twice: one source of truth, and every checksum checked. Its time grew with the data, whereas
+stock restarts without reading any. After a crash it still does that. After a clean shutdown it now trusts what stock itself would trust.
+
+**Offsets.** Stock indexes a batch's position by its last offset, and Towline by the end of the batch before it.
+
+| Option | Verdict |
+|---|---|
+| Read the header at each kept entry | At one entry in 16 KiB, read-ahead makes that a scan |
+| Keep 64 entries for each segment | 64,000 random reads for each terabyte, and a later seek reads up to 16 MiB |
+| Keep stock's files and load them at the first read | I/O under the log's lock, and stock would find them outdated after a rollback |
+| **A second kind of entry: "this batch ends at or before the offset"** | Reads only the indexes, at most 20 bytes for each 4 KiB. Chosen |
+
+So the time is not strictly constant: it grows with at most 0.5% of the bytes. The first and the last indexed batch of each segment are
+compared with the indexes and the epoch file, and any disagreement falls back to the scan. Stock's index has no checksum, and an entry
+with too low an offset would skip records silently. A search therefore fails unless it passes the batch that such an entry points to.
+
+**Producers.** Stock's snapshot has only the last batch of each producer, but five or more can be unanswered.
+
+| Answer to the retry of an earlier batch | Verdict |
+|---|---|
+| OUT_OF_ORDER_SEQUENCE_NUMBER, as stock | The client writes it again. These are the duplicates below |
+| Success, for every sequence from 0 | Loses a first batch that never arrived, since stock accepts any first sequence |
+| Replay a fixed tail of each log | 256 KiB are 300 MB for 1,200 replicas, and no size is always enough |
+| **A retriable error, while one scan of that partition finds the sequences** | Exact, and costs nothing without such a retry. Chosen |
+
+Batches above the high watermark are replayed, because a former leader often truncates them. Only the truncation of a marker reads the whole log.
+The snapshot has no marker offsets, so compaction keeps all markers of a converted producer until its next one or its expiry.
+A `.txnindex` that an operator has deleted is not noticed, by stock either.
 
 ## Replication
 
@@ -66,7 +91,21 @@ One of three brokers with 1,200 replicas and 714 MB in the page cache, without t
 
 With much more data, the scan makes the swap slower than stock's restart. That point was not measured.
 
-Two rounds of the fault harness with `MIXED_BROKERS` lost nothing, but both stored some idempotent records twice. The harness excuses that for
-the whole cluster once a broker is stock, so each affected partition was looked up in the logs. In each, a stock leader had answered
-OUT_OF_ORDER_SEQUENCE_NUMBER to a sequence that it already held, at about the offset of the second copies. Stock's producer snapshot keeps only
-the last batch, so it does not recognize earlier retries after a restart.
+## Duplicates in mixed clusters
+
+Fault runs with `MIXED_BROKERS` store some idempotent records twice. A Towline leader or follower could have caused that by a wrong
+refusal, a lost batch or its compaction. So two runs of two rounds (c9d646a2, seeds 1 and 2) kept the producers' logs, in which only
+Towline's errors have a message. These were joined with the brokers' logs and the history.
+
+| Of 918,462 acknowledged records | |
+|---|---|
+| Stored twice | 67 |
+| Of those, with a stock refusal of that partition after the first copy and before, or within 60 offsets of, the second | 67 |
+| Stock refusals of a sequence that the same message shows as already stored | 11, on plain and on compacted topics |
+| Of those, by a process that had started within 27 s, after the client's first errors | 11 |
+| New producer epochs; those within 3 s of such a refusal | 9; 9 |
+| Towline's sequence errors; those for a sequence below the expected one | 76; 0 |
+
+Stock's snapshot keeps one batch for each producer, so a restarted broker does not recognize the retry of an earlier one, and the Java
+client sends it again in a new epoch. `LateRetryTest` shows that refusal in a cluster that has never had a Towline node, and then that Towline
+confirms the same retry on the same directory.
