@@ -55,3 +55,31 @@ slowest, which keeps a stuck broker from stopping bulk work.
 replicas. Unpaced, that broker merges its backlog into a few large deltas and is never idle. Paced, it pays each delta's fixed
 cost 25 times, and the last completions wait for stock's 500 ms polls and 1 s fetch backoff after the last admission. Those costs
 were read from stock's source, not profiled.
+
+## The rules as built
+
+| Queue | Holds | Served |
+|---|---|---|
+| Registration | Broker registrations | First, one at a time. The other queues are served in between |
+| Urgent | Heartbeats | At once |
+| Failover | Fencing, one broker at a time; elections of missing leaders; ElectLeaders that is unclean or names fewer than 100 partitions; UnregisterBroker | Next, and never paced. Small changes pass between its steps |
+| Normal | Other AlterPartition requests; other requests with fewer than 100 items | At once, unless the typical broker lacks too many of them |
+| Completion | AlterPartition that only enlarges ISRs, of moving partitions or of at least 100, none below its minimum ISR | With compression, together in the next bulk batch. Otherwise as fast as the brokers apply them |
+| Bulk | Larger requests, periodic preferred elections | As fast as the brokers fetch and apply them |
+
+A request for a full queue gets `REQUEST_TIMED_OUT`. The log is one queue, so a change waits for the records ahead of it. One rule
+bounds that wait: a class of writes is admitted while the part of it that the brokers lack fits a window, which is what they have
+recently taken in two round trips plus a delay.
+
+| Writes | Brokers | Delay | Smallest window |
+|---|---|---|---|
+| Bulk, until fetched | All but the slowest tenth | `towline.controller.bulk.delay.ms` | 128 KiB, or 1,000 records |
+| Bulk and completions, until applied, as heartbeats report | The slowest, counted as at most twice as late as the next | `towline.controller.max.backlog.ms` | Twice that |
+| Normal, until fetched | All but the slowest tenth, or the slowest five if those are at most half | `towline.controller.max.backlog.ms` | 128 KiB |
+
+Brokers that have stopped or are catching up do not count, and neither does a write after 2 s, so writes proceed whatever the brokers
+do. Elections proceed 1,000 partitions at a time. Other requests are not divided, so on a slow link a small change waits for at least
+one request's transfer: 1,000 reassignments are 134 KB for each broker, or about 28 KB compressed.
+
+Batches from 512 bytes are compressed with zstd while every registered controller and broker is Towline. Stock reads them, so a
+rollback still works. `towline.controller.compression.enable` forces either choice.

@@ -75,3 +75,29 @@ behind one that cannot win.
 The voters elected in 4 ms, yet the observer's gap was 100 ms. It noticed the reset at the same instant as they did, asked
 a follower that had not yet noticed, was told the old leader, and waited a full interval. Its retry now starts at 2 ms and
 doubles.
+
+## The rules as built
+
+| Event | What a Towline voter does | What stock does |
+|---|---|---|
+| The leader's connection is reset or refused | Starts a pre-vote at once, 10 ms later for each voter with a lower id | Waits 2 s |
+| The leader is silent | Starts a pre-vote after 500 ms, if that leader has answered an idle Fetch early; otherwise after 2 s | Waits 2 s |
+| Two voters start together | The one with the shorter log, then the higher id, waits 250 ms. The winner of a pre-vote waits up to 50 ms for the remaining answers, so that only one becomes a candidate | Often splits the vote, then waits 1 to 2 s |
+| The leader stops cleanly, or `towline quorum transfer` | The leader stops appending until its successor has the whole log, for at most 200 ms; the successor skips the pre-vote | Followers deny the first pre-vote |
+| The leader's disk or link is slow, or the brokers cannot reach it | [Commits without that disk, or hands over](../docs/quorum.md#a-slow-leader) | Keeps the leader, unless it stalls |
+| The node itself was paused | Does not count the pause toward any timeout | Times out on waking |
+| A broker asks for the leader during an election | Holds the Fetch until it can name the new leader, unless its own disk is slow | Answers at once, and is asked again |
+
+A follower grants a pre-vote only if it has lost the leader too, or the leader has resigned. Fast failover therefore
+needs a majority of Towline voters, and one voter's suspicion costs nothing. A leader that pauses for longer than
+`towline.quorum.suspicion.timeout.ms` is replaced, which costs one election.
+
+A broker can learn of an epoch from a voter that then loses its disk, and it follows no leader of an earlier epoch. If it
+keeps asking for 4 s and its log is a prefix of the quorum's, a voter adopts that epoch, which costs one election.
+
+A follower installs a downloaded snapshot only if every batch has its checksum, the first is the header and the last is the
+footer. Otherwise it logs the reason and asks again; the leader's next snapshot replaces a damaged one.
+
+A 3.9 voter has no pre-vote. Towline asks it for its leader instead, and counts it as granting if it knows none. In a
+static quorum with a working leader, a Vote from a node outside `controller.quorum.voters` is denied and logged, and does
+not raise the epoch.

@@ -41,3 +41,37 @@ early: no check of the log at seed 9, no wait for a later epoch at seed 0, and N
 - A stock broker resends after a lost connection, and no controller can recognize the copy.
 - A controller that was just swapped back counts as enforcing the epoch until the broker has its new registration.
 - Quotas, tokens, features and ACL deletions are compared by record type alone, so an unrelated change of that type prevents a resend.
+
+## The rules as built
+
+### Answers
+
+| Request | Answered when |
+|---|---|
+| Writes records | They have committed. Each record passes the strict replay before it is appended |
+| Writes none, but depends on state: a refusal, `validateOnly`, a listing | A batch appended after its arrival has committed, so a deposed leader cannot answer it. An idle controller writes a no-op for this |
+| A heartbeat that changes nothing | At once |
+| Reaches a standby, or has appended nothing when leadership ends | At once, with `NOT_CONTROLLER` |
+| An admin change that is appended but uncommitted when leadership ends | The log shows its outcome: the result if it has committed, `NOT_CONTROLLER` if it never will. `REQUEST_TIMED_OUT` after 5 s, at shutdown, or if only part of it has committed |
+| A node's own request in that state, such as a registration or an ISR change | At once, with `NOT_CONTROLLER`. Its records may still commit, and it is safe to repeat |
+
+Topic creation, deletion and growth, reassignments and config changes are atomic: one batch of
+[bounded size](../docs/limits.md#controller-and-quorum). A larger request gets `POLICY_VIOLATION`. Fencing, ISR changes and elections are split over
+batches, in an order in which a successor can continue from any prefix.
+
+### Forwarding
+
+A Towline broker sends each client's admin request to the active controller on a connection of its own: at most 16 small requests
+and 16 bulk ones at a time. If no result comes back, it decides from the committed log whether to resend.
+
+| The first copy | The broker |
+|---|---|
+| Was never written to a connection, or got `NOT_CONTROLLER` from a Towline controller | Resends |
+| Is unanswered by a Towline controller | Resends once a later epoch has committed with no record that the request could have written. The connection's client id names the epoch, and the controller refuses a delayed copy in any other |
+| Went to a stock controller or an earlier Towline release | Resends once that controller has answered `NOT_CONTROLLER` or refuses connections, and a later record has committed with no such record before it |
+| May have taken effect, or is undecided after 15 s | Answers `REQUEST_TIMED_OUT`, which clients do not resend on. Read the state to learn the outcome |
+| Is unanswered, and has more than 256 KiB or 4 ACL filters, or has lost two connections | Answers `REQUEST_TIMED_OUT`, because the request may be what ended the controller |
+
+The broker replies once its own metadata has the change, so that the client's next request to it sees the change. After a creation, an election, a feature or broker change, or a
+config change of a topic that it leads, it also waits for its replicas. A Towline controller reports the change's offset with its response; under a stock one
+the broker asks for the high watermark instead.

@@ -79,3 +79,32 @@ unfencing, which was 10.9, 8.9 and 11.7 s after the first fencing.
 
 The cluster simulation lost its operator: it used to send an unclean election, and to stop checking that partition if a disk had been lost. With
 restored volumes, reboots and power losses of all brokers added, 12,000 seeds passed without one.
+
+## The rules as built
+
+A leader is the first live replica, in assignment order, of:
+
+1. the in-sync replicas (ISR);
+2. if the ISR is empty, the eligible leader replicas (ELR): those that left the ISR when it was below
+   `min.insync.replicas`, and so missed nothing that was acknowledged.
+
+If every member of an ISR stops sending heartbeats, all of them enter the ELR.
+
+A broker that cannot verify its disk leaves both lists when it registers. That is a stock broker after any crash, and a
+Towline broker whose disk is empty, damaged or rolled back, or that has [lost its witness](../docs/storage.md#data-directory) in a power loss.
+
+### Log comparison
+
+For a partition without a leader, the controller asks every live replica where its log ends. It elects the latest log once all of
+them have answered, and they include either
+
+- two replicas that were in the ISR or the ELR when the partition fell below its minimum ISR, or
+- every replica.
+
+One of those then has every acknowledged record, even if another lost its disk. A new active controller does not know which
+replicas have left the ELR, so it may need every replica.
+
+The questions are Fetch and ListOffsets requests with replica id -2, for up to 2,000 partitions each.
+
+Without the ELR feature, a comparison needs every replica, and a stock broker that was the last in-sync replica leads again without one,
+unless the replica's directory id is gone (`metadata.version` 3.7-IV2 or later), or it reports the epoch of an earlier shutdown, as a restored backup does.

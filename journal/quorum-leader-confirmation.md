@@ -21,3 +21,10 @@ response reconnects. The first response on a connection does not count, because 
 Replicas are exempt. A starting voter asks DescribeQuorum before it fetches, so a leader that needs it for a majority could never answer.
 
 The cost is one round trip to a follower for each client's DescribeQuorum, or the follower's sync if it is writing. We did not measure it on real processes.
+
+## The rules as built
+
+Before a leader answers a client's DescribeQuorum or leadership transfer, a majority must have fetched from it after the
+request arrived. That takes one round trip to the followers, and no clock. A deposed leader holds the request until it
+resigns, at most 3 s, and then answers NOT_LEADER_OR_FOLLOWER. Other replicas, whose client id starts with `raft-client-`, are
+answered at once: they take no such answer as final.

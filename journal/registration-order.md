@@ -25,3 +25,21 @@ lead with an empty log, and the records are lost. Such a replica now leaves the 
 
 A stock broker that keeps its directory id still stays. Removing it after every crash would make the partition wait for all its replicas,
 and for good after a rollback to stock controllers.
+
+## The rules as built
+
+| Event | The broker is fenced |
+|---|---|
+| Its process ends | At once: its heartbeat connection closes, and every registered listener that used to accept refuses. A restart can register immediately |
+| Its process ends during a controller failover | By the same probe, once a live broker would have sent a heartbeat: 640 ms after the election, 160 ms for the previous leader's own broker, and 5 s for any stock broker |
+| Its process ends while the controllers are down | When its restarted process asks to register the same address, and that address still refuses |
+| Its machine or network fails, or it hangs | After `broker.session.timeout.ms` (9 s) without a heartbeat. A Towline broker's partitions [move after 600 ms](../docs/slow-brokers.md) |
+| Controlled shutdown | When it leads nothing and every active broker has applied that change. A restart can register immediately |
+
+A heartbeat renews its lease on arrival, however busy the controller is. Time in which the controller was paused does
+not count, and a new active controller grants every unfenced broker a full lease. So where only the lease decides,
+elections less than 9 s apart keep a dead broker unfenced, and its restarted process waits.
+
+A delayed registration of an ended Towline broker cannot replace its successor's. The request must name the registered epoch: as its
+previous epoch, or as `-2 - epoch` if the broker cannot vouch for that epoch's records. With a stock controller or a stock broker, a
+delayed request can replace a registration that has no lease, and that broker must then be restarted.

@@ -33,3 +33,9 @@ The data batches first came directly before the forced record. Start-up refused 
 without a LeaderChange record counts as damage. A LeaderChange without voters now opens the epoch.
 
 Skipping the reset when the compared directories are a majority was rejected: they can all be backups. The operator says so with `--keep-leaders`.
+
+## What `quorum recover` writes
+
+The command appends its records in an epoch at least 1,000 above any that it saw, so that every other copy yields to this
+log, and marks the directory as current. It also raises leader epochs, partition epochs and the next producer id above those
+that the lost records can have used. The new values derive from the system clock, which must be set.

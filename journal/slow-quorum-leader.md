@@ -83,3 +83,20 @@ A suspicion timeout below 500 ms would not reach the brokers sooner, because the
 - **A handover from a stalled disk is free.** It delayed probes by 570 to 700 ms. The old leader held the brokers' Fetch until it could name the
   successor, whose BeginQuorumEpoch waited behind a vote that could not be stored. It now answers at once, and the longest probe takes 60 to 89 ms.
 - **A broker must ask a voter twice to count.** A stock broker asks one random voter every 2 s, so the handover took 18 s instead of 4.
+
+## The rules as built
+
+| `reason` | Condition |
+|---|---|
+| `slow_link` | For 2 s, delay or loss makes its round trips to a majority twice as long as another voter's, and 50 ms longer (`towline.quorum.slow.leader.threshold.ms`). That voter's disk writes must be as short |
+| `unreachable_for_brokers` | For 1 s, more brokers ask another voter for the leader than fetch from it |
+| `disk_stall` | One write takes 2 s (`towline.quorum.disk.stall.timeout.ms`) while the others commit. A disk that is only slow moves nothing, because the leader commits on its followers' disks |
+
+Nothing moves if all voters are equally slow, if the brokers have stopped, or for a short pause. A node that has handed over replaces no
+slow leader for 1 minute. Each repetition makes that four times as long, up to 64 minutes, and the node waits a sixteenth of it before
+its own next handover. The leadership does not return by itself.
+
+While a majority answers the leader late, or a broker searches for it, the voters send each other up to 200 probes a second. A probe is a
+Fetch in epoch 0. Stock voters answer probes but report nothing, so only a Towline voter takes over for the first two reasons. A leader
+that reaches half of the brokers keeps the leadership, and so does one whose link is slow only toward the brokers: use
+`towline quorum transfer`. If a second voter has a slow link, a handover for the last two reasons can choose it, and it then hands over in turn.

@@ -64,3 +64,38 @@ is cached, so most steps run no core code. Two first versions did not terminate:
 The search checks the invariant, not only its consequences, which shortens a counterexample by the election that would lose the record. With three extra
 initial states, each of six planted bugs needs one or two events. The real core had no violation; docs/simulator.md has the bounds. The search does not reach what needs
 five voters, W18 included, or a dynamic quorum.
+
+## The rules as built
+
+A voter *recovers* if its witness is missing, untrusted or ahead, its log is damaged, a write has failed, stock has run on the
+directory since, or the leader remembers it further ahead. It logs what it is waiting for, and is not ready.
+
+**A voter makes no promise that contradicts one that it may have forgotten.** The *epoch floor* bounds the epochs of such promises,
+and the *log floor* the records that committed on them.
+
+| State | It waits for | Meanwhile |
+|---|---|---|
+| Surveying | The epoch floor: the epochs of enough voters | It neither votes nor acknowledges, and fetches as an anonymous observer |
+| Unconfirmed | An intact log in every majority, no record on any voter, or an operator's decision | The same |
+| Catching up | The log floor: the leader's log end or, with no leader, the log ends of enough voters in an epoch above the epoch floor | It acknowledges. It votes only for a log that reaches the log floor |
+
+A log is *intact* if it has records and no sign of a loss, although it may be an old copy. One that has lost records, or was empty
+when the recovery began, is marked *incomplete* in its directory until the recovery ends. *Enough voters* are:
+
+- all of them, if every majority has an intact log;
+- after 4 s, for epochs only: so many that every majority has a current voter, such as 3 of the 4 others among five;
+- after 4 s, with the witness in memory, if no voter was current at its first answer (a stock voter always is): so many that every majority has two intact logs, such as 4 of 5.
+
+The 4 s only avoid a needless election. An absent voter can be a candidate one epoch above the others, so a survey without it puts
+the epoch floor there, which costs one election. If a majority has no leader 250 ms after the survey, the recovering voter
+raises the epoch itself.
+
+So if a majority is reformatted and any voter still has a record, no leader is elected. The recovering voters log why, and
+wait for [`towline quorum recover`](../docs/recovery.md#lost-majority). The recovered voter reports that decision with a reserved
+directory id in its pre-votes, which stock does not read.
+
+A new cluster takes the same steps, in a few milliseconds once all of its voters are up. Catching up reads DescribeQuorum, so with
+an authorizer each controller's principal needs `DESCRIBE` on the cluster.
+
+A dynamic quorum of one or two can have grown unknown to its other member. Its voter therefore waits 4 s for a leader after a reboot and, if
+`controller.quorum.bootstrap.servers` lists more controllers, for all of them.

@@ -61,3 +61,13 @@ entry has 3 in 10,000. We read 36, all with witnesses in memory. In 22 a majorit
 starts its faults at time 0. In the other 14 a majority rebooted while the voter set was changing or named a replaced disk. None lost a record.
 
 `towline.quorum.witness.sync.always=false` could lose commits. It now means "in memory", which is as fast and safe, and the periodic sync is gone.
+
+## The rules as built
+
+A Fetch is an acknowledgement and a vote is a promise. Before each, a voter records its epoch, vote and durable log end in a
+*witness* file that no snapshot of its data includes. A directory that is not behind its witness is current.
+
+The directory and its witness share a random id. A start without that witness, on another host for example, changes the id, so the
+witness that stayed behind is not trusted again.
+
+A starting voter also asks the leader, which detects a witness that was rolled back with the data only if it has led since before the loss.
