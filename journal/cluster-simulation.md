@@ -66,3 +66,105 @@ quorum elected the third voter's shorter log instead of waiting.
 Consumer groups, retention, compaction, several directories per broker, and stock brokers. One data directory is lost at
 a time. A seed that loses disks cancels no reassignment, since a cancellation may drop the second copy on purpose; and if
 it needs an operator's unclean election, the record checks of that partition end there, which the run counts.
+
+## The simulator as built
+
+### Scenarios
+
+| Scenario | Production code that it runs |
+|---|---|
+| `quorum` | The consensus core, its disk worker, and the real log, snapshot, `quorum-state` and witness files, for 1 to 5 voters with spare controllers and an observer |
+| `disk-loss` | The same, with the faults [aimed at recovery](#faults) and 3 to 7 voters |
+| `cluster` | The same, with the controller and the brokers' registration, heartbeats, controlled shutdown, forwarding and partition replication under producers, consumers and admin requests |
+| `transactions` | `cluster`, with both coordinators, producers of `transaction.version` 2 that exit or are replaced, and `read_committed` readers. It checks atomicity, aborted reads, fencing and hanging transactions |
+
+Threads, sockets, frame encoding and the observer fan-out are not simulated; the [fault harness](../docs/fault-harness.md) covers them.
+
+A fifth of the `quorum` runs mix in a model of stock 4.4 or 3.9 voters, and any run may have a stock observer. The model has
+stock's timers and rules for granting, and fails the run on a message that would halt a real stock node. It was written from
+stock's source, shares Towline's log code, and votes in static quorums only.
+
+### Faults
+
+Each run draws a subset. Faults come at random times, and also within milliseconds after a node changes its epoch or vote.
+
+| Kind | Faults |
+|---|---|
+| Process | Kill, clean shutdown, pause, power loss on one node, several or all, crash between two file operations, slow state machine |
+| Network | Partition, one-way partition, one failed link, loss, delay spikes that reorder, connection resets |
+| Disk | Stall, failed sync, full disk, lost write, torn write, bit flip, truncated file, wiped or restored directory, restored volume on a rebooted host, lost witness on one node or on all, wiped majority |
+| Slow machine | Slow disk, slow link, silence toward all nodes or toward the other role; once or flapping |
+| Machine, in `cluster` | Slow disk, slow link or silence, once or flapping. Afterwards no broker may stay suspected |
+| Operator | Wall clock jump, leader transfer, voter addition and removal, auto-join, upgrade to `kraft.version` 1 |
+
+Faults that lose data stay within what is promised: a minority of voters at a time, no stock voter, and none of the
+[limits of the witness](../docs/quorum.md#limits). The exception is the wiped majority, in about one of eight runs: the quorum may
+then wait for an operator, but no leader may lack a committed record.
+
+Independent faults rarely hit the few disks that hold a record. `disk-loss` therefore chooses its victims in two more ways,
+within the same limits:
+
+- **Sequences.** It cuts the leader off from most followers or stalls its disk, damages the follower with the latest log,
+  reconnects another, holds back the best follower's Vote requests, and takes the leader's disk or power. Steps are delayed,
+  swapped, repeated and left out at random.
+- **Triggers.** A voter loses its disk right after it has acknowledged an uncommitted record, voted, committed or answered a
+  recovering voter, or when another has just recovered. Meanwhile single links and message types are delayed for seconds.
+
+In both scenarios, half of the runs keep the witnesses in memory, where a power loss erases them, and a quarter give each voter its own timeouts.
+
+### Checks
+
+| When | Check |
+|---|---|
+| A leader advances its high watermark | The record is of its epoch, and a majority of the disks has synced it |
+| A node becomes leader | No node has led that epoch, and its log holds everything committed |
+| A node grants a vote | It has granted no other in that epoch |
+| A node delivers records or a snapshot | They continue its history without a gap, equal every other node's, keep the order of the appends, and are committed |
+| A node starts | It reports damage only if its disk has had a fault; crashes and power losses are none |
+| An observer is sent records | They are committed |
+| A topic is created or deleted through a broker | No request takes effect twice or is refused for its own effect, and the broker has the topic that it confirms. A quarter of the controllers lack the [epoch fence](../docs/controller.md#admin-requests), as stock ones do |
+| A broker lists an end offset, or refuses a position or a sequence | The answer accounts for every record that clients knew of, also on a broker that only clients can reach |
+| A partition has a leader | Its log has every acknowledged record, also after one broker's volume was wiped or restored and all brokers lost power. No run uses an unclean election |
+| The faults have stopped | Within 60 simulated seconds every node has recovered and delivered a new record |
+
+If the healthy voters are no majority and the quorum is [waiting for an operator](../docs/quorum.md#recovery), the run follows the runbook for a lost majority, and then
+applies the same checks. It ends instead if a wiped majority has left no log with every committed record.
+In `disk-loss`, once the faults have stopped, the load pauses while more than 100 records are uncommitted.
+
+`PlantedBugTest` shows that the checks can fail. It compiles 17 one-line bugs into private copies of the core, such as
+acknowledging before `fsync`, committing an old epoch, voting twice and voting on an empty disk. Random seeds catch each
+as a safety violation. `StalledVoterTest` does the same for pre-vote: 20 pauses of 8 s cause no election, and cause several
+once pre-vote and the clock's allowance for pauses are both removed.
+
+### Exhaustive search
+
+`--search N` runs the real core and disk worker of three static voters on a deterministic schedule, and tries every sequence of N
+events. It starts from four states: converged, a lagging follower, a deposed leader, and an acknowledged record that has not committed.
+
+| Event | Choices |
+|---|---|
+| On a voter | Append, expiry of all its timeouts, disk stall, restart, reboot, wiped disk, restored directory, restored volume. One voter at a time loses data |
+| On the network | One node disconnected, one node or one link delayed, or no fault |
+
+An event can come whenever all voters wait for a timer, and `--preemptions` of them between any two messages or disk writes.
+After every step the search checks that an epoch has one leader, that a leader has every commit, and the
+[invariant of recovery](../docs/quorum.md#recovery): no majority may acknowledge below an elected epoch, or vote without a committed record.
+States are compared by a 64-bit hash of the core's fields, with timers reduced to expired, short or long. Files, snapshots, voter
+changes and stock voters are left to the seeds.
+
+| Events | Preemptions | Quorum states | Voter states | Violations | Time on 4 threads of a busy host |
+|---|---|---|---|---|---|
+| 2 | 2 | 0.70 million | 185,000 | 0 | 23 s |
+| 3 | 0 | 5.4 million | 802,000 | 0 | 205 s |
+
+`RecoverySearchTest` runs 2 events, and 1 with a preemption. It also plants six bugs in recovery, and the search catches each.
+
+### The long run
+
+Seeds from 0 at commit cabde00, on AMD EPYC virtual machines. None failed.
+
+| Scenario | Seeds | Simulated hours | Faults | Elections | Core-hours |
+|---|---|---|---|---|---|
+| `quorum` | 1,000,000 | 2,638 | 15.9 million | 3.3 million | about 2 |
+| `disk-loss` | 1,000,000 | 3,038 | 10.0 million | 4.4 million | about 2.5 |
+| `cluster` | 100,000 | 310 | 1.0 million | 317,000 | about 1 |

@@ -78,3 +78,32 @@ One run each, unpinned, one controller, three brokers on one disk, load average 
   The disk's own rate was not measured in that run.
 - Reading back misses stock's rate. A cold read is checked against its CRC and copied through the
   heap, where stock uses `sendfile`. That path was not profiled, and `sendfile` was not tried.
+
+## The rules as built
+
+Typical traffic is small requests on many connections, so the cost per request, per connection and per idle partition
+decides. A few event loops own the connections; there is no thread per peer or partition. Replication uses stock's Fetch
+sessions, woken by changed partitions only. A follower with a new partition ends its long poll by sending another request behind it. One group-committed write-ahead log per data directory makes `acks=all`
+durable with one `fdatasync` for all partitions ([storage.md](../docs/storage.md)).
+
+An accepted connection moves between three groups of event loops: `network` for a client's small requests, `bulk` for its large ones, and
+`cluster` for heartbeats and replication. The codecs reserve memory before they allocate, from one budget for each node ([limits.md](../docs/limits.md#memory)).
+
+- The leader syncs while its followers fetch. A follower fetches again only after its own sync, so its fetch offset is its acknowledgement.
+- Consumers read below the high watermark: the lowest durable offset in the in-sync replica set (ISR).
+
+When the ISR has exactly the minimum size, an acknowledgement also waits until the followers have received the new high watermark. This costs one round trip, and keeps the record fetchable if the leader fails next.
+
+### Followers
+
+A broker has one connection and one fetch session for each leader that it follows. Requests and responses list only the partitions that changed, so an idle partition costs nothing.
+A stock follower can have up to 64 sessions, one for each of its `num.replica.fetchers`. With a stock leader, a new partition waits for the current poll, up to `replica.fetch.wait.max.ms`.
+
+| Event | What happens |
+|---|---|
+| A follower lags by more than `replica.lag.time.max.ms` (30 s) | The leader asks the controller to remove it from the ISR |
+| A follower stalls, or is much slower than the others | The leader [removes it sooner](../docs/slow-brokers.md), if the ISR keeps its minimum size |
+| A follower's broker exits or loses its lease | The controller removes it |
+| A follower reaches the high watermark, and its broker is unfenced and not slow | The leader asks the controller to add it |
+| The leader changes | Followers start on the new leader within a few milliseconds of seeing the change. Clients get its address with their error, and a batch that reaches it early waits up to 100 ms for the election |
+| A follower's log differs from the leader's | It truncates to the end of the last leader epoch that they share, and logs one line |

@@ -208,3 +208,11 @@ See [snapshot-serving.md](snapshot-serving.md).
   had not served them from the disk after 200 s. With a 256 MiB tail the phase took 32 s, so the tail now grows with the snapshot.
 - The check for observers that never read closed a voter's connection, which had carried one anonymous survey Fetch before.
   It now closes only connections with an unwritten reply.
+
+## The rules as built
+
+Fan-out threads read a published view of the log and answer all observers
+from the segment's page cache or from one shared buffer. They send committed records only, so one reply carries the records and the high
+watermark that covers them. An observer that is far behind gets a snapshot, even if the log is still there,
+unless it may be a running stock broker.
+Catch-up threads send snapshots and old log, and if many observers need a snapshot at once the leader first writes a new one.

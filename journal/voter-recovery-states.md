@@ -62,7 +62,7 @@ The core holds callbacks and cannot be copied. A voter's state is therefore the 
 is cached, so most steps run no core code. Two first versions did not terminate: retries piled up on a delayed link, and behind a stalled disk.
 
 The search checks the invariant, not only its consequences, which shortens a counterexample by the election that would lose the record. With three extra
-initial states, each of six planted bugs needs one or two events. The real core had no violation; docs/simulator.md has the bounds. The search does not reach what needs
+initial states, each of six planted bugs needs one or two events. The real core had no violation; [cluster-simulation.md](cluster-simulation.md#exhaustive-search) has the bounds. The search does not reach what needs
 five voters, W18 included, or a dynamic quorum.
 
 ## The rules as built
