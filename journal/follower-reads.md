@@ -24,3 +24,12 @@ the polls of followers to which a consumer was redirected was considered and not
 client can keep its preference. The cost in throughput was not measured.
 
 The first version woke the session but did not mark the plan as urgent, so the poll went on; `FollowerReadTest` showed it.
+
+## The rules as built
+
+A follower serves committed records only, one network delay later than its leader. It answers `NOT_LEADER_OR_FOLLOWER`, with the
+leader as the preferred replica:
+
+- for an offset or an epoch that its log lacks, so that only a leader makes a consumer reset its position;
+- outside the ISR, without a lease from the controller, and until its log has been matched with a new leader's;
+- once its leader's response is 2 s overdue.

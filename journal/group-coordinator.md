@@ -64,3 +64,28 @@ the first member epoch is 2; and an unknown KIP-848 group is GROUP_ID_NOT_FOUND.
 
 The Java client hides the message of an authorization error but shows that of UNSUPPORTED_VERSION.
 librdkafka gives up only on the authorization error. The FindCoordinator version tells them apart.
+
+## The rules as built
+
+- A response is sent only when every earlier change in its partition is on the disks of all in-sync
+  replicas. If that fails, the request gets a retriable error and the partition is loaded again.
+- A response without a commit waits for a [leadership confirmation](../docs/replication.md#leadership-confirmation),
+  so a deposed coordinator gives only retriable errors, also to heartbeats.
+- Below `min.insync.replicas`, a coordinator serves offset fetches, descriptions, listings and classic
+  heartbeats. Other requests get COORDINATOR_NOT_AVAILABLE, and no session or offset expires.
+- A client assembles a listing from all brokers. So that it misses no group that moves meanwhile, a former
+  coordinator keeps listing its partitions, with current groups from its successor, and a restarted broker
+  does so for its replicas. This lasts 60 s, and only if the successor has started, or has answered a listing without
+  the partition, in that time, or is a stock broker.
+  The Java client and kafka-python remove duplicate groups; librdkafka 2.14 and kafkajs show them.
+  While a partition has no leader, a listing gets a retriable error.
+- A commit that lowers an offset may be a delayed one if its connection is older than the member's latest, or than the coordinator's return to
+  this broker. The coordinator closes that connection, and a live client repeats the commit on a new one.
+- A new coordinator serves once all that it loaded is committed. Members keep their ids and
+  partitions.
+
+Restart the consumers one at a time with `group.protocol=consumer`. The first converts the group as
+soon as it is stable; the others keep working as classic members, assigned by the broker. The same
+works in reverse. The group becomes a classic one again when a classic member joins it while it is
+empty. A group whose assignor attaches user data to assignments, such as Kafka Streams', cannot be
+converted.

@@ -66,3 +66,19 @@ isolated, deposed leader gave that response to a consumer that had started after
 | **Confirm once for each connection and read of a partition** | Chosen. A read ends when a response omits the partition, or after 250 ms without a request |
 
 A later end on that connection is at least the confirmed one. The cost was not measured; a scripted test asserts which responses wait.
+
+## The rules as built
+
+| Request | Answers that wait for the proof |
+|---|---|
+| ListOffsets, OffsetForLeaderEpoch, DeleteRecords, DescribeProducers | All. A follower describes its own producers without one |
+| A consumer's Fetch | `OFFSET_OUT_OF_RANGE`, a diverging epoch, and the first response at the end of a partition, which librdkafka reports as end of file. After 250 ms without a Fetch, the next one counts as the first |
+| Produce | Sequence and epoch errors, and refusals by the topic's settings |
+| Group and offset requests | All that do not wait for a commit of their own |
+
+The leader ends the polls of the followers that could be elected, and their next fetches are the proof. One round trip serves all
+partitions and waiting requests. If a follower is silent for 100 ms, the leader asks the controller. Without a proof in 2 s, the answer
+is `NOT_LEADER_OR_FOLLOWER`, or `NOT_COORDINATOR`. Like an acknowledgement, the proof does not cover an unclean election by an operator.
+
+Partitions with consumers are also confirmed once a second. While that fails, a Fetch at the high watermark gets
+`NOT_LEADER_OR_FOLLOWER`, so consumers leave an isolated leader after about 3 s.

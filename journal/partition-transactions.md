@@ -70,3 +70,20 @@ The noise exceeds any difference. The path gains two flag tests and a test of an
 
 With the guard's comparison removed, 250 simulator seeds passed: the marker must fall between the coordinator's answer and the append.
 `TransactionalAppendTest` scripts that order and fails.
+
+## The rules as built
+
+Every replica derives its open and aborted transactions from its log, also from one that a stock broker wrote.
+
+| Request | What the leader does |
+|---|---|
+| The batch that opens a transaction in the partition | Asks the coordinator first, which from Produce 12 on also adds the partition. The producer's later batches wait behind it. If a marker arrives meanwhile, it asks again |
+| A batch or a marker with an earlier producer epoch | `INVALID_PRODUCER_EPOCH`. In `transaction.version` 2, a marker must also be above the epoch of the open transaction |
+| A marker with an earlier coordinator epoch | `TRANSACTION_COORDINATOR_FENCED` |
+| Any other marker | Acknowledges it as with `acks=all`. It needs `ClusterAction` on the cluster, or `Alter`, as for `kafka-transactions abort` |
+| Fetch or ListOffsets with `read_committed` | Stops at the *last stable offset*: the first batch of a transaction whose marker is not below the high watermark |
+
+- While a live follower runs release 0.1.0, new transactions get `NOT_ENOUGH_REPLICAS` and the reason.
+- A producer with an open transaction neither expires nor is evicted.
+- An aborted transaction takes 24 bytes of the producers' memory until its marker is deleted. Once transactions take half of that
+  memory, the partitions that hold the most answer new transactions with `NOT_ENOUGH_REPLICAS` and the reason.

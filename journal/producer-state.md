@@ -53,3 +53,10 @@ The earlier test had requested a checkpoint before its kill.
 | Sync the state file before each removal | Followers and DeleteRecords remove on threads that do no I/O |
 | Log the state at the end offset | A truncation or a lost tail invalidates it |
 | **Log the state at the new start offset, ahead of the removal** | No further sync, and it describes only committed records. Chosen |
+
+## Eviction as built
+
+The state takes 160 to 256 bytes for each producer and partition, and at most a tenth of the heap. From three quarters of that, the
+partitions with the most state evict their least recent producers, and the broker logs a warning. Such a partition keeps the range of
+the evicted ids and their latest record timestamp, and refuses an unknown producer's batch that lies within both. A producer with
+current timestamps continues; one that writes old timestamps may need a restart, which gives it a new id.
