@@ -282,3 +282,8 @@ through loopback sockets. The overlap took it from 22.9 s (22.6–23.7) to 19.2 
 At 120,000 partitions the JVMs are two seconds
 old: on 16 cores, half of all samples were in the compilers, 11% in the fan-out, 9% in collections (two thirds of that in first touches
 of memory) and 2% in the controller thread.
+
+## Raising the delay
+
+With 1,000 simulated brokers on loopback, a `towline.controller.bulk.delay.ms` of 40 and 256 MiB in flight shortened a burst from 590 to
+410 ms, and raised the p99 of small changes from 70 to 190 ms.
