@@ -17,7 +17,7 @@ Each simpler rule was planted in a copy of the core and run against random seeds
 | No recovery; only ask the leader at start-up | A leader lacks committed records by seed 41 |
 | Survey epochs, then vote | The same, at seed 41 |
 | Both floors, but acknowledge during the survey | Two histories for one offset, at seed 8,175 |
-| Epoch floor, then log floor (chosen) | No violation in the long run of docs/simulator.md |
+| Epoch floor, then log floor (chosen) | No violation in [the long run](cluster-simulation.md#the-long-run) |
 
 The marker for "recovering" is a status in the witness, not a file in the directory. A missing witness already means
 recovering, so no crash or restore can drop the marker and keep the doubt.
