@@ -53,3 +53,27 @@ leader whose uncommitted records lay in the gap was told that it had not diverge
 Assigning a gap to the later epoch would be safe for followers, but would tell consumers of a truncation
 that never happened. Compaction now keeps the first header of each epoch. A log that 0.1.0 has already
 compacted keeps its later epoch starts.
+
+## The rules as built
+
+Both work on whole segments below the [last stable offset](../docs/replication.md#transactions). A segment without timestamps expires by the modification
+time of its file. Compaction merges small segments. Where `retention.ms` applies, a merged one spans at most
+`segment.ms`, since it expires with its newest record.
+
+Compaction keeps offsets, the latest record of each key, the first batch header of each leader epoch, and the last of each segment. For each
+idempotent producer that the partition remembers, it also keeps the headers of the last five batches and, in each
+segment, the last header without records. That header counts the producer's earlier sequences, so a replica that
+fetches the compacted log recognizes a retry of any age. A tombstone stays for one to two times
+`delete.retention.ms` after it was first compacted. A consumer receives a header without records only at the end of a response. One pass holds as many keys as fit in
+`log.cleaner.dedupe.buffer.size`; further passes do the rest.
+
+Compaction removes aborted records, and they supersede nothing. A transaction's marker stays while any batch or header of that transaction
+does, and for `delete.retention.ms` after that. The latest marker of a remembered producer also stays.
+
+A follower whose leader has compacted records after the follower's end may have missed a tombstone, so it discards its log and
+copies the partition again. The leader keeps the tombstones that such a copy has not reached, and a new leader epoch can restart the
+copy. To spare a restarting broker all this, a leader compacts a segment that a follower lacks only once it is one hour old, or
+`delete.retention.ms` or `max.compaction.lag.ms` if that is less.
+
+Deleted segments and partitions are renamed to `BASE.log.deleted` and `NAME.N-towline-delete`. A thread of its own removes those,
+so neither a checkpoint nor a shutdown waits for it.

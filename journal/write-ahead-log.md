@@ -97,3 +97,64 @@ Other programs shared the disk, and the noise exceeds these gains. Alternating r
 With the default heap **no gain is measurable**; the heap options changed between those two builds as
 well. With a touched heap the changes gain about 9% and reach the disk's rate. Stock's earlier 507 to
 650 did not recur. It does not sync, so its rate depends on the page cache and not on the disk.
+
+## Durability and recovery as built
+
+| Log | A record counts as stored after |
+|---|---|
+| Metadata | one `fdatasync` of its segment |
+| Partition, small appends | one `fdatasync` of the data directory's write-ahead log, shared by all its partitions |
+| Partition with `towline.log.wal.bypass.bytes` (32 KiB) or more waiting | an `fdatasync` of its segment, then one of the write-ahead log, which records only the new end |
+
+Appends and truncations change memory at once and reach the files later, in order. Recent batches
+are read from memory; older ones are read from their segment and checked against their CRC.
+
+A *checkpoint* writes all segments, syncs them with `syncfs` and starts the write-ahead log over. It
+runs after `towline.log.wal.checkpoint.bytes` (128 MiB), after 60 s, at start-up and at shutdown. A
+broker therefore needs Linux 5.8 or later, whose `syncfs` reports write errors, and runs best with a
+file system to itself. A partition has no files until its first record is written out.
+
+After a failed write or sync, the log or the data directory accepts nothing more. A second sync is
+never taken as proof: at the next start, whatever was not known to be durable is written again.
+
+### Metadata log
+
+Every batch is checked. No file changes until the node has recorded the outcome.
+
+| Finding | Outcome |
+|---|---|
+| The last batch reaches into a blank sector or past the end of the file | A torn write. It is cut off silently |
+| Any other invalid batch, a gap between segments, or a falling epoch | Damage. The valid prefix stays, and the node recovers from its peers before it votes |
+| The log ends below the offset in the node's witness | The same |
+
+### Data directory
+
+The checkpoint and the write-ahead log decide which partitions exist and where each ends. Segment
+bytes beyond that were never acknowledged and are dropped. Only the bytes that no index file covers
+are scanned. Whatever else recovery cannot use is kept in a [stray directory](../docs/storage.md#stray-directories).
+
+The broker claims its previous broker epoch, and so stays eligible to lead, only if nothing durable
+can be missing. Each finding below is logged, and withdraws the claim:
+
+| Finding | What happens to the data |
+|---|---|
+| The witness counts more commits than the directory has, as after a restore from a copy | It stays |
+| An invalid frame in the write-ahead log with a later one behind it | Replay ends there. The write-ahead log and later segment bytes are kept as strays |
+| Segments end before the recovery point, or in another epoch | The valid prefix is served. The rest, and its records in the write-ahead log, become a stray |
+| Segments before the last are missing | A partition's only replica serves the rest; a transaction whose marker is missing takes the outcome of its producer's next. Any other becomes a stray and is fetched again |
+| A partition directory that no checkpoint lists, or that has grown since a clean shutdown | It is taken as it is |
+| The checkpoint is missing or invalid | Every partition directory is taken as it is, from its first segment on. The write-ahead log is kept as a stray |
+
+A crash also withdraws the claim unless the witness survives it, because the volume may be an old snapshot. The controller then
+[compares logs](../docs/controller.md#log-comparison).
+
+| Witness | Survives | Cost of each commit |
+|---|---|---|
+| In memory, the default | The end of the process | One write to memory |
+| In `towline.witness.dir`, on another device | Also a power loss | A second sync |
+
+Damage in a part of a
+segment that an index covers shows when that part is read: each read checks the checksum, and the base
+offset and leader epoch that it does not cover, and the broker then
+[repairs the segment](../docs/replication.md#disk-failures). A damaged base offset that stays within a gap left
+by compaction is not detected.
