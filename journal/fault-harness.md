@@ -260,3 +260,52 @@ broker calls through the foreign function API.
 
 No rule requires a record to be fetchable while its leader is still down, only after the recovery. No client reads metadata
 from a controller that is catching up.
+
+## Faults, clients and checks as built
+
+In CI, `RandomFaultTest` runs one round of the first three commands and divides the faults among them.
+
+| Fault | Method |
+|---|---|
+| Kill one node, stop it cleanly, kill all nodes of a role, pause | Signals |
+| Partition: full, outbound, inbound, or from half of the nodes; slow link | A TCP proxy on each link, to which a preloaded library reroutes connections. Clients still reach every node |
+| A quorum or partition leader that only clients reach | A full partition of 4 s or 13 s, so that a successor takes writes |
+| Lost responses | The proxy holds what the quorum's leader sends to the brokers, and discards it when that leader is killed |
+| Stalled or slow disk | The library blocks `fsync` and `fdatasync`, or delays each by 20 to 500 ms. It misses a broker's `syncfs` |
+| Flapping | Four pauses, partitions or disk stalls of up to 1.2 s, as far apart |
+| Wiped disk or rollback of the whole volume, with or without a reboot | The copy is of a running, killed or stopped node. A reboot deletes the witness in memory. Never a stock voter. The role's next fault waits until the node has caught up |
+| Kill all nodes of a role and wipe one; kill all controllers and delete their witnesses | The same, but the nodes start while none leads |
+| Kill or reboot all nodes of a role and roll one back | That node starts 3 s before the intact ones. A voter starts with enough lagging voters to form a majority |
+
+| Variant | Effect |
+|---|---|
+| `DYNAMIC_QUORUM` | The quorum has `kraft.version` 1. A wiped voter is formatted with its former directory id |
+| `QUORUM_CHANGES` | Every few seconds, a client transfers the leadership, or removes a voter of a dynamic quorum or adds it again |
+| `SECURITY` | Every listener requires TLS with a client certificate and SASL PLAIN, and the authorizer is on |
+| `FOLLOWER_READS` | Each broker has its own rack, so the `read_committed` consumers read from every replica |
+| `TRANSACTION_VERSION_1` | Producers add their partitions themselves, and keep their epoch between transactions |
+| `STOCK_BROKERS` | The brokers are stock 4.4.0 |
+| `MIXED_BROKERS` | Two of the four brokers are stock 4.4.0, with three fetchers for each leader |
+
+| Clients | What they do | Check |
+|---|---|---|
+| One for each node, without retries | Race to create, grow, delete and validate one topic | `TopicCheck` searches for a linearization. A change runs at most once, and never after a controller's NOT_CONTROLLER. Refusals are left out while a stock controller may have given them |
+| One for each broker, without retries | Create and delete its own topics, with one replica and with one on every broker | `TopicCheck` as above. `PlacementCheck` requires the second creation to succeed whenever the first does |
+| One observer for each controller | Fetch the metadata log whenever that controller claims to lead | `QuorumLogCheck` compares leaders, epochs and batch checksums |
+| Stock admin client; one reader for each broker | Create numbered quotas in order; list them | `BrokerViewCheck` requires growing, committed prefixes |
+| Three stock producers, a live and a final consumer | Write and read records and tombstones, with skewed partitions and keys, on a plain topic, a compacted one, and a compacted one with 30 s of retention | `RecordCheck` requires one log for each partition. `CleanupCheck` allows only superseded and expired records to be missing, and no deleted value to return |
+| One for each broker, without retries | Ask for every partition's end offset; fetch its latest acknowledged offset | `EndOffsetCheck` requires one leader in each epoch, and offsets that never decrease in the order of the epochs. `StaleReadCheck` allows no end offset below one that a client had seen, and no OFFSET_OUT_OF_RANGE |
+| One idempotent producer for each topic | Send each batch to random brokers, also after its acknowledgement | `RetryCheck` allows no sequence error and no second offset |
+| A classic and a KIP-848 group; one offset reader for each broker; a stock admin client | Commit and fetch offsets; reassign the partitions under load | `RegisterCheck` requires the latest acknowledged value. Each group must read to the end |
+| Three stock transactional producers; `read_committed` consumers, two live and a final one for each rack; a reader of stable offsets | Commit and abort records and offsets on a plain and a compacted topic; continue after a successor has fenced them; leave transactions to time out | `TransactionCheck` requires that every reader sees a transaction once and completely, or that none sees any of it. Nothing aborted or fenced may be read, and each last stable offset must reach the end |
+| One that changes the quorum, without retries | Transfer the leadership; remove and add voters | A refusal must agree with the acknowledged changes, and the final voter set must be complete |
+
+Any error that is not retriable is a violation, and so are a record whose value has changed and a check that had no events.
+A stock broker may resend a change. It also gives outdated offsets and sequence errors and stores late retries twice, and a stock
+controller may refuse a placement. The report counts such answers without failing, as it does for a node that is not yet upgraded.
+The history must show that a stock node gave the answer or appended the second copy. Lost data always fails. `ReportTest`, `TransactionCheckTest` and `ClientChecksTest` show
+that each rule fails on a bad history. The load is about 1,000 records and 40 topic operations a second, so this tests correctness, not
+capacity. It changes no clock and flips no bit; the [simulator](../docs/simulator.md) does.
+
+One exception of stock's consumer is no violation: "Cannot set a new position without a valid current position", a race
+between two of the client's own threads. The group member restarts from its committed offsets, and the report counts it.

@@ -90,3 +90,39 @@ Histories that simpler recovery rules get wrong. All tests are in `LostDiskTest`
 | A former leader gets a diverging epoch and a higher high watermark | KAFKA-14704, KAFKA-13141 | simulator `ReplicationTest.formerLeaderTruncatesBeforeItCountsOrExposesAnything` |
 | A Fetch response has null records, or lists a topic twice | KAFKA-18646, sarama#1905 | `FetchTest.listsATopicOnceAndNeverSendsNullRecords` |
 | ApiVersions is newer than the server | franz-go#1011 | `ServerTest.answersATooNewApiVersionsInVersionZero` |
+
+## The tests of each guarantee
+
+*Harness* names a rule of the [fault harness](../docs/fault-harness.md).
+
+| [Guarantee](../docs/guarantees.md) | Checked by |
+|---|---|
+| Durable metadata | Harness: `acknowledged change survives`, `one committed log`, `committed log is never revoked`. `QuorumScenarioTest` |
+| One leader | Harness: `one leader per epoch`, `no commit by a deposed leader`. `PausedVoterTest` |
+| Prefix | Harness: `broker view has no gap`, `broker view is committed`, `broker view only grows`, `observer log has no gap`, `observers get committed records only` |
+| No wrong answer | Harness: `linearizable metadata`, `request takes effect at most once`, `topic creation needs only one live broker`, `no fatal error`. `ControllerEngineTest`, `VoterChangeTest` |
+| Records survive | Harness: `acknowledged record survives`. `ClusterScenarioTest` |
+| Once and in order | Harness: `one offset per record`, `one record per offset`, `producer order`, `reader order`, `only sent records are read`, `retry is stored once`. `LateRetryTest`, `ProducerStateTest`, `DeposedLeaderTest` |
+| No outdated answer | Harness: `end offset is current`, `acknowledged offset is in range`, `no sequence error`, `end offset only grows`, `one partition leader per epoch`. `LeadershipConfirmationTest`, `DeposedLeaderTest`, `ClusterScenarioTest` |
+| Follower reads | Harness with `FOLLOWER_READS`. `FollowerReadTest`, `RackAwareConsumerTest` |
+| Compaction and retention | Harness: `acknowledged record survives`, `deleted key stays deleted`, `retention removes only expired records`. `CompactorTest`, `CompactedReplicationTest`, `TombstoneReplicationTest`, `SegmentRepairTest` |
+| Data that a broker cannot place | `ManualDirectoryChangesTest`, `DataDirectoryTest` |
+| Committed offsets | Harness: `read returns the latest write`. `GroupDurabilityTest`, `GroupReadTest`, `DelayedRequestTest`, `TransactionTakeoverTest` |
+| Transactions | Harness: `a transaction is atomic`, `no aborted read`, `a fenced producer commits nothing`, `no hanging transaction`. `TransactionStateTest`, `TransactionalAppendTest`, `ClusterScenarioTest`, `PlantedTransactionBugTest`, `DelayedRequestTest`, `TransactionTest`, `ExactlyOnceStreamsTest` |
+| Reassignments | Harness: `read returns the latest write`, `recovery`. `ReassignmentTest`, `ReplicaExpansionTest` |
+| A voter's lost disk | Harness: wipes, rollbacks and deleted witnesses. `VoterVolumeTest`, `RecoverySearchTest`, `RebootTest`, `ForgottenVoteTest`, `LostDiskTest`, `LostMajorityTest`, `DamagedDiskTest` |
+| A broker's lost disk | Harness: wipes and rollbacks, also on stock brokers. `LeaderlessPartitionTest`, `LogComparisonTest`, `ClusterScenarioTest`, `LogStoreCrashTest` |
+| Old metadata | `RestoredMetadataTest` |
+| A paused voter | `PausedVoterTest`, `StalledVoterTest` |
+| A lagging broker | `LaggingBrokerTest`, with a Towline and a stock broker |
+| Loss of all brokers | `LeaderlessPartitionTest`, `ClusterScenarioTest` |
+| A silent or slow broker | `SilentBrokerTest`, `FailureDetectorTest`, `SlowFollowerTest` |
+| The end of faults | Harness: `recovery` |
+| At most once | `ForwardedChangeTest`, `ClusterScenarioTest` |
+| A disk loses records together with the power | `OutdatedWitnessTest`, `DiskLossScenarioTest` |
+
+CI runs `PausedVoterTest` and `LaggingBrokerTest` with 2 pauses and 1 million records. At full size:
+
+```sh
+./build -pl system-tests -am package -Dtest=PausedVoterTest,LaggingBrokerTest -DpauseCount=20 -DlagRecordCount=3000000
+```

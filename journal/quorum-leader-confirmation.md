@@ -28,3 +28,12 @@ Before a leader answers a client's DescribeQuorum or leadership transfer, a majo
 request arrived. That takes one round trip to the followers, and no clock. A deposed leader holds the request until it
 resigns, at most 3 s, and then answers NOT_LEADER_OR_FOLLOWER. Other replicas, whose client id starts with `raft-client-`, are
 answered at once: they take no such answer as final.
+
+## Other answers without a commit
+
+- Metadata and Describe requests are answered from the node's own prefix, which can be out of date. A controller that has
+  not caught up since its start closes the connection instead, except for ApiVersions, DescribeCluster and its log levels.
+- A leader [confirms its leadership](../docs/quorum.md#failover) before it answers a client's DescribeQuorum,
+  UpdateRaftVoter or leadership transfer (`DeposedLeaderTest` of the quorum).
+- A voter change is refused as duplicate, unknown or unsupported only after the leader has committed one more
+  record: a LeaderChange that lists no voters.
