@@ -2,6 +2,7 @@ package io.towline.systemtests.differential;
 
 import static io.towline.systemtests.differential.RequestChoices.CHOSEN_ID_HIGH;
 
+import io.towline.node.BrokerCondition;
 import io.towline.metadata.Broker;
 import io.towline.metadata.BrokerIds;
 import io.towline.metadata.DirectoryIds;
@@ -105,8 +106,8 @@ final class BrokerRequests {
             choices.image.endOffset() - 1,
             broker.isFenced(),
             broker.isInControlledShutdown(),
-            List.of(),
-            null));
+// Stock gets one such heartbeat after it has replaced a Towline leader.
+BrokerCondition.SLOW_DISK.appendTo(List.of()), null));
   }
 
   static Call alterPartition(RequestChoices choices) {
