@@ -80,7 +80,10 @@ public final class ControllerCore {
     fencing = new BrokerFencing(sessions, elections, engine);
     failureDetector =
         new FailureDetector(
-            config.get(ClusterSettings.SUSPICION_TIMEOUT_MS), engine, electionRules);
+            config.get(ClusterSettings.SUSPICION_TIMEOUT_MS),
+            config.get(PartitionSettings.AUTO_LEADER_REBALANCE),
+            engine,
+            electionRules);
     electionRules.setResponsiveness(failureDetector::getResponsiveness);
     handlers =
         List.of(

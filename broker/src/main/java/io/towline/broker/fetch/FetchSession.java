@@ -35,6 +35,9 @@ final class FetchSession implements FollowerSession {
 
   private static final long SHORT_POLL_PERIOD_MS = 1_000;
 
+  /** Reviewing a returning rack's entries at every request saturated the leaders. */
+  private static final long OUTSIDE_ISR_REVIEW_INTERVAL_MS = 200;
+
   private record Poll(FetchRequest request, FetchOrigin fetcher, long deadlineMs) {}
 
   private final int id;
@@ -57,6 +60,9 @@ final class FetchSession implements FollowerSession {
   /** A follower's entries that the next request reports to their leaders although it omits them. */
   private final Set<SessionEntry> joining = new LinkedHashSet<>();
 
+  /** A follower's entries that wait outside their ISR, whose leaders review them periodically. */
+  private final Set<SessionEntry> outsideIsr = new LinkedHashSet<>();
+
   private final ChangeQueue changes = new ChangeQueue(this::resumePoll);
   private final DeadlineTimer timer = new DeadlineTimer(this::resumePoll);
   private final RoundTrip roundTrip = new RoundTrip();
@@ -69,6 +75,7 @@ final class FetchSession implements FollowerSession {
   private long sizeBytes;
   private long reservedBytes;
   private long shortPollsUntilMs = Long.MIN_VALUE;
+  private long nextOutsideIsrReviewMs = Long.MIN_VALUE;
 
   FetchSession(
       int id,
@@ -187,6 +194,7 @@ final class FetchSession implements FollowerSession {
     sizeBytes = 0;
     candidates.clear();
     joining.clear();
+    outsideIsr.clear();
     updateSize();
     roundTrip.finish();
     if (poll != null) {
@@ -211,15 +219,20 @@ final class FetchSession implements FollowerSession {
   }
 
   private void startPoll(FetchRequest request, FetchOrigin fetcher) {
+    long nowMs = fetcher.scheduler().getNowMs();
     changes.drainTo(candidates);
     updateEntries(request);
     if (followerId >= 0) {
       // Progress is recorded only on arrival: a waiting request says nothing about the present.
       candidates.addAll(joining);
       joining.clear();
+      if (nowMs >= nextOutsideIsrReviewMs) {
+        nextOutsideIsrReviewMs = nowMs + OUTSIDE_ISR_REVIEW_INTERVAL_MS;
+        candidates.addAll(outsideIsr);
+        outsideIsr.clear();
+      }
       candidates.forEach(entry -> recordProgress(entry, request));
     }
-    long nowMs = fetcher.scheduler().getNowMs();
     long maxWaitMs =
         Math.min(request.maxWaitMs(), nowMs < shortPollsUntilMs ? SHORT_POLL_MS : MAX_POLL_MS);
     poll = new Poll(request, fetcher, entries.isEmpty() ? nowMs : nowMs + maxWaitMs);
@@ -230,7 +243,7 @@ final class FetchSession implements FollowerSession {
 
   private void recordProgress(SessionEntry entry, FetchRequest request) {
     if (!entry.recordProgress(replicas, request.replicaState().replicaEpoch())) {
-      joining.add(entry);
+      outsideIsr.add(entry);
     }
   }
 
@@ -259,6 +272,7 @@ final class FetchSession implements FollowerSession {
           entry.remove();
           candidates.remove(entry);
           joining.remove(entry);
+          outsideIsr.remove(entry);
         }
       }
     }

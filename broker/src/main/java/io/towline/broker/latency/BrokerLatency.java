@@ -25,6 +25,8 @@ final class BrokerLatency {
   @GuardedBy("this")
   private final RecentDuration overdue;
 
+  private final FollowerReturn followerReturn = new FollowerReturn();
+
   @GuardedBy("this")
   private double meanMs;
 
@@ -44,6 +46,15 @@ final class BrokerLatency {
     return isSlow;
   }
 
+  void recordRemoval() {
+    followerReturn.recordRemoval();
+  }
+
+  FollowerReturn.Phase updateReturnPhase(long nowMs) {
+    return followerReturn.updatePhase(
+        !hasRecentSample(nowMs), getOverdueMs(nowMs) <= RECOVERED_OVERDUE_MS, nowMs);
+  }
+
   synchronized double getMeanMs() {
     return meanMs;
   }
@@ -59,7 +70,8 @@ final class BrokerLatency {
   /** Adds a wait of {@code latencyMs} that has ended at {@code nowMs}. */
   synchronized void addSample(long latencyMs, boolean isOverdue, long nowMs) {
     meanMs += ((double) latencyMs - meanMs) / MEAN_SAMPLE_COUNT;
-    lastSampleMs = nowMs;
+    // A wait that spans an outage must not hide that outage.
+    lastSampleMs = Math.max(lastSampleMs, nowMs - latencyMs);
     if (isOverdue && nowMs > countedUntilMs) {
       // The waits of several partitions overlap, and each instant counts once.
       overdue.addMs(Math.min(latencyMs, nowMs - countedUntilMs), nowMs);

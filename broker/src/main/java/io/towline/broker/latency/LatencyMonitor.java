@@ -1,7 +1,10 @@
 package io.towline.broker.latency;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.towline.node.BrokerCondition;
 import io.towline.node.LeadershipLease;
+import io.towline.node.TokenBucket;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -50,11 +53,17 @@ public final class LatencyMonitor {
    */
   private static final int LOCAL_STALL_RATIO = 3;
 
+  /** The ISR expansions for followers that return, each of which may also return a leadership. */
+  private static final double REJOINS_PER_SECOND = 50;
+
+  private static final double REJOIN_BURST_SECONDS = 0.5;
+
   private final int localId;
+  private final TokenBucket rejoinTokens;
   private final long minStallMs;
   private final LeadershipLease lease;
   private final BrokerLatency localDisk;
-  private final SchedulingDelay schedulingDelay;
+  private final CpuContention cpuContention;
   private final Map<Integer, BrokerLatency> followers = new ConcurrentSkipListMap<>();
 
   /** It holds each leader with a waiting probe once, so idle partitions cost nothing. */
@@ -65,17 +74,25 @@ public final class LatencyMonitor {
   private volatile long overdueLatencyMs = MIN_OVERDUE_LATENCY_MS;
   private volatile long adaptiveStallMs;
   private volatile long localStallMs = Long.MIN_VALUE;
+  private volatile boolean areAllDisksSlow;
   private long clusterFastMs;
   private long clusterSlowUntilMs = Long.MIN_VALUE;
   private BrokerCondition condition = BrokerCondition.NORMAL;
 
   /** Creates a monitor for which no wait below {@code minStallMs} is a stall; 0 disables it. */
-  public LatencyMonitor(int localId, long minStallMs, LeadershipLease lease, long nowMs) {
+  public LatencyMonitor(
+      int localId,
+      long minStallMs,
+      LeadershipLease lease,
+      BooleanSupplier contentionCheck,
+      long nowMs) {
+    rejoinTokens =
+        new TokenBucket(REJOINS_PER_SECOND, REJOIN_BURST_SECONDS, MILLISECONDS.toNanos(nowMs));
     this.localId = localId;
     this.minStallMs = minStallMs;
     this.lease = lease;
     localDisk = new BrokerLatency(nowMs);
-    schedulingDelay = new SchedulingDelay(nowMs);
+    cpuContention = new CpuContention(contentionCheck, nowMs);
     lastCheckMs = nowMs;
     clusterFastMs = nowMs;
     resumeMs = nowMs;
@@ -104,7 +121,7 @@ public final class LatencyMonitor {
     if (nowMs - lastCheckMs > MAX_CHECK_GAP_MS) {
       resumeMs = nowMs;
     }
-    schedulingDelay.addSample(nowMs - lastCheckMs - CHECK_INTERVAL_MS, nowMs);
+    cpuContention.addSample(nowMs - lastCheckMs - CHECK_INTERVAL_MS, nowMs);
     lastCheckMs = nowMs;
     compareBrokers(nowMs);
     for (int count = reviews.size(); count > 0; count--) {
@@ -137,9 +154,28 @@ public final class LatencyMonitor {
   }
 
   boolean isStalled(long waitMs, long fastestLatencyMs) {
+    // A saturated disk stalls for seconds whenever it has more to write than the others.
     return isEnabled()
+        && !areAllDisksSlow
         && waitMs > Math.max(minStallMs, adaptiveStallMs)
         && waitMs / STALL_RATIO > fastestLatencyMs;
+  }
+
+  /** Returns whether a returning follower may join one more ISR, and counts that if so. */
+  boolean tryAcquireRejoin(long nowMs) {
+    long nowNanos = MILLISECONDS.toNanos(nowMs);
+    synchronized (rejoinTokens) {
+      boolean isAcquired = rejoinTokens.getDelayMs(nowNanos) == 0;
+      if (isAcquired) {
+        rejoinTokens.takeTokens(1, nowNanos);
+      }
+      return isAcquired;
+    }
+  }
+
+  /** Returns whether this leader has producers, which a returning follower could delay. */
+  boolean hasTraffic(long nowMs) {
+    return isEnabled() && localDisk.hasRecentSample(nowMs);
   }
 
   void checkLocalWait(long waitMs, long fastestLatencyMs, long nowMs) {
@@ -152,7 +188,7 @@ public final class LatencyMonitor {
     if (localStallMs >= nowMs) {
       return BrokerCondition.SLOW_DISK;
     }
-    if (schedulingDelay.isCpuBound(nowMs)) {
+    if (cpuContention.isCpuBound(nowMs)) {
       return BrokerCondition.CPU_BOUND;
     }
     return localDisk.isSlow() ? BrokerCondition.SLOW_DISK : BrokerCondition.NORMAL;
@@ -167,6 +203,8 @@ public final class LatencyMonitor {
     overdueLatencyMs = Math.max(MIN_OVERDUE_LATENCY_MS, (long) (OVERDUE_RATIO * meanMs));
     adaptiveStallMs = (long) Math.max(STALL_MEAN_RATIO * meanMs, STALL_RATIO * overdueMs);
     boolean isClusterSlow = updateClusterSlowness(meanMs, nowMs);
+    areAllDisksSlow =
+        isClusterSlow && (areAllDisksSlow || localDisk.getMeanMs() > MIN_OVERDUE_LATENCY_MS);
     localDisk.updateSlowness(meanMs, overdueMs, isClusterSlow, nowMs);
     followers.forEach((brokerId, follower) -> {
       if (follower.updateSlowness(meanMs, overdueMs, isClusterSlow, nowMs)) {

@@ -14,6 +14,7 @@ public final class LatencyProbe {
   private long awaitedOffset = IDLE;
   private long startMs;
   private long lastLatencyMs;
+  private FollowerReturn.Phase returnPhase = FollowerReturn.Phase.COMPLETE;
 
   LatencyProbe(LatencyMonitor monitor, BrokerLatency broker) {
     this.monitor = monitor;
@@ -44,6 +45,27 @@ public final class LatencyProbe {
   /** Discards the current wait, which says nothing about a process that has restarted since. */
   public void cancelWait() {
     awaitedOffset = IDLE;
+  }
+
+  /** Notes that the replica is outside the ISR, and not because a reassignment adds it. */
+  public void recordRemoval() {
+    broker.recordRemoval();
+  }
+
+  /** Notes a fetch while the replica is outside the ISR. */
+  public void recordFetchOutsideIsr(long nowMs) {
+    FollowerReturn.Phase phase = broker.updateReturnPhase(nowMs);
+    returnPhase = monitor.hasTraffic(nowMs) ? phase : FollowerReturn.Phase.COMPLETE;
+  }
+
+  /** Returns whether the follower was returning from an outage at that fetch. */
+  public boolean isReturning() {
+    return returnPhase != FollowerReturn.Phase.COMPLETE;
+  }
+
+  /** Returns whether a returning follower may now join an ISR that does not need it. */
+  public boolean tryAcquireRejoin(long nowMs) {
+    return returnPhase == FollowerReturn.Phase.PACED && monitor.tryAcquireRejoin(nowMs);
   }
 
   /** Returns the longer of the current wait and the previous one. */

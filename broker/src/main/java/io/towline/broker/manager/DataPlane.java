@@ -69,6 +69,7 @@ public final class DataPlane {
             environment.diskExecutor(),
             config.get(ReplicaSettings.REPLICA_LAG_TIME_MAX_MS),
             config.get(ReplicaSettings.STALL_TIMEOUT_MS),
+            environment.contentionCheck(),
             createFollowerReads(config));
     replicas = new Replicas(broker, environment.controller());
     produceHandler = new ProduceHandler(replicas);

@@ -5,6 +5,7 @@ import io.towline.broker.replication.Peers;
 import io.towline.config.resource.ResourceBudget;
 import io.towline.node.ControllerChannel;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -13,6 +14,7 @@ import java.util.random.RandomGenerator;
  * @param scheduler runs timers and the exchanges with the controller
  * @param diskExecutor runs the reads that may wait for a disk
  * @param clientDiskExecutor runs those of clients, behind which replication must not queue
+ * @param contentionCheck whether the machine's processors were contended since its last call
  */
 public record Environment(
     Scheduler scheduler,
@@ -21,4 +23,5 @@ public record Environment(
     Peers peers,
     ControllerChannel controller,
     RandomGenerator random,
-    ResourceBudget resources) {}
+    ResourceBudget resources,
+    BooleanSupplier contentionCheck) {}

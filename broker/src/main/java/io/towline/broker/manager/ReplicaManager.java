@@ -10,6 +10,7 @@ import io.towline.broker.fetch.ConsumerConfirmations;
 import io.towline.broker.fetch.FetchHandler;
 import io.towline.broker.fetch.FetchOrigin;
 import io.towline.broker.fetch.OffsetLookups;
+import io.towline.broker.latency.ProcessorCounters;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
 import io.towline.config.resource.MemoryOwner;
@@ -73,7 +74,8 @@ public final class ReplicaManager implements Closeable {
             new NetworkPeers(network, config.get(NodeSettings.NODE_ID)),
             controller,
             new SecureRandom(),
-            network.resources());
+            network.resources(),
+            new ProcessorCounters(Path.of("/proc/stat"))::checkContention);
     plane = new DataPlane(config, directories, environment);
   }
 

@@ -254,11 +254,15 @@ final class Leadership {
   /** Returns a proposal to add {@code follower}, or null if it may not join now. */
   @Nullable IsrProposal proposeExpansion(
       FollowerProgress follower, long highWatermark, int minIsrSize, long nowMs) {
+    follower.probe.recordFetchOutsideIsr(nowMs);
     // A new leader's high watermark may be behind its predecessor's, but not its epoch's start.
     if (!canPropose(nowMs)
         || follower.endOffset < Math.max(highWatermark, epochStartOffset)
         || !isEligible(follower)
-        || isExcluded(follower.brokerId, minIsrSize, nowMs)) {
+        || isExcluded(follower.brokerId, minIsrSize, nowMs)
+        || (follower.probe.isReturning()
+            && isExcludedAs(Responsiveness.SLOW, follower.brokerId, minIsrSize, nowMs)
+            && !follower.probe.tryAcquireRejoin(nowMs))) {
       return null;
     }
     return createProposal(IntStream.concat(Arrays.stream(isr), IntStream.of(follower.brokerId)));
@@ -286,14 +290,17 @@ final class Leadership {
   }
 
   private boolean isExcluded(int brokerId, int minIsrSize, long nowMs) {
-    return getResponsiveness(brokerId, nowMs)
-        .isExcludedFrom(
-            isr,
-            minIsrSize,
-            member ->
-                canReplace(member, brokerId, nowMs)
-                    ? getResponsiveness(member, nowMs)
-                    : Responsiveness.SILENT);
+    return isExcludedAs(getResponsiveness(brokerId, nowMs), brokerId, minIsrSize, nowMs);
+  }
+
+  private boolean isExcludedAs(Responsiveness state, int brokerId, int minIsrSize, long nowMs) {
+    return state.isExcludedFrom(
+        isr,
+        minIsrSize,
+        member ->
+            canReplace(member, brokerId, nowMs)
+                ? getResponsiveness(member, nowMs)
+                : Responsiveness.SILENT);
   }
 
   /** Returns false if {@code memberId} may be silent, although its stall is not yet detected. */
@@ -355,6 +362,9 @@ final class Leadership {
       } else if (!isMember && isInIsr(follower.brokerId)) {
         follower.resetCaughtUpTime();
       }
+      if (!isMember && reassigningState == null) {
+        follower.probe.recordRemoval();
+      }
     }
     isr = committedIsr;
     partitionEpoch = committedPartitionEpoch;
@@ -403,6 +413,7 @@ final class Leadership {
     return nowMs - follower.caughtUpMs <= JOIN_WINDOW_MS
         && nowMs >= nextProposalMs
         && isEligible(follower)
+        && !follower.probe.isReturning()
         && getResponsiveness(follower.brokerId, nowMs) == Responsiveness.NORMAL;
   }
 

@@ -10,6 +10,7 @@ import io.towline.protocol.Uuid;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 
 /** What all replicas of a broker share: its identity, its clock and the latest metadata. */
 public final class LocalBroker {
@@ -37,13 +38,14 @@ public final class LocalBroker {
       Executor diskExecutor,
       long maxLagMs,
       long minStallMs,
+      BooleanSupplier contentionCheck,
       FollowerReads followerReads) {
     this.followerReads = followerReads;
     this.diskExecutor = diskExecutor;
     this.id = id;
     this.scheduler = scheduler;
     this.maxLagMs = maxLagMs;
-    latencies = new LatencyMonitor(id, minStallMs, lease, scheduler.getNowMs());
+    latencies = new LatencyMonitor(id, minStallMs, lease, contentionCheck, scheduler.getNowMs());
     leaderThrottle = new Throttle(scheduler);
     followerThrottle = new Throttle(scheduler);
     moveThrottle = new Throttle(scheduler);

@@ -10,11 +10,15 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Broker 0 leads, and brokers 1 to 3 follow. */
 final class LatencyMonitorTest {
+  private boolean isMachineContended;
   private final LeadershipLease lease = new LeadershipLease();
-  private final LatencyMonitor monitor = new LatencyMonitor(0, 300, lease, 0);
+  private final LatencyMonitor monitor =
+      new LatencyMonitor(0, 300, lease, () -> isMachineContended, 0);
   private final List<LatencyProbe> probes =
       IntStream.range(0, 4).mapToObj(monitor::createProbe).toList();
   private final long[] appendTimesMs = new long[probes.size()];
@@ -33,6 +37,21 @@ final class LatencyMonitorTest {
     assertThat(findCondition()).isEqualTo(BrokerCondition.CPU_BOUND);
     runLoad(10_000, 0, 100, 2, 2, 2);
     assertThat(findCondition()).isEqualTo(BrokerCondition.SLOW_DISK);
+  }
+
+  @Test
+  void attributesSlowSyncsToTheProcessorIfTheMachineIsContended() {
+    isMachineContended = true;
+    runLoad(5_000, 0, 100, 2, 2, 2);
+    assertThat(findCondition()).isEqualTo(BrokerCondition.CPU_BOUND);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, NORMAL", "2, SILENT"})
+  void findsAStallAmongSlowLinksButNotAmongSlowDisks(int localLatencyMs, Responsiveness expected) {
+    runLoad(5_000, 0, localLatencyMs, 100, 100, 100);
+    runLoad(5_000, 0, localLatencyMs, 10_000, 100, 100);
+    assertThat(probes.get(1).getResponsiveness(100, nowMs)).isEqualTo(expected);
   }
 
   @Test

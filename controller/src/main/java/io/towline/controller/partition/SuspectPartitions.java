@@ -19,7 +19,7 @@ import java.util.Set;
  */
 public final class SuspectPartitions {
   /**
-   * A partition whose leadership was taken from a suspect.
+   * A partition whose leadership was taken from a suspected or fenced broker.
    *
    * @param preferredLeaderId its first replica at that time
    */
@@ -51,6 +51,16 @@ public final class SuspectPartitions {
       }
       int[] isr = isExcluded ? ReplicaLists.remove(partition.isr(), brokerId) : partition.isr();
       appendChange(changes, entry, leaderId, isr);
+    }
+  }
+
+  /** Adds to {@code moved} the partitions that prefer {@code brokerId} but have another leader. */
+  public static void addPreferredLeaderships(
+      MetadataView image, int brokerId, Set<MovedLeadership> moved) {
+    for (PartitionEntry entry : image.getPartitionsOfBroker(brokerId)) {
+      if (entry.partition().replicas()[0] == brokerId && !entry.partition().hasPreferredLeader()) {
+        moved.add(new MovedLeadership(entry.topic().id(), entry.index(), brokerId));
+      }
     }
   }
 

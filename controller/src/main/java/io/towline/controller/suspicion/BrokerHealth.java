@@ -51,6 +51,9 @@ final class BrokerHealth {
   /** Whether the broker may hold a long lease from a controller that suspects no one. */
   boolean mayHoldLongLease;
 
+  /** Whether the broker was fenced at its last heartbeat, or has restarted since. */
+  boolean isFenced;
+
   BrokerCondition condition = BrokerCondition.NORMAL;
 
   /** A lease requires this applied offset, before which the broker may have lost leaderships. */

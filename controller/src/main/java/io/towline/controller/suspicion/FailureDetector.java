@@ -52,6 +52,7 @@ public final class FailureDetector implements Suspects {
   private static final int BROKERS_PER_REMOVAL = 6;
 
   private final int timeoutMs;
+  private final boolean isAutoRebalanceEnabled;
   private final ControllerEngine engine;
   private final SuspectPartitions partitions;
   private final Map<Integer, BrokerHealth> brokers = new HashMap<>();
@@ -62,7 +63,9 @@ public final class FailureDetector implements Suspects {
   private long nextScanMs;
   private volatile Map<Integer, Suspicion> suspicions = Map.of();
 
-  public FailureDetector(int timeoutMs, ControllerEngine engine, ElectionRules rules) {
+  public FailureDetector(
+      int timeoutMs, boolean isAutoRebalanceEnabled, ControllerEngine engine, ElectionRules rules) {
+    this.isAutoRebalanceEnabled = isAutoRebalanceEnabled;
     this.engine = engine;
     this.timeoutMs = timeoutMs;
     partitions = new SuspectPartitions(rules, this);
@@ -114,6 +117,12 @@ public final class FailureDetector implements Suspects {
       health.condition = condition;
       health.mayHoldLongLease = false;
     }
+    if (health.isFenced && broker.isActive() && isAutoRebalanceEnabled) {
+      // The periodic election would return them later, and all at once.
+      SuspectPartitions.addPreferredLeaderships(
+          changes.getImage(), broker.id(), health.movedLeaderships);
+    }
+    health.isFenced = broker.isFenced();
     boolean isGranted =
         broker.isActive()
             && health.findSuspicion() == null
@@ -161,6 +170,7 @@ public final class FailureDetector implements Suspects {
     health.heartbeatMs = changes.getMonotonicMs();
     health.leaseStartMs = changes.getMonotonicMs();
     health.minLeaseOffset = changes.getImage().endOffset() - 1;
+    health.isFenced = previous != null;
     health.mayHoldLongLease = !areAllControllersSuspecting(changes.getImage());
     brokers.put(broker.id(), health);
     return health;
@@ -288,8 +298,10 @@ public final class FailureDetector implements Suspects {
 
   private void changePartitions(ChangeSet changes, BrokerHealth health) {
     if (health.findSuspicion() == null) {
-      int maxCount =
-          MIN_RESTORATIONS_PER_STEP + health.movedLeaderships.size() / RESTORATION_DIVISOR;
+      int maxCount = MIN_RESTORATIONS_PER_STEP;
+      if (health.condition != BrokerCondition.CPU_BOUND) {
+        maxCount += health.movedLeaderships.size() / RESTORATION_DIVISOR;
+      }
       partitions.restoreLeaderships(changes, health.brokerId, health.movedLeaderships, maxCount);
     } else if (changes.getMonotonicMs() - health.leaseStartMs > timeoutMs) {
       partitions.excludeBroker(changes, health.brokerId, health.movedLeaderships);

@@ -301,6 +301,15 @@ class FailureDetectorTest {
   }
 
   @Test
+  void returnsLeadershipsToAKilledBrokerBeforeThePeriodicElection() {
+    controller.killBrokers(1);
+    assertPartition("led", 2, 2, 3);
+    startBroker(1, IncarnationIds.generateWithLeases(random));
+    runWithProposals(1_000);
+    assertPartition("led", 1, 2, 3, 1);
+  }
+
+  @Test
   void ignoresRemovalsThatLeadersRevert() {
     proposeIsr("followed", 2, 3);
     proposeIsr("also-followed", 3, 4);

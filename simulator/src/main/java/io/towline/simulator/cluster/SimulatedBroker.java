@@ -204,7 +204,8 @@ final class SimulatedBroker implements MetadataListener, Peers {
                 this,
                 controller,
                 cluster.getScheduler().getRandom(),
-                new ResourceBudget(1 << 30, 1 << 30, 65_536)));
+                new ResourceBudget(1 << 30, 1 << 30, 65_536),
+                () -> false));
     coordinators.startCoordinators(
         config,
         plane,

@@ -162,7 +162,8 @@ final class ScriptedBroker {
                 new DirectPeers(),
                 cluster.controller,
                 new Random(brokerEpoch),
-                new ResourceBudget(1 << 30, 1 << 30, 65_536)));
+                new ResourceBudget(1 << 30, 1 << 30, 65_536),
+                () -> false));
     plane.start(brokerEpoch);
   }
 

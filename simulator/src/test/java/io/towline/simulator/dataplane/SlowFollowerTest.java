@@ -51,6 +51,21 @@ class SlowFollowerTest {
     assertThat(cluster.getPartition().isr()).containsExactly(1, 2, 3);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void admitsAReturningFollowerOnlyOnceItIsFastOrNeeded(boolean isNeeded) throws IOException {
+    third.losePower();
+    runLoad(4_000, 1);
+    if (isNeeded) {
+      cluster.setTopicConfig("min.insync.replicas", "3");
+    }
+    cluster.start(3);
+    runLoad(200, 1);
+    assertThat(cluster.getPartition().isInIsr(3)).isEqualTo(isNeeded);
+    runLoad(7_000, 1);
+    assertThat(cluster.getPartition().isr()).containsExactly(1, 2, 3);
+  }
+
   @Test
   void keepsBothFollowersIfBothStall() {
     second.isIsolated = true;

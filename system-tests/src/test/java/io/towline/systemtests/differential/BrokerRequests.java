@@ -2,12 +2,12 @@ package io.towline.systemtests.differential;
 
 import static io.towline.systemtests.differential.RequestChoices.CHOSEN_ID_HIGH;
 
-import io.towline.node.BrokerCondition;
 import io.towline.metadata.Broker;
 import io.towline.metadata.BrokerIds;
 import io.towline.metadata.DirectoryIds;
 import io.towline.metadata.Partition;
 import io.towline.metadata.feature.Feature;
+import io.towline.node.BrokerCondition;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.cluster.AllocateProducerIdsRequest;
 import io.towline.protocol.message.cluster.AlterPartitionRequest;
@@ -106,8 +106,9 @@ final class BrokerRequests {
             choices.image.endOffset() - 1,
             broker.isFenced(),
             broker.isInControlledShutdown(),
-// Stock gets one such heartbeat after it has replaced a Towline leader.
-BrokerCondition.SLOW_DISK.appendTo(List.of()), null));
+            // Stock gets one such heartbeat after it has replaced a Towline leader.
+            BrokerCondition.SLOW_DISK.appendTo(List.of()),
+            null));
   }
 
   static Call alterPartition(RequestChoices choices) {

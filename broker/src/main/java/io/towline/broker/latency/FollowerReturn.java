@@ -1,0 +1,57 @@
+package io.towline.broker.latency;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+
+/**
+ * A follower's return from an outage. It first replays metadata, copies its backlog and compiles
+ * code, and every ISR that it joined meanwhile would wait for it. Thread-safe.
+ */
+final class FollowerReturn {
+  /** How a follower may join the ISRs that do not need it. */
+  enum Phase {
+    /** Not yet. */
+    PROBATION,
+    /** At a limited rate. */
+    PACED,
+    COMPLETE
+  }
+
+  private static final long MIN_PROBATION_MS = 500;
+  private static final long MAX_PROBATION_MS = 10_000;
+  private static final long MAX_RETURN_MS = 30_000;
+
+  @GuardedBy("this")
+  private boolean isOutsideIsr;
+
+  @GuardedBy("this")
+  private Phase phase = Phase.COMPLETE;
+
+  @GuardedBy("this")
+  private long startMs;
+
+  synchronized void recordRemoval() {
+    isOutsideIsr = true;
+  }
+
+  /**
+   * Returns the phase at a fetch of a replica that is outside its ISR.
+   *
+   * @param wasAbsent whether this follower has recently synced no record of this leader
+   * @param isFast whether records have rarely waited for this follower recently
+   */
+  synchronized Phase updatePhase(boolean wasAbsent, boolean isFast, long nowMs) {
+    if (nowMs - startMs > MAX_RETURN_MS) {
+      phase = Phase.COMPLETE;
+    }
+    if (isOutsideIsr && wasAbsent && phase == Phase.COMPLETE) {
+      phase = Phase.PROBATION;
+      startMs = nowMs;
+    }
+    isOutsideIsr = false;
+    if (phase == Phase.PROBATION
+        && nowMs - startMs >= (isFast ? MIN_PROBATION_MS : MAX_PROBATION_MS)) {
+      phase = Phase.PACED;
+    }
+    return phase;
+  }
+}
