@@ -142,7 +142,7 @@ public final class LogDirectories {
       }
       Comparator<DataDirectory> preference =
           Comparator.comparing((DataDirectory directory) -> cordonedIds.contains(directory.id()))
-              .thenComparing(this::getLogCount);
+              .thenComparingInt(this::getLogCount);
       log =
           ReplicaLog.create(
               requireNonNull(assigned.orElseGet(() -> Collections.min(online, preference)).store()),

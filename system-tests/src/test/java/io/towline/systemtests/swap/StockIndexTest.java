@@ -87,7 +87,7 @@ class StockIndexTest {
       Matcher summary = SUMMARY.matcher(node.readLog());
       assertThat(summary.find()).isTrue();
       assertThat(Long.parseLong(summary.group(1)))
-          .isGreaterThan(recordCount * VALUE_BYTES * 95L / 100);
+          .isGreaterThan(95L * recordCount * VALUE_BYTES / 100);
     }
   }
 
