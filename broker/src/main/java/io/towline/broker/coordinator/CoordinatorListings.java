@@ -1,5 +1,11 @@
 package io.towline.broker.coordinator;
 
+import java.util.stream.Stream;
+import io.towline.network.Connection;
+import java.util.Objects;
+import java.util.BitSet;
+import io.towline.network.Exchange;
+import static io.towline.broker.coordinator.ListingHistory.OVERLAP_MS;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.broker.manager.DataPlane;
@@ -41,18 +47,19 @@ import org.jspecify.annotations.Nullable;
  * <p>A client asks each broker at a different time, so the new coordinator of a partition may have
  * answered before its election. The former coordinator therefore keeps listing the partition for an
  * overlap period, with entries that it gets from the current one. Some clients remove no
- * duplicates, so the current one returns only the partitions that a recent listing of its own has
- * omitted. Confined to {@code scheduler}; any thread may call the public methods.
+ * duplicates, so the current one returns only the partitions that it may have omitted from that
+ * client's running listing. Confined to {@code scheduler}; any thread may call the public methods.
  *
  * @param <S> the state of one partition
  */
 public final class CoordinatorListings<S extends Shard> implements LeadershipListener {
-  /** The longest default timeout of a client's listing or request. */
-  private static final long OVERLAP_MS = 60_000;
-
   /** Followed by an index in a broker's state filter, it selects a whole partition. */
   private static final String PARTITION_PREFIX = "towline-partition-";
 
+  /** Followed by the hash of the id of the client whose listing the selectors serve. */
+  private static final String CLIENT_PREFIX = PARTITION_PREFIX + "client-";
+
+  private static final int CLIENT_HASH_BOUND = 1_000_000_000;
   private static final int BARRIER_TIMEOUT_MS = 1_000;
   private static final int PEER_TIMEOUT_MS = 2 * LeadershipConfirmer.TIMEOUT_MS;
 
@@ -68,9 +75,7 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
   /** By partition index; {@code Long.MAX_VALUE} while this broker leads. */
   private final Map<Integer, Long> resignationTimesMs = new HashMap<>();
 
-  /** By partition index, the time of the last listing while this broker did not lead. */
-  private final Map<Integer, Long> omissionTimesMs = new HashMap<>();
-
+  private final ListingHistory history = new ListingHistory();
   private long servingStartMs = Long.MAX_VALUE;
 
   /** {@code metadataBarrier} waits until {@code plane} has applied all that is committed. */
@@ -91,10 +96,14 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
     if (!caller.isAllowedOnCluster(AclOperation.CLUSTER_ACTION)) {
       return List.of();
     }
+    return parseNumbers(states, PARTITION_PREFIX);
+  }
+
+  private static List<Integer> parseNumbers(List<String> states, String prefix) {
     return states.stream()
-        .filter(state -> state.startsWith(PARTITION_PREFIX))
-        .map(state -> state.substring(PARTITION_PREFIX.length()))
-        .filter(index -> index.matches("[0-9]{1,9}"))
+        .filter(state -> state.startsWith(prefix))
+        .map(state -> state.substring(prefix.length()))
+        .filter(digits -> digits.matches("[0-9]{1,9}"))
         .map(Integer::valueOf)
         .distinct()
         .toList();
@@ -132,6 +141,7 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
    *     filter
    */
   public <T, R extends Response> CompletableFuture<List<T>> listShare(
+ Exchange<?, R> exchange,
       Function<S, List<T>> query,
       Function<List<String>, Request<R>> peerRequest,
       ToIntFunction<R> peerErrorCode,
@@ -142,33 +152,47 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
     var barrier = new CompletableFuture<Boolean>();
     Futures.handleResult(metadataBarrier.get(), (_, _) -> barrier.complete(true));
     scheduler.schedule(() -> barrier.complete(false), BARRIER_TIMEOUT_MS);
+    int clientHash = Math.floorMod(Objects.hashCode(exchange.clientId()), CLIENT_HASH_BOUND);
     return barrier.thenComposeAsync(
         _ ->
             Responses.mapAll(
-                    List.copyOf(groupPartitionsByLeader().entrySet()),
-                    entry ->
-                        entry.getKey() == broker.getId()
-                            ? coordinator.collectAll(entry.getValue(), query)
-                            : querySuccessor(
-                                    entry.getKey(),
-                                    peerRequest.apply(
-                                        createSelectors(entry.getKey(), entry.getValue())),
-                                    peerErrorCode)
-                                .thenApply(peerEntries)
-                                .thenApply(
-                                    entries -> filterEntries(entries, entryKey, entry.getValue())))
+                    List.copyOf(planListing(clientHash, exchange.connection()).entrySet()),
+                    entry -> {
+                      if (entry.getKey() == broker.getId()) {
+                        return coordinator.collectAll(entry.getValue(), query);
+                      }
+                      List<String> selectors = createSelectors(entry.getKey(), entry.getValue(), clientHash);
+                      Supplier<CompletableFuture<List<T>>> peerQuery = () ->
+                          querySuccessor(entry.getKey(), peerRequest.apply(selectors), peerErrorCode)
+                              .thenApply(peerEntries)
+                              .thenApply(entries -> filterEntries(entries, entryKey, entry.getValue()));
+                      return selectors.isEmpty() ? peerQuery.get() : repeatUnlessEmpty(peerQuery);
+                    })
                 .thenApply(shares -> shares.stream().flatMap(List::stream).toList()),
         scheduler);
   }
 
-  /** Answers a former coordinator of the partitions with {@code indexes}. */
+  /** The delay lets the client's own request reach the successor. */
+  private <T> CompletableFuture<List<T>> repeatUnlessEmpty(Supplier<CompletableFuture<List<T>>> peerQuery) {
+    return peerQuery.get().thenCompose(entries -> {
+      if (entries.isEmpty()) {
+        return CompletableFuture.completedFuture(entries);
+      }
+      var delay = new CompletableFuture<Boolean>();
+      scheduler.schedule(() -> delay.complete(true), ListingHistory.MAX_SKEW_MS / 2);
+      return delay.thenComposeAsync(_ -> peerQuery.get(), scheduler);
+    });
+  }
+
+  /** Answers a former coordinator of the partitions with {@code indexes}, whose filter is {@code states}. */
   public <T> CompletableFuture<List<T>> listOmitted(
-      List<Integer> indexes, Function<S, List<T>> query) {
+      List<Integer> indexes, List<String> states, Function<S, List<T>> query) {
+    int clientHash = parseNumbers(states, CLIENT_PREFIX).stream().findFirst().orElse(0);
     return CompletableFuture.completedFuture(indexes)
         .thenComposeAsync(
             requested -> {
               Map<Boolean, List<Integer>> indexesByOmission =
-                  requested.stream().collect(Collectors.partitioningBy(this::mayBeOmitted));
+                  requested.stream().collect(Collectors.partitioningBy(index -> mayBeOmitted(clientHash, index)));
               // Reading the others confirms that they have no later coordinator that omitted them.
               return coordinator
                   .collectAll(requireNonNull(indexesByOmission.get(true)), query)
@@ -180,28 +204,25 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
             scheduler);
   }
 
-  private boolean mayBeOmitted(int index) {
-    long overlapStartMs = scheduler.getNowMs() - OVERLAP_MS;
+  private boolean mayBeOmitted(int clientHash, int index) {
     Topic topic = broker.getImage().getTopic(coordinator.getTopicName());
     boolean hasMoved =
         topic != null
             && index < topic.partitionCount()
             && topic.requirePartition(index).leaderEpoch() > 0;
-    // A listing from before the start has asked an earlier process, or has skipped this broker.
-    return hasMoved
-        && Math.max(servingStartMs, omissionTimesMs.getOrDefault(index, Long.MIN_VALUE))
-            > overlapStartMs;
+    return hasMoved && history.mayBeOmitted(clientHash, index, servingStartMs, scheduler.getNowMs());
   }
 
-  private Map<Integer, List<Integer>> groupPartitionsByLeader() {
+  /** Records a client's listing, and returns the indexes of its partitions by their leader. */
+  private Map<Integer, List<Integer>> planListing(int clientHash, Connection connection) {
+    var ledIndexes = new BitSet();
     Map<Integer, List<Integer>> indexesByLeader = new TreeMap<>();
     Topic topic = broker.getImage().getTopic(coordinator.getTopicName());
     long overlapStartMs = scheduler.getNowMs() - OVERLAP_MS;
-    for (int index = 0; topic != null && index < topic.partitionCount(); index++) {
-      Partition partition = topic.requirePartition(index);
-      if (partition.leader() != broker.getId()) {
-        omissionTimesMs.put(index, scheduler.getNowMs());
-      }
+    int partitionCount = topic == null ? 0 : topic.partitionCount();
+    for (int index = 0; index < partitionCount; index++) {
+      Partition partition = requireNonNull(topic).requirePartition(index);
+      ledIndexes.set(index, partition.leader() == broker.getId());
       // Before a restart, this broker may have led any of its replicas. A partition without a
       // leader fails the listing, which would otherwise omit its entries.
       if (partition.leader() == broker.getId()
@@ -211,6 +232,7 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
         indexesByLeader.computeIfAbsent(partition.leader(), _ -> new ArrayList<>()).add(index);
       }
     }
+    history.recordListing(clientHash, connection, ledIndexes, partitionCount, scheduler.getNowMs());
     return indexesByLeader;
   }
 
@@ -218,10 +240,10 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
    * Returns none for stock and release 0.1.0, which know no selectors and list all their
    * partitions.
    */
-  private List<String> createSelectors(int successorId, List<Integer> indexes) {
+  private List<String> createSelectors(int successorId, List<Integer> indexes, int clientHash) {
     Broker successor = broker.getImage().getBroker(successorId);
     return successor != null && IncarnationIds.findBuild(successor.incarnationId()).isPresent()
-        ? indexes.stream().map(index -> PARTITION_PREFIX + index).toList()
+        ? Stream.concat(Stream.of(CLIENT_PREFIX + clientHash), indexes.stream().map(index -> PARTITION_PREFIX + index)).toList()
         : List.of();
   }
 

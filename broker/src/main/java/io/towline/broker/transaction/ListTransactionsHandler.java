@@ -24,7 +24,7 @@ record ListTransactionsHandler(CoordinatorListings<TransactionShard> listings) {
     Responses.respond(
         exchange,
         Responses.recover(
-            listTransactions(exchange.caller(), exchange.request()),
+            listTransactions(exchange),
             refused ->
                 new ListTransactionsResponseBuilder()
                     .setErrorCode(convertError(refused.error()).code())
@@ -32,7 +32,9 @@ record ListTransactionsHandler(CoordinatorListings<TransactionShard> listings) {
   }
 
   private CompletableFuture<ListTransactionsResponse> listTransactions(
-      Caller caller, ListTransactionsRequest request) {
+      Exchange<ListTransactionsRequest, ListTransactionsResponse> exchange) {
+Caller caller = exchange.caller();
+ListTransactionsRequest request = exchange.request();
     List<String> states = request.stateFilters();
     List<Integer> indexes = CoordinatorListings.parseSelectors(caller, states);
     TransactionFilter filter;
@@ -47,11 +49,11 @@ record ListTransactionsHandler(CoordinatorListings<TransactionShard> listings) {
     }
     if (!indexes.isEmpty()) {
       return listings
-          .listOmitted(indexes, shard -> shard.listTransactions(filter))
+          .listOmitted(indexes, states, shard -> shard.listTransactions(filter))
           .thenApply(transactions -> createResponse(filter, transactions));
     }
     return listings
-        .listShare(
+        .listShare(exchange,
             shard -> shard.listTransactions(filter),
             selectors ->
                 replaceStates(request, Stream.concat(states.stream(), selectors.stream()).toList()),

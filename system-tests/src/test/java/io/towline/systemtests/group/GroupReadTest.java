@@ -1,5 +1,6 @@
 package io.towline.systemtests.group;
 
+import org.apache.kafka.clients.admin.TransactionListing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.coordinator.GroupCoordinator;
@@ -79,6 +80,23 @@ class GroupReadTest {
       Thread.sleep(2_000);
       listedIds.addAll(listIdsOf(cluster, topic, 102, 103));
       assertThat(listedIds).containsAll(ids);
+    }
+  }
+
+  /** The Java client removes no duplicate transactions. */
+  @Test
+  void listsEachTransactionOnceAfterAMove() throws Exception {
+    try (Cluster cluster = describeCluster().start()) {
+      Admin admin = cluster.getAdmin();
+      List<String> ids = IntStream.range(0, GROUP_COUNT).mapToObj(index -> "id-" + index).toList();
+      admin.fenceProducers(ids).all().get();
+      for (List<Integer> replicas : List.of(List.of(101, 102, 103), List.of(102, 103, 101))) {
+        moveCoordinators(admin, TransactionCoordinator.TOPIC, _ -> replicas);
+        admin.describeTransactions(ids).all().get();
+        assertThat(admin.listTransactions().all().get())
+            .map(TransactionListing::transactionalId)
+            .containsExactlyInAnyOrderElementsOf(ids);
+      }
     }
   }
 
