@@ -1,5 +1,5 @@
 // Usage: produce SERVERS TOPIC CODEC < values, or consume SERVERS TOPIC GROUP > values,
-// or transact SERVERS TOPIC GROUP.
+// or transact SERVERS TOPIC GROUP, or commit SERVERS TOPIC.
 const { readFileSync } = require("node:fs");
 const { CompressionTypes, Kafka, logLevel } = require("kafkajs");
 
@@ -45,4 +45,14 @@ async function runTransactions() {
   await producer.disconnect();
 }
 
-({ produce: produceValues, consume: consumeValues, transact: runTransactions })[command]();
+async function commitAtEndOfInput() {
+  const producer = kafka.producer({ transactionalId: topic, idempotent: true, maxInFlightRequests: 1 });
+  await producer.connect();
+  const transaction = await producer.transaction();
+  await transaction.send({ topic, messages: [{ value: "first" }] });
+  await new Promise((resolve) => process.stdin.on("end", resolve).resume());
+  await transaction.commit();
+  await producer.disconnect();
+}
+
+({ produce: produceValues, consume: consumeValues, transact: runTransactions, commit: commitAtEndOfInput })[command]();

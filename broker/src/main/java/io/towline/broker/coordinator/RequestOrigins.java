@@ -19,7 +19,7 @@ public final class RequestOrigins {
     return new RequestOrder.Origin(
         sender,
         connection.getOrCreateAttribute(
-            CONNECTION, () -> new SenderConnection(connection.getOpenTimeMs())),
+            CONNECTION, () -> new SenderConnection(connection.getOpenTimeMs(), connection::close)),
         exchange.api());
   }
 }

@@ -11,10 +11,9 @@ import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.MalformedInputException;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -59,8 +58,8 @@ public class Coordinator<S extends Shard> {
   private final Map<Integer, LedPartition> partitions = new TreeMap<>();
   private final StateMemory memory;
 
-  /** The partitions that this process has loaded at any time. */
-  private final Set<Integer> loadedIndexes = new HashSet<>();
+  /** By index, for the partitions that this process has led at any time. */
+  private final Map<Integer, RequestOrder> requestOrders = new HashMap<>();
 
   protected Coordinator(
       String topicName,
@@ -90,6 +89,7 @@ public class Coordinator<S extends Shard> {
   public void handleElection(int partitionIndex, CoordinatorLog log) {
     environment.execute(() -> {
       unloadPartition(partitionIndex);
+      requestOrders.computeIfAbsent(partitionIndex, _ -> new RequestOrder()).recordElection(log.leaderEpoch(), environment.getNowMs());
       var partition = new LedPartition(log);
       partitions.put(partitionIndex, partition);
       loadPartition(partitionIndex, partition);
@@ -232,9 +232,7 @@ public class Coordinator<S extends Shard> {
                 memory,
                 partition.log,
                 contents,
-                // A request from before the first load cannot have been meant for this coordinator.
-                new RequestOrder(
-                    loadedIndexes.add(partitionIndex) ? Long.MIN_VALUE : environment.getNowMs()),
+requireNonNull(requestOrders.get(partitionIndex)),
                 reason -> reloadPartition(partitionIndex, partition, reason));
       } catch (MalformedInputException e) {
         // Serving without a record could return an older offset, or revive a fenced producer.
@@ -255,7 +253,11 @@ public class Coordinator<S extends Shard> {
 
   private void unloadPartition(int partitionIndex) {
     LedPartition partition = partitions.remove(partitionIndex);
-    if (partition != null && partition.runtime != null) {
+    if (partition == null) {
+      return;
+    }
+    requireNonNull(requestOrders.get(partitionIndex)).recordResignation(environment.getNowMs());
+    if (partition.runtime != null) {
       partition.runtime.close(ErrorCode.NOT_COORDINATOR);
     }
   }

@@ -1,5 +1,7 @@
 package io.towline.coordinator.shard;
 
+import org.jspecify.annotations.Nullable;
+import java.lang.ref.WeakReference;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.protocol.ApiException;
@@ -23,16 +25,45 @@ public final class RequestOrder {
    */
   public record Origin(Object sender, SenderConnection connection, ApiKey api) {}
 
+  /**
+   * A sender's latest request.
+   *
+   * @param connection null unless the sender is a producer; weak, since it may have closed
+   */
+  private record LatestRequest(long minSendTimeMs, @Nullable WeakReference<SenderConnection> connection) {}
+
   /** By sender, least recently used first. */
-  private final LinkedHashMap<Object, Long> minSendTimesMs = new LinkedHashMap<>();
+  private final LinkedHashMap<Object, LatestRequest> latestRequests = new LinkedHashMap<>();
+
+  /** Applies to the senders that are not in {@code latestRequests}. */
+  private long defaultMinSendTimeMs = Long.MIN_VALUE;
+
+  private boolean hasEvicted;
+  private int leaderEpoch = -1;
+  private long resignationTimeMs = Long.MAX_VALUE;
+
+  void recordResignation(long nowMs) {
+    resignationTimeMs = Math.min(resignationTimeMs, nowMs);
+  }
 
   /**
-   * Applies to the senders that were evicted, or that an earlier load of the partition has served.
+   * Stops trusting the senders' connections if another coordinator may have served their retries.
+   * It closes those of producers: kafkajs reconnects, but would not retry after a refusal.
    */
-  private long defaultMinSendTimeMs;
-
-  RequestOrder(long defaultMinSendTimeMs) {
-    this.defaultMinSendTimeMs = defaultMinSendTimeMs;
+  void recordElection(int epoch, long nowMs) {
+    boolean hasReturned = leaderEpoch >= 0 && epoch > leaderEpoch + 1;
+    if (hasReturned) {
+      for (LatestRequest latest : latestRequests.values()) {
+        SenderConnection connection = latest.connection == null ? null : latest.connection.get();
+        if (connection != null) {
+          connection.close();
+        }
+      }
+      latestRequests.replaceAll((_, _) -> new LatestRequest(nowMs, null));
+      defaultMinSendTimeMs = hasEvicted ? nowMs : Math.min(resignationTimeMs, nowMs);
+    }
+    leaderEpoch = epoch;
+    resignationTimeMs = Long.MAX_VALUE;
   }
 
   /**
@@ -40,7 +71,7 @@ public final class RequestOrder {
    * request is in order.
    */
   void admitRequest(Origin origin, long nowMs) {
-    if (!recordRequest(origin)) {
+    if (!recordRequest(origin, new WeakReference<>(origin.connection))) {
       origin.connection.recordRefusal(origin.api, nowMs);
       throw new ApiException(ErrorCode.COORDINATOR_LOAD_IN_PROGRESS);
     }
@@ -48,15 +79,19 @@ public final class RequestOrder {
 
   /** Returns false if the sender may have used a newer connection. */
   public boolean recordRequest(Origin origin) {
+    return recordRequest(origin, null);
+  }
+
+  private boolean recordRequest(Origin origin, @Nullable WeakReference<SenderConnection> connection) {
     long minSendTimeMs = origin.connection.recordRequest(origin.api);
-    if (minSendTimeMs < minSendTimesMs.getOrDefault(origin.sender, defaultMinSendTimeMs)) {
+    LatestRequest latest = latestRequests.get(origin.sender);
+    if (minSendTimeMs < (latest == null ? defaultMinSendTimeMs : latest.minSendTimeMs)) {
       return false;
     }
-    minSendTimesMs.putLast(origin.sender, minSendTimeMs);
-    if (minSendTimesMs.size() > MAX_SENDER_COUNT) {
-      defaultMinSendTimeMs =
-          Math.max(
-              defaultMinSendTimeMs, requireNonNull(minSendTimesMs.pollFirstEntry()).getValue());
+    latestRequests.putLast(origin.sender, new LatestRequest(minSendTimeMs, connection));
+    if (latestRequests.size() > MAX_SENDER_COUNT) {
+      hasEvicted = true;
+      defaultMinSendTimeMs = Math.max(defaultMinSendTimeMs, requireNonNull(latestRequests.pollFirstEntry()).getValue().minSendTimeMs);
     }
     return true;
   }

@@ -13,9 +13,16 @@ public final class SenderConnection {
   @GuardedBy("this")
   private long minSendTimeMs;
 
+  private final Runnable closer;
+
   /** {@code openTimeMs} is on the clock of {@link CoordinatorEnvironment#getNowMs}. */
-  public SenderConnection(long openTimeMs) {
+  public SenderConnection(long openTimeMs, Runnable closer) {
     minSendTimeMs = openTimeMs;
+    this.closer = closer;
+  }
+
+  void close() {
+    closer.run();
   }
 
   /**

@@ -111,6 +111,11 @@ public enum ClientProgram {
     return createScript("transact", servers, topic, groupId);
   }
 
+  /** Only for KAFKAJS: sends "first" in a transaction, and commits at the end of its input. */
+  ProcessBuilder createOpenTransaction(String servers, String topic) {
+    return createScript("commit", servers, topic);
+  }
+
   private Distribution getDistribution() {
     return this == JAVA_3_9 ? Distribution.STOCK_3_9 : Distribution.STOCK_4_4;
   }

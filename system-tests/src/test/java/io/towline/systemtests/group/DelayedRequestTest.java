@@ -1,5 +1,8 @@
 package io.towline.systemtests.group;
 
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
+import java.nio.file.Files;
+import org.junit.jupiter.api.function.Executable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -120,12 +123,35 @@ class DelayedRequestTest {
   @Test
   void delayedCommitIsRefusedByACoordinatorThatHasReturned() throws Exception {
     commitFirstAndBeginSecond();
+    WireConnection latest = connections.getLast();
     movePartition(TransactionCoordinator.TOPIC, OTHER_BROKER_ID);
+    WireConnection reopened = openConnection();
     movePartition(TransactionCoordinator.TOPIC, BROKER_ID);
     assertThat(readState()).isEqualTo(TransactionState.ONGOING);
     abandoned.send(createEnd(true), VERSION);
+    reopened.send(createEnd(true), VERSION);
+    assertThatThrownBy(() -> latest.send(createEnd(true), VERSION)).isInstanceOf(IOException.class);
+    openConnection();
     endTransaction(false);
     assertCommittedValues("first");
+  }
+
+  @Test
+  void kafkajsCommitsAfterANewEpochOfItsCoordinator() throws Throwable {
+    assertKafkajsCommitsAfter(() -> {
+      cluster.getAdmin().alterPartitionReassignments(Map.of(new TopicPartition(TransactionCoordinator.TOPIC, 0), Optional.of(new NewPartitionReassignment(List.of(BROKER_ID, OTHER_BROKER_ID))))).all().get();
+      cluster.waitUntil("a second replica", () -> group.describePartitions(TransactionCoordinator.TOPIC).getFirst().isr().size() == 2);
+      // Removing a replica increments the leader epoch.
+      movePartition(TransactionCoordinator.TOPIC, BROKER_ID);
+    });
+  }
+
+  @Test
+  void kafkajsCommitsAfterItsCoordinatorHasReturned() throws Throwable {
+    assertKafkajsCommitsAfter(() -> {
+      movePartition(TransactionCoordinator.TOPIC, OTHER_BROKER_ID);
+      movePartition(TransactionCoordinator.TOPIC, BROKER_ID);
+    });
   }
 
   @Test
@@ -218,6 +244,29 @@ class DelayedRequestTest {
     connections.add(connection);
     connection.send(ApiVersionsRequest.DEFAULT, 0);
     return connection;
+  }
+
+  /** kafkajs does not retry EndTxn. */
+  private void assertKafkajsCommitsAfter(Executable change) throws Throwable {
+    ClientProgram.KAFKAJS.requireInstalled();
+    Path outputFile = directory.resolve(name + ".out");
+    Process client =
+        ClientProgram.KAFKAJS
+            .createOpenTransaction(cluster.getBootstrapServers(), name)
+            .redirectErrorStream(true)
+            .redirectOutput(outputFile.toFile())
+            .start();
+    try {
+      cluster.waitUntil("the record", () -> group.readEndOffsets().containsValue(1L));
+      change.execute();
+      assertThat(readState()).isEqualTo(TransactionState.ONGOING);
+      client.getOutputStream().close();
+      cluster.waitUntil("the client's exit", () -> !client.isAlive());
+      assertThat(client.exitValue()).as("%s", Files.readString(outputFile)).isZero();
+    } finally {
+      client.destroyForcibly();
+    }
+    assertCommittedValues("first");
   }
 
   private void movePartition(String topic, int brokerId) throws Exception {
