@@ -1,5 +1,7 @@
 package io.towline.controller;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.towline.controller.comparison.BrokerChannel;
 import io.towline.metadata.Broker;
 import io.towline.protocol.ErrorCode;
@@ -23,6 +25,7 @@ public final class ScriptedLogs implements BrokerChannel {
 
   private final Map<Integer, ScriptedLog> logs = new HashMap<>();
   private final ArrayDeque<Runnable> pendingResponses = new ArrayDeque<>();
+  private final Set<Integer> incompleteBrokerIds = new HashSet<>();
   private boolean isStock;
   private int requestCount;
 
@@ -35,6 +38,10 @@ public final class ScriptedLogs implements BrokerChannel {
   public void setLog(int brokerId, long startOffset, long highWatermark, Integer... recordEpochs) {
     logs.put(brokerId, new ScriptedLog(startOffset, highWatermark, List.of(recordEpochs)));
   }
+
+  public void setLacksSegments(int brokerId) {
+incompleteBrokerIds.add(brokerId);
+}
 
   public int getRequestCount() {
     return requestCount;
@@ -61,14 +68,14 @@ public final class ScriptedLogs implements BrokerChannel {
       R response =
           (R)
               (request instanceof FetchRequest fetch
-                  ? answerFetch(log, fetch)
+                  ? answerFetch(log, fetch, incompleteBrokerIds.contains(broker.id()))
                   : answerListOffsets(log, (ListOffsetsRequest) request));
       pendingResponses.add(() -> future.complete(response));
     }
     return future;
   }
 
-  private FetchResponse answerFetch(ScriptedLog log, FetchRequest request) {
+  private FetchResponse answerFetch(ScriptedLog log, FetchRequest request, boolean lacksSegments) {
     return new FetchResponse(
         0,
         ErrorCode.NONE.code(),
@@ -79,13 +86,13 @@ public final class ScriptedLogs implements BrokerChannel {
                     "",
                     topic.topicId(),
                     topic.partitions().stream()
-                        .map(position -> findEpochEnd(log, position))
+                        .map(position -> findEpochEnd(log, position, lacksSegments))
                         .toList()))
             .toList(),
         List.of());
   }
 
-  private FetchResponse.Partition findEpochEnd(ScriptedLog log, FetchRequest.Partition position) {
+  private FetchResponse.Partition findEpochEnd(ScriptedLog log, FetchRequest.Partition position, boolean lacksSegments) {
     var result = new FetchResponseBuilder.Partition().setPartitionIndex(position.partition());
     int queryEpoch = position.lastFetchedEpoch();
     if (isStock && log.recordEpochs.stream().allMatch(epoch -> epoch < queryEpoch)) {
@@ -95,6 +102,7 @@ public final class ScriptedLogs implements BrokerChannel {
     int lastEpoch =
         log.recordEpochs.isEmpty() ? -1 : prefix.isEmpty() ? queryEpoch : prefix.getLast();
     return result
+        .setLogStartOffset(lacksSegments ? FetchResponse.MISSING_SEGMENTS_START_OFFSET : -1)
         .setHighWatermark(log.highWatermark)
         .setDivergingEpoch(
             new FetchResponse.DivergingEpoch(lastEpoch, log.startOffset + prefix.size()))

@@ -7,7 +7,6 @@ import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.ReplicaLog;
 import io.towline.config.resource.MemoryPool;
-import io.towline.metadata.BrokerIds;
 import io.towline.metadata.DirectoryIds;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Partition;
@@ -104,7 +103,11 @@ public final class LogDirectories {
    * Returns the previous run's broker epoch if every directory still has all that it acknowledged
    * then. Otherwise it returns -1, and the controller stops counting on this broker's replicas.
    */
-  public long getPreviousBrokerEpoch() {
+  public synchronized long getPreviousBrokerEpoch() {
+    // Such a log is replaced by an empty one as soon as another replica leads.
+    if (unclaimedLogs.values().stream().anyMatch(log -> log.get().getOrigin() == LogOrigin.MISSING_SEGMENTS)) {
+      return -1;
+    }
     List<Long> epochs =
         directories.stream()
             .map(directory ->
@@ -150,7 +153,9 @@ public final class LogDirectories {
               topic,
               producerPool);
     }
-    log.get().setOrigin(LogOrigin.OWN);
+    if (log.get().getOrigin() == LogOrigin.ADOPTED) {
+log.get().setOrigin(LogOrigin.OWN);
+}
     logCounts.merge(getDirectory(log.getStore()).id(), 1, Integer::sum);
     return log;
   }
@@ -164,6 +169,12 @@ public final class LogDirectories {
   public synchronized void deleteLog(PartitionReplica replica) {
     logCounts.merge(getDirectory(replica.getStore()).id(), -1, Integer::sum);
     replica.getStore().delete(replica.getLog());
+  }
+
+  /** Removes the log of a closed replica, but keeps its files. */
+  public synchronized void renameToStray(PartitionReplica replica, String reason) {
+    logCounts.merge(getDirectory(replica.getStore()).id(), -1, Integer::sum);
+    removeLog(replica.getReplicaLog(), false, reason);
   }
 
   /** Removes the recovered logs that {@code image} does not let broker {@code brokerId} serve. */
@@ -190,22 +201,10 @@ public final class LogDirectories {
               && epochGap >= 0
               && epochGap <= MAX_REDUNDANT_EPOCH_GAP;
       removeLog(replicaLog, isRedundant, "the partition is assigned to other brokers");
-    } else if (log.getOrigin() == LogOrigin.MISSING_SEGMENTS && hasOtherCopy(partition, brokerId)) {
-      // A replica fetches only at its end, and as a leader it would hide the others' records.
-      removeLog(
-          replicaLog, false, "some of its segments are missing, so the partition is fetched again");
     } else {
       return false;
     }
     return true;
-  }
-
-  /** A replica that a reassignment is adding has no complete copy until it is in sync. */
-  private static boolean hasOtherCopy(Partition partition, int brokerId) {
-    return IntStream.of(partition.replicas())
-        .anyMatch(id ->
-            id != brokerId
-                && (partition.isInIsr(id) || !BrokerIds.contains(partition.addingReplicas(), id)));
   }
 
   /** Deletes {@code log} if it is empty or {@code isRedundant}, and otherwise keeps its files. */

@@ -1,5 +1,6 @@
 package io.towline.broker.manager;
 
+import io.towline.storage.log.LogOrigin;
 import io.towline.broker.directory.DataDirectory;
 import io.towline.broker.directory.DirectoryReports;
 import io.towline.broker.directory.LogDirectories;
@@ -183,6 +184,9 @@ final class ReplicaRoles {
       if (replica == null) {
         replica = openReplica(id, topic.name(), current);
       }
+      if (replica != null && replica.getLog().getOrigin() == LogOrigin.MISSING_SEGMENTS) {
+        replica = resolveMissingSegments(replica, current);
+      }
       if (replica != null && directories.isOnline(directories.getDirectory(replica.getStore()))) {
         applyRole(replica, current);
         reportDirectory(replica, current);
@@ -195,6 +199,23 @@ final class ReplicaRoles {
         directories.deleteLog(replica);
       }
     }
+  }
+
+  /**
+   * Keeps a log that lacks segments until the partition has a leader, because the other replicas may
+   * lack them too. A follower then starts again, since it fetches only at its end.
+   */
+  private @Nullable PartitionReplica resolveMissingSegments(PartitionReplica replica, Partition state) {
+    if (state.leader() == broker.getId()) {
+      replica.getLog().setOrigin(LogOrigin.OWN);
+    } else if (state.hasLeader() && directories.isOnline(directories.getDirectory(replica.getStore()))) {
+      replicas.remove(replica.getId());
+      close(replica, ErrorCode.NOT_LEADER_OR_FOLLOWER);
+      moves.cancel(replica.getId());
+      directories.renameToStray(replica, "some of its segments are missing, so the partition is fetched again");
+      return openReplica(replica.getId(), replica.getTopic(), state);
+    }
+    return replica;
   }
 
   private @Nullable PartitionReplica openReplica(PartitionId id, String topic, Partition state) {

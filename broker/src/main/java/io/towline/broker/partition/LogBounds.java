@@ -1,5 +1,7 @@
 package io.towline.broker.partition;
 
+import io.towline.protocol.message.fetch.FetchResponse;
+import io.towline.storage.log.LogOrigin;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchResponse.DivergingEpoch;
@@ -66,7 +68,8 @@ final class LogBounds {
               .findEnd(position.lastFetchedEpoch(), log.getEndOffset())
               .orElse(new EpochCache.EpochEnd(EpochCache.NO_EPOCH, log.getEndOffset()));
       if (isDiverged(position, end)) {
-        return createDivergence(replicaLog, PartitionReplica.ANY_EPOCH, end);
+        ReadBounds bounds = createDivergence(replicaLog, PartitionReplica.ANY_EPOCH, end);
+return log.getOrigin() == LogOrigin.MISSING_SEGMENTS ? bounds.withStartOffset(FetchResponse.MISSING_SEGMENTS_START_OFFSET) : bounds;
       }
     }
     return createBounds(

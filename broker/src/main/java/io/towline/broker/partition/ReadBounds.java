@@ -35,6 +35,10 @@ public record ReadBounds(
             divergingEpoch);
   }
 
+  ReadBounds withStartOffset(long offset) {
+    return new ReadBounds(error, offset, highWatermark, lastStableOffset, maxOffset, leaderEpoch, divergingEpoch);
+  }
+
   /** Whether the fetcher must change its request before it can read. */
   public boolean isRefusal() {
     return maxOffset < 0;

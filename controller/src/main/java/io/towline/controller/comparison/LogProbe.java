@@ -36,6 +36,9 @@ final class LogProbe {
   /** Whether the partition or the broker has changed, so that no answer is needed. */
   boolean isCancelled;
 
+  /** Whether segments before the log's last one were deleted by hand. */
+  boolean lacksSegments;
+
   /** The highest epoch that the broker has not refused. */
   private int maxEpoch;
 

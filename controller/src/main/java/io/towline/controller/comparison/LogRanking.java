@@ -1,5 +1,6 @@
 package io.towline.controller.comparison;
 
+import org.jspecify.annotations.Nullable;
 import io.towline.metadata.BrokerIds;
 import io.towline.metadata.Partition;
 import io.towline.raft.LogPosition;
@@ -28,6 +29,27 @@ final class LogRanking {
    * @param completeIds the brokers that have every committed record, unless their disk lost some
    */
   static int findLatestLog(List<LogProbe> probes, int[] completeIds) {
+    LogProbe latest = findLatestProbe(probes, completeIds);
+    if (latest != null && latest.lacksSegments) {
+      List<LogProbe> substitutes = listSubstitutes(latest, probes, completeIds);
+      if (!substitutes.isEmpty()) {
+        latest = findLatestProbe(substitutes, completeIds);
+      }
+    }
+    return latest == null ? Partition.NO_LEADER : latest.brokerId;
+  }
+
+  /** Returns the logs that have all their segments, and the committed records of {@code latest}. */
+  private static List<LogProbe> listSubstitutes(LogProbe latest, List<LogProbe> probes, int[] completeIds) {
+    return probes.stream()
+        .filter(probe -> !probe.lacksSegments)
+        .filter(probe -> probe.getEnd().equals(latest.getEnd())
+            || (BrokerIds.contains(completeIds, probe.brokerId) && probe.getEnd().epoch() != LogProbe.NO_EPOCH
+                && probe.getEnd().endOffset() >= latest.getHighWatermark()))
+        .toList();
+  }
+
+  private static @Nullable LogProbe findLatestProbe(List<LogProbe> probes, int[] completeIds) {
     var ranked = new ArrayList<>(probes);
     ranked.sort(Comparator.comparing(LogProbe::getEnd).reversed());
     for (int index = 0; index < ranked.size(); index++) {
@@ -36,10 +58,10 @@ final class LogRanking {
         verdict = compareLogs(ranked.get(index), ranked.get(next), completeIds);
       }
       if (verdict != Verdict.LACKS_RECORDS) {
-        return verdict == Verdict.SUPERSEDES ? ranked.get(index).brokerId : Partition.NO_LEADER;
+        return verdict == Verdict.SUPERSEDES ? ranked.get(index) : null;
       }
     }
-    return Partition.NO_LEADER;
+    return null;
   }
 
   private static Verdict compareLogs(LogProbe later, LogProbe earlier, int[] completeIds) {

@@ -1,5 +1,6 @@
 package io.towline.controller.comparison;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.controller.ControllerFixture;
@@ -135,6 +136,16 @@ class LogComparisonTest {
     startBroker(2, 0, 7, 7);
     startBroker(1, 0);
     assertThat(compareLogs()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1", "1, 1", "2, 2", "3, 2"})
+  void logThatLacksSegmentsLosesOnlyToOneWithItsCommittedRecords(int otherRecordCount, int expectedLeaderId) {
+    controller.killBrokers(3, 2, 1);
+    controller.brokerLogs.setLacksSegments(1);
+    startBroker(1, 2, 7, 7, 7);
+    startBroker(2, 0, Collections.nCopies(otherRecordCount, 7).toArray(Integer[]::new));
+    assertThat(compareLogs()).isEqualTo(expectedLeaderId);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.towline.simulator.dataplane;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.broker.directory.DataDirectory;
@@ -198,6 +199,43 @@ class ManualDirectoryChangesTest {
     startBroker();
     cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
     assertThat(cluster.getBroker(2).readLog()).containsExactly("a", "c", "d");
+  }
+
+  @ParameterizedTest
+  @CsvSource({FIRST_SEGMENT + ", b", MIDDLE_SEGMENT + ", a"})
+  void servesTheRestIfEveryReplicaLacksTheSegment(String segmentName, String firstValue) throws IOException {
+    reassignPartition(1, 2);
+    cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
+    stopBroker(true);
+    // No replica can verify its disk, so the partition has no leader until a log comparison.
+    cluster.electLeader(-1);
+    disk.delete(FIRST.resolve(segmentName));
+    cluster.start(1);
+    stopBroker(true);
+    cluster.start(1);
+    assertThat(broker.readLog()).containsExactly(firstValue, "c", "d");
+
+    cluster.electLeader(1, 1);
+    cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
+    assertThat(cluster.writeAndCommit("e")).isEqualTo(4);
+    cluster.electLeader(2, 1, 2);
+    cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
+    assertThat(broker.readLog()).containsExactly(firstValue, "c", "d", "e");
+    assertThat(listStrayFiles()).isEmpty();
+  }
+
+  @Test
+  void fetchesAMissingSegmentOnceAnotherReplicaIsElected() throws IOException {
+    reassignPartition(1, 2);
+    cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
+    stopBroker(true);
+    cluster.electLeader(-1, 2);
+    disk.delete(FIRST.resolve(MIDDLE_SEGMENT));
+    cluster.start(1);
+    cluster.electLeader(2, 2);
+    cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
+    assertThat(broker.readLog()).containsExactly("a", "b", "c", "d");
+    assertThat(readStrayValues()).containsExactly("a", "c", "d");
   }
 
   @Test

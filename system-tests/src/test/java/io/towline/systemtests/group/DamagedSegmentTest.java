@@ -1,5 +1,6 @@
 package io.towline.systemtests.group;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.testkit.Cluster;
@@ -53,6 +54,30 @@ class DamagedSegmentTest {
       assertThat(segment).hasBinaryContent(original);
       assertThat(describePartition(group).leader().id()).isEqualTo(leader.getId());
       waitUntilInSync(group);
+    }
+  }
+
+  @Test
+  void servesTheMostCompleteLogAfterSegmentsAreDeletedOnEveryBroker() throws Exception {
+    try (Cluster cluster = GroupFixture.describeCluster(directory).setProperty("log.segment.bytes", "1048576").start()) {
+      var group = GroupFixture.create(cluster, "damaged");
+      // Each record has its own segment.
+      var expected = new ArrayList<>(group.sendValues("v".repeat(600_000)));
+      expected.remove(GroupFixture.PARTITION_COUNT);
+      cluster.getBrokers().forEach(Node::terminate);
+      for (Node broker : cluster.getBrokers()) {
+        int partitionCount = broker.equals(cluster.getBrokers().getLast()) ? 1 : GroupFixture.PARTITION_COUNT;
+        for (int index = 0; index < partitionCount; index++) {
+          Files.delete(broker.getDataDirectory().resolve("damaged-%d/%020d.log".formatted(index, 1)));
+        }
+      }
+      cluster.getBrokers().forEach(Node::start);
+      cluster.waitUntilServing();
+      waitUntilInSync(group);
+
+      assertThat(group.readCommittedRecords())
+          .map(record -> record.value().replace("v", ""))
+          .containsExactlyInAnyOrderElementsOf(expected.stream().map(value -> value.replace("v", "")).toList());
     }
   }
 
