@@ -30,9 +30,11 @@ None of the rejected ones was built.
 | Refuse the first EndTxn on any other connection | Fails kafkajs after every reconnection and failover |
 | Refuse an older connection once | Chosen. A second request of the same API proves that the client is alive |
 
-The order is in memory. A coordinator that returns to a broker has missed what happened elsewhere, so it takes all existing connections for
-older ones. That is a single fault too: a broker that was cut off gets its leaderships back while the client's kernel still retransmits. It is also the
-case that costs kafkajs a transaction. An error is preferable to a wrong commit, and no field identifies a client that never retries.
+The order is in memory, and survives reloads and consecutive leader epochs. A coordinator that returns to a broker has missed what happened elsewhere.
+That is a single fault too: a broker that was cut off gets its leaderships back while the client's kernel still retransmits. It takes all existing
+connections of a known sender for older ones, and for any other sender those from before its resignation. The first version did so at every reload,
+which cost kafkajs its open transaction. The coordinator now closes each known producer's latest connection at a return, and kafkajs opens a new one for its next request.
+It is still refused if it has replaced that connection during the absence, or has an unused one from before it.
 The first load in a process needs no such rule. A partition remembers 1,000 senders; an evicted one costs at most a retry.
 
 A consumer pipelines its offset commits, so a second one proves nothing. Its connection is closed instead, and only if the commit lowers an offset.

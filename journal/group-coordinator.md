@@ -54,6 +54,12 @@ successor's groups, and could not tell a partition that is empty from one that h
 A successor on stock or 51e5617 answers that filter with no groups, so it gets a plain listing, which the former coordinator filters by partition.
 Such a successor cannot say what it has omitted, so its entries are duplicates for the whole 60 s.
 
+That rule still gave every client duplicates after any client's listing or a broker's start, and the Java client removes none from transactions.
+`TransactionTest` failed once for it. The successor now keeps each connection's latest listing (`ListingHistory`), and the selectors carry a hash of
+the client id. It returns nothing if that id has got the partition from it within 2 s, and no open connection of the id last got a listing without it.
+The former coordinator asks again after 1 s, in case the client's own request was still on its way. The address is not part of the key, because
+brokers can see different ones. The price: if a client starts a second listing while its first spans a move, the two are indistinguishable, and the first can miss entries.
+
 ## What the comparison with stock found
 
 All eight client configurations passed before `GroupDifferentialTest` existed. Its first run still
@@ -76,7 +82,7 @@ librdkafka gives up only on the authorization error. The FindCoordinator version
 - A client assembles a listing from all brokers. So that it misses no group that moves meanwhile, a former
   coordinator keeps listing its partitions, with current groups from its successor, and a restarted broker
   does so for its replicas. This lasts 60 s, and only if the successor has started, or has answered a listing without
-  the partition, in that time, or is a stock broker.
+  the partition, in that time, and has not just listed it for that client id; or if it is a stock broker.
   The Java client and kafka-python remove duplicate groups; librdkafka 2.14 and kafkajs show them.
   While a partition has no leader, a listing gets a retriable error.
 - A commit that lowers an offset may be a delayed one if its connection is older than the member's latest, or than the coordinator's return to

@@ -36,10 +36,12 @@ Recovery cut the log at the gap and kept the later segments as a stray, where st
 |---|---|
 | Close the gap with an empty batch everywhere | A replica would later lead, and hide records that the others have |
 | Repair the gap in place | Not built. Leader epochs and transactions that began in the gap would have to be rebuilt too |
-| Close it on the only replica, and fetch any other again | Chosen, as for a missing first segment. It copies the whole partition |
+| Close it on the only replica, and fetch any other again | Built first. If all replicas lacked the segment, all became strays, and an empty log was elected |
+| Close it, and keep the log until the partition has a leader | Chosen, also for a missing first segment. A follower then copies the whole partition |
 
-Serving the rest whenever no other replica is eligible would help if all replicas lack the segment. But a log comparison sees only log ends, so
-it could elect the gap over a complete copy. All replicas become strays in that case. A filled gap looks like compaction, hence the file `towline-gap`.
+A log comparison saw only log ends, so it could have elected the gap over a complete copy. Such a replica now answers it with `logStartOffset` -2.
+It loses to a log with the same end, or to a formerly in-sync one that reaches its high watermark. Logs with different gaps are not merged; the
+losers' strays keep their records. A filled gap looks like compaction, hence the file `towline-gap`.
 
 ## Deletion and checkpoints
 

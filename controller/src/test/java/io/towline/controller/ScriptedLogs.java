@@ -1,7 +1,5 @@
 package io.towline.controller;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.towline.controller.comparison.BrokerChannel;
 import io.towline.metadata.Broker;
 import io.towline.protocol.ErrorCode;
@@ -15,8 +13,10 @@ import io.towline.protocol.message.fetch.FetchResponseBuilder;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Brokers that answer log comparisons. Each has the same log for all of its partitions. */
@@ -40,8 +40,8 @@ public final class ScriptedLogs implements BrokerChannel {
   }
 
   public void setLacksSegments(int brokerId) {
-incompleteBrokerIds.add(brokerId);
-}
+    incompleteBrokerIds.add(brokerId);
+  }
 
   public int getRequestCount() {
     return requestCount;
@@ -92,7 +92,8 @@ incompleteBrokerIds.add(brokerId);
         List.of());
   }
 
-  private FetchResponse.Partition findEpochEnd(ScriptedLog log, FetchRequest.Partition position, boolean lacksSegments) {
+  private FetchResponse.Partition findEpochEnd(
+      ScriptedLog log, FetchRequest.Partition position, boolean lacksSegments) {
     var result = new FetchResponseBuilder.Partition().setPartitionIndex(position.partition());
     int queryEpoch = position.lastFetchedEpoch();
     if (isStock && log.recordEpochs.stream().allMatch(epoch -> epoch < queryEpoch)) {

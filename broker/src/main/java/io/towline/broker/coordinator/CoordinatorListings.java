@@ -1,10 +1,5 @@
 package io.towline.broker.coordinator;
 
-import java.util.stream.Stream;
-import io.towline.network.Connection;
-import java.util.Objects;
-import java.util.BitSet;
-import io.towline.network.Exchange;
 import static io.towline.broker.coordinator.ListingHistory.OVERLAP_MS;
 import static java.util.Objects.requireNonNull;
 
@@ -21,6 +16,8 @@ import io.towline.metadata.Broker;
 import io.towline.metadata.Partition;
 import io.towline.metadata.Topic;
 import io.towline.network.Caller;
+import io.towline.network.Connection;
+import io.towline.network.Exchange;
 import io.towline.network.Futures;
 import io.towline.network.RequestSender;
 import io.towline.node.IncarnationIds;
@@ -30,15 +27,18 @@ import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.protocol.acl.AclOperation;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -141,7 +141,7 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
    *     filter
    */
   public <T, R extends Response> CompletableFuture<List<T>> listShare(
- Exchange<?, R> exchange,
+      Exchange<?, R> exchange,
       Function<S, List<T>> query,
       Function<List<String>, Request<R>> peerRequest,
       ToIntFunction<R> peerErrorCode,
@@ -161,11 +161,15 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
                       if (entry.getKey() == broker.getId()) {
                         return coordinator.collectAll(entry.getValue(), query);
                       }
-                      List<String> selectors = createSelectors(entry.getKey(), entry.getValue(), clientHash);
-                      Supplier<CompletableFuture<List<T>>> peerQuery = () ->
-                          querySuccessor(entry.getKey(), peerRequest.apply(selectors), peerErrorCode)
-                              .thenApply(peerEntries)
-                              .thenApply(entries -> filterEntries(entries, entryKey, entry.getValue()));
+                      List<String> selectors =
+                          createSelectors(entry.getKey(), entry.getValue(), clientHash);
+                      Supplier<CompletableFuture<List<T>>> peerQuery =
+                          () ->
+                              querySuccessor(
+                                      entry.getKey(), peerRequest.apply(selectors), peerErrorCode)
+                                  .thenApply(peerEntries)
+                                  .thenApply(entries ->
+                                      filterEntries(entries, entryKey, entry.getValue()));
                       return selectors.isEmpty() ? peerQuery.get() : repeatUnlessEmpty(peerQuery);
                     })
                 .thenApply(shares -> shares.stream().flatMap(List::stream).toList()),
@@ -173,18 +177,24 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
   }
 
   /** The delay lets the client's own request reach the successor. */
-  private <T> CompletableFuture<List<T>> repeatUnlessEmpty(Supplier<CompletableFuture<List<T>>> peerQuery) {
-    return peerQuery.get().thenCompose(entries -> {
-      if (entries.isEmpty()) {
-        return CompletableFuture.completedFuture(entries);
-      }
-      var delay = new CompletableFuture<Boolean>();
-      scheduler.schedule(() -> delay.complete(true), ListingHistory.MAX_SKEW_MS / 2);
-      return delay.thenComposeAsync(_ -> peerQuery.get(), scheduler);
-    });
+  private <T> CompletableFuture<List<T>> repeatUnlessEmpty(
+      Supplier<CompletableFuture<List<T>>> peerQuery) {
+    return peerQuery
+        .get()
+        .thenCompose(entries -> {
+          if (entries.isEmpty()) {
+            return CompletableFuture.completedFuture(entries);
+          }
+          var delay = new CompletableFuture<Boolean>();
+          scheduler.schedule(() -> delay.complete(true), ListingHistory.MAX_SKEW_MS / 2);
+          return delay.thenComposeAsync(_ -> peerQuery.get(), scheduler);
+        });
   }
 
-  /** Answers a former coordinator of the partitions with {@code indexes}, whose filter is {@code states}. */
+  /**
+   * Answers a former coordinator of the partitions with {@code indexes}, whose filter is {@code
+   * states}.
+   */
   public <T> CompletableFuture<List<T>> listOmitted(
       List<Integer> indexes, List<String> states, Function<S, List<T>> query) {
     int clientHash = parseNumbers(states, CLIENT_PREFIX).stream().findFirst().orElse(0);
@@ -192,7 +202,8 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
         .thenComposeAsync(
             requested -> {
               Map<Boolean, List<Integer>> indexesByOmission =
-                  requested.stream().collect(Collectors.partitioningBy(index -> mayBeOmitted(clientHash, index)));
+                  requested.stream()
+                      .collect(Collectors.partitioningBy(index -> mayBeOmitted(clientHash, index)));
               // Reading the others confirms that they have no later coordinator that omitted them.
               return coordinator
                   .collectAll(requireNonNull(indexesByOmission.get(true)), query)
@@ -210,7 +221,8 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
         topic != null
             && index < topic.partitionCount()
             && topic.requirePartition(index).leaderEpoch() > 0;
-    return hasMoved && history.mayBeOmitted(clientHash, index, servingStartMs, scheduler.getNowMs());
+    return hasMoved
+        && history.mayBeOmitted(clientHash, index, servingStartMs, scheduler.getNowMs());
   }
 
   /** Records a client's listing, and returns the indexes of its partitions by their leader. */
@@ -243,7 +255,10 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
   private List<String> createSelectors(int successorId, List<Integer> indexes, int clientHash) {
     Broker successor = broker.getImage().getBroker(successorId);
     return successor != null && IncarnationIds.findBuild(successor.incarnationId()).isPresent()
-        ? Stream.concat(Stream.of(CLIENT_PREFIX + clientHash), indexes.stream().map(index -> PARTITION_PREFIX + index)).toList()
+        ? Stream.concat(
+                Stream.of(CLIENT_PREFIX + clientHash),
+                indexes.stream().map(index -> PARTITION_PREFIX + index))
+            .toList()
         : List.of();
   }
 

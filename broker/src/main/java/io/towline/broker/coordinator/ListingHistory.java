@@ -28,7 +28,12 @@ final class ListingHistory {
    *
    * @param omissionTimesMs by partition index, also of earlier listings
    */
-  private record Listing(int clientHash, WeakReference<Connection> connection, long timeMs, BitSet ledIndexes, long[] omissionTimesMs) {
+  private record Listing(
+      int clientHash,
+      WeakReference<Connection> connection,
+      long timeMs,
+      BitSet ledIndexes,
+      long[] omissionTimesMs) {
     boolean isConnected() {
       Connection current = connection.get();
       return current != null && current.isOpen();
@@ -44,13 +49,20 @@ final class ListingHistory {
 
   private long evictedTimeMs = Long.MIN_VALUE;
 
-  void recordListing(int clientHash, Connection connection, BitSet ledIndexes, int partitionCount, long nowMs) {
+  void recordListing(
+      int clientHash, Connection connection, BitSet ledIndexes, int partitionCount, long nowMs) {
     var key = new Key(clientHash, System.identityHashCode(connection));
     Listing previous = listings.get(key);
     var omissionTimesMs = new long[partitionCount];
     Arrays.fill(omissionTimesMs, nowMs);
-    ledIndexes.stream().forEach(index -> omissionTimesMs[index] = previous == null ? Long.MIN_VALUE : previous.getOmissionTimeMs(index));
-    listings.putLast(key, new Listing(clientHash, new WeakReference<>(connection), nowMs, ledIndexes, omissionTimesMs));
+    ledIndexes.stream()
+        .forEach(index ->
+            omissionTimesMs[index] =
+                previous == null ? Long.MIN_VALUE : previous.getOmissionTimeMs(index));
+    listings.putLast(
+        key,
+        new Listing(
+            clientHash, new WeakReference<>(connection), nowMs, ledIndexes, omissionTimesMs));
     if (listings.size() > MAX_CONNECTION_COUNT) {
       evictedTimeMs = requireNonNull(listings.pollFirstEntry()).getValue().timeMs;
     }

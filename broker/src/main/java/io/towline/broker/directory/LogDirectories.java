@@ -30,7 +30,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -105,7 +104,8 @@ public final class LogDirectories {
    */
   public synchronized long getPreviousBrokerEpoch() {
     // Such a log is replaced by an empty one as soon as another replica leads.
-    if (unclaimedLogs.values().stream().anyMatch(log -> log.get().getOrigin() == LogOrigin.MISSING_SEGMENTS)) {
+    if (unclaimedLogs.values().stream()
+        .anyMatch(log -> log.get().getOrigin() == LogOrigin.MISSING_SEGMENTS)) {
       return -1;
     }
     List<Long> epochs =
@@ -154,8 +154,8 @@ public final class LogDirectories {
               producerPool);
     }
     if (log.get().getOrigin() == LogOrigin.ADOPTED) {
-log.get().setOrigin(LogOrigin.OWN);
-}
+      log.get().setOrigin(LogOrigin.OWN);
+    }
     logCounts.merge(getDirectory(log.getStore()).id(), 1, Integer::sum);
     return log;
   }

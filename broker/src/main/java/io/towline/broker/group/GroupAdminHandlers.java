@@ -73,7 +73,9 @@ record GroupAdminHandlers(GroupRequests requests, CoordinatorListings<GroupShard
     List<Integer> partitionIndexes =
         CoordinatorListings.parseSelectors(caller, request.statesFilter());
     if (!partitionIndexes.isEmpty()) {
-      sendListing(exchange, listings.listOmitted(partitionIndexes, request.statesFilter(), GroupShard::listGroups));
+      sendListing(
+          exchange,
+          listings.listOmitted(partitionIndexes, request.statesFilter(), GroupShard::listGroups));
       return;
     }
 
@@ -81,7 +83,8 @@ record GroupAdminHandlers(GroupRequests requests, CoordinatorListings<GroupShard
     sendListing(
         exchange,
         listings
-            .listShare(exchange,
+            .listShare(
+                exchange,
                 GroupShard::listGroups,
                 selectors -> new ListGroupsRequest(selectors, List.of()),
                 ListGroupsResponse::errorCode,

@@ -1,6 +1,5 @@
 package io.towline.broker.manager;
 
-import io.towline.storage.log.LogOrigin;
 import io.towline.broker.directory.DataDirectory;
 import io.towline.broker.directory.DirectoryReports;
 import io.towline.broker.directory.LogDirectories;
@@ -23,6 +22,7 @@ import io.towline.metadata.Partition;
 import io.towline.metadata.Topic;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
+import io.towline.storage.log.LogOrigin;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -202,17 +202,20 @@ final class ReplicaRoles {
   }
 
   /**
-   * Keeps a log that lacks segments until the partition has a leader, because the other replicas may
-   * lack them too. A follower then starts again, since it fetches only at its end.
+   * Keeps a log that lacks segments until the partition has a leader, because the other replicas
+   * may lack them too. A follower then starts again, since it fetches only at its end.
    */
-  private @Nullable PartitionReplica resolveMissingSegments(PartitionReplica replica, Partition state) {
+  private @Nullable PartitionReplica resolveMissingSegments(
+      PartitionReplica replica, Partition state) {
     if (state.leader() == broker.getId()) {
       replica.getLog().setOrigin(LogOrigin.OWN);
-    } else if (state.hasLeader() && directories.isOnline(directories.getDirectory(replica.getStore()))) {
+    } else if (state.hasLeader()
+        && directories.isOnline(directories.getDirectory(replica.getStore()))) {
       replicas.remove(replica.getId());
       close(replica, ErrorCode.NOT_LEADER_OR_FOLLOWER);
       moves.cancel(replica.getId());
-      directories.renameToStray(replica, "some of its segments are missing, so the partition is fetched again");
+      directories.renameToStray(
+          replica, "some of its segments are missing, so the partition is fetched again");
       return openReplica(replica.getId(), replica.getTopic(), state);
     }
     return replica;

@@ -1,11 +1,11 @@
 package io.towline.broker.partition;
 
-import io.towline.protocol.message.fetch.FetchResponse;
-import io.towline.storage.log.LogOrigin;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.fetch.FetchRequest;
+import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.message.fetch.FetchResponse.DivergingEpoch;
 import io.towline.storage.EpochCache;
+import io.towline.storage.log.LogOrigin;
 import io.towline.storage.log.PartitionLog;
 import java.util.Optional;
 
@@ -69,7 +69,9 @@ final class LogBounds {
               .orElse(new EpochCache.EpochEnd(EpochCache.NO_EPOCH, log.getEndOffset()));
       if (isDiverged(position, end)) {
         ReadBounds bounds = createDivergence(replicaLog, PartitionReplica.ANY_EPOCH, end);
-return log.getOrigin() == LogOrigin.MISSING_SEGMENTS ? bounds.withStartOffset(FetchResponse.MISSING_SEGMENTS_START_OFFSET) : bounds;
+        return log.getOrigin() == LogOrigin.MISSING_SEGMENTS
+            ? bounds.withStartOffset(FetchResponse.MISSING_SEGMENTS_START_OFFSET)
+            : bounds;
       }
     }
     return createBounds(

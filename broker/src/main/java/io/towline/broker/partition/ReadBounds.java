@@ -36,7 +36,8 @@ public record ReadBounds(
   }
 
   ReadBounds withStartOffset(long offset) {
-    return new ReadBounds(error, offset, highWatermark, lastStableOffset, maxOffset, leaderEpoch, divergingEpoch);
+    return new ReadBounds(
+        error, offset, highWatermark, lastStableOffset, maxOffset, leaderEpoch, divergingEpoch);
   }
 
   /** Whether the fetcher must change its request before it can read. */

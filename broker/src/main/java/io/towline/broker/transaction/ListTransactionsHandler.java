@@ -33,8 +33,8 @@ record ListTransactionsHandler(CoordinatorListings<TransactionShard> listings) {
 
   private CompletableFuture<ListTransactionsResponse> listTransactions(
       Exchange<ListTransactionsRequest, ListTransactionsResponse> exchange) {
-Caller caller = exchange.caller();
-ListTransactionsRequest request = exchange.request();
+    Caller caller = exchange.caller();
+    ListTransactionsRequest request = exchange.request();
     List<String> states = request.stateFilters();
     List<Integer> indexes = CoordinatorListings.parseSelectors(caller, states);
     TransactionFilter filter;
@@ -53,7 +53,8 @@ ListTransactionsRequest request = exchange.request();
           .thenApply(transactions -> createResponse(filter, transactions));
     }
     return listings
-        .listShare(exchange,
+        .listShare(
+            exchange,
             shard -> shard.listTransactions(filter),
             selectors ->
                 replaceStates(request, Stream.concat(states.stream(), selectors.stream()).toList()),

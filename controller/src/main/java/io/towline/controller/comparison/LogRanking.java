@@ -1,12 +1,12 @@
 package io.towline.controller.comparison;
 
-import org.jspecify.annotations.Nullable;
 import io.towline.metadata.BrokerIds;
 import io.towline.metadata.Partition;
 import io.towline.raft.LogPosition;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the latest of several logs: the longest of the highest epoch, unless it lacks records of
@@ -40,12 +40,15 @@ final class LogRanking {
   }
 
   /** Returns the logs that have all their segments, and the committed records of {@code latest}. */
-  private static List<LogProbe> listSubstitutes(LogProbe latest, List<LogProbe> probes, int[] completeIds) {
+  private static List<LogProbe> listSubstitutes(
+      LogProbe latest, List<LogProbe> probes, int[] completeIds) {
     return probes.stream()
         .filter(probe -> !probe.lacksSegments)
-        .filter(probe -> probe.getEnd().equals(latest.getEnd())
-            || (BrokerIds.contains(completeIds, probe.brokerId) && probe.getEnd().epoch() != LogProbe.NO_EPOCH
-                && probe.getEnd().endOffset() >= latest.getHighWatermark()))
+        .filter(probe ->
+            probe.getEnd().equals(latest.getEnd())
+                || (BrokerIds.contains(completeIds, probe.brokerId)
+                    && probe.getEnd().epoch() != LogProbe.NO_EPOCH
+                    && probe.getEnd().endOffset() >= latest.getHighWatermark()))
         .toList();
   }
 

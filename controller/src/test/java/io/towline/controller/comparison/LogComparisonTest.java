@@ -1,6 +1,5 @@
 package io.towline.controller.comparison;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.controller.ControllerFixture;
@@ -23,6 +22,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each case runs with brokers that answer as Towline does, and as stock does. */
@@ -140,7 +140,8 @@ class LogComparisonTest {
 
   @ParameterizedTest
   @CsvSource({"0, 1", "1, 1", "2, 2", "3, 2"})
-  void logThatLacksSegmentsLosesOnlyToOneWithItsCommittedRecords(int otherRecordCount, int expectedLeaderId) {
+  void logThatLacksSegmentsLosesOnlyToOneWithItsCommittedRecords(
+      int otherRecordCount, int expectedLeaderId) {
     controller.killBrokers(3, 2, 1);
     controller.brokerLogs.setLacksSegments(1);
     startBroker(1, 2, 7, 7, 7);

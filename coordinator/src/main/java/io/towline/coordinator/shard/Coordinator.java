@@ -89,7 +89,9 @@ public class Coordinator<S extends Shard> {
   public void handleElection(int partitionIndex, CoordinatorLog log) {
     environment.execute(() -> {
       unloadPartition(partitionIndex);
-      requestOrders.computeIfAbsent(partitionIndex, _ -> new RequestOrder()).recordElection(log.leaderEpoch(), environment.getNowMs());
+      requestOrders
+          .computeIfAbsent(partitionIndex, _ -> new RequestOrder())
+          .recordElection(log.leaderEpoch(), environment.getNowMs());
       var partition = new LedPartition(log);
       partitions.put(partitionIndex, partition);
       loadPartition(partitionIndex, partition);
@@ -232,7 +234,7 @@ public class Coordinator<S extends Shard> {
                 memory,
                 partition.log,
                 contents,
-requireNonNull(requestOrders.get(partitionIndex)),
+                requireNonNull(requestOrders.get(partitionIndex)),
                 reason -> reloadPartition(partitionIndex, partition, reason));
       } catch (MalformedInputException e) {
         // Serving without a record could return an older offset, or revive a fenced producer.

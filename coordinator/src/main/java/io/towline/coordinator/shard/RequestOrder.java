@@ -1,13 +1,13 @@
 package io.towline.coordinator.shard;
 
-import org.jspecify.annotations.Nullable;
-import java.lang.ref.WeakReference;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ApiKey;
 import io.towline.protocol.ErrorCode;
+import java.lang.ref.WeakReference;
 import java.util.LinkedHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses a request that may have been overtaken by its own retry. A client closes its connection
@@ -30,7 +30,8 @@ public final class RequestOrder {
    *
    * @param connection null unless the sender is a producer; weak, since it may have closed
    */
-  private record LatestRequest(long minSendTimeMs, @Nullable WeakReference<SenderConnection> connection) {}
+  private record LatestRequest(
+      long minSendTimeMs, @Nullable WeakReference<SenderConnection> connection) {}
 
   /** By sender, least recently used first. */
   private final LinkedHashMap<Object, LatestRequest> latestRequests = new LinkedHashMap<>();
@@ -82,7 +83,8 @@ public final class RequestOrder {
     return recordRequest(origin, null);
   }
 
-  private boolean recordRequest(Origin origin, @Nullable WeakReference<SenderConnection> connection) {
+  private boolean recordRequest(
+      Origin origin, @Nullable WeakReference<SenderConnection> connection) {
     long minSendTimeMs = origin.connection.recordRequest(origin.api);
     LatestRequest latest = latestRequests.get(origin.sender);
     if (minSendTimeMs < (latest == null ? defaultMinSendTimeMs : latest.minSendTimeMs)) {
@@ -91,7 +93,10 @@ public final class RequestOrder {
     latestRequests.putLast(origin.sender, new LatestRequest(minSendTimeMs, connection));
     if (latestRequests.size() > MAX_SENDER_COUNT) {
       hasEvicted = true;
-      defaultMinSendTimeMs = Math.max(defaultMinSendTimeMs, requireNonNull(latestRequests.pollFirstEntry()).getValue().minSendTimeMs);
+      defaultMinSendTimeMs =
+          Math.max(
+              defaultMinSendTimeMs,
+              requireNonNull(latestRequests.pollFirstEntry()).getValue().minSendTimeMs);
     }
     return true;
   }

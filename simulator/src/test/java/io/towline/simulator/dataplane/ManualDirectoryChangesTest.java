@@ -1,6 +1,5 @@
 package io.towline.simulator.dataplane;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.broker.directory.DataDirectory;
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What an operator does to the two log directories of a broker that has the only replica. */
@@ -203,7 +203,8 @@ class ManualDirectoryChangesTest {
 
   @ParameterizedTest
   @CsvSource({FIRST_SEGMENT + ", b", MIDDLE_SEGMENT + ", a"})
-  void servesTheRestIfEveryReplicaLacksTheSegment(String segmentName, String firstValue) throws IOException {
+  void servesTheRestIfItIsElectedWithAMissingSegment(String segmentName, String firstValue)
+      throws IOException {
     reassignPartition(1, 2);
     cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
     stopBroker(true);

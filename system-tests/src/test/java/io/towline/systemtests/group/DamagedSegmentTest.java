@@ -1,6 +1,5 @@
 package io.towline.systemtests.group;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.testkit.Cluster;
@@ -8,6 +7,7 @@ import io.towline.testkit.Node;
 import io.towline.testkit.Waits;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.apache.kafka.common.ElectionType;
@@ -59,16 +59,21 @@ class DamagedSegmentTest {
 
   @Test
   void servesTheMostCompleteLogAfterSegmentsAreDeletedOnEveryBroker() throws Exception {
-    try (Cluster cluster = GroupFixture.describeCluster(directory).setProperty("log.segment.bytes", "1048576").start()) {
+    try (Cluster cluster =
+        GroupFixture.describeCluster(directory)
+            .setProperty("log.segment.bytes", "1048576")
+            .start()) {
       var group = GroupFixture.create(cluster, "damaged");
       // Each record has its own segment.
       var expected = new ArrayList<>(group.sendValues("v".repeat(600_000)));
       expected.remove(GroupFixture.PARTITION_COUNT);
       cluster.getBrokers().forEach(Node::terminate);
       for (Node broker : cluster.getBrokers()) {
-        int partitionCount = broker.equals(cluster.getBrokers().getLast()) ? 1 : GroupFixture.PARTITION_COUNT;
+        int partitionCount =
+            broker.equals(cluster.getBrokers().getLast()) ? 1 : GroupFixture.PARTITION_COUNT;
         for (int index = 0; index < partitionCount; index++) {
-          Files.delete(broker.getDataDirectory().resolve("damaged-%d/%020d.log".formatted(index, 1)));
+          Files.delete(
+              broker.getDataDirectory().resolve("damaged-%d/%020d.log".formatted(index, 1)));
         }
       }
       cluster.getBrokers().forEach(Node::start);
@@ -77,7 +82,8 @@ class DamagedSegmentTest {
 
       assertThat(group.readCommittedRecords())
           .map(record -> record.value().replace("v", ""))
-          .containsExactlyInAnyOrderElementsOf(expected.stream().map(value -> value.replace("v", "")).toList());
+          .containsExactlyInAnyOrderElementsOf(
+              expected.stream().map(value -> value.replace("v", "")).toList());
     }
   }
 

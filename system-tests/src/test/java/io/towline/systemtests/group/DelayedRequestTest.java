@@ -1,8 +1,5 @@
 package io.towline.systemtests.group;
 
-import org.apache.kafka.clients.admin.NewPartitionReassignment;
-import java.nio.file.Files;
-import org.junit.jupiter.api.function.Executable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -32,12 +29,14 @@ import io.towline.testkit.Waits;
 import io.towline.testkit.WireConnection;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TransactionState;
@@ -49,6 +48,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -139,8 +139,18 @@ class DelayedRequestTest {
   @Test
   void kafkajsCommitsAfterANewEpochOfItsCoordinator() throws Throwable {
     assertKafkajsCommitsAfter(() -> {
-      cluster.getAdmin().alterPartitionReassignments(Map.of(new TopicPartition(TransactionCoordinator.TOPIC, 0), Optional.of(new NewPartitionReassignment(List.of(BROKER_ID, OTHER_BROKER_ID))))).all().get();
-      cluster.waitUntil("a second replica", () -> group.describePartitions(TransactionCoordinator.TOPIC).getFirst().isr().size() == 2);
+      cluster
+          .getAdmin()
+          .alterPartitionReassignments(
+              Map.of(
+                  new TopicPartition(TransactionCoordinator.TOPIC, 0),
+                  Optional.of(new NewPartitionReassignment(List.of(BROKER_ID, OTHER_BROKER_ID)))))
+          .all()
+          .get();
+      cluster.waitUntil(
+          "a second replica",
+          () ->
+              group.describePartitions(TransactionCoordinator.TOPIC).getFirst().isr().size() == 2);
       // Removing a replica increments the leader epoch.
       movePartition(TransactionCoordinator.TOPIC, BROKER_ID);
     });

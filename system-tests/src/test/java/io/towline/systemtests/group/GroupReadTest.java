@@ -1,6 +1,5 @@
 package io.towline.systemtests.group;
 
-import org.apache.kafka.clients.admin.TransactionListing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.coordinator.GroupCoordinator;
@@ -27,6 +26,7 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.GroupListing;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
+import org.apache.kafka.clients.admin.TransactionListing;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.TopicPartition;
