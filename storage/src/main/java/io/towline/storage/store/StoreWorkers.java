@@ -34,7 +34,7 @@ final class StoreWorkers {
     truncationReader = addWorker("truncate", Worker.NO_INTERVAL, store::prepareTruncations);
     repairer = addWorker("repair", MAINTENANCE_INTERVAL_MS, store::repairSegments);
     for (int index = 0; index < config.threadCount(); index++) {
-      flushers.add(addWorker("flush-" + index, Worker.NO_INTERVAL, store::flushBypassingLogs));
+      flushers.add(addWorker("flush-" + index, Worker.NO_INTERVAL, this::flushAndCommit));
     }
 
     addWorker(
@@ -97,6 +97,16 @@ final class StoreWorkers {
     while (store.isWriteBehindDue() && !isStopping) {
       store.writeBehind();
     }
+  }
+
+  /**
+   * Skips the commit interval: a follower fetches nothing more from a leader, for any partition,
+   * until a large batch from it is durable.
+   */
+  private void flushAndCommit() throws IOException {
+    store.flushBypassingLogs();
+    store.ensureHealthy();
+    store.wal.commit();
   }
 
   private void commitWriteAheadLog() throws IOException {
