@@ -5,7 +5,6 @@ import static io.towline.testkit.overload.HeavyRequests.encodeFrame;
 
 import io.towline.bench.harness.WorkloadProperties;
 import io.towline.protocol.record.Compression;
-import io.towline.protocol.record.RecordBatchBuilder;
 import io.towline.testkit.Cluster;
 import io.towline.testkit.Node;
 import io.towline.testkit.WireConnection;
@@ -14,7 +13,6 @@ import io.towline.testkit.overload.StalledClients;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.SocketException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -170,15 +168,11 @@ final class Loads {
                 HeavyRequests.createProduce(
                     topic,
                     10,
-                    Stream.generate(this::createFirstBatch).limit(PRODUCERS_PER_REQUEST).toList()),
+                    Stream.generate(
+                            () -> HeavyRequests.createFirstBatch(nextProducerId.getAndIncrement()))
+                        .limit(PRODUCERS_PER_REQUEST)
+                        .toList()),
                 TOPIC_NAME_VERSION));
-  }
-
-  private ByteBuffer createFirstBatch() {
-    return new RecordBatchBuilder()
-        .setProducer(nextProducerId.getAndIncrement(), (short) 0, 0)
-        .append(System.currentTimeMillis(), null, ByteBuffer.allocate(10))
-        .build(0, -1);
   }
 
   private Load prepareTopicDeletion() throws Exception {

@@ -18,10 +18,13 @@ import java.io.IOException;
 import java.net.SocketException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -38,6 +41,7 @@ class EveryApiOverloadTest {
   private static final int SAMPLE_ELEMENT_COUNT = 1000;
   private static final int MIN_ANSWERED_ELEMENT_COUNT = 1000;
   private static final int STALLED_CONNECTION_COUNT = 4;
+  private static final int OVERLAPPING_SHAPE_COUNT = 2;
   private static final int PIPELINED_REQUEST_COUNT = 2000;
 
   @ParameterizedTest
@@ -57,14 +61,27 @@ class EveryApiOverloadTest {
           "bystander",
           () -> {
             try (var stalled = new StalledClients()) {
+              var recentFrames = new ArrayDeque<byte[]>();
               for (RequestShape shape : shapes) {
                 byte[] frame = sendLargestRequest(cluster, node, shape, topicId);
-                stalled
-                    .addConnections(node.getSocketAddress(), STALLED_CONNECTION_COUNT, frame)
-                    .join();
+                var writes = new ArrayList<CompletableFuture<Void>>();
+                for (byte[] earlierFrame : recentFrames) {
+                  writes.add(stalled.addConnections(node.getSocketAddress(), 1, earlierFrame));
+                }
+                writes.add(
+                    stalled.addConnections(
+                        node.getSocketAddress(), STALLED_CONNECTION_COUNT, frame));
+                writes.forEach(CompletableFuture::join);
+                assertThat(isAnswered(node, shape.encodeFrame(1, topicId)))
+                    .as("small %s beside the largest requests", shape)
+                    .isTrue();
                 // Requests in progress cannot be evicted, and would lower the limit for the next
                 // shape.
                 stalled.waitUntilAnswered();
+                recentFrames.addLast(frame);
+                if (recentFrames.size() > OVERLAPPING_SHAPE_COUNT) {
+                  recentFrames.removeFirst();
+                }
               }
               var shapesByApi = new LinkedHashMap<Api<?, ?>, RequestShape>();
               shapes.forEach(shape -> shapesByApi.putIfAbsent(shape.api(), shape));
@@ -130,7 +147,10 @@ class EveryApiOverloadTest {
         sampleBytes == 0
             ? 2 * MIN_ANSWERED_ELEMENT_COUNT
             : limitBytes * SAMPLE_ELEMENT_COUNT / sampleBytes;
-    for (long count = firstCount; count >= MIN_ANSWERED_ELEMENT_COUNT; count = count * 3 / 4) {
+    // The second count is just below the 7/8 of the limit that one connection may fill.
+    for (long count = firstCount;
+        count >= MIN_ANSWERED_ELEMENT_COUNT;
+        count = count == firstCount ? count * 86 / 100 : count * 3 / 4) {
       byte[] frame = shape.encodeFrame((int) count, topicId);
       if (isAnswered(node, frame)) {
         return frame;

@@ -224,15 +224,6 @@ class HeavyClientTest {
   }
 
   private static List<ErrorCode> produceBatches(List<ByteBuffer> batches) throws IOException {
-    try (var connection = new WireConnection(broker)) {
-      return connection
-          .send(HeavyRequests.createProduce(TOPIC, 1, batches), TOPIC_NAME_VERSION)
-          .responses()
-          .getFirst()
-          .partitionResponses()
-          .stream()
-          .map(partition -> ErrorCode.forCode(partition.errorCode()))
-          .toList();
-    }
+    return SmallCluster.produceBatches(broker, TOPIC, batches);
   }
 }

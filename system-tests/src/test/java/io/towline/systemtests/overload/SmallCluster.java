@@ -2,13 +2,17 @@ package io.towline.systemtests.overload;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.protocol.ErrorCode;
 import io.towline.testkit.Cluster;
 import io.towline.testkit.ClusterBuilder;
 import io.towline.testkit.Distribution;
 import io.towline.testkit.Node;
 import io.towline.testkit.ProducerWorkload;
 import io.towline.testkit.Security;
+import io.towline.testkit.WireConnection;
+import io.towline.testkit.overload.HeavyRequests;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -65,6 +69,21 @@ final class SmallCluster {
     for (Node node : cluster.getNodes()) {
       cluster.waitUntil(
           "no client memory in use on " + node, () -> readClientMemoryBytes(node, "used") == 0);
+    }
+  }
+
+  /** Sends {@code batches} to partition 0 in one request, and returns the error of each. */
+  static List<ErrorCode> produceBatches(Node broker, String topic, List<ByteBuffer> batches)
+      throws IOException {
+    try (var connection = new WireConnection(broker)) {
+      return connection
+          .send(HeavyRequests.createProduce(topic, 1, batches), HeavyRequests.TOPIC_NAME_VERSION)
+          .responses()
+          .getFirst()
+          .partitionResponses()
+          .stream()
+          .map(partition -> ErrorCode.forCode(partition.errorCode()))
+          .toList();
     }
   }
 

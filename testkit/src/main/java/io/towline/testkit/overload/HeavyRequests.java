@@ -59,6 +59,14 @@ public final class HeavyRequests {
         .build(0, -1);
   }
 
+  /** Returns a small batch with the first sequence of {@code producerId}. */
+  public static ByteBuffer createFirstBatch(long producerId) {
+    return new RecordBatchBuilder()
+        .setProducer(producerId, (short) 0, 0)
+        .append(System.currentTimeMillis(), null, ByteBuffer.allocate(10))
+        .build(0, -1);
+  }
+
   /** Returns an {@code acks=all} request that sends batch N to partition N modulo the count. */
   public static ProduceRequest createProduce(
       String topic, int partitionCount, List<ByteBuffer> batches) {
