@@ -18,6 +18,7 @@ import io.towline.testkit.overload.HeavyRequests;
 import io.towline.testkit.overload.StalledClients;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
@@ -90,6 +91,13 @@ class HeavyClientTest {
   @Test
   void servesOthersWhileIdleConnectionsExceedTheFileDescriptors() throws Throwable {
     assertServesOthers("idle", SmallCluster.DESCRIPTOR_COUNT + 100, new byte[0]);
+  }
+
+  @Test
+  void startsWithADescriptorTableThatNoConnectionEnlarges() throws IOException {
+    long pid = cluster.getControllers().getFirst().getPid();
+    assertThat(Files.readAllLines(Path.of("/proc", Long.toString(pid), "status")))
+        .contains("FDSize:\t" + SmallCluster.DESCRIPTOR_COUNT);
   }
 
   @Test
