@@ -84,6 +84,8 @@ public final class ProducerWorkload extends Workload {
   public Set<Integer> verifyRecords() {
     var properties = new HashMap<String, Object>(clientProperties);
     properties.put("auto.offset.reset", "none");
+    // waitUntil sleeps between polls, so the default of 500 would time out on a large topic.
+    properties.put("max.poll.records", Integer.MAX_VALUE);
     var leaderEpochs = new TreeSet<Integer>();
     try (var consumer =
         new KafkaConsumer<>(properties, new StringDeserializer(), new StringDeserializer())) {

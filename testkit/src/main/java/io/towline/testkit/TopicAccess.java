@@ -78,6 +78,8 @@ public final class TopicAccess {
             "earliest",
             "fetch.max.wait.ms",
             "50"));
+    // waitUntil sleeps between polls, so the default of 500 would time out on a large topic.
+    properties.put("max.poll.records", Integer.MAX_VALUE);
     var records = new ArrayList<ConsumerRecord<String, String>>();
     try (var consumer =
         new KafkaConsumer<>(properties, new StringDeserializer(), new StringDeserializer())) {
