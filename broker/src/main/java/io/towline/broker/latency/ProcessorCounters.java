@@ -1,12 +1,13 @@
 package io.towline.broker.latency;
 
+import java.util.Objects;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 
-/** Reads the kernel's account of the machine's processor time. Not thread-safe. */
+/** Reads the kernel's processor time counters. Not thread-safe. */
 public final class ProcessorCounters {
   private static final int IDLE_INDEX = 3;
   private static final int IO_WAIT_INDEX = 4;
@@ -34,10 +35,9 @@ public final class ProcessorCounters {
   public boolean checkContention() {
     String[] fields;
     try (BufferedReader reader = Files.newBufferedReader(statFile)) {
-      fields = reader.readLine().split(" +", -1);
-    } catch (IOException _) {
-      return false;
-    }
+      fields = Objects.requireNonNullElse(reader.readLine(), "").split(" +", -1); } catch (IOException _) { return false; }
+// A container runtime masks a file by mounting /dev/null on it.
+if (fields.length <= previousTicks.length) { return false; }
     double[] elapsedTicks = new double[previousTicks.length];
     for (int index = 0; index < previousTicks.length; index++) {
       long ticks = Long.parseLong(fields[index + 1]);
