@@ -170,14 +170,16 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
                                   .thenApply(peerEntries)
                                   .thenApply(entries ->
                                       filterEntries(entries, entryKey, entry.getValue()));
-                      return selectors.isEmpty() ? peerQuery.get() : repeatUnlessEmpty(peerQuery);
+                      return selectors.isEmpty()
+                          ? peerQuery.get()
+                          : repeatQueryUnlessEmpty(peerQuery);
                     })
                 .thenApply(shares -> shares.stream().flatMap(List::stream).toList()),
         scheduler);
   }
 
   /** The delay lets the client's own request reach the successor. */
-  private <T> CompletableFuture<List<T>> repeatUnlessEmpty(
+  private <T> CompletableFuture<List<T>> repeatQueryUnlessEmpty(
       Supplier<CompletableFuture<List<T>>> peerQuery) {
     return peerQuery
         .get()

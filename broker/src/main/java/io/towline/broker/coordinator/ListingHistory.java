@@ -16,7 +16,7 @@ final class ListingHistory {
   /** The longest default timeout of a client's listing or request. */
   static final long OVERLAP_MS = 60_000;
 
-  /** A client's requests to two brokers within this time are taken for one listing. */
+  /** A client's requests to two brokers within this time count as one listing. */
   static final long MAX_SKEW_MS = 2_000;
 
   private static final int MAX_CONNECTION_COUNT = 1_000;

@@ -1,5 +1,6 @@
 package io.towline.broker.fetch;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.broker.partition.DeadlineTimer;
 import io.towline.broker.partition.FollowerSession;
 import io.towline.broker.partition.PartitionId;
@@ -35,7 +36,9 @@ final class FetchSession implements FollowerSession {
 
   private static final long SHORT_POLL_PERIOD_MS = 1_000;
 
-  /** Reviewing a returning rack's entries at every request saturated the leaders. */
+  /**
+   * A review of {@code outsideIsr} at every request would saturate the leaders when a rack returns.
+   */
   private static final long OUTSIDE_ISR_REVIEW_INTERVAL_MS = 200;
 
   private record Poll(FetchRequest request, FetchOrigin fetcher, long deadlineMs) {}
@@ -50,31 +53,52 @@ final class FetchSession implements FollowerSession {
   /** Counts the entries of all sessions of the broker. */
   private final MemoryPool memory;
 
+  @GuardedBy("this")
   private final Map<SessionEntry.Key, SessionEntry> entries = new HashMap<>();
 
   /**
    * The entries that may have records, offsets or an error to report, least recently served first.
    */
+  @GuardedBy("this")
   private final Set<SessionEntry> candidates = new LinkedHashSet<>();
 
   /** A follower's entries that the next request reports to their leaders although it omits them. */
+  @GuardedBy("this")
   private final Set<SessionEntry> joining = new LinkedHashSet<>();
 
   /** A follower's entries that wait outside their ISR, whose leaders review them periodically. */
+  @GuardedBy("this")
   private final Set<SessionEntry> outsideIsr = new LinkedHashSet<>();
 
   private final ChangeQueue changes = new ChangeQueue(this::resumePoll);
   private final DeadlineTimer timer = new DeadlineTimer(this::resumePoll);
+
+  @GuardedBy("this")
   private final RoundTrip roundTrip = new RoundTrip();
+
   private final Runnable cancellation = this::interruptPoll;
+
+  @GuardedBy("this")
   private int nextEpoch = 1;
+
+  @GuardedBy("this")
   private @Nullable Poll poll;
 
+  @GuardedBy("this")
   private boolean isClosed;
+
   private volatile long lastUseMs;
+
+  @GuardedBy("this")
   private long sizeBytes;
+
+  @GuardedBy("this")
   private long reservedBytes;
+
+  @GuardedBy("this")
   private long shortPollsUntilMs = Long.MIN_VALUE;
+
+  @GuardedBy("this")
   private long nextOutsideIsrReviewMs = Long.MIN_VALUE;
 
   FetchSession(
@@ -218,6 +242,7 @@ final class FetchSession implements FollowerSession {
     }
   }
 
+  @GuardedBy("this")
   private void startPoll(FetchRequest request, FetchOrigin fetcher) {
     long nowMs = fetcher.scheduler().getNowMs();
     changes.drainTo(candidates);
@@ -241,22 +266,21 @@ final class FetchSession implements FollowerSession {
     fetcher.memory().setCancellation(cancellation);
   }
 
+  @GuardedBy("this")
   private void recordProgress(SessionEntry entry, FetchRequest request) {
     if (!entry.recordProgress(replicas, request.replicaState().replicaEpoch())) {
       outsideIsr.add(entry);
     }
   }
 
+  @GuardedBy("this")
   private void updateEntries(FetchRequest request) {
     for (FetchRequest.Topic topic : request.topics()) {
       for (FetchRequest.Partition position : topic.partitions()) {
         SessionEntry entry =
-            entries.computeIfAbsent(
+            getOrCreateEntry(
                 new SessionEntry.Key(topic.topic(), topic.topicId(), position.partition()),
-                key -> {
-                  sizeBytes += SessionEntry.estimateBytes(key.topic());
-                  return new SessionEntry(key, position, changes, followerId);
-                });
+                position);
         entry.setPosition(position);
         // A partition that has made progress goes last, so that max bytes starve no other.
         candidates.remove(entry);
@@ -279,6 +303,18 @@ final class FetchSession implements FollowerSession {
     updateSize();
   }
 
+  @GuardedBy("this")
+  private SessionEntry getOrCreateEntry(SessionEntry.Key key, FetchRequest.Partition position) {
+    SessionEntry entry = entries.get(key);
+    if (entry == null) {
+      entry = new SessionEntry(key, position, changes, followerId);
+      entries.put(key, entry);
+      sizeBytes += SessionEntry.estimateBytes(key.topic());
+    }
+    return entry;
+  }
+
+  @GuardedBy("this")
   private void updateSize() {
     if (reservedBytes != sizeBytes && id != NO_SESSION_ID) {
       memory.forceReserve(sizeBytes - reservedBytes);
@@ -291,6 +327,7 @@ final class FetchSession implements FollowerSession {
   }
 
   /** Resumes the waiting request on its event loop, outside the caller's locks. */
+  @GuardedBy("this")
   private void schedulePoll() {
     if (poll != null) {
       poll.fetcher.scheduler().execute(this::resumePoll);
@@ -341,6 +378,7 @@ final class FetchSession implements FollowerSession {
     }
   }
 
+  @GuardedBy("this")
   private List<ReadPlan> planReads(Poll current) {
     // A full response must list every partition.
     boolean canWithhold = followerId >= 0 && current.request.sessionEpoch() > 0;

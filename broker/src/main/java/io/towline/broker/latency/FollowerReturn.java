@@ -9,7 +9,7 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 final class FollowerReturn {
   /** How a follower may join the ISRs that do not need it. */
   enum Phase {
-    /** Not yet. */
+    /** It may join none of them. */
     PROBATION,
     /** At a limited rate. */
     PACED,

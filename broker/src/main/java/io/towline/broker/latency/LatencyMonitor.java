@@ -2,6 +2,7 @@ package io.towline.broker.latency;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.node.BrokerCondition;
 import io.towline.node.LeadershipLease;
 import io.towline.node.TokenBucket;
@@ -59,7 +60,10 @@ public final class LatencyMonitor {
   private static final double REJOIN_BURST_SECONDS = 0.5;
 
   private final int localId;
+
+  @GuardedBy("itself")
   private final TokenBucket rejoinTokens;
+
   private final long minStallMs;
   private final LeadershipLease lease;
   private final BrokerLatency localDisk;

@@ -1,11 +1,11 @@
 package io.towline.broker.latency;
 
-import java.util.Objects;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Objects;
 
 /** Reads the kernel's processor time counters. Not thread-safe. */
 public final class ProcessorCounters {
@@ -35,9 +35,14 @@ public final class ProcessorCounters {
   public boolean checkContention() {
     String[] fields;
     try (BufferedReader reader = Files.newBufferedReader(statFile)) {
-      fields = Objects.requireNonNullElse(reader.readLine(), "").split(" +", -1); } catch (IOException _) { return false; }
-// A container runtime masks a file by mounting /dev/null on it.
-if (fields.length <= previousTicks.length) { return false; }
+      fields = Objects.requireNonNullElse(reader.readLine(), "").split(" +", -1);
+    } catch (IOException _) {
+      return false;
+    }
+    // A container runtime masks a file by mounting /dev/null on it.
+    if (fields.length <= previousTicks.length) {
+      return false;
+    }
     double[] elapsedTicks = new double[previousTicks.length];
     for (int index = 0; index < previousTicks.length; index++) {
       long ticks = Long.parseLong(fields[index + 1]);

@@ -14,8 +14,8 @@ final class ProcessorCountersTest {
     Path file = directory.resolve("stat");
     var counters = new ProcessorCounters(file);
     assertThat(counters.checkContention()).as("without the file").isFalse();
-Files.writeString(file, "");
-assertThat(counters.checkContention()).as("with a file masked by /dev/null").isFalse();
+    Files.writeString(file, "");
+    assertThat(counters.checkContention()).as("with a file masked by /dev/null").isFalse();
     Files.writeString(file, "cpu  50 0 10 0 30 0 0 10 7 0\ncpu0 1 2 3\n");
     assertThat(counters.checkContention()).as("waiting for a disk").isFalse();
     Files.writeString(file, "cpu  80 0 20 30 30 0 0 40 9 0\n");

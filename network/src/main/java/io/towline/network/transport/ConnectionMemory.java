@@ -1,5 +1,6 @@
 package io.towline.network.transport;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.network.MemoryLimitException;
 import io.towline.network.RequestMemory;
 import io.towline.protocol.MemoryMeter;
@@ -17,10 +18,20 @@ final class ConnectionMemory implements MemoryMeter {
 
   private final Consumer<MemoryLimitException> evictionHandler;
   private volatile TrafficMemory traffic;
+
+  @GuardedBy("this")
   private long reclaimableBytes;
+
+  @GuardedBy("this")
   private long handlerBytes;
+
+  @GuardedBy("this")
   private long chargedBytes;
+
+  @GuardedBy("this")
   private long chargedHandlerBytes;
+
+  @GuardedBy("this")
   private boolean isClosed;
 
   // TrafficMemory reads these two without this object's lock.
@@ -32,12 +43,21 @@ final class ConnectionMemory implements MemoryMeter {
 
   /** The part that one request holds until it is answered. */
   final class Reservation implements RequestMemory {
+    @GuardedBy("ConnectionMemory.this")
     private long sizeBytes;
+
+    @GuardedBy("ConnectionMemory.this")
     private boolean isReleased;
+
+    @GuardedBy("ConnectionMemory.this")
     private @Nullable Runnable cancellation;
 
     /** Belongs to the handler until it answers, so {@link #close} must not release it. */
     private @Nullable ResponseBuffers buffers;
+
+    private Reservation(long sizeBytes) {
+      this.sizeBytes = sizeBytes;
+    }
 
     @Override
     public void reserve(long addedBytes) {
@@ -121,6 +141,7 @@ final class ConnectionMemory implements MemoryMeter {
       }
     }
 
+    @GuardedBy("ConnectionMemory.this")
     private void resize(long deltaBytes) {
       update(cancellation == null ? 0 : deltaBytes, cancellation == null ? deltaBytes : 0);
       sizeBytes += deltaBytes;
@@ -145,10 +166,8 @@ final class ConnectionMemory implements MemoryMeter {
 
   /** Hands {@code frameBytes}, which the connection holds, to a new request. */
   synchronized Reservation openReservation(long frameBytes) {
-    var reservation = new Reservation();
-    reservation.sizeBytes = frameBytes;
     update(-frameBytes, frameBytes);
-    return reservation;
+    return new Reservation(frameBytes);
   }
 
   boolean isBacklogged() {
@@ -194,6 +213,7 @@ final class ConnectionMemory implements MemoryMeter {
   }
 
   /** Changes nothing if it throws {@link MemoryLimitException}, which only growth can cause. */
+  @GuardedBy("this")
   private void update(long reclaimableDelta, long handlerDelta) {
     long totalBytes = roundDown(reclaimableBytes + handlerBytes + reclaimableDelta + handlerDelta);
     if (totalBytes > chargedBytes) {

@@ -3,6 +3,7 @@ package io.towline.network.transport;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.config.resource.MemoryPool;
 import io.towline.network.MemoryLimitException;
 import java.util.ArrayList;
@@ -49,6 +50,7 @@ final class TrafficMemory {
   private final AtomicLong handlerBytes = new AtomicLong();
 
   /** The bytes of evicted connections that their event loops have yet to close. */
+  @GuardedBy("this")
   private long evictedBytes;
 
   /** {@code limitName} names the limit in messages. */
@@ -158,6 +160,7 @@ final class TrafficMemory {
     return candidates;
   }
 
+  @GuardedBy("this")
   private void evict(Candidate candidate) {
     accounts.remove(candidate.account);
     candidate.account.evictedBytes = candidate.sizeBytes;

@@ -24,6 +24,7 @@ import io.towline.protocol.message.transaction.EndTxnResponse;
 import io.towline.protocol.message.transaction.TxnOffsetCommitRequest;
 import io.towline.protocol.message.transaction.WriteTxnMarkersRequest;
 import io.towline.protocol.record.RecordBatchBuilder;
+import io.towline.testkit.AdminOperations;
 import io.towline.testkit.Cluster;
 import io.towline.testkit.Waits;
 import io.towline.testkit.WireConnection;
@@ -36,7 +37,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
-import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TransactionState;
@@ -139,14 +139,8 @@ class DelayedRequestTest {
   @Test
   void kafkajsCommitsAfterANewEpochOfItsCoordinator() throws Throwable {
     assertKafkajsCommitsAfter(() -> {
-      cluster
-          .getAdmin()
-          .alterPartitionReassignments(
-              Map.of(
-                  new TopicPartition(TransactionCoordinator.TOPIC, 0),
-                  Optional.of(new NewPartitionReassignment(List.of(BROKER_ID, OTHER_BROKER_ID)))))
-          .all()
-          .get();
+      AdminOperations.reassignPartition(
+          cluster.getAdmin(), TransactionCoordinator.TOPIC, 0, List.of(BROKER_ID, OTHER_BROKER_ID));
       cluster.waitUntil(
           "a second replica",
           () ->

@@ -14,12 +14,10 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.ConsumerGroupDescription;
-import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -79,14 +77,7 @@ record GroupFixture(Cluster cluster, String name) {
    * leads.
    */
   void movePartition(String topic, int brokerId) throws Exception {
-    cluster
-        .getAdmin()
-        .alterPartitionReassignments(
-            Map.of(
-                new TopicPartition(topic, 0),
-                Optional.of(new NewPartitionReassignment(List.of(brokerId)))))
-        .all()
-        .get();
+    AdminOperations.reassignPartition(cluster.getAdmin(), topic, 0, List.of(brokerId));
     cluster.waitUntil(
         topic + " on broker " + brokerId,
         () -> describePartitions(topic).getFirst().leader().id() == brokerId);

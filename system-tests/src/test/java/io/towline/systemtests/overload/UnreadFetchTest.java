@@ -45,7 +45,7 @@ class UnreadFetchTest {
           new NewTopic(TOPIC, Map.of(0, List.of(leader.getId(), follower.getId())))
               .configs(Map.of("min.insync.replicas", "1"));
       cluster.getAdmin().createTopics(List.of(topic)).all().get();
-      // The test then fetches in its name.
+      // The test then fetches with this follower's replica id.
       follower.terminate();
       List<ByteBuffer> batches = List.of(createBatch(Compression.NONE, BATCH_VALUE_BYTES));
       for (int index = 0; index < 60; index++) {
