@@ -44,14 +44,15 @@ class RestoredMetadataTest {
       topic.sendRecords(1);
       cluster.getNode(103).swap(distribution);
       topic.waitForIsrSize(3);
+      singleReplicaTopic.sendRecords(1);
       cluster.getNode(101).terminate();
+      topic.sendRecords(1);
       for (int count = 0; count < 6; count++) {
         // The removal of a replica raises the leader epoch.
         AdminOperations.reassignPartition(cluster.getAdmin(), "single", 0, List.of(103, 101));
         AdminOperations.reassignPartition(cluster.getAdmin(), "single", 0, List.of(103));
       }
       singleReplicaTopic.sendRecords(1);
-      topic.sendRecords(1);
       cluster.getNodes().stream().filter(Node::isStarted).forEach(Node::kill);
 
       backup.restore();
@@ -75,7 +76,8 @@ class RestoredMetadataTest {
       topic.waitForIsrSize(3);
       // With a reused producer id, this first batch would be dropped as a duplicate.
       topic.sendRecords(1);
-      singleReplicaTopic.sendRecords(1);
+      // The second batch is no duplicate, so its append needs a leader epoch above the log's.
+      singleReplicaTopic.sendRecords(2);
       topic.assertRecords();
       singleReplicaTopic.assertRecords();
       assertThat(cluster.findStockFaults()).isEmpty();
