@@ -71,7 +71,7 @@ A later end on that connection is at least the confirmed one. The cost was not m
 
 | Request | Answers that wait for the proof |
 |---|---|
-| ListOffsets, OffsetForLeaderEpoch, DeleteRecords, DescribeProducers | All. A follower describes its own producers without one |
+| ListOffsets, OffsetForLeaderEpoch, DeleteRecords, DescribeProducers | All, except a follower's ListOffsets with a leader epoch. A follower describes its own producers without one |
 | A consumer's Fetch | `OFFSET_OUT_OF_RANGE`, a diverging epoch, and the first response at the end of a partition, which librdkafka reports as end of file. After 250 ms without a Fetch, the next one counts as the first |
 | Produce | Sequence and epoch errors, and refusals by the topic's settings |
 | Group and offset requests | All that do not wait for a commit of their own |

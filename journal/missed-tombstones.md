@@ -38,3 +38,7 @@ had, all segments up to the damaged one are taken from it, oldest first, so a cr
 Compaction keeps headers without records for retries, epochs and segment ends, and kafka-go panics on two in a row (C4). Merging
 them on disk fails for different producers or epochs, loses the offsets of retries, and leaves existing segments as they are. They
 are dropped from consumers' responses instead, except at the end, where one advances the position. Followers get all of them.
+
+A run of kafka-go 0.4.51 showed that this was not enough: after a response with only an empty batch, it continues at offset 1, so it never
+passed a segment that held only headers. Such a read now continues at the next batch with records. Only at the end of the log does a
+consumer get a header alone, which the Java consumer needs to reach the end offset.

@@ -46,3 +46,31 @@ wherever one is unreachable from the controllers. With a single, proxied listene
 a stock broker (a 2 s fetch timeout and a 2 s heartbeat interval), 640 ms for a Towline broker, and 160 ms for the previous leader's own
 Towline broker. These delays are derived, not measured, and apply only to a broker that dies during a failover. A dead broker
 behind a proxy that still accepts is left to its lease.
+
+## The remaining differences
+
+Every row of the tables of differences was then compared with the stock broker code that receives its effect: the lifecycle manager,
+the AlterPartition manager and `Partition`, the replica fetcher, `UnifiedLog`'s append, the producer state, the metadata and config
+publishers, forwarding, topic auto-creation and the marker sender. Most were read in 4.4.0, and their deciding branches compared in
+4.0.2 and 3.9.1. Rows that only voters or clients can observe have no such code. Five defects were found; each test failed before its fix.
+
+| Difference | What stock's broker does | Effect | Fix and test |
+|---|---|---|---|
+| Default minimum ISR of 2 | Caps it at a replica count that includes replicas being added, as a Towline broker does | Moving a partition's only replica refused `acks=all` until the copy ended | [The override of 1](two-replica-topics.md#a-single-replica). `TwoReplicaRestartTest` |
+| A Towline broker checks dynamic keys by type and range | Validates them against its file; a thread pool may at most double. While one stored default is invalid, it applies none | After `num.io.threads=64`, a later `log.retention.ms` never took effect | A stock broker gets the change with `validateOnly` first. `StockBrokerSafetyTest` |
+| A segment replayed from the write-ahead log ignores `segment.bytes` | A follower marks the partition as failed after an append above that size | A response had 10,700 bytes with a limit of 3,000 | Reads for stock followers are capped. `StockFollowerTest` |
+| ListOffsets waits for a leadership confirmation | After OFFSET_OUT_OF_RANGE, the fetcher sends two for each partition, and blocks with its partition lock | It cannot send the Fetch that confirms the leader, so each lookup waited for the controller, or failed without one | A follower that names a leader epoch needs no confirmation. `StockFollowerTest` |
+| Default of 3 replicas | 4.4.0 leaves the count to the controller | With a fully cordoned broker, creation failed with INVALID_REPLICATION_FACTOR | Cordoned brokers do not count. `LogDirectoryTest` |
+
+The last three were shown in scripted tests; stock's reaction is from its source. Refusing the thread pool keys in a mixed cluster was
+rejected, because the admin client picks any broker for a cluster default, so a valid change would fail at random.
+
+These costs remain:
+
+| Difference | Cost for stock |
+|---|---|
+| The check of cluster defaults | It asks one stock broker. With an authorizer, it is skipped unless the Towline broker's principal has `AlterConfigs` on the cluster |
+| `towline.two.replica.min.isr.enable` | Stock hides the value of an unknown key. 3.9's `kafka-configs`, which replaces all cluster defaults, then fails unless the command repeats the key (run on a 4.4.0 broker) |
+| Paced ISR expansions | A stock broker has one AlterPartition in flight, so its next ISR change waits up to 2 s during a burst |
+| Log comparison | A leaderless partition needs two live replicas and a route from the controllers, where stock elects the last leader and may lose records |
+| Early removal of a stalled follower | It applies to stock followers too, but never below the minimum ISR |

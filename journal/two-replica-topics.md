@@ -26,3 +26,11 @@ removes any value of 1, which errs toward durability.
 
 An explicit minimum can still equal the replica count, and one replica always does. Exit status 0 would end the old loop, but is a wrong
 answer. The command exits with 4 once every replica of those partitions is in sync, and the documented loop ends on it.
+
+## A single replica
+
+A reassignment of a partition's only replica gives it two replicas and an ISR of one, which is below the default minimum. On Towline and
+stock 4.4.0 brokers, `acks=all` records expired while the target was stopped. Leaving added replicas out of the cap would help only
+Towline leaders, so the controller sets the same override with the reassignment. It stays on a topic of one or two replicas, and is removed
+when the last such partition has grown to three. The ELR is cleared only if a leader could commit without one of its members, so
+the only replica of an offline partition stays eligible.
