@@ -63,7 +63,7 @@ reading have no separate failure here.
 
 ## The clients of C4 and A4
 
-kafka-go 0.4.51 read four compacted topics from offset 0, with `MaxBytes` of 1,000 and 1,000,000:
+kafka-go 0.4.51 read five compacted topics from offset 0, the first four with `MaxBytes` of 1,000 and 1,000,000:
 
 | Topic | Stock 4.4.0 | 51e5617 | First fix | Now |
 |---|---|---|---|---|
@@ -71,6 +71,7 @@ kafka-go 0.4.51 read four compacted topics from offset 0, with `MaxBytes` of 1,0
 | One key from 30 producers | Panic | Panic | Complete | Complete |
 | Expired tombstones | Complete | Panic | Not recorded | Complete |
 | Ten batches of 400 KB, so that a segment keeps only headers | Complete | Repeats offset 1 without end | The same | Complete |
+| An expired tombstone at the end, with `max.compaction.lag.ms` | Complete | Not run | Repeats offset 1 until the next append | Complete |
 
 So C4 was only partly fixed; see [missed-tombstones.md](missed-tombstones.md#empty-batches). A group of two kafka-go consumers read all
 14,000 records of its writers, in five codecs, across two restarts and a kill of three brokers; 45 arrived twice. Its first write to a

@@ -40,5 +40,9 @@ them on disk fails for different producers or epochs, loses the offsets of retri
 are dropped from consumers' responses instead, except at the end, where one advances the position. Followers get all of them.
 
 A run of kafka-go 0.4.51 showed that this was not enough: after a response with only an empty batch, it continues at offset 1, so it never
-passed a segment that held only headers. Such a read now continues at the next batch with records. Only at the end of the log does a
-consumer get a header alone, which the Java consumer needs to reach the end offset.
+passed a segment that held only headers. Such a read now continues at the next batch with records.
+
+At the end of the log no such batch follows, and the Java consumer needs the header to reach the end offset. With `max.compaction.lag.ms`,
+an idle log's last tombstone expired, and kafka-go then received 1,495 records from a topic of three. Stock's tombstone is still in its
+active segment. So compaction now keeps a tombstone while it is the last record. A log can still end with an empty batch if its last record
+had no key, or if release 0.1.0 compacted it, until the next append.

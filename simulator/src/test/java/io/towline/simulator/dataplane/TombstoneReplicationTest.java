@@ -86,6 +86,9 @@ class TombstoneReplicationTest {
     }
     cluster.setTopicConfig("follower.replication.throttled.replicas", "");
     waitUntilInSync();
+    // A tombstone does not expire while it is the last record.
+    writeBatch("kept=" + LARGE_VALUE.repeat(2));
+    waitUntilInSync();
     for (int brokerId = 1; brokerId <= 3; brokerId++) {
       expireTombstones(brokerId);
       assertThat(readKeys(brokerId)).containsExactly("kept");

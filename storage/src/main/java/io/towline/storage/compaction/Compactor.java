@@ -75,6 +75,7 @@ public final class Compactor {
             removesTombstones ? progress.tombstoneOffset() : 0,
             sequenceRuns,
             transactions.aborted());
+    filter.setLastVisibleOffset(getVisibleEndOffset() - 1);
     var markers =
         new MarkerFilter(
             sequenceRuns,
@@ -122,8 +123,7 @@ public final class Compactor {
       boolean isOverdue = false;
       for (Segment segment : log.getSegments().copySegments()) {
         if (segment == log.getSegments().getLast()
-            || segment.getEndOffset()
-                > Math.min(transactions.lastStableOffset(), log.getHighWatermark())
+            || segment.getEndOffset() > getVisibleEndOffset()
             || waitsForFollower(segment)
             || (policy.minCompactionLagMs() > 0
                 && nowMs - segment.getMaxTimestamp() < policy.minCompactionLagMs())) {
@@ -143,6 +143,10 @@ public final class Compactor {
               || haveTombstonesExpired()
               || (dirtyBytes > 0 && dirtyBytes >= policy.minDirtyRatio() * totalBytes));
     }
+  }
+
+  private long getVisibleEndOffset() {
+    return Math.min(transactions.lastStableOffset(), log.getHighWatermark());
   }
 
   private boolean isOverdue(Segment segment) {

@@ -32,6 +32,7 @@ public final class RecordFilter {
   private final AbortedTransactions aborted;
   private long sizeBytes;
   private boolean hasKeptTombstone;
+  private long lastVisibleOffset = -1;
 
   /** Creates a filter that also removes the tombstones below {@code expiredTombstoneOffset}. */
   public RecordFilter(
@@ -41,6 +42,14 @@ public final class RecordFilter {
     this.aborted = aborted;
     this.expiredTombstoneOffset = expiredTombstoneOffset;
     this.sequenceRuns = sequenceRuns;
+  }
+
+  /**
+   * Keeps an expired tombstone at {@code offset}, the last that consumers can read. kafka-go reads
+   * a log that ends with an empty batch again from offset 1, until the next append.
+   */
+  void setLastVisibleOffset(long offset) {
+    lastVisibleOffset = offset;
   }
 
   long getSizeBytes() {
@@ -164,7 +173,8 @@ public final class RecordFilter {
     }
     boolean isKept = record.offset() >= expiredTombstoneOffset;
     hasKeptTombstone |= isKept;
-    return isKept;
+    // The last tombstone restarts no timer, so an idle log is not rewritten periodically.
+    return isKept || record.offset() == lastVisibleOffset;
   }
 
   /**

@@ -114,7 +114,7 @@ class CompactorTest {
   @Test
   void keepsATombstoneForItsRetentionAcrossARestart() throws IOException {
     createLog(1 << 20, 0, Long.MAX_VALUE);
-    TestLogs.append(log, 0, "a=1", "a");
+    TestLogs.append(log, 0, "a=1", "a", "b=1");
     sealSegments();
     store.compact(5000);
     LogPolicy policy = log.getPolicy();
@@ -123,9 +123,25 @@ class CompactorTest {
     log = store.getLogs().getFirst();
     log.setPolicy(policy);
     store.compact(5000 + TOMBSTONE_MS - 1);
-    assertThat(TestLogs.readRecords(log)).containsExactly("1:a");
+    assertThat(TestLogs.readRecords(log)).containsExactly("1:a", "2:b=1");
     store.compact(5000 + TOMBSTONE_MS);
-    assertThat(TestLogs.readRecords(log)).isEmpty();
+    assertThat(TestLogs.readRecords(log)).containsExactly("2:b=1");
+  }
+
+  @Test
+  void keepsAnExpiredTombstoneWhileItIsTheLastRecord() throws IOException {
+    createLog(1 << 20, 0, Long.MAX_VALUE);
+    TestLogs.append(log, 0, "a", "b");
+    sealSegments();
+    store.compact(0);
+    store.compact(TOMBSTONE_MS);
+    assertThat(TestLogs.readRecords(log)).containsExactly("1:b");
+
+    TestLogs.append(log, 0, "c=1");
+    sealSegments();
+    store.compact(2 * TOMBSTONE_MS);
+    store.compact(3 * TOMBSTONE_MS);
+    assertThat(TestLogs.readRecords(log)).containsExactly("2:c=1");
   }
 
   @Test
