@@ -126,3 +126,24 @@ CI runs `PausedVoterTest` and `LaggingBrokerTest` with 2 pauses and 1 million re
 ```sh
 ./build -pl system-tests -am package -Dtest=PausedVoterTest,LaggingBrokerTest -DpauseCount=20 -DlagRecordCount=3000000
 ```
+
+## Comparisons with stock
+
+`ControllerDifferentialTest` sends the same seeded requests and broker events, valid and invalid, to a stock
+controller process and a Towline one, starting at `metadata.version` 7, 14, 21 and 33. After each request the
+responses and the metadata must be equal, apart from random ids, offsets, times and message text. It avoids
+the [deliberate differences](../docs/compatibility.md#deliberate-differences), and only validates random placement. Stock's classes then replay Towline's log and
+snapshots to the same records, and a stock controller starts on those files. For other or longer sequences:
+
+```
+./build -pl system-tests -am package -Dtest=ControllerDifferentialTest \
+  -Ddifferential.seed=2 -Ddifferential.steps=5000
+```
+
+| Test | What it compares with stock 4.4.0 |
+|---|---|
+| `BrokerDifferentialTest` | Over 500 broker replies. Only the Metadata, Produce and DescribeConfigs replies in the table of differences may differ |
+| `ConfigComparisonTest` | Config keys, synonyms, types, ranges and dynamic-update rules, with the definitions in the JAR files of 4.4.0, 4.0.2 and 3.9.1 |
+| `GroupDifferentialTest` | The replies of the group coordinator |
+| `RecordedRequestsTest`, `RecordedResponsesTest` | The bytes of [captured](../fixtures/README.md) quorum frames |
+| `BrokerFixtureTest` | The bytes of a controller's captured replies to SASL and broker requests, errors included |
