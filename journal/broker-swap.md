@@ -89,7 +89,23 @@ One of three brokers with 1,200 replicas and 714 MB in the page cache, without t
 | Stock to Towline | 4.9, 4.3, 3.8 |
 | Towline to stock | 19.3, 16.6 |
 
-With much more data, the scan makes the swap slower than stock's restart. That point was not measured.
+That was the scan. On [separate machines](../docs/performance.md#swapping-a-broker) with a cold cache, it needed 4.4 s for 1 GB and 13.4 s for 17 GB in single runs,
+and so lost to stock's 8.6 s. With stock's indexes it needs 3.2 and 4.1 s.
+
+## Following the page
+
+The first attempts used the fault harness's load, whose unreplicated topics `safe-to-stop` refuses. The page also left the unit file to the reader, ran
+`towline checkpoint` as root, and needed someone to watch `status`. It now has commands for each, and `fault-harness traffic` is the load.
+
+A pass at 7ae25ec1 ran the page's code blocks on 3 controllers and 30 brokers, each a virtual machine of one core. Their process 1 is not systemd, so a
+second instance ran the units. Every block succeeded and no Towline node logged an error. A million older records and 4,452,660 idempotent ones were read back.
+The pass was not clean:
+
+- The leading controller was replaced second, no broker was rolled back, and the idempotent and group traffic ended after 22 brokers.
+- The final check read 500 records every 50 ms and timed out, so its 232 transactions were not verified. Another tool read the idempotent records.
+- Of two transaction benchmarks, one passed and one ended in [a race of the client](transaction-coordinator.md#a-race-in-the-java-client).
+- A step took 10 to 72 s. The brokers that we looked up were in sync 3 to 5 s after their start, but Towline leaders removed 10 of the first 19 from a few ISRs again,
+  as slow followers, for up to 49 s. Their code was cold, and the page started a `status` JVM every 2 s on the same core. It now starts one.
 
 ## Duplicates in mixed clusters
 

@@ -32,7 +32,7 @@ shared connection, a waiting addition would block the marker that it waits for. 
 
 `bench/transaction-load`, Java client 4.4.0, version 2, three brokers with 1 GB heaps on one 32-core machine, 10 s after a 10 s warm-up,
 three alternating runs. Towline syncs every write and stock does not. Other work held the load average at 52 to 55 in the first run and at 126 to 317
-in the others. Stock's later figures for 64 producers reflect that load, so only the first run is a fair comparison. Separate machines were not measured.
+in the others. Stock's later figures for 64 producers reflect that load, so only the first run is a fair comparison. Stock had its defaults.
 
 | Producers | Partitions each | Towline commits/s | Stock commits/s | Towline p99, ms | Stock p99, ms |
 |---|---|---|---|---|---|
@@ -40,6 +40,36 @@ in the others. Stock's later figures for 64 producers reflect that load, so only
 | 1 | 4 | 53, 44, 49 | 11, 9, 9 | 33, 39, 49 | 125, 305, 249 |
 | 64 | 1 | 1,348, 822, 1,156 | 398, 28, 34 | 99, 212, 141 | 376, 3,611, 3,715 |
 | 64 | 4 | 1,460, 859, 572 | 344, 26, 23 | 79, 152, 228 | 390, 5,202, 5,464 |
+
+## Separate machines
+
+The 4x above was mostly stock's retry backoff of 20 ms, which is a setting. [Tuned](../docs/performance.md#transactions), stock comes within 1.2x to 1.5x with few
+producers. Version 1 without verification, and a backoff of 5 ms with `replica.fetch.wait.max.ms=10`, were no faster: 315 and 298 commits/s for 64
+producers and 21 and 20 for one, in single runs. An earlier series, whose warm-up had failed, gave ratios of 4.7, 1.5 and 2.0 in rate for 64, 8 and 1 producers.
+
+A trace of one producer at the coordinator, in milliseconds over five transactions. One replication, with its sync of 0.6 ms, took 3 to 4.5 ms.
+
+| Step | Round trips | Time |
+|---|---|---|
+| Replicate the decision | 1 | 4.0 to 5.3 |
+| Send and replicate the markers | 2 | 7.5 to 10.5 |
+| Replicate the completion with the next additions | 1 | 4.4 to 5.6 |
+| Answer the leaders, replicate the records, answer the client, receive EndTxn | 2.5 | The rest of about 30 |
+
+The additions were already waiting each time, and the coordinator's steps took 0.1 to 0.5 ms, so only fewer round trips would help.
+
+| Fewer round trips | Why not |
+|---|---|
+| Send markers before the decision commits | A new coordinator could abort a transaction that is partly committed |
+| Append records before the addition commits | After a failover, no coordinator would send their marker |
+| Open the next transaction before the markers are written | Stock's record holds one transaction, so stock could not take over |
+
+## A race in the Java client
+
+One of about 54,000 commits in a run on 30 Towline brokers failed with INVALID_TXN_STATE. No leader had changed for 10 s. The log has the previous transaction
+complete, and neither an addition nor a record of the next. The client's sender thread reads whether batches are pending, and then takes the next request under a
+lock, so `send` and `commitTransaction` can both come between. With 5 ms of sleep there, the same exception appeared at once on an all-stock cluster and on
+Towline. That this caused the one failure is inferred, since no request was captured. A retriable answer would hide only the case without an earlier flush, and was not built.
 
 ## Wrong first versions
 
