@@ -52,7 +52,7 @@ record SingleRequestConnection(long openTimeMs, AttributeMap attributes) impleme
 
   @Override
   public void close() {
-    throw createSocketError();
+    // The only request has already arrived, so there is no later one to discard.
   }
 
   private static IllegalStateException createSocketError() {
