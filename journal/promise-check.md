@@ -67,3 +67,28 @@ exempts a limit of Towline.
 | `QuorumChecker` | Weaker. It skipped the comparison with the witness until a new voter had recovered | It ignores only the mark of a new directory |
 | `Fingerprint` | Unsound. We expected the ignored handover state to have no effect, and asserted that. The assertion failed: a stalled disk starts handovers, and their backoff was ignored | The backoff is part of the state. Any other handover, or a probe, fails the search |
 | `PlantedTransactionBugTest` | Slightly weaker. Any 19 failures could precede the expected one | Only the two rules that a shared epoch explains are skipped |
+
+## Method on separate machines
+
+Six clusters run side by side on 35 virtual machines: 3 and 5 Towline voters, each with four Towline, four stock 4.4.0, or two
+and two brokers. Each broker and each recorder has its own machine, and the clusters share five machines for their voters. Two
+quorums are dynamic, two get leadership transfers, and two clusters serve reads from followers.
+
+For five and a half minutes, a fixed schedule fails voters and brokers concurrently. Partitions drop packets between servers only,
+so clients reach every deposed leader. A disk is lost only after the role's previous loss was seen repaired. Slow disks, slow links
+and power losses follow. Stock brokers do not sync before they acknowledge, so only one of them loses power at a time.
+
+A script that shares no code with the harness checks offsets, epochs and transactions again, without exemptions.
+
+## Rehearsals
+
+| Commit | Clusters | Faults | Result |
+|---|---|---|---|
+| Shortly before d67339e | 5 voters with Towline brokers; 3 with mixed ones | About 105 | Pass |
+| 507e775 | All six | About 310 | Four pass. **A committed transaction was lost in part on stock brokers.** One cluster missed `recovery`, because a broker's disk was still limited to 20 operations a second when the final reads timed out |
+
+**A stock 4.4.0 coordinator skips the marker of a partition that has no leader.** After a kill of all brokers, the transaction
+log had a leader two seconds before two data partitions. The coordinator logged that these were probably deleted, and completed one commit and one abort
+without them. Each producer's next marker then decided its records: one committed record was never read, and four aborted ones were.
+We first suspected the log comparison, but it had elected complete logs. The loss also occurs without any Towline node: stop a partition's only
+broker, commit, start it, and abort the next transaction. Stock 4.0.2 keeps that record. The checker does not excuse this.
