@@ -55,10 +55,15 @@ A successor on stock or 51e5617 answers that filter with no groups, so it gets a
 Such a successor cannot say what it has omitted, so its entries are duplicates for the whole 60 s.
 
 That rule still gave every client duplicates after any client's listing or a broker's start, and the Java client removes none from transactions.
-`TransactionTest` failed once for it. The successor now keeps each connection's latest listing (`ListingHistory`), and the selectors carry a hash of
-the client id. It returns nothing if that id has got the partition from it within 2 s, and no open connection of the id last got a listing without it.
-The former coordinator asks again after 1 s, in case the client's own request was still on its way. The address is not part of the key, because
-brokers can see different ones. The price: if a client starts a second listing while its first spans a move, the two are indistinguishable, and the first can miss entries.
+`TransactionTest` failed once for it. The successor now keeps its omissions for each client id (`ListingHistory`), whose hash the selectors carry.
+The address is not part of the key, because brokers can see different ones.
+
+We first let a listing that got the partition from the successor cancel that id's earlier omissions. But listings can overlap, on one connection
+or between clients with a default id, and the former coordinator cannot tell which one it serves. The earlier one then missed entries, which is
+worse than a duplicate. So an omission counts for the whole 60 s, and so does the successor's start, for every id. Other ids get exact listings.
+
+A start before the coordinators' topic existed has hidden no entry, except from a client whose cached metadata still lacks the broker. There the
+successor returns nothing if the id has reached it within 2 s. The former coordinator asks again after 1 s, in case that request was on its way.
 
 ## What the comparison with stock found
 
@@ -81,8 +86,8 @@ librdkafka gives up only on the authorization error. The FindCoordinator version
   heartbeats. Other requests get COORDINATOR_NOT_AVAILABLE, and no session or offset expires.
 - A client assembles a listing from all brokers. So that it misses no group that moves meanwhile, a former
   coordinator keeps listing its partitions, with current groups from its successor, and a restarted broker
-  does so for its replicas. This lasts 60 s, and only if the successor has started, or has answered a listing without
-  the partition, in that time, and has not just listed it for that client id; or if it is a stock broker.
+  does so for its replicas. This lasts 60 s, and only if the successor has started, or has answered that client id without
+  the partition, in that time; or if it is a stock broker.
   The Java client and kafka-python remove duplicate groups; librdkafka 2.14 and kafkajs show them.
   While a partition has no leader, a listing gets a retriable error.
 - A commit that lowers an offset may be a delayed one if its connection is older than the member's latest, or than the coordinator's return to

@@ -16,7 +16,6 @@ import io.towline.metadata.Broker;
 import io.towline.metadata.Partition;
 import io.towline.metadata.Topic;
 import io.towline.network.Caller;
-import io.towline.network.Connection;
 import io.towline.network.Exchange;
 import io.towline.network.Futures;
 import io.towline.network.RequestSender;
@@ -76,7 +75,6 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
   private final Map<Integer, Long> resignationTimesMs = new HashMap<>();
 
   private final ListingHistory history = new ListingHistory();
-  private long servingStartMs = Long.MAX_VALUE;
 
   /** {@code metadataBarrier} waits until {@code plane} has applied all that is committed. */
   public CoordinatorListings(
@@ -115,7 +113,7 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
 
   /** Call it when the broker starts to accept connections. */
   public void recordServingStart() {
-    scheduler.execute(() -> servingStartMs = scheduler.getNowMs());
+    scheduler.execute(() -> history.recordServingStart(broker.getImage().getTopic(coordinator.getTopicName()) != null, scheduler.getNowMs()));
   }
 
   @Override
@@ -156,7 +154,7 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
     return barrier.thenComposeAsync(
         _ ->
             Responses.mapAll(
-                    List.copyOf(planListing(clientHash, exchange.connection()).entrySet()),
+                    List.copyOf(planListing(clientHash).entrySet()),
                     entry -> {
                       if (entry.getKey() == broker.getId()) {
                         return coordinator.collectAll(entry.getValue(), query);
@@ -224,11 +222,11 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
             && index < topic.partitionCount()
             && topic.requirePartition(index).leaderEpoch() > 0;
     return hasMoved
-        && history.mayBeOmitted(clientHash, index, servingStartMs, scheduler.getNowMs());
+        && history.mayBeOmitted(clientHash, index, scheduler.getNowMs());
   }
 
   /** Records a client's listing, and returns the indexes of its partitions by their leader. */
-  private Map<Integer, List<Integer>> planListing(int clientHash, Connection connection) {
+  private Map<Integer, List<Integer>> planListing(int clientHash) {
     var ledIndexes = new BitSet();
     Map<Integer, List<Integer>> indexesByLeader = new TreeMap<>();
     Topic topic = broker.getImage().getTopic(coordinator.getTopicName());
@@ -242,11 +240,11 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
       if (partition.leader() == broker.getId()
           || !partition.hasLeader()
           || resignationTimesMs.getOrDefault(index, Long.MIN_VALUE) > overlapStartMs
-          || (servingStartMs > overlapStartMs && partition.hasReplica(broker.getId()))) {
+          || (history.hasRecentlyStarted(scheduler.getNowMs()) && partition.hasReplica(broker.getId()))) {
         indexesByLeader.computeIfAbsent(partition.leader(), _ -> new ArrayList<>()).add(index);
       }
     }
-    history.recordListing(clientHash, connection, ledIndexes, partitionCount, scheduler.getNowMs());
+    history.recordListing(clientHash, ledIndexes, partitionCount, scheduler.getNowMs());
     return indexesByLeader;
   }
 

@@ -2,8 +2,6 @@ package io.towline.broker.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
-import io.towline.network.Connection;
-import java.lang.ref.WeakReference;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -19,73 +17,71 @@ final class ListingHistory {
   /** A client's requests to two brokers within this time count as one listing. */
   static final long MAX_SKEW_MS = 2_000;
 
-  private static final int MAX_CONNECTION_COUNT = 1_000;
-
-  private record Key(int clientHash, int connectionHash) {}
+  private static final int MAX_CLIENT_COUNT = 1_000;
 
   /**
-   * The latest listing on a connection.
+   * The latest listing with a client id.
    *
    * @param omissionTimesMs by partition index, also of earlier listings
    */
-  private record Listing(
-      int clientHash,
-      WeakReference<Connection> connection,
-      long timeMs,
-      BitSet ledIndexes,
-      long[] omissionTimesMs) {
-    boolean isConnected() {
-      Connection current = connection.get();
-      return current != null && current.isOpen();
-    }
-
+  private record Listing(long timeMs, long[] omissionTimesMs) {
     long getOmissionTimeMs(int index) {
       return index < omissionTimesMs.length ? omissionTimesMs[index] : timeMs;
     }
   }
 
-  /** The oldest first. */
-  private final LinkedHashMap<Key, Listing> listings = new LinkedHashMap<>();
+  /** By the hash of the client id, the oldest first. */
+  private final LinkedHashMap<Integer, Listing> listings = new LinkedHashMap<>();
 
-  private long evictedTimeMs = Long.MIN_VALUE;
+  private long servingStartMs = Long.MAX_VALUE;
 
-  void recordListing(
-      int clientHash, Connection connection, BitSet ledIndexes, int partitionCount, long nowMs) {
-    var key = new Key(clientHash, System.identityHashCode(connection));
-    Listing previous = listings.get(key);
+  /** Up to this time, a listing that is not in {@code listings} may have omitted entries. */
+  private long unknownUntilMs = Long.MIN_VALUE;
+
+  /**
+   * Records that an earlier listing has asked another process, or has skipped this broker.
+   *
+   * @param hasTopic false if the coordinators' topic does not exist yet, so that it missed no entry
+   */
+  void recordServingStart(boolean hasTopic, long nowMs) {
+    servingStartMs = nowMs;
+    if (hasTopic) {
+      unknownUntilMs = nowMs;
+    }
+  }
+
+  boolean hasRecentlyStarted(long nowMs) {
+    return servingStartMs > nowMs - OVERLAP_MS;
+  }
+
+  void recordListing(int clientHash, BitSet ledIndexes, int partitionCount, long nowMs) {
+    if (partitionCount == 0) {
+      return;
+    }
+    Listing previous = listings.get(clientHash);
     var omissionTimesMs = new long[partitionCount];
     Arrays.fill(omissionTimesMs, nowMs);
     ledIndexes.stream()
         .forEach(index ->
             omissionTimesMs[index] =
                 previous == null ? Long.MIN_VALUE : previous.getOmissionTimeMs(index));
-    listings.putLast(
-        key,
-        new Listing(
-            clientHash, new WeakReference<>(connection), nowMs, ledIndexes, omissionTimesMs));
-    if (listings.size() > MAX_CONNECTION_COUNT) {
-      evictedTimeMs = requireNonNull(listings.pollFirstEntry()).getValue().timeMs;
+    listings.putLast(clientHash, new Listing(nowMs, omissionTimesMs));
+    if (listings.size() > MAX_CLIENT_COUNT) {
+      unknownUntilMs = Math.max(unknownUntilMs, requireNonNull(listings.pollFirstEntry()).getValue().timeMs);
     }
   }
 
   /**
-   * Returns whether the client's running listing may lack partition {@code index} from this broker.
-   *
-   * @param servingStartMs an earlier listing has asked another process, or has skipped this broker
+   * Returns whether a running listing with the client id may lack partition {@code index} from this
+   * broker. A later listing does not show that an earlier one has ended, since they can overlap.
    */
-  boolean mayBeOmitted(int clientHash, int index, long servingStartMs, long nowMs) {
-    long omissionTimeMs = Math.max(servingStartMs, evictedTimeMs);
-    boolean isListed = false;
-    for (Listing listing : listings.values()) {
-      if (listing.clientHash == clientHash && listing.timeMs > nowMs - OVERLAP_MS) {
-        // Several clients can have one id, so one connection's listing does not end another's.
-        if (!listing.ledIndexes.get(index) && listing.isConnected()) {
-          return true;
-        }
-        omissionTimeMs = Math.max(omissionTimeMs, listing.getOmissionTimeMs(index));
-        isListed = listing.ledIndexes.get(index) && listing.timeMs > nowMs - MAX_SKEW_MS;
-      }
+  boolean mayBeOmitted(int clientHash, int index, long nowMs) {
+    Listing listing = listings.get(clientHash);
+    long omissionTimeMs = listing == null ? Long.MIN_VALUE : listing.getOmissionTimeMs(index);
+    if (Math.max(unknownUntilMs, omissionTimeMs) > nowMs - OVERLAP_MS) {
+      return true;
     }
-    return !isListed && omissionTimeMs > nowMs - OVERLAP_MS;
+    // The client's cached metadata may lack this broker.
+    return hasRecentlyStarted(nowMs) && (listing == null || listing.timeMs <= nowMs - MAX_SKEW_MS);
   }
 }

@@ -23,6 +23,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.GroupListing;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
@@ -78,6 +79,10 @@ class GroupReadTest {
       List<String> listedIds = listIdsOf(cluster, topic, 101);
       moveCoordinators(cluster.getAdmin(), topic, _ -> List.of(101, 102, 103));
       Thread.sleep(2_000);
+      assertThat(Stream.concat(listedIds.stream(), listIdsOf(cluster, topic, 102, 103).stream())).containsAll(ids);
+
+      // A second listing with the same client id reaches the new coordinator first.
+      assertThat(listIdsOf(cluster, topic, 101)).containsAll(ids);
       listedIds.addAll(listIdsOf(cluster, topic, 102, 103));
       assertThat(listedIds).containsAll(ids);
     }
@@ -93,9 +98,12 @@ class GroupReadTest {
       for (List<Integer> replicas : List.of(List.of(101, 102, 103), List.of(102, 103, 101))) {
         moveCoordinators(admin, TransactionCoordinator.TOPIC, _ -> replicas);
         admin.describeTransactions(ids).all().get();
-        assertThat(admin.listTransactions().all().get())
+        // Each lister has a new client id, so no listing of that id can span the move.
+        try (Admin lister = Admin.create(Map.of("bootstrap.servers", cluster.getBootstrapServers()))) {
+        assertThat(lister.listTransactions().all().get())
             .map(TransactionListing::transactionalId)
             .containsExactlyInAnyOrderElementsOf(ids);
+}
       }
     }
   }

@@ -1,5 +1,6 @@
 package io.towline.systemtests.group;
 
+import org.apache.kafka.clients.admin.Admin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -152,9 +153,12 @@ class TransactionTest {
 
   static List<String> listOngoingIds(Cluster target) throws Exception {
     var options = new ListTransactionsOptions().filterStates(List.of(TransactionState.ONGOING));
-    return target.getAdmin().listTransactions(options).all().get().stream()
+    // A client id that has listed before a coordinator's move can get duplicates after it.
+    try (Admin lister = Admin.create(Map.of("bootstrap.servers", target.getBootstrapServers()))) {
+    return lister.listTransactions(options).all().get().stream()
         .map(TransactionListing::transactionalId)
         .toList();
+}
   }
 
   static void setTransactionVersion(Cluster target, short level) throws Exception {
