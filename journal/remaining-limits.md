@@ -13,6 +13,8 @@ limit of docs/guarantees.md, the warnings and safety options of the other pages 
 | Records after a deleted segment are not served | `ManualDirectoryChangesTest` | [unknown-data.md](unknown-data.md) |
 | All replicas become strays if each lacks a segment | `DamagedSegmentTest`, `ManualDirectoryChangesTest` | [unknown-data.md](unknown-data.md) |
 | Every listing has duplicates for 60 s after a move | `GroupReadTest` | [group-coordinator.md](group-coordinator.md) |
+| A damaged base offset within a gap of compaction | `DamagedBaseOffsetTest`, `StockConversionTest` | [gap-checksums.md](gap-checksums.md) |
+| A listing misses an entry if another with its client id overlaps it | `GroupReadTest` | [group-coordinator.md](group-coordinator.md) |
 | A listing misses a group that moves to a stock broker | `TransactionTakeoverTest` | [group-coordinator.md](group-coordinator.md) |
 | Without ELR, a stock last in-sync replica leads from a backup of a stopped broker | `LogComparisonTest` | Its shutdown epoch shows the rollback. A crash between its registration and the loading of its logs looks the same, and costs a comparison |
 | Two restored voters of five lose a commit beside two that never rebooted | `RebootTest` | [witness-location.md](witness-location.md) |
@@ -21,17 +23,9 @@ limit of docs/guarantees.md, the warnings and safety options of the other pages 
 
 | Limit | Why it remains |
 |---|---|
-| A listing that spans a move shows an entry twice, or misses it if the same client id overlaps two listings | One fault suffices. No field ties a request to its listing, so brokers infer that from the client id and the time |
+| A listing that spans a move shows an entry twice, as does a later one with its client id | One fault suffices, but every entry is current and none is missing. No field ties a request to its listing, so brokers infer that from the client id and the time |
 | Without ELR, a stock last in-sync replica leads from a snapshot of a running broker | Needs every other replica out of the ISR first, which a planned shutdown also causes. Its registration equals that after a crash. An empty ISR after every crash would leave partitions offline under a stock controller, or where controllers cannot reach brokers |
-| A damaged base offset within a gap of compaction | One flipped bit, with `cleanup.policy=compact`. The record keeps its content and order. A consumer positioned in that gap can skip or repeat it. Stock's format has no checksum over that field. None of the options below was built |
 | A delayed commit raises an offset that its client has since lowered | Needs a delay and a deliberate rewind within it |
-
-| Protecting a base offset | Obstacle |
-|---|---|
-| An empty batch that spans each gap | A follower whose log ends inside that batch cannot append it |
-| A one-offset empty batch on each side of a kept batch | Up to 122 bytes for each batch, more than a typical offset commit |
-| A checksum in the unused attribute bits | The protocol reserves them, and they would reach clients and stock replicas |
-| A file of base offsets beside each compacted segment | Sound. It is a new format that reads, follower appends, truncation, repair and conversion must all maintain |
 
 ## Limits of guarantees.md
 

@@ -157,4 +157,4 @@ Damage in a part of a
 segment that an index covers shows when that part is read: each read checks the checksum, and the base
 offset and leader epoch that it does not cover, and the broker then
 [repairs the segment](../docs/replication.md#disk-failures). A damaged base offset that stays within a gap left
-by compaction is not detected.
+by compaction needs [gap checksums](gap-checksums.md).

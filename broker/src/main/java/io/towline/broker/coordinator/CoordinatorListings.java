@@ -113,7 +113,9 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
 
   /** Call it when the broker starts to accept connections. */
   public void recordServingStart() {
-    scheduler.execute(() -> history.recordServingStart(broker.getImage().getTopic(coordinator.getTopicName()) != null, scheduler.getNowMs()));
+    scheduler.execute(() ->
+        history.recordServingStart(
+            broker.getImage().getTopic(coordinator.getTopicName()) != null, scheduler.getNowMs()));
   }
 
   @Override
@@ -221,8 +223,7 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
         topic != null
             && index < topic.partitionCount()
             && topic.requirePartition(index).leaderEpoch() > 0;
-    return hasMoved
-        && history.mayBeOmitted(clientHash, index, scheduler.getNowMs());
+    return hasMoved && history.mayBeOmitted(clientHash, index, scheduler.getNowMs());
   }
 
   /** Records a client's listing, and returns the indexes of its partitions by their leader. */
@@ -240,7 +241,8 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
       if (partition.leader() == broker.getId()
           || !partition.hasLeader()
           || resignationTimesMs.getOrDefault(index, Long.MIN_VALUE) > overlapStartMs
-          || (history.hasRecentlyStarted(scheduler.getNowMs()) && partition.hasReplica(broker.getId()))) {
+          || (history.hasRecentlyStarted(scheduler.getNowMs())
+              && partition.hasReplica(broker.getId()))) {
         indexesByLeader.computeIfAbsent(partition.leader(), _ -> new ArrayList<>()).add(index);
       }
     }

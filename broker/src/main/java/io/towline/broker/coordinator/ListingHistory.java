@@ -67,7 +67,8 @@ final class ListingHistory {
                 previous == null ? Long.MIN_VALUE : previous.getOmissionTimeMs(index));
     listings.putLast(clientHash, new Listing(nowMs, omissionTimesMs));
     if (listings.size() > MAX_CLIENT_COUNT) {
-      unknownUntilMs = Math.max(unknownUntilMs, requireNonNull(listings.pollFirstEntry()).getValue().timeMs);
+      unknownUntilMs =
+          Math.max(unknownUntilMs, requireNonNull(listings.pollFirstEntry()).getValue().timeMs);
     }
   }
 

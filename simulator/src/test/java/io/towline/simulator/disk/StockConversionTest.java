@@ -76,6 +76,18 @@ class StockConversionTest {
   }
 
   @Test
+  void detectsABaseOffsetThatMovesWithinAConvertedGap() throws IOException {
+    createDirectory(9);
+    writeSegment(0, ".log", 0, 1, 4, 8);
+    acquireDirectory();
+    disk.flipBit(getPath(0, ".log"), 8L * (2L * createBatch(0).remaining() + Long.BYTES - 1));
+    try (LogStore store = openStore()) {
+      assertThat(store.getDamage()).isNotEmpty();
+      assertThat(readOffsets(store.getLogs().getFirst())).containsExactly(0L);
+    }
+  }
+
+  @Test
   void cutsALogAtAGapThatAPowerLossMayHaveCaused() throws IOException {
     createDirectory(1);
     writeSegment(0, ".log", 0, 1);

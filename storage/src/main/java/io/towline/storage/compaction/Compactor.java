@@ -6,6 +6,7 @@ import io.towline.storage.batch.SequenceRun;
 import io.towline.storage.log.BatchCursor;
 import io.towline.storage.log.CompactionProgress;
 import io.towline.storage.log.FollowerOffsets;
+import io.towline.storage.log.GapScan;
 import io.towline.storage.log.LogPolicy;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.SegmentRewrite;
@@ -63,6 +64,7 @@ public final class Compactor {
 
   /** Runs the pass if one is due, and returns whether it completed. */
   public boolean compact() throws IOException {
+    GapScan.completeChecksums(log, isCanceled);
     if (!selectSegments()) {
       return false;
     }

@@ -11,7 +11,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when one log saves the files that only shorten its recovery: the segment indexes and the
+ * Decides when one log saves the files that shorten its recovery: the segment indexes and the
  * {@link StateSnapshot}. Both describe synced bytes, so they follow the sync of a checkpoint.
  */
 public final class RecoveryFiles {
@@ -150,9 +150,7 @@ public final class RecoveryFiles {
     var contents = new LinkedHashMap<Segment, byte[]>();
     synchronized (log) {
       for (Segment segment : log.segments.copySegments()) {
-        if (!segment.needsSync()
-            && segment.getSizeBytes() - segment.getIndexedBytes()
-                >= IndexFile.MIN_UNINDEXED_BYTES) {
+        if (!segment.needsSync() && segment.isIndexOutdated()) {
           contents.put(segment, IndexFile.encode(segment, log.getEpochs()));
           segment.markIndexed();
         }

@@ -4,10 +4,12 @@ import io.towline.protocol.Records;
 import io.towline.storage.EpochCache;
 import io.towline.storage.batch.Boundary;
 import io.towline.storage.cache.FileCache;
+import io.towline.storage.segment.GapRange;
 import io.towline.storage.segment.Segment;
 import io.towline.storage.segment.SegmentScanner;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.function.IntFunction;
 
 /**
@@ -24,6 +26,7 @@ final class SegmentReads {
       int limit,
       long segmentEndOffset,
       EpochCache epochs,
+      List<GapRange> gapRanges,
       long truncationCount) {
     static Plan create(Log log, long offset) {
       Segment segment = log.segments.find(offset);
@@ -33,12 +36,13 @@ final class SegmentReads {
           segment.getWrittenBytes(),
           segment.getEndOffset(),
           log.getEpochs(),
+          segment.getGaps().getRanges(),
           log.segments.getTruncationCount());
     }
 
     SegmentScanner openScanner(FileCache.Lease lease) {
       return new SegmentScanner(
-          lease.getFile(), segment.getPath(), floor, limit, SEEK_WINDOW_BYTES);
+          lease.getFile(), segment.getPath(), floor, limit, SEEK_WINDOW_BYTES, gapRanges);
     }
   }
 

@@ -11,7 +11,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
@@ -186,12 +185,17 @@ public final class LogLoader {
     segments.add(segment);
     try (DiskFile file = disk.openForRead(segment.path)) {
       segment.fileBytes = file.getSize();
-      Optional<EpochCache> indexed =
-          isPartitionLog && hasIndexFile ? IndexFile.load(disk, segment) : Optional.empty();
-      for (EpochCache.Entry entry : indexed.orElse(EpochCache.EMPTY).entries()) {
+      IndexFile.Loaded indexed =
+          isPartitionLog && hasIndexFile ? IndexFile.load(disk, segment) : IndexFile.Loaded.NONE;
+      for (EpochCache.Entry entry : indexed.epochs().entries()) {
         assignEpoch(segment, entry.epoch(), entry.startOffset());
       }
-      scanBatches(segment, file, isLast && !isPartitionLog);
+      scanBatches(segment, file, indexed.listExpectedRanges(), isLast && !isPartitionLog);
+      segment.gaps.closeRange();
+      if (segment.sizeBytes < segment.indexedBytes) {
+        // The index file covers damage, so it is obsolete.
+        segment.indexedBytes = 0;
+      }
       segment.writtenBytes = segment.sizeBytes;
       if (segment.sizeBytes < segment.fileBytes) {
         segment.truncate(new Boundary(segment.endOffset, segment.sizeBytes));
@@ -207,11 +211,12 @@ public final class LogLoader {
     }
   }
 
-  private void scanBatches(Segment segment, DiskFile file, boolean findsUnverified)
+  private void scanBatches(
+      Segment segment, DiskFile file, List<GapRange> gapRanges, boolean findsUnverified)
       throws IOException {
     var start = new Boundary(segment.endOffset, segment.sizeBytes);
     long limit = Math.min(segment.fileBytes, Integer.MAX_VALUE);
-    var scanner = new SegmentScanner(file, segment.path, start, limit, WINDOW_BYTES);
+    var scanner = new SegmentScanner(file, segment.path, start, limit, WINDOW_BYTES, gapRanges);
     while (damage == null && scanner.hasHeader()) {
       ByteBuffer batch = scanner.peekBatch();
       long baseOffset = Batches.getBaseOffset(batch, 0);

@@ -21,6 +21,7 @@ public final class Segment {
   final long baseOffset;
   final Path path;
   final SegmentIndex index;
+  final GapIndex gaps = new GapIndex();
   final TailCache cache = new TailCache();
 
   long endOffset;
@@ -90,6 +91,10 @@ public final class Segment {
     return firstTimestamp;
   }
 
+  public GapIndex getGaps() {
+    return gaps;
+  }
+
   public SegmentIndex getIndex() {
     return index;
   }
@@ -123,6 +128,7 @@ public final class Segment {
   /** Accounts for the batch at {@code batchIndex}, which follows the segment's end. */
   public void addBatch(ByteBuffer bytes, int batchIndex) {
     index.offer(endOffset, sizeBytes, maxTimestamp);
+    gaps.addBatch(endOffset, sizeBytes, bytes, batchIndex);
     long timestamp = Batches.getMaxTimestamp(bytes, batchIndex);
     if (sizeBytes == 0) {
       firstTimestamp = timestamp;
@@ -139,6 +145,7 @@ public final class Segment {
     pendingTruncation = Math.min(pendingTruncation, sizeBytes);
     needsSync = true;
     index.truncate(endOffset);
+    gaps.truncate(sizeBytes);
     cache.truncate(sizeBytes);
     Arrays.fill(readHints, null);
     locatedStart = null;
@@ -202,14 +209,23 @@ public final class Segment {
     needsSync &= sizeBytes != endPosition;
   }
 
+  /** Returns whether the index file lacks enough bytes, or a gap checksum, to be written again. */
+  public boolean isIndexOutdated() {
+    // A filler has no record, and an operator may overwrite it with the segment that was missing.
+    return sizeBytes - indexedBytes >= IndexFile.MIN_UNINDEXED_BYTES
+        || (sizeBytes > Batches.HEADER_BYTES && gaps.hasUnsavedRange(indexedBytes));
+  }
+
   /** Records that an index file for the whole segment is being written. */
   public void markIndexed() {
     indexedBytes = sizeBytes;
+    gaps.markSaved();
   }
 
   /** Records that a new file holds exactly the batches of this segment. */
   public void markFileComplete() {
     writtenBytes = sizeBytes;
     fileBytes = sizeBytes;
+    gaps.closeRange();
   }
 }

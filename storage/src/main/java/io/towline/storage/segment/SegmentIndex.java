@@ -109,6 +109,12 @@ public final class SegmentIndex {
     }
   }
 
+  /** Moves {@code reader} past what {@link #write} wrote. */
+  static void skipEntries(WireReader reader) {
+    reader.skipBytes(Integer.BYTES);
+    reader.skipBytes(reader.readInt() * (2 * Long.BYTES + Integer.BYTES));
+  }
+
   private static int decodePosition(int encodedPosition) {
     return encodedPosition < 0 ? ~encodedPosition : encodedPosition;
   }

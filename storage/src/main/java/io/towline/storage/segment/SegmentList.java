@@ -183,6 +183,7 @@ public final class SegmentList {
 
   /** Hands the pending truncation and the unwritten bytes of {@code segment} to the writer. */
   public SegmentWriter.Write collectWrite(Segment segment, byte @Nullable [] indexContent) {
+    segment.gaps.closeRange();
     int truncation = segment.pendingTruncation;
     segment.pendingTruncation = Segment.NO_TRUNCATION;
     return new SegmentWriter.Write(

@@ -7,11 +7,15 @@ import io.towline.storage.disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
 
 /** A cursor over the batches in a segment file, which reads ahead through a window. */
 public final class SegmentScanner {
+  private static final List<GapRange> ANY_GAPS = List.of(GapRange.createUnbounded(0));
+
   private final DiskFile file;
   private final Path path;
   private final long limit;
@@ -20,9 +24,27 @@ public final class SegmentScanner {
   private int windowPosition;
   private long offset;
   private int position;
+  private final List<GapRange> gapRanges;
+
+  /** The ranges before this index end at or before the cursor. */
+  private int rangeIndex;
+
+  private int verifiedRangeIndex = -1;
 
   /** Starts at {@code start} and never reads past the byte position {@code limit}. */
   public SegmentScanner(DiskFile file, Path path, Boundary start, long limit, int windowBytes) {
+    this(file, path, start, limit, windowBytes, ANY_GAPS);
+  }
+
+  /** The same, but accepts only the offset gaps that {@code gapRanges} confirm. */
+  public SegmentScanner(
+      DiskFile file,
+      Path path,
+      Boundary start,
+      long limit,
+      int windowBytes,
+      List<GapRange> gapRanges) {
+    this.gapRanges = gapRanges;
     this.file = file;
     this.path = path;
     this.limit = limit;
@@ -44,6 +66,25 @@ public final class SegmentScanner {
     return offset;
   }
 
+  /**
+   * Returns the gap ranges from the cursor to the limit. What follows {@code maxBytes} or an
+   * invalid header is one range without a checksum.
+   */
+  public List<GapRange> scanGaps(int maxBytes) throws IOException {
+    var gaps = new GapIndex();
+    int startPosition = position;
+    while (position - startPosition < maxBytes && hasHeader()) {
+      gaps.addBatch(offset, position, window, position - windowPosition);
+      advance();
+    }
+    gaps.closeRange();
+    var ranges = new ArrayList<>(gaps.getRanges());
+    if (position < limit) {
+      ranges.add(new GapRange(offset, position, (int) limit, GapRange.NO_CHECKSUM));
+    }
+    return ranges;
+  }
+
   /** Returns whether a plausible header is at the cursor, whose batch ends within the limit. */
   boolean hasHeader() throws IOException {
     ByteBuffer header = peek(Batches.HEADER_BYTES);
@@ -58,11 +99,15 @@ public final class SegmentScanner {
 
   /**
    * Checks the base offset of the batch at the cursor, which its checksum does not cover. A gap
-   * before the batch is the result of compaction only if the batch does not overlap the next one.
+   * before the batch is the result of compaction only if {@code gapRanges} confirm it and the batch
+   * does not overlap the next one.
    *
    * @param isValidEnd checks the end offset of a batch that no other follows in this file
    */
   boolean hasValidOffsets(LongPredicate isValidEnd) throws IOException {
+    if (!matchesGapRanges()) {
+      return false;
+    }
     if (Batches.getBaseOffset(peek(Batches.HEADER_BYTES), 0) == offset) {
       return true;
     }
@@ -72,6 +117,40 @@ public final class SegmentScanner {
     return Batches.hasHeader(bytes, sizeBytes, limit - position - sizeBytes)
         ? endOffset <= Batches.getBaseOffset(bytes, sizeBytes)
         : isValidEnd.test(endOffset);
+  }
+
+  /** Checks the batch at the cursor against {@code gapRanges}. Call {@link #hasHeader} first. */
+  private boolean matchesGapRanges() throws IOException {
+    while (rangeIndex < gapRanges.size() && gapRanges.get(rangeIndex).endPosition() <= position) {
+      rangeIndex++;
+    }
+    if (rangeIndex == gapRanges.size() || position < gapRanges.get(rangeIndex).startPosition()) {
+      return Batches.getBaseOffset(window, position - windowPosition) == offset;
+    }
+    GapRange range = gapRanges.get(rangeIndex);
+    if (range.hasChecksum() && rangeIndex != verifiedRangeIndex) {
+      // A different startOffset means that a seek has skipped a batch whose offsets are damaged.
+      if ((position == range.startPosition() && offset != range.startOffset())
+          || !hasValidChecksum(range)) {
+        return false;
+      }
+      verifiedRangeIndex = rangeIndex;
+    }
+    return true;
+  }
+
+  private boolean hasValidChecksum(GapRange range) throws IOException {
+    var headers =
+        new SegmentScanner(
+            file, path, range.getStart(), Math.min(limit, range.endPosition()), windowBytes);
+    long checksum = 0;
+    while (headers.hasHeader()) {
+      checksum +=
+          GapRange.hashGap(
+              headers.offset, Batches.getBaseOffset(headers.peek(Batches.HEADER_BYTES), 0));
+      headers.advance();
+    }
+    return checksum == range.checksum();
   }
 
   /** Moves past the batch at the cursor. Call {@link #hasHeader} first. */
@@ -97,6 +176,9 @@ public final class SegmentScanner {
     }
     // Stock's index has no checksum, and a damaged entry may have pointed past targetOffset.
     if (offset == Boundary.UNKNOWN_OFFSET) {
+      throw createCorruptionError();
+    }
+    if (!matchesGapRanges()) {
       throw createCorruptionError();
     }
     // A damaged length or last offset in the previous header looks like a gap left by compaction.

@@ -43,6 +43,8 @@ public final class StockIndexes {
           && segment.sizeBytes < file.getSize()
           && readFirstBatch(segment, file, epochs, logStartOffset)
           && readLastBatch(segment, file, epochs)) {
+        segment.gaps.setRanges(
+            IndexFile.createUnscannedRanges(segment.baseOffset, segment.sizeBytes));
         IndexFile.write(disk, segment, IndexFile.encode(segment, epochs));
         return segment.sizeBytes;
       }

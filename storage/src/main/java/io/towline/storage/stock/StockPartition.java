@@ -163,7 +163,7 @@ record StockPartition(Disk disk, Path directory) {
       moveToStray(listFiles(".log").tailMap(last.getBaseOffset(), false));
     }
     for (Segment segment : segments) {
-      if (segment.getSizeBytes() - segment.getIndexedBytes() >= IndexFile.MIN_UNINDEXED_BYTES) {
+      if (segment.isIndexOutdated()) {
         IndexFile.write(disk, segment, IndexFile.encode(segment, loader.getEpochs()));
       }
     }

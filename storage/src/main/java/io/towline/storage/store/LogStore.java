@@ -16,6 +16,7 @@ import io.towline.storage.recovery.RepairQueue;
 import io.towline.storage.recovery.StoreRecovery;
 import io.towline.storage.segment.CorruptLogException;
 import io.towline.storage.segment.DirectoryNames;
+import io.towline.storage.segment.IndexFile;
 import io.towline.storage.segment.Segment;
 import io.towline.storage.wal.CommitWitness;
 import io.towline.storage.wal.WalPosition;
@@ -214,8 +215,7 @@ public final class LogStore implements Closeable {
   public void failForRepair(CorruptLogException corruption) {
     try {
       if (corruption.getIndexFile() != null) {
-        files.getDisk().delete(corruption.getIndexFile());
-        files.getDisk().syncDirectory(Disk.getParent(corruption.getIndexFile()));
+        IndexFile.requestScan(files.getDisk(), corruption.getIndexFile());
       }
     } catch (IOException e) {
       corruption.addSuppressed(e);

@@ -79,7 +79,8 @@ class GroupReadTest {
       List<String> listedIds = listIdsOf(cluster, topic, 101);
       moveCoordinators(cluster.getAdmin(), topic, _ -> List.of(101, 102, 103));
       Thread.sleep(2_000);
-      assertThat(Stream.concat(listedIds.stream(), listIdsOf(cluster, topic, 102, 103).stream())).containsAll(ids);
+      assertThat(Stream.concat(listedIds.stream(), listIdsOf(cluster, topic, 102, 103).stream()))
+          .containsAll(ids);
 
       // A second listing with the same client id reaches the new coordinator first.
       assertThat(listIdsOf(cluster, topic, 101)).containsAll(ids);
@@ -99,11 +100,12 @@ class GroupReadTest {
         moveCoordinators(admin, TransactionCoordinator.TOPIC, _ -> replicas);
         admin.describeTransactions(ids).all().get();
         // Each lister has a new client id, so no listing of that id can span the move.
-        try (Admin lister = Admin.create(Map.of("bootstrap.servers", cluster.getBootstrapServers()))) {
-        assertThat(lister.listTransactions().all().get())
-            .map(TransactionListing::transactionalId)
-            .containsExactlyInAnyOrderElementsOf(ids);
-}
+        try (Admin lister =
+            Admin.create(Map.of("bootstrap.servers", cluster.getBootstrapServers()))) {
+          assertThat(lister.listTransactions().all().get())
+              .map(TransactionListing::transactionalId)
+              .containsExactlyInAnyOrderElementsOf(ids);
+        }
       }
     }
   }

@@ -1,6 +1,5 @@
 package io.towline.systemtests.group;
 
-import org.apache.kafka.clients.admin.Admin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.FeatureUpdate;
 import org.apache.kafka.clients.admin.ListTransactionsOptions;
 import org.apache.kafka.clients.admin.TransactionDescription;
@@ -155,10 +155,10 @@ class TransactionTest {
     var options = new ListTransactionsOptions().filterStates(List.of(TransactionState.ONGOING));
     // A client id that has listed before a coordinator's move can get duplicates after it.
     try (Admin lister = Admin.create(Map.of("bootstrap.servers", target.getBootstrapServers()))) {
-    return lister.listTransactions(options).all().get().stream()
-        .map(TransactionListing::transactionalId)
-        .toList();
-}
+      return lister.listTransactions(options).all().get().stream()
+          .map(TransactionListing::transactionalId)
+          .toList();
+    }
   }
 
   static void setTransactionVersion(Cluster target, short level) throws Exception {
