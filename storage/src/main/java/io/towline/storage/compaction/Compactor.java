@@ -62,7 +62,10 @@ public final class Compactor {
     transactions = log.getTransactionOutcomes();
   }
 
-  /** Runs the pass if one is due, and returns whether it completed. */
+  /**
+   * Completes the log's gap checksums, runs the pass if one is due, and returns whether that
+   * completed.
+   */
   public boolean compact() throws IOException {
     GapScan.completeChecksums(log, isCanceled);
     if (!selectSegments()) {

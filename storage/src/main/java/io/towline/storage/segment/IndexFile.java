@@ -21,7 +21,7 @@ public final class IndexFile {
   /** Scanning fewer bytes than this costs about as much as reading an index file. */
   public static final int MIN_UNINDEXED_BYTES = 128 << 10;
 
-  /** In place of the covered bytes. It exceeds the segment's size, so release 0.1.0 scans too. */
+  /** A {@code sizeBytes} above any segment's size, which makes release 0.1.0 scan too. */
   private static final int SCAN_REQUESTED = Integer.MAX_VALUE;
 
   /** The epochs of the batches that need no scan, and the ranges that a scan must confirm. */

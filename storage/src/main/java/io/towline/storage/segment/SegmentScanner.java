@@ -175,10 +175,7 @@ public final class SegmentScanner {
       advance();
     }
     // Stock's index has no checksum, and a damaged entry may have pointed past targetOffset.
-    if (offset == Boundary.UNKNOWN_OFFSET) {
-      throw createCorruptionError();
-    }
-    if (!matchesGapRanges()) {
+    if (offset == Boundary.UNKNOWN_OFFSET || !matchesGapRanges()) {
       throw createCorruptionError();
     }
     // A damaged length or last offset in the previous header looks like a gap left by compaction.
