@@ -139,7 +139,7 @@ public final class QuorumSettings {
           "towline.quorum.tail.bytes",
           32L << 20,
           0,
-          "The size of the latest log that a controller keeps in memory for other replicas. It is multiplied by the number of whole 16 MiB in the latest snapshot, if that exceeds 1.");
+          "The size of the latest log that a controller keeps in memory for other replicas. It is multiplied by the number of whole 16 MiB in the latest snapshot, if that exceeds 1. Batches also expire after 5 to 10 minutes.");
 
   public static final Setting<Integer> FAN_OUT_THREADS =
       Setting.defineInt(
