@@ -14,8 +14,9 @@ import org.jspecify.annotations.Nullable;
  * waits for a retransmission or for its own path, and the leader's link would idle meanwhile.
  *
  * <p>Bytes in flight beyond bandwidth times round trip only queue. So nearby observers get a part
- * of the configured limit, or what the thread sends in {@value #QUEUE_DELAY_MS} ms if the link is
- * fast enough for that to be more. See journal/observer-fan-out.md.
+ * of the configured limit, or what the thread sends in {@value #QUEUE_DELAY_MS} ms for each receive
+ * window of a reply, if the link is fast enough for that to be more. See
+ * journal/observer-fan-out.md.
  */
 final class SendBudget {
   /** How soon a thread that found the budget exhausted should look again. */
@@ -39,6 +40,12 @@ final class SendBudget {
   private static final long MAX_CREDIT_MS = 50;
 
   private static final long QUEUE_DELAY_MS = 8;
+
+  /** Stock's default {@code socket.receive.buffer.bytes}. */
+  private static final int RECEIVE_WINDOW_BYTES = 100 << 10;
+
+  /** Bounds the queue at the leader's link if the observers have larger receive windows. */
+  private static final int MAX_WINDOWS_PER_REPLY = 3;
 
   /** From this round trip on the whole limit applies, and below it a proportional part. */
   private static final double FULL_LIMIT_ROUND_TRIP_MICROS = 12_000;
@@ -77,7 +84,8 @@ final class SendBudget {
     }
     long allowedBytes =
         Math.max(
-            (long) ((double) limitBytes * limitFraction), estimateSentBytes(QUEUE_DELAY_MS, nowMs));
+            (long) ((double) limitBytes * limitFraction),
+            estimateSentBytes(QUEUE_DELAY_MS * countWindowsPerReply(), nowMs));
     for (int count = transfers.size(); count > 0 && inFlightBytes >= allowedBytes; count--) {
       Transfer transfer = transfers.removeFirst();
       boolean isDelivered = isDelivered(transfer);
@@ -117,6 +125,12 @@ final class SendBudget {
       updateRate(nowMs);
       bytesPerMs += sizeBytes / RATE_AVERAGING_MS;
     }
+  }
+
+  /** Only one receive window of a reply is on the network. The rest waits in its own socket. */
+  private int countWindowsPerReply() {
+    long replyBytes = inFlightBytes / Math.max(1, transfers.size());
+    return Math.clamp(Math.ceilDiv(replyBytes, RECEIVE_WINDOW_BYTES), 1, MAX_WINDOWS_PER_REPLY);
   }
 
   private void updateRate(long nowMs) {

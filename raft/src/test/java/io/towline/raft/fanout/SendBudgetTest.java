@@ -6,6 +6,7 @@ import io.netty.channel.EventLoop;
 import io.netty.util.AttributeMap;
 import io.netty.util.DefaultAttributeMap;
 import io.towline.network.Connection;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -124,13 +125,31 @@ class SendBudgetTest {
       fastBudget.addTransfer(session, 100_000, nowMs);
       session.requestCount.incrementAndGet();
     }
-    fastBudget.addTransfer(session, 500_000, 1000);
+    IntStream.range(0, 5).forEach(_ -> fastBudget.addTransfer(session, 100_000, 1000));
     assertThat(fastBudget.hasCapacity(1001)).isTrue();
-    fastBudget.addTransfer(session, 500_000, 1001);
+    IntStream.range(0, 5).forEach(_ -> fastBudget.addTransfer(session, 100_000, 1001));
     assertThat(fastBudget.hasCapacity(1002)).isFalse();
 
     fastBudget.addTransfer(session, 200_000, 5000);
     assertThat(fastBudget.hasCapacity(5001)).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100000, 8", "200000, 8", "300000, 8", "600000, 4"})
+  void rateLimitCountsOneReceiveWindowOfAReplyAndAtLeastAThird(
+      int replyBytes, int expectedReplyCount) {
+    var fastBudget = new SendBudget(100_000, 1_000_000);
+    for (long nowMs = 0; nowMs < 1000; nowMs++) {
+      fastBudget.addTransfer(session, 88_000, nowMs);
+      session.requestCount.incrementAndGet();
+    }
+    var _ = fastBudget.hasCapacity(1000);
+    int replyCount = 0;
+    // The second call sees the sizes without the delivered replies that the first one has removed.
+    for (; fastBudget.hasCapacity(1000) || fastBudget.hasCapacity(1000); replyCount++) {
+      fastBudget.addTransfer(session, replyBytes, 1000);
+    }
+    assertThat(replyCount).isEqualTo(expectedReplyCount);
   }
 
   @Test
