@@ -52,6 +52,9 @@ Each exemption was for stock, but applied to the whole cluster. Each fix has a n
 The first mixed run under these rules had 159 duplicates, and failed on the one that a Towline leader had appended. The segments and
 stock's log showed the cause: a stock leader had refused a retry with a sequence error, and the client resent four batches under a new
 producer epoch. The leadership moved before the last, which no broker can recognize. A resend now belongs to the leader of its first record.
+The Java producer does not report which broker gave an error, so a mixed run still fails if the leadership moves before that record. One
+later run did: its 11 duplicates match a sequence error in stock's log, one second earlier, for a retry that was 11 sequences behind. We kept that false positive instead of
+an exemption without evidence.
 
 The load also avoided a documented limit: a transactional producer restarted after any EndTxn that it may have resent, so a delayed
 copy never met the next transaction. It now continues.
