@@ -83,9 +83,7 @@ final class TransactionalProducer implements Client {
     } else {
       var attempt = new Attempt(current);
       boolean commits =
-          attempt.sendRecords()
-              && attempt.sendOffset()
-              && ThreadLocalRandom.current().nextInt(TRANSACTIONS_PER_ABORT) > 0;
+          attempt.sendRecords() && attempt.sendOffset() && stepCount % TRANSACTIONS_PER_ABORT != 0;
       boolean hasEnded = commits ? attempt.commit() : attempt.abort();
       if (!hasEnded) {
         close();
