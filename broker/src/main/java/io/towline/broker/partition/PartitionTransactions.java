@@ -90,7 +90,7 @@ final class PartitionTransactions {
    * Returns the first offset of a transaction without a committed marker, at most {@code
    * highWatermark}.
    */
-  long getFirstUnstableOffset(long highWatermark) {
+  long advanceFirstUnstableOffset(long highWatermark) {
     trimEnding(highWatermark, MAX_ENDING_COUNT);
     long offset =
         open.isEmpty()

@@ -149,7 +149,7 @@ public final class ReplicaLog {
   long getLastStableOffset() {
     return Math.max(
         log.getStartOffset(),
-        producers.getTransactions().getFirstUnstableOffset(log.getHighWatermark()));
+        producers.getTransactions().advanceFirstUnstableOffset(log.getHighWatermark()));
   }
 
   void attach(PartitionReplica lock, Runnable durabilityListener) {

@@ -23,23 +23,4 @@ public record ProduceOrigin(
     Runnable backpressure,
     RequestMemory memory,
     Consumer<Consumer<Executor>> bulkExecutor,
-    Consumer<ProduceResponse> responder) {
-  /** Creates an origin that has one thread for all work, and whose memory is not counted. */
-  public ProduceOrigin(
-      Caller caller,
-      short version,
-      String listenerName,
-      Executor executor,
-      Runnable backpressure,
-      Consumer<ProduceResponse> responder) {
-    this(
-        caller,
-        version,
-        listenerName,
-        executor,
-        backpressure,
-        RequestMemory.UNCOUNTED,
-        task -> task.accept(executor),
-        responder);
-  }
-}
+    Consumer<ProduceResponse> responder) {}

@@ -34,6 +34,8 @@ record DataPlaneHandlers(ProcessThread thread, Supplier<DataPlane> plane) {
             SimulatedBroker.LISTENER_NAME,
             thread,
             () -> {},
+            RequestMemory.UNCOUNTED,
+            task -> task.accept(thread),
             call::sendResponse);
     plane.get().getProduceHandler().handle((ProduceRequest) call.getRequest(), origin);
   }

@@ -212,6 +212,8 @@ final class ScriptedBroker {
                 LISTENER,
                 scheduler,
                 () -> {},
+                RequestMemory.UNCOUNTED,
+                task -> task.accept(scheduler),
                 response ->
                     result.complete(
                         response.responses().getFirst().partitionResponses().getFirst())));
