@@ -31,6 +31,7 @@
         <include>CHANGELOG.md</include>
         <include>docs/**</include>
         <!-- The pages that docs/ links to. -->
+        <include>journal/**</include>
         <include>bench/README.md</include>
         <include>bench/workloads/*</include>
         <include>fixtures/**/README.md</include>
