@@ -83,3 +83,24 @@ one request's transfer: 1,000 reassignments are 134 KB for each broker, or about
 
 Batches from 512 bytes are compressed with zstd while every registered controller and broker is Towline. Stock reads them, so a
 rollback still works. `towline.controller.compression.enable` forces either choice.
+
+### Completions for slow brokers
+
+81edb6ac let uncompressed completions pass without waiting for a bulk batch, which suited simulated brokers. Real stock brokers then got up to 640
+small batches in a second, each a delta to apply. They now share the bulk batch while heartbeats show an apply delay of 100 ms or more. 98 stock
+brokers, one cluster each:
+
+| Completions | Duration, s | Probe on the last broker, p99, ms | On the median broker |
+|---|---|---|---|
+| In their own batches | 12.9; 11.3 | 1,073; 735 | 347; 346 |
+| Always in the bulk batch | 11.3; 9.4 | 989; 971 | 286; 234 |
+
+Four brokers of the first cluster ran a profiler. During its first rebalance the median machine was 70% busy and the busiest 90%, against 55% and 69% before.
+
+### Two designs that gained nothing
+
+- **Predicting each broker's queue from its rate.** Admission oscillates: a report is up to 2 s old, so a creation alternated between three batches
+  in a second and none for two seconds. In a throwaway model of 98 brokers with random service times, the predictor gave 9.3 s at a longest delay of 1.5
+  to 1.6 s, and the present rule 8.8 to 8.9 s at 1.6 to 2.1 s. That is the same trade-off, so it was not built.
+- **A smallest window in proportion to the broker count.** With 300 stock brokers it gave 16.2 s, against 15.2 s without it. The guess was wrong:
+  [the fan-out](limited-link.md#receive-windows) set the pace there.

@@ -99,3 +99,18 @@ separate machines, consecutive rebalances of one cluster each; the builds differ
 Young collections pause for 15 to 60 ms, once or twice in a rebalance, so ZGC was expected to lower the tail. It did not. The launcher now
 sets the compiler threads to nice 10, at which they still advance on a saturated machine. That value and the young generation
 were not measured alone.
+
+## Huge pages
+
+98 brokers on separate virtual machines, one cluster each. The pause is the mean of each node's longest one.
+
+| Options | Pause, ms | Duration, s | Probe on the last broker, p99, ms |
+|---|---|---|---|
+| `UseTransparentHugePages`, four clusters that ended before their probes were saved | 51 to 57 | | |
+| Without it | 30 | 1.96; 1.57; 1.58 | 177; 156; 139 |
+| Also without `PerfDisableSharedMem` and native trimming | 28 | | |
+| A pre-touched young generation of 1 GiB, so no collection | 0 | 1.98; 1.59; 1.60 | 152; 118; 149 |
+
+The flag is gone. A collection copies into regions that were never touched, and a fault on a 2 MiB page is slow in a virtual machine. Collections are
+not the limit: without any, the p99 falls by a tenth, for seven times the memory. `PerfDisableSharedMem` stays because it keeps a stalled disk out of
+safepoints, and the heap and trimming options for the footprint above. None of them speeds up a rebalance.

@@ -92,3 +92,27 @@ for stock by an election timeout of 15 s on the others. Every run, in order:
 
 The last two commits differ only in recovery, so the step from a median of 751 ms to 643 is noise. In stock's last run, the second voter
 took over during the load phase. Plain TCP carried 1,001 Mbit/s before each series, and 929 and 927 right after; we did not look for the cause.
+
+## Receive windows
+
+With 300 stock brokers, a rebalance took 15.2 s under Towline controllers and 10.9 s under stock's. The log's timestamps showed one batch of 265 KB
+every 650 ms, which is 120 MB/s, while commits took only 13 ms. So the link was idle, and the limit of 1 MiB in flight set the pace. A stock broker has a
+receive buffer of 100 KiB: a reply needs three round trips, and two thirds of what the limit counts wait in the socket.
+
+Plain TCP from three senders to 195 connections with that buffer, for 1 s each:
+
+| Message | In flight, MiB | MB/s | Median round trip of another connection, ms |
+|---|---|---|---|
+| 265 KB | 1 | 106; 142; 138 | 1.7; 2.4; 1.8 |
+| | 2 | 144; 254; 290 | 2.4; 2.1; 1.6 |
+| | 4 | 232; 418; 480 | 3.3; 2.4; 2.1 |
+| | 8 | 358; 514; 579 | 3.4; 2.8; 4.1 |
+| 54 KB, a compressed batch | 1 | 291; 431; 438 | 2.4; 2.2; 1.8 |
+| | 4 | 381; 508; 648 | 3.9; 2.7; 5.5 |
+
+The limit grows only while replies arrive within 8 ms, and these need 7 to 10 ms on an idle link. It now allows 8 ms for each 100 KiB of a reply, up to
+24 ms (3f6c45bf). **The run with 300 brokers was not repeated with it**, nor were those on slow links, where the queue can now be three times as long
+for uncompressed batches.
+
+Rejected: a larger fixed limit, which costs most on the slowest links; and counting only unacknowledged segments, which would admit 70 replies
+during slow start with 1,500-byte packets.

@@ -29,11 +29,11 @@ Duration and latency trade against each other at this limit. The fastest rebalan
 applied window (`max.backlog.ms=10`) gave 1.57 to 1.94 s, 98 to 131 ms and 53 to 78 ms. ZGC, C1 alone, a smaller young generation, larger windows and
 fewer rounds each changed nothing beyond the noise.
 
-Not tried: answering a reassignment before its broker has it, and delaying that broker's reads instead; serving bulk ranges from followers;
-compiling the rebalance's code at start-up.
+Answering a reassignment before its broker has it, which lets the client's requests overlap, gave 1.8 to 2.1 s at 187 to 233 ms. The cluster before it
+gave 1.6 to 2.0 s at 118 to 152 ms, but the steady p99 had also risen from 122 to 223 ms, so this shows only that no large gain exists.
+[Removing every collection](jvm-options.md#huge-pages) gained a tenth.
 
-With stock brokers, rebalances took 10.6 to 12.0 s while completions shared bulk batches, and 11.4 to 17.8 s after 81edb6ac stopped that for
-uncompressed clusters. The machines differed, and stock itself went from 8.7 to 10.6 s, so the effect of that change is unknown.
+Not tried: serving bulk ranges from followers; compiling the rebalance's code at start-up.
 
 ## Tuning stock's brokers
 
@@ -59,13 +59,18 @@ One cluster each, at 7aae0d3, with stock's default brokers. Times are in millise
 | Deleting half of the topics | About 200; 227; 28 | Not reached |
 
 The worst result was the second rebalance of the first two rows. A busy machine counted as a slow follower, and was kept out of the ISRs that its
-moves waited for. 72aab97f and 8c4a3273 let it join; these shapes were not repeated. The election's produce p99 is not explained. Large partitions were
+moves waited for. 72aab97f and 8c4a3273 let it join; see the last section. Large partitions were
 not moved, and a rolling restart ran only as a functional check.
+
+The election's produce p99 is spent in the clients. On 18 brokers, three elections in a row gave 501, 241 and 130 ms. A trace of every batch showed that
+the old leader refused it within 71 ms and the new one acknowledged it within 10 ms, with 300 to 500 ms between them. With 4 producers in the generator's
+JVM instead of 36, the first election gave 160 ms. No change was made.
 
 ## Full size
 
-At 2 million records/s on 2-core brokers, the controller suspected brokers as slow 158 times in 70 s, and the rebalance ended only when
-the last suspicion did. Suspicion is meant to stop when everyone is slow, and under this overload it did not. That is the first thing to fix.
-`LeaderProbes` must also survive an election that is refused.
+The first attempt, on 2-core brokers at 94bc5752, was overloaded at 2 million records/s. The controller suspected brokers as slow 158 times in 70 s,
+and the rebalance took 62 s, until the last suspicion ended. With 3 cores and [the overload rule](silent-and-slow-brokers.md), there was none.
 
-The runs with stock brokers need about 150 s each at this size, and were given 135.
+A rebalance on 300 Towline brokers takes 5 s at either load: 405 MB at 81 MB/s, a fifth of what plain TCP carries. The leader's tunnel is probably
+limited by packets, since a round of replies is at least 600 of them and probes cause 60 rounds a second; it was not profiled at this size.
+With stock brokers, [the limit on bytes in flight](limited-link.md#receive-windows) set the pace.
