@@ -73,6 +73,24 @@ final class LatencyMonitorTest {
     assertThat(probes.get(1).getResponsiveness(2, nowMs)).isEqualTo(Responsiveness.SLOW);
   }
 
+  @Test
+  void pacesTheRejoinsOfAReturningFollowerForALimitedTime() {
+    runLoad(1_000, 0, 2, 2, 2, 2);
+    LatencyProbe returning = monitor.createProbe(4);
+    returning.recordRemoval();
+    assertThat(countRejoins(returning)).isZero();
+    runLoad(600, 0, 2, 2, 2, 2);
+    assertThat(countRejoins(returning)).isBetween(25L, 26L);
+    runLoad(30_000, 0, 2, 2, 2, 2);
+    returning.recordFetchOutsideIsr(nowMs);
+    assertThat(returning.isReturning()).isFalse();
+  }
+
+  private long countRejoins(LatencyProbe probe) {
+    probe.recordFetchOutsideIsr(nowMs);
+    return IntStream.range(0, 1_000).filter(_ -> probe.tryAcquireRejoin(nowMs)).count();
+  }
+
   private @Nullable BrokerCondition findCondition() {
     return BrokerCondition.findIn(lease.appendCondition(List.of()));
   }
