@@ -213,7 +213,14 @@ class DelayedRequestTest {
   @Test
   void delayedOffsetCommitsDoNotLowerTheOffset() throws Exception {
     commitOffset(3);
-    assertThatThrownBy(() -> abandoned.send(createPlainCommit(1), VERSION))
+    // The close runs as a task of the event loop, so a refusal can precede it.
+    assertThatThrownBy(() -> {
+          for (int count = 0; count < 3; count++) {
+            var response = abandoned.send(createPlainCommit(1), VERSION);
+            assertThat(response.topics().getFirst().partitions().getFirst().errorCode())
+                .isEqualTo(ErrorCode.NOT_COORDINATOR.code());
+          }
+        })
         .isInstanceOf(IOException.class);
     assertThat(group.readCommittedOffsets()).isEqualTo(Map.of(0, 3L));
 
