@@ -166,7 +166,10 @@ class ConfigComparisonTest {
         boolean isComparable =
             !LATE_CHECKED_KEYS.contains(name)
                 || (!value.isEmpty() && value.equals(key.defaultText()));
-        if (isComparable && stock.acceptsFileValue(name, value)) {
+        // Stock before 4.4 parses this value, but no node of any role can run with it.
+        boolean isNegativeFetchTimeout =
+            name.equals("controller.quorum.fetch.timeout.ms") && value.startsWith("-");
+        if (isComparable && !isNegativeFetchTimeout && stock.acceptsFileValue(name, value)) {
           compareResults(
               name + "=" + value,
               true,

@@ -214,13 +214,14 @@ class DelayedRequestTest {
   void delayedOffsetCommitsDoNotLowerTheOffset() throws Exception {
     commitOffset(3);
     // The close runs as a task of the event loop, so a refusal can precede it.
-    assertThatThrownBy(() -> {
-          for (int count = 0; count < 3; count++) {
-            var response = abandoned.send(createPlainCommit(1), VERSION);
-            assertThat(response.topics().getFirst().partitions().getFirst().errorCode())
-                .isEqualTo(ErrorCode.NOT_COORDINATOR.code());
-          }
-        })
+    assertThatThrownBy(
+            () -> {
+              for (int count = 0; count < 3; count++) {
+                var response = abandoned.send(createPlainCommit(1), VERSION);
+                assertThat(response.topics().getFirst().partitions().getFirst().errorCode())
+                    .isEqualTo(ErrorCode.NOT_COORDINATOR.code());
+              }
+            })
         .isInstanceOf(IOException.class);
     assertThat(group.readCommittedOffsets()).isEqualTo(Map.of(0, 3L));
 
