@@ -47,27 +47,26 @@ wake-ups are the cost, not the accounting. That variant loses a third of the hig
 `towline.network.threads=1` selects it. Rates above 200,000 include a backlog. Large batches are unchanged: 370, 405 and 402 MiB/s
 before; 362, 447 and 409 after.
 
-## A producer beside heavy clients
+[heavy-clients.md](heavy-clients.md) has later figures, and a producer's latency beside each load.
 
-`bench/overload` at 8c0f59d: 3 controllers, 3 brokers at `-Xmx2g` and the clients on one idle machine with 32 cores and one disk; 3 s
-quiet, then 8 s of load including its onset. The aim was a p99 within 2x. No record failed and no node exited.
+## A failing test for each row
 
-| Load | Quiet p99, ms | Loaded p99, ms | Median ratio |
-|---|---|---|---|
-| `unread-fetches` (L3) | 9.9, 7.3, 6.2 | 11.6, 8.0, 7.3 | 1.2 |
-| `expanding-batches` (L5) | 7.8, 10.1, 15.7 | 8.5, 7.3, 7.6 | 0.7 |
-| `overlapping-filters` (L6) | 9.5, 9.6, 11.5 | 7.0, 7.4, 8.0 | 0.7 |
-| `new-producers` (L9) | 4.6, 8.8, 7.7 | 8.2, 7.4, 7.4 | 1.0 |
-| `skewed-sizes` (L1) | 8.9, 7.2, 6.7 | 51.6, 16.4, 13.7 | **2.3** |
-| `repeated-configs` (L7) | 3.5, 3.8, 3.1 | 10.4, 9.6, 8.9 | **2.9** |
-| `topic-deletion` (L2) | 6.3, 10.2, 6.9 | 18.6, 21.7, 36.3 | **3.0** |
-| `partial-requests` (L8) | 6.3, 5.4, 4.9 | 14.5, 28.2, 17.1 | **3.5** |
-| `many-unread-fetches` (L4) | 6.1, 5.6, 6.6 | 115, 98, 96 | **17** |
+System tests ran one at a time against the build of 51e5617. The tests of L1, L2 and L10 were copied into a checkout of that commit, with the older
+signature of `LogStore.open`, and for L10 with the simulator's check of disk calls under a lock. All pass now.
 
-Five of nine miss it. The quiet p99 itself ranges from 3 to 16 ms, so ratios below 3 say little. L1 and L2 write three replicas of
-about 50 MB/s to the disk that the producer syncs on. In L4, cold reads wait on the heap for their event loop, and a GC log on a busy
-machine showed consecutive young collections of 20 to 100 ms. Reading into direct buffers, or `sendfile`, should remove that; neither
-was tried. The causes in L7 and L8 were not profiled.
+| Row | Test | Failure at 51e5617 |
+|---|---|---|
+| L1 | `LogStoreTest.cachesNoMoreOfARequestThanItsOwnBatch` | `expected: 9072 but was: 909000` |
+| L2 | `LogStoreTest.completesACheckpointWhileTheDeletionOfAFileIsBlocked` | `Expecting <FutureTask[Incomplete]> to be completed within 20S`, in both cases |
+| L3 | `UnreadFetchTest.sendsAFollowerFullResponsesWhileConsumersDoNotRead` | `expected: 5000360 but was: 1000072`: one batch per round trip |
+| L4 | `HeavyClientTest.servesOthersWhileFetchResponsesAreUnread` | The broker: `Unexpected exitStatus=3`, `OutOfMemoryError: Java heap space` |
+| L5 | `HeavyClientTest.refusesBatchesThatExpandBeyondTheLimit` | `EOFException`; the broker logs the same `OutOfMemoryError` |
+| L6 | `HeavyClientTest.refusesADeleteAclsWithManyOverlappingFilters` | The controller: `Unexpected exitStatus=3`, `OutOfMemoryError` |
+| L7 | `HeavyClientTest.refusesADescribeConfigsWhoseResponseExceedsTheMemory` | The same |
+| L8 | `HeavyClientTest.servesOthersWhileRequestsAreIncomplete` | The healthy producer: `SocketException: Connection reset` |
+| L9 | `ManyProducersTest.survivesAndRestartsWithMoreProducersThanItsHeapHolds` | The broker: `Unexpected exitStatus=3`, `OutOfMemoryError` |
+| L9 | `DataDirectoryTest.servesMorePartitionsThanItHasDescriptorsAfterTheirDirectoriesWereMoved` | `NoSuchFileException` for a partition; the broker has halted with `Too many open files` |
+| L10 | `ReplicationTest.truncatesEvictedRecordsWithoutReadingThemUnderTheReplicaLock` | `Broker 1 used its disk under a replica's lock` |
 
 ## Soak
 
@@ -92,10 +91,11 @@ was tried. The causes in L7 and L8 were not profiled.
 - It later failed once: forwarded requests in progress, which cannot be evicted, filled 15/16 of the share, and a request of 500 KB was
   refused. Holders of up to 1/16 of the share could use that much; now only those of up to 2 MiB can, though enough of them still
   have that effect. The test had overlapped its shapes, so that its "largest" request was only what fitted at that moment. It now
-  waits for the previous shape's responses.
+  finds each largest request alone, and then sends it together with those of the two previous shapes. Its search had also stepped from the
+  whole share to 3/4, below the allowed 7/8; the second step is now 86%.
 
 ## Not solved
 
 - A flood younger than 100 ms has no stalled connection, so a request as large as the flood's is refused meanwhile.
-- Followers' cold reads share four disk threads with consumers' reads and timestamp searches.
+- Segment indexes are on the heap and not counted: 1.25 MiB for each GiB in segments of up to 64 MiB, and 40 to 80 KiB for a larger segment.
 - Nothing bounds the number of topics, partitions or ACLs by the heap.
