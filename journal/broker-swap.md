@@ -107,6 +107,10 @@ The pass was not clean:
 - A step took 10 to 72 s. The brokers that we looked up were in sync 3 to 5 s after their start, but Towline leaders removed 10 of the first 19 from a few ISRs again,
   as slow followers, for up to 49 s. Their code was cold, and the page started a `status` JVM every 2 s on the same core. It now starts one.
 
+The [second pass](../docs/performance.md#a-whole-cluster), at 21397c3e on new machines, was clean: 103 blocks succeeded in the page's order, and no Towline node logged an error.
+Its load first had 60 partitions. Before any step, the cold stock brokers, which were also running `towline train`, did not commit 12 such transactions in two minutes, so it
+was restarted with 30. A tenth run of the transaction benchmark was still going at the end. Five replicas of a benchmark topic that was deleted during a swap became strays.
+
 ## Duplicates in mixed clusters
 
 Fault runs with `MIXED_BROKERS` store some idempotent records twice. A Towline leader or follower could have caused that by a wrong
