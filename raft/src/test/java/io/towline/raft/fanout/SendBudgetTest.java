@@ -145,9 +145,10 @@ class SendBudgetTest {
     }
     var _ = fastBudget.hasCapacity(1000);
     int replyCount = 0;
-    // The second call sees the sizes without the delivered replies that the first one has removed.
-    for (; fastBudget.hasCapacity(1000) || fastBudget.hasCapacity(1000); replyCount++) {
+    for (; fastBudget.hasCapacity(1000); replyCount++) {
       fastBudget.addTransfer(session, replyBytes, 1000);
+      // Removes delivered replies, so that the next call's mean reply size excludes them.
+      var _ = fastBudget.hasCapacity(1000);
     }
     assertThat(replyCount).isEqualTo(expectedReplyCount);
   }
