@@ -11,10 +11,7 @@ public final class Fleet {
   private Fleet() {}
 
   public static void main(String[] arguments) throws Exception {
-    Thread.setDefaultUncaughtExceptionHandler((_, failure) -> {
-      failure.printStackTrace(System.err);
-      System.exit(1);
-    });
+    exitOnUncaughtException();
     Path outputDirectory = Files.createDirectories(Path.of(arguments[1]).toAbsolutePath());
     List<String> remainingArguments = List.of(arguments).subList(2, arguments.length);
     if (arguments[0].equals("report")) {
@@ -33,6 +30,13 @@ public final class Fleet {
     RunFiles.summarizeRuns(List.of(outputDirectory)).write(outputDirectory, ".*");
     System.exit(0);
   }
+
+  static void exitOnUncaughtException() {
+Thread.setDefaultUncaughtExceptionHandler((_, failure) -> {
+      failure.printStackTrace(System.err);
+      System.exit(1);
+    });
+}
 
   static WorkloadProperties loadWorkload(Path file, List<String> overrides) throws IOException {
     return new WorkloadProperties(

@@ -40,10 +40,11 @@ record Reassignments(Target target, LoadTopics topics) {
         .map(entry -> {
           var replicaIds = new ArrayList<>(LoadTopics.getReplicaIds(entry.getValue()));
           int replicaIndex = random.nextInt(replicaIds.size());
-          String rack = racksById.get(replicaIds.get(replicaIndex));
+          // A fenced broker is not listed, so its rack is unknown.
+String rack = racksById.get(replicaIds.get(replicaIndex));
           List<Node> candidates =
               brokers.stream()
-                  .filter(broker -> broker.rack().equals(rack) && !replicaIds.contains(broker.id()))
+                  .filter(broker -> (rack == null || broker.rack().equals(rack)) && !replicaIds.contains(broker.id()))
                   .toList();
           replicaIds.set(replicaIndex, candidates.get(random.nextInt(candidates.size())).id());
           return new Move(entry.getKey(), replicaIds);

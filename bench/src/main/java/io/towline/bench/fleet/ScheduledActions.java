@@ -13,7 +13,8 @@ record ScheduledActions(Target target, Path runDirectory) {
   private static final long PLANNING_MS = 3_000;
 
   public static void main(String[] arguments) throws Exception {
-    long originMs = 1000 * Long.parseLong(arguments[1]);
+    Fleet.exitOnUncaughtException();
+long originMs = 1000 * Long.parseLong(arguments[1]);
     var workload =
         Fleet.loadWorkload(Path.of(arguments[2]), List.of(arguments).subList(4, arguments.length));
     List<String[]> rows =
