@@ -39,7 +39,7 @@ final class ConfigProbes {
   private final Target target;
   private final List<Node> brokers;
   private final AtomicInteger revertedPollCount = new AtomicInteger();
-private final Threads senders = new Threads();
+  private final Threads senders = new Threads();
   private final Threads pollers = new Threads();
   private final Map<Integer, Long> lastCountsByBrokerId = new ConcurrentHashMap<>();
 
@@ -71,7 +71,9 @@ private final Threads senders = new Threads();
     Waits.waitUntil(
         "every probe on every broker", () -> brokerCounts.stream().allMatch(Map::isEmpty));
     pollers.stopThreads();
-if (revertedPollCount.get() > 0) { System.out.println("  polls that showed a reverted value: " + revertedPollCount); }
+    if (revertedPollCount.get() > 0) {
+      System.out.println("  polls that showed a reverted value: " + revertedPollCount);
+    }
     System.out.println(
         "  brokers that were most often last: "
             + lastCountsByBrokerId.entrySet().stream()

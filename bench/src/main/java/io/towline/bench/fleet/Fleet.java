@@ -32,11 +32,11 @@ public final class Fleet {
   }
 
   static void exitOnUncaughtException() {
-Thread.setDefaultUncaughtExceptionHandler((_, failure) -> {
+    Thread.setDefaultUncaughtExceptionHandler((_, failure) -> {
       failure.printStackTrace(System.err);
       System.exit(1);
     });
-}
+  }
 
   static WorkloadProperties loadWorkload(Path file, List<String> overrides) throws IOException {
     return new WorkloadProperties(

@@ -41,10 +41,12 @@ record Reassignments(Target target, LoadTopics topics) {
           var replicaIds = new ArrayList<>(LoadTopics.getReplicaIds(entry.getValue()));
           int replicaIndex = random.nextInt(replicaIds.size());
           // A fenced broker is not listed, so its rack is unknown.
-String rack = racksById.get(replicaIds.get(replicaIndex));
+          String rack = racksById.get(replicaIds.get(replicaIndex));
           List<Node> candidates =
               brokers.stream()
-                  .filter(broker -> (rack == null || broker.rack().equals(rack)) && !replicaIds.contains(broker.id()))
+                  .filter(broker ->
+                      (rack == null || broker.rack().equals(rack))
+                          && !replicaIds.contains(broker.id()))
                   .toList();
           replicaIds.set(replicaIndex, candidates.get(random.nextInt(candidates.size())).id());
           return new Move(entry.getKey(), replicaIds);

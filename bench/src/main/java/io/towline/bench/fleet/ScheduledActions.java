@@ -14,7 +14,7 @@ record ScheduledActions(Target target, Path runDirectory) {
 
   public static void main(String[] arguments) throws Exception {
     Fleet.exitOnUncaughtException();
-long originMs = 1000 * Long.parseLong(arguments[1]);
+    long originMs = 1000 * Long.parseLong(arguments[1]);
     var workload =
         Fleet.loadWorkload(Path.of(arguments[2]), List.of(arguments).subList(4, arguments.length));
     List<String[]> rows =
