@@ -9,13 +9,18 @@ For 99 brokers behind single-threaded tunnels with a 3 ms round trip, which carr
 
 | Figure | Target | Result | Floor on these machines |
 |---|---|---|---|
-| Probe on the last broker, p99 | 40x, 112 ms | 35x, 129 ms | The steady p99, 58 ms, which includes up to 13 ms of polling. One bulk batch ahead adds 25 to 45 ms |
-| Duration | 10x, 1.06 s | 6.7x, 1.58 s | The leader sends 135 MB: 0.35 s. The client sends 25 requests in sequence, each at least the steady 17 ms plus about 8 ms to execute, compress and replay: 0.6 s |
-| Probe acknowledged, p99 | 3x, 72 ms | 2.9x, 75 ms | The steady p99, 30 ms, plus one bulk batch, because the reply waits until its broker has the change |
-| Produce p99 | 2x of steady | 2.4x | The steady p99, 34 ms |
-| Creation | 5x, 3.4 s | 4.5x, 3.7 s | One generator uploads 396 MB: 1 s, on cold JVMs |
+| Probe on the last broker, p99 | 40x, 87 ms | 31x, 111 ms | The steady p99, 57 ms, which includes up to 13 ms of polling. One bulk batch ahead adds 25 to 45 ms |
+| Duration | 10x, 0.90 s | 6.4x, 1.41 s | The leader sends 135 MB: 0.35 s. The client sends 25 requests in sequence, each at least the steady 17 ms plus about 8 ms to execute, compress and replay: 0.6 s |
+| Probe acknowledged, p99 | 3x, 72 ms | 2.8x, 78 ms | The steady p99, 27 ms, plus one bulk batch, because the reply waits until its broker has the change |
+| Produce p99 | 2x of steady | 3.8x | The steady p99, 33 ms |
+| Creation | 5x, 3.1 s | 3.6x, 4.3 s | One generator uploads 396 MB: 1 s, on cold JVMs |
 | Links at 333 Mbit/s | 3x | 4.4x, 3.9 s | 135 MB need 3.2 s |
-| Stock brokers: duration | 1x | 0.85x | Stock's own, since pacing cannot reduce the slowest broker's work |
+| Stock brokers: duration | 1x | 0.89x | Stock's own, since pacing cannot reduce the slowest broker's work |
+| Stock brokers: p99 | 4x, 873 ms | 2.9x, 1,207 ms | The slowest broker needs about 400 ms for a batch, and the window holds two |
+
+An earlier series, at 5ca970d4 on other machines and not strictly alternating, gave 4,500 ms and 10.6 s for stock. Towline brokers had 129 ms, 1.58 s, a
+produce p99 of 83 ms and a creation of 3.7 s, and stock brokers 975 ms and 12.5 s. So most ratios fell because stock was faster. Towline's produce p99 and creation,
+and the p99 of stock brokers, are worse in absolute terms. The two builds did not run side by side, so a regression is not excluded.
 
 ## Profile
 
@@ -59,7 +64,7 @@ One cluster each, at 7aae0d3, with stock's default brokers. Times are in millise
 | Deleting half of the topics | About 200; 227; 28 | Not reached |
 
 The worst result was the second rebalance of the first two rows. A busy machine counted as a slow follower, and was kept out of the ISRs that its
-moves waited for. 72aab97f and 8c4a3273 let it join; see the last section. Large partitions were
+moves waited for. 72aab97f and 8c4a3273 let it join; these two shapes were not repeated. Large partitions were
 not moved, and a rolling restart ran only as a functional check.
 
 The election's produce p99 is spent in the clients. On 18 brokers, three elections in a row gave 501, 241 and 130 ms. A trace of every batch showed that
