@@ -66,7 +66,7 @@ exempts a limit of Towline.
 
 | Test | Finding | Change |
 |---|---|---|
-| `DiskFaults` | Weaker. With witnesses in memory it allowed one hidden loss, where P6 covers any minority. Without the restriction, 30,000 `disk-loss` seeds still passed, but a script lost a commit at once: two of five voters reboot on restored volumes, and the third holder is absent for 4 s | The restriction is removed, and `RebootTest` has the script |
+| `DiskFaults` | Weaker. With witnesses in memory it allowed one hidden loss, where P6 covers any minority. Without the restriction, 30,000 `disk-loss` seeds still passed, but a script lost a commit at once: two of five voters reboot on restored volumes, and the third holder is absent for 4 s | The restriction is removed. 8035ed9 fixes that case, and `RebootTest` has the script. The loss remains possible if all four other voters have rebooted |
 | `QuorumChecker` | Weaker. It skipped the comparison with the witness until a new voter had recovered | It ignores only the mark of a new directory |
 | `Fingerprint` | Unsound. We expected the ignored handover state to have no effect, and asserted that. The assertion failed: a stalled disk starts handovers, and their backoff was ignored | The backoff is part of the state. Any other handover, or a probe, fails the search |
 | `PlantedTransactionBugTest` | Slightly weaker. Any 19 failures could precede the expected one | Only the two rules that a shared epoch explains are skipped |
@@ -95,3 +95,48 @@ log had a leader two seconds before two data partitions. The coordinator logged 
 without them. Each producer's next marker then decided its records: one committed record was never read, and four aborted ones were.
 We first suspected the log comparison, but it had elected complete logs. The loss also occurs without any Towline node: stop a partition's only
 broker, commit, start it, and abort the next transaction. Stock 4.0.2 keeps that record. The checker does not excuse this.
+
+## Result at 05c2871
+
+Five of the six clusters pass. **The cluster with three voters and stock brokers fails** on the skipped marker again.
+
+| Brokers | Towline | Towline | Mixed | Mixed | Stock | Stock |
+|---|---|---|---|---|---|---|
+| Voters | 3 | 5 | 3 | 5 | 3 | 5 |
+| Kill of one node or of all voters; clean stop | 6; 4 | 6; 3 | 7; 4 | 6; 4 | 6; 4 | 6; 3 |
+| Pause; flapping | 6; 4 | 6; 4 | 5; 4 | 6; 4 | 6; 4 | 6; 4 |
+| Partition; one-way partition | 12; 6 | 14; 6 | 12; 6 | 14; 6 | 12; 6 | 14; 6 |
+| Wipe; rollback; rollback with a kill of the whole role | 4; 4; 3 | 4; 4; 3 | 4; 3; 3 | 4; 4; 3 | 4; 4; 3 | 4; 4; 3 |
+| Slow disk; slow link | 2; 2 | 2; 2 | 2; 2 | 2; 2 | 2; 2 | 2; 2 |
+| Power loss of a whole role with one lost disk; of one broker | 4; 0 | 4; 0 | 2; 1 | 2; 1 | 2; 1 | 2; 1 |
+| All faults | 57 | 58 | 55 | 58 | 56 | 57 |
+| Acknowledged records | 455,470 | 454,983 | 482,532 | 477,656 | 481,298 | 480,741 |
+| Answered topic operations | 16,226 | 18,728 | 17,287 | 19,899 | 16,440 | 18,048 |
+| Acknowledged offset writes | 25,261 | 20,022 | 20,088 | 20,865 | 13,769 | 11,807 |
+| Transactions that took effect | 1,748 | 1,280 | 1,030 | 1,462 | 501 | 408 |
+| Longest gap in seconds: records; metadata; transactions | 20; 24; 31 | 19; 18; 23 | 16; 24; 53 | 18; 22; 34 | 25; 27; 38 | 30; 30; 50 |
+| Wrong answers of stock brokers, counted | | | 6,112 | 1,990 | 6,076 | 6,363 |
+| Result | Pass | Pass | Pass | Pass | **Fail** | Pass |
+
+After the kill of all brokers, two records of a committed transaction were never read, and one record of an aborted transaction was.
+The stock coordinator logged a skipped marker for each of their partitions. The other stock cluster also logged one, without a
+violation, and a mixed cluster can have a stock coordinator too. Their passes therefore do not show that they are safe from it.
+
+No node exited by itself, and no Towline node logged an error. While one broker was down, each cluster's consumer read every
+acknowledged record of the plain topic. A first attempt was stopped unchecked after about a minute, because its faults had begun
+while the clusters were still being formatted.
+
+On one machine, at the same commit:
+
+| Check | Result |
+|---|---|
+| Rolling upgrade from 51e5617 under load: 3 voters; 5, brokers first; 3 dynamic with TLS, brokers first; 5 with stock brokers | Pass, with 241,910 acknowledged records. The old controllers refused 87 placements, and stock brokers gave 2 wrong answers |
+| S1: 8 bursts of 50,000 records, 5 voters, 300 simulated brokers | No election and no fenced broker. The slowest commit of a small change took 38 ms |
+| S2: `PausedVoterTest` with 20 pauses, and 3 pauses beside 300 simulated brokers | No election by a paused follower |
+| S3: `LaggingBrokerTest` with 3 million records, and one of 300 simulated brokers | Each loaded a snapshot while commits continued |
+| 30,000 `quorum`, 20,000 `disk-loss`, 5,000 `cluster` and 3,000 `transactions` seeds, from 700,000 | None failed |
+
+## Not covered
+
+The runs on separate machines had no stock controller, TLS, voter change or `transaction.version` 1. Those passed on one machine
+at earlier commits, except TLS, which only the upgrade and `RandomFaultTest` use. No history has a power loss of all stock brokers.
