@@ -70,13 +70,26 @@ signature of `LogStore.open`, and for L10 with the simulator's check of disk cal
 
 ## Soak
 
-`bench/overload` with `soak`, just before 325c012, at `-Xmx512m`. It ran for **51 minutes, not the intended two hours**: its data reached
-5 GB, the space available for it. No record failed and no node exited. Open files stayed between 168 and 195 in the samples that were read.
+`bench/overload` with `soak`, at `-Xmx512m`. A first run of 51 minutes grew on every node. Class histograms and the code showed two causes:
 
-| Node | Live heap after a full collection | What grew |
-|---|---|---|
-| Brokers | Mean 85 MiB in minutes 10 to 35 and 89 afterwards; range 74 to 97 | A constant number of `long[]`, by 4 MB in 41 minutes. Probably the indexes of retained segments; not confirmed |
-| Controllers | 13 MiB, rising steadily to 25 | The metadata log's tail, which had not reached its bound of 32 MiB |
+- **Brokers, a leak.** Eviction removed producers through an iterator, which never shrinks the hash table. Each partition kept the table of its peak
+  size, uncounted. The first guess, segment indexes, explained a sixth of the growth.
+- **Controllers, bounded.** The log's tail filled toward 32 MiB for hours. Committed batches now leave it after 5 to 10 minutes.
+
+Both builds then ran for 120 minutes side by side on a busy machine, with retention on every topic. Each served 36,000 skewed requests, 7,200 created and
+deleted topics, 72,000 short-lived Java producers and 14 million producer ids. No record failed and no node exited. Mean live heap after a full collection, in MiB:
+
+| Minutes | 10 to 30 | 30 to 60 | 60 to 90 | 90 to 120 |
+|---|---|---|---|---|
+| Controllers, c9d646a2 | 13.7, 12.3, 12.3 | 15.0, 14.0, 14.0 | 16.7, 16.1, 16.2 | 18.1, 18.4, 18.4 |
+| Controllers, with both fixes | 13.1, 11.3, 11.5 | 13.1, 11.3, 11.5 | 13.1, 11.5, 11.6 | 13.1, 11.4, 11.6 |
+| Brokers, c9d646a2 | 83, 80, 80 | 86, 81, 81 | 83, 82, 84 | 84, 83, 84 |
+| Brokers, with both fixes | 85, 81, 79 | 80, 75, 75 | 76, 74, 76 | 78, 79, 77 |
+| The same without `byte[]` | 48.0, 45.4, 45.6 | 43.3, 40.6, 40.7 | 43.3, 40.7, 40.9 | 43.8, 41.1, 41.3 |
+
+A broker's samples range from 62 to 92 MiB as its batch cache fills and drains, which the last row excludes. The remaining 0.5 MiB an hour is mostly `long[]` and
+`int[]`. It matches the indexes of ten partitions that were still growing toward their retention size. Open files rose from about 195 to 212.
+A run of 19 minutes with ten times the churn had the controllers between 14 and 17 MiB after the first five.
 
 ## What failed
 
