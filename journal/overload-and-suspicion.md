@@ -62,3 +62,12 @@ that failover kept acknowledging `acks=1`.
 
 One gap remains: the last stock leader is replaced, registers as Towline, and the quorum fails over again, all within those 6 s.
 Different suspicion timeouts on the controllers have the same effect.
+
+## Result
+
+At 4646d00a, 30 minutes with 22 rebalances of 7,500 moves, 3,897 pauses and 614 periods of busy loops had no suspicion. Leaders called a follower
+slow 1,409 times, brokers became CPU-bound 990 times, and the overload rule began 4 times. The rebalances grew from 2 to 58 s with the logs.
+The run was stopped at 30 minutes, so its records were not read back. The gain of each rule alone was not measured.
+
+At 05c28719, with every disk limited for 20 s, the metadata log grew only by its two no-op records a second.
+3,000 `cluster` seeds at the first of these builds drew 1,648 slow disks, 1,590 slow links and 1,119 flapping machines, and none failed.

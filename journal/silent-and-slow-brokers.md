@@ -5,6 +5,7 @@
 One paused broker made producers wait 7 to 9 s, for its session to expire. One disk limited to 50 operations a second raised the
 cluster's produce p99 from 47 ms to between 400 and 3,600 ms, for as long as it lasted.
 [slow-brokers.md](../docs/slow-brokers.md) has the resulting rules, the setup and the current figures.
+Later entries change how [overload](overload-and-suspicion.md) and a [return](broker-return.md) are handled.
 
 ## Evidence
 
