@@ -151,7 +151,7 @@ class InPlaceSwapTest {
           "the saved start offset",
           () ->
               CombinedNode.readStartOffsets(stockNode)
-                  .contains(LEDGER_TOPIC + " 0 " + startOffset));
+                  .containsAll(List.of(LEDGER_TOPIC + " 0 " + startOffset, EMPTIED_TOPIC + " 0 " + stageCount)));
     }
     cluster.waitUntil(
         "a compaction",
