@@ -50,6 +50,16 @@ offset 3,128. It now asks at the start. Any log end of that epoch that is read a
 The seed fails at e98c92ab, and passed from 0a32b287 on only because its run changed. With the fix applied to e98c92ab from the forced epoch on,
 so that the run up to there is the same, the node is current after 20.3 s. `RebootTest` has the scripted case.
 
+## A power loss during a voter change
+
+The fault harness stopped all five voters while only two had the record that removed a third. Those two recovered. The others refused to vote for a log that
+names other voters, so the quorum waited for an operator although every disk was intact.
+
+The refusal guards against a voter set whose commits no surveyed voter remembers. After one removal from four or more, or one addition to an even number, every
+commit of that set and of the next still needs half of the surveyed voters that remain. That is the assumption that `Coverage` already makes. A voter now supports
+such a log if all voters have answered with intact logs. The hash of the ids became a sum, so that an added id can be recognized. After an addition to three voters,
+two new voters and one restored one could have committed alone, so that case still waits. `RebootTest` has seven cases, all of which stalled before.
+
 ## The search
 
 | Option | Result |

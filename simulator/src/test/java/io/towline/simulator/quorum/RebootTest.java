@@ -4,7 +4,9 @@ import static io.towline.simulator.quorum.Implementation.TOWLINE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.message.quorum.AddRaftVoterResponse;
+import io.towline.protocol.message.quorum.RemoveRaftVoterResponse;
 import io.towline.protocol.message.quorum.VoteResponse;
 import io.towline.raft.core.model.RecoveryPhase;
 import io.towline.simulator.disk.MemoryDisk;
@@ -147,6 +149,48 @@ class RebootTest {
     var quorum = new ScriptedQuorum(ClusterSpec.create(List.of(TOWLINE, second, third)), 0, true);
     quorum.waitForConvergence();
     quorum.cluster.getNodes().forEach(QuorumNode::losePower);
+    quorum.cluster.startAll();
+    quorum.waitForConvergence();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "follower, 1",
+    "follower, 2",
+    "leader, 1",
+    "leader, 2",
+    "leader, 3",
+    "added, 1",
+    "added, 2"
+  })
+  void resumesAfterPowerLossDuringVoterChange(String changedRole, int holderCount) {
+    ScriptedQuorum quorum = startQuorum(5, true);
+    QuorumNode leader = quorum.getLeader();
+    List<QuorumNode> followers = quorum.getFollowers();
+    QuorumNode changed = changedRole.equals("leader") ? leader : followers.getLast();
+    var removal = AdminRequests.buildRemoval(changed.getKey());
+    if (changedRole.equals("added")) {
+      quorum.call(leader, removal, RemoveRaftVoterResponse.class);
+      quorum.runFor(2000);
+    }
+    int voterCount = leader.getView().voterSet().size();
+
+    List<QuorumNode> lagging = followers.subList(holderCount - 1, 4);
+    var rule =
+        quorum.network.block(message ->
+            message.body() instanceof FetchResponse
+                && lagging.stream().anyMatch(node -> node.getId() == message.destinationId()));
+    quorum.cluster.sendRequest(
+        leader,
+        changedRole.equals("added") ? AdminRequests.buildAddition(changed) : removal,
+        _ -> {});
+    quorum.runFor(100);
+    assertThat(quorum.cluster.getNodes())
+        .filteredOn(node -> node.getView().voterSet().size() != voterCount)
+        .hasSize(holderCount);
+    quorum.cluster.getNodes().forEach(QuorumNode::losePower);
+    quorum.network.unblock(rule);
+
     quorum.cluster.startAll();
     quorum.waitForConvergence();
   }

@@ -151,7 +151,9 @@ class InPlaceSwapTest {
           "the saved start offset",
           () ->
               CombinedNode.readStartOffsets(stockNode)
-                  .containsAll(List.of(LEDGER_TOPIC + " 0 " + startOffset, EMPTIED_TOPIC + " 0 " + stageCount)));
+                  .containsAll(
+                      List.of(
+                          LEDGER_TOPIC + " 0 " + startOffset, EMPTIED_TOPIC + " 0 " + stageCount)));
     }
     cluster.waitUntil(
         "a compaction",

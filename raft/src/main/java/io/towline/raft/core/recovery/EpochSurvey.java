@@ -89,6 +89,10 @@ final class EpochSurvey {
     return coverage.isSufficient(this::getEvidence);
   }
 
+  boolean areAllVotersIntact() {
+    return coverage.listIdsBelow(this::getEvidence, Evidence.INTACT).isEmpty();
+  }
+
   List<Integer> listUnrecoveredIds() {
     return coverage.listIdsBelow(this::getEvidence, Evidence.CURRENT);
   }

@@ -7,6 +7,7 @@ import io.towline.raft.LogPosition;
 import io.towline.raft.core.io.OutboundRequest;
 import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.Voter;
+import io.towline.raft.core.model.VoterSet;
 import io.towline.raft.core.recovery.Coverage.Evidence;
 import io.towline.raft.core.runtime.RequestTracker;
 import io.towline.raft.core.state.Replica;
@@ -33,6 +34,9 @@ final class LogSurvey {
   /** How long an election in the epoch floor runs before this node may end that epoch. */
   private static final int ELECTION_GRACE_MS = 250;
 
+  /** A removal from fewer voters leaves a quorum that needs a {@link SmallQuorumCheck}. */
+  private static final int MIN_VOTER_COUNT_FOR_CHANGE = 4;
+
   private final ReplicaContext context;
   private final Replica replica;
   private final EpochSurvey epochs;
@@ -53,8 +57,8 @@ final class LogSurvey {
   /** The end of the log that an operator has chosen with a forced recovery, or the origin. */
   private LogPosition forcedEnd = LogPosition.ORIGIN;
 
-  /** The end of the latest log that is known to name {@link #voterIds}. */
-  private LogPosition sameVotersEnd = LogPosition.ORIGIN;
+  /** The end of the latest log whose voter set this survey is known to cover. */
+  private LogPosition coveredEnd = LogPosition.ORIGIN;
 
   LogSurvey(ReplicaContext context, Replica replica, EpochSurvey epochs, int epochFloor) {
     this.context = context;
@@ -116,7 +120,7 @@ final class LogSurvey {
     return isStatic
         || isForced()
         || epochs.isVoterSetConfirmed()
-        || sameVotersEnd.compareTo(floor) >= 0;
+        || coveredEnd.compareTo(floor) >= 0;
   }
 
   void recordVoteRequest(VoteRequest.Partition vote) {
@@ -152,7 +156,7 @@ final class LogSurvey {
     }
     context.getVoterSet().voters().forEach(this::publishLogEnd);
     LogPosition floor = findLogFloor();
-    prober.probeVoters(_ -> floor == null || sameVotersEnd.compareTo(floor) < 0);
+    prober.probeVoters(_ -> floor == null || coveredEnd.compareTo(floor) < 0);
     if (floor != null) {
       return "waiting for a leader whose log reaches %s; if none is elected, %s"
           .formatted(floor, OperatorAdvice.getNextStep(replica));
@@ -246,9 +250,24 @@ final class LogSurvey {
     if (logEnd != null && !answer.isRecovering()) {
       recordLogEndBound(voterId, answer.hint().epoch(), logEnd);
     }
-    if (logEnd != null && answer.hasVoterIds(context.getVoterSet())) {
-      sameVotersEnd = getMaxPosition(sameVotersEnd, logEnd);
+    if (logEnd != null
+        && (answer.hasVoterIds(context.getVoterSet()) || coversVoterChange(answer))) {
+      coveredEnd = getMaxPosition(coveredEnd, logEnd);
     }
+  }
+
+  /**
+   * Returns whether {@code answer} has one voter change that this survey covers: a commit of that
+   * voter set, or of the next one, needs at least half of the surveyed voters that remain. That
+   * does not hold after an addition to an odd number of voters, or for a set of one or two.
+   */
+  private boolean coversVoterChange(ProbeAnswer answer) {
+    VoterSet voterSet = context.getVoterSet();
+    return voterSet.size() >= MIN_VOTER_COUNT_FOR_CHANGE
+        && epochs.areAllVotersIntact()
+        && coverage.listIdsBelow(this::getEvidence, Evidence.INTACT).isEmpty()
+        && (answer.lacksOneVoterOf(voterSet)
+            || (voterSet.size() % 2 == 0 && answer.addsOneVoterTo(voterSet)));
   }
 
   /** A pre-vote does not show whether its sender is recovering, so none counts as CURRENT. */

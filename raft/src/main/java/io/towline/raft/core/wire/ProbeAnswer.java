@@ -4,7 +4,6 @@ import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.raft.LogPosition;
 import io.towline.raft.core.model.QuorumView;
-import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.model.VoterSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -65,11 +64,25 @@ public record ProbeAnswer(
     return logEnd != null && voterSetHash == hashVoterIds(voterSet);
   }
 
+  /** Returns whether the sender's log names all node ids of {@code voterSet} except one. */
+  public boolean lacksOneVoterOf(VoterSet voterSet) {
+    return voterSet.listIds().stream().anyMatch(id -> hasVoterIds(voterSet.without(id)));
+  }
+
+  /** Returns whether the sender's log names the node ids of {@code voterSet} and one more. */
+  public boolean addsOneVoterTo(VoterSet voterSet) {
+    long difference = (voterSetHash - hashVoterIds(voterSet)) & Long.MAX_VALUE;
+    return logEnd != null && difference == hashVoterId((int) difference);
+  }
+
   private static long hashVoterIds(VoterSet voterSet) {
-    long hash = 1;
-    for (Voter voter : voterSet.voters()) {
-      hash = hash * HASH_MULTIPLIER + voter.nodeId();
-    }
-    return hash & Long.MAX_VALUE;
+    return voterSet.listIds().stream().mapToLong(ProbeAnswer::hashVoterId).sum() & Long.MAX_VALUE;
+  }
+
+  /** The low 32 bits are {@code nodeId}, so that the difference of two sums shows an added id. */
+  private static long hashVoterId(int nodeId) {
+    long product = (nodeId + 1L) * HASH_MULTIPLIER;
+    long mixed = ((product ^ (product >>> Integer.SIZE)) * HASH_MULTIPLIER) >>> Integer.SIZE;
+    return ((mixed << Integer.SIZE) + nodeId) & Long.MAX_VALUE;
   }
 }
