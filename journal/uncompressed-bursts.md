@@ -4,7 +4,8 @@
 
 Simulated brokers count as stock, so they get no compression. The targets: with 300 of them, the probe p99 of 0df05e5 and the burst duration of
 51e5617; with 1,000 brokers and 1.2 million partitions (`tenfold`), a burst four times as fast as stock's and a probe p99 of 850 ms while a zone
-returns. **With default settings only the first duration is reached.** The [admission rule](controller-admission.md) had raised it from 320 to 510 ms.
+returns. **With default settings 81edb6a reached only the first duration, and [05c28719](#repeated-at-05c28719) reaches none.**
+The [admission rule](controller-admission.md) had raised that duration from 320 to 510 ms.
 
 Figures are from otherwise idle 32-core AMD EPYC virtual machines, with five voters on 14 cores and the generator on 18. Each table is from
 another machine. Times are in milliseconds, and a p99 is that of probes on the last broker.
@@ -103,3 +104,33 @@ Three alternating runs with unchanged generators, as median (range). In the firs
 
 At this size the default takes 29% longer than 51e5617 for a p99 that is 41% lower. Fencing the zone is 12% slower; the cause was not found. The target
 of 850 ms is a twentieth of 17 s at 51e5617, a figure that these machines did not reproduce.
+
+## Repeated at 05c28719
+
+Since 81edb6a the JVM lost `UseTransparentHugePages` (419f6e51), large replies got more bytes in flight (3f6c45bf), and completions are batched for
+slow brokers. Three alternating runs, in order, with the median in bold. All passed their checks, without an election in a measured phase.
+
+The host was contended. In the first round, the virtual CPUs waited 1,245 s for it during the 235 s of 51e5617 and stock. The other five groups of runs
+waited 52 to 171 s in 106 to 185 s.
+
+| Figure | Tuned stock | 51e5617 | 05c28719 |
+|---|---|---|---|
+| Yardstick, 300 brokers: burst | Not run | 1,200, **355**, 338 | 497, 414, **429** |
+| Its p99 | | 213, **108**, 50 | 82, 55, **60** |
+| Its leader CPU, s | | 4.1, **2.0**, 1.9 | 2.8, 2.4, **2.6** |
+| 1,000 brokers: burst | 3,255, **2,216**, 2,123 | 785, 545, **582** | 933, **807**, 716 |
+| Its p99 | 2,202, **1,648**, 1,217 | 148, 102, **144** | 123, **79**, 72 |
+| Its leader CPU, s | 14.5, **13.3**, 11.9 | 4.8, 4.0, **4.1** | 7.2, **6.5**, 5.7 |
+| Zone: p99 | Not run | **2,623**, 2,875, 2,333 | 3,828, 3,226, **3,809** |
+| Zone: until the leaders have moved | | 6,079, **6,045**, 5,653 | 8,270, **7,819**, 7,657 |
+
+Relative to 51e5617 on the same machine, the burst went from 1.04 at 81edb6a to 1.21 with 300 brokers, and from 1.29 to 1.39 with 1,000. The zone's p99
+went from 0.86 to 1.45. The yardstick's p99 at 51e5617 varies too much to show a difference. 0df05e5 was not run again.
+
+```sh
+bench/quorum-load bench/workloads/tenfold.properties OUTPUT rack.count=3 server.cpus=0-13 generator.cpus=14-31 \
+  systems=towline phases=warmup,burst,zone_failure
+```
+
+The generator of 05c28719 drove all three systems, stock without `zone_failure`. The yardstick ran its `hollowmere` workload on the same cores, with
+`phases=warmup,burst` and its default 4 observer and 2 request threads.
