@@ -60,6 +60,10 @@ commit of that set and of the next still needs half of the surveyed voters that 
 such a log if all voters have answered with intact logs. The hash of the ids became a sum, so that an added id can be recognized. After an addition to three voters,
 two new voters and one restored one could have committed alone, so that case still waits. `RebootTest` has seven cases, all of which stalled before.
 
+The first version (7e6e8984) could lose a commit: remove voter 5, add voter 6, commit on 1, 2 and 6, and restore 1 and 2 to before the removal while 6 is absent.
+The rule now applies only if no voter was current at its first answer. Two cases remain, and each needs two silent rollbacks and an absent voter: that history
+with a power loss of all voters, and copies from between the removal and the addition, which lost the commit before this change too.
+
 ## The search
 
 | Option | Result |

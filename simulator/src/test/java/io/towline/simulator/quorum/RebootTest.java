@@ -195,6 +195,48 @@ class RebootTest {
     quorum.waitForConvergence();
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, 1", "false, 1", "true, 2"})
+  void volumesRestoredToBeforeAnAdditionLoseNoCommit(
+      boolean isCopyBeforeRemoval, int restoredCount) {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(5).withDynamicVoters(1, false), 0, true);
+    quorum.waitForConvergence();
+    QuorumNode leader = quorum.getLeader();
+    List<QuorumNode> followers = quorum.getFollowers();
+    QuorumNode added = quorum.cluster.getNode(6);
+    List<QuorumNode> holders = List.of(leader, followers.getFirst());
+    var early =
+        holders.stream().map(node -> node.createBackup(QuorumNode.METADATA_DIRECTORY)).toList();
+    quorum.call(
+        leader,
+        AdminRequests.buildRemoval(followers.getLast().getKey()),
+        RemoveRaftVoterResponse.class);
+    quorum.runFor(2000);
+    var late =
+        holders.stream().map(node -> node.createBackup(QuorumNode.METADATA_DIRECTORY)).toList();
+    followers.subList(1, 4).forEach(QuorumNode::kill);
+    assertThat(
+            quorum
+                .call(leader, AdminRequests.buildAddition(added), AddRaftVoterResponse.class)
+                .errorCode())
+        .isZero();
+    long commitOffset = quorum.commitRecord();
+
+    added.kill();
+    holders.forEach(QuorumNode::losePower);
+    for (int index = 0; index < restoredCount; index++) {
+      holders.get(index).restore((isCopyBeforeRemoval ? early : late).get(index));
+    }
+    leader.start();
+    followers.forEach(QuorumNode::start);
+    quorum.runFor(ABSTENTION_MS);
+
+    assertThat(quorum.cluster.findLeader())
+        .satisfiesAnyOf(
+            elected -> assertThat(elected).isNull(),
+            elected -> assertThat(elected.getView().log().endOffset()).isGreaterThan(commitOffset));
+  }
+
   @Test
   void surveyDropsALogEndThatItsSenderHasLost() {
     ScriptedQuorum quorum = startQuorum(5, false);

@@ -68,6 +68,10 @@ final class Coverage {
     initiallyCurrentIds.add(voterId);
   }
 
+  boolean wasAnyVoterInitiallyCurrent() {
+    return !initiallyCurrentIds.isEmpty();
+  }
+
   boolean hasAbsenceTimeoutExpired() {
     return context.clock().hasExpired(absenceDeadlineMs);
   }

@@ -259,11 +259,14 @@ final class LogSurvey {
   /**
    * Returns whether {@code answer} has one voter change that this survey covers: a commit of that
    * voter set, or of the next one, needs at least half of the surveyed voters that remain. That
-   * does not hold after an addition to an odd number of voters, or for a set of one or two.
+   * does not hold after an addition to an odd number of voters, or for a set of one or two. It
+   * applies only after a power loss of all: beside a current voter, the recovering ones may be a
+   * minority that was restored.
    */
   private boolean coversVoterChange(ProbeAnswer answer) {
     VoterSet voterSet = context.getVoterSet();
     return voterSet.size() >= MIN_VOTER_COUNT_FOR_CHANGE
+        && !coverage.wasAnyVoterInitiallyCurrent()
         && epochs.areAllVotersIntact()
         && coverage.listIdsBelow(this::getEvidence, Evidence.INTACT).isEmpty()
         && (answer.lacksOneVoterOf(voterSet)
