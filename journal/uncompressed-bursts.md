@@ -4,7 +4,7 @@
 
 Simulated brokers count as stock, so they get no compression. The targets: with 300 of them, the probe p99 of 0df05e5 and the burst duration of
 51e5617; with 1,000 brokers and 1.2 million partitions (`tenfold`), a burst four times as fast as stock's and a probe p99 of 850 ms while a zone
-returns. **With default settings 81edb6a reached only the first duration, and [05c28719](#repeated-at-05c28719) reaches none.**
+returns. **With default settings 81edb6a reached only the first duration, and [05c28719](#repeated-at-05c28719), on a contended host, none.**
 The [admission rule](controller-admission.md) had raised that duration from 320 to 510 ms.
 
 Figures are from otherwise idle 32-core AMD EPYC virtual machines, with five voters on 14 cores and the generator on 18. Each table is from
@@ -134,3 +134,16 @@ bench/quorum-load bench/workloads/tenfold.properties OUTPUT rack.count=3 server.
 
 The generator of 05c28719 drove all three systems, stock without `zone_failure`. The yardstick ran its `hollowmere` workload on the same cores, with
 `phases=warmup,burst` and its default 4 observer and 2 request threads.
+
+**A wrong guess: that huge pages explain the zone's p99.** On another, uncontended host (1 to 2 s of waiting a run), 05c28719 ran alternately with and
+without them. Only the time until the leaders have moved has disjoint ranges. Neither stock nor 51e5617 ran there, so it is unknown how much of the
+bursts' difference above is due to contention. The cause of the zone's higher p99 was not found.
+
+| 05c28719 | Default | `-XX:+UseTransparentHugePages` |
+|---|---|---|
+| Yardstick: burst | 279 (258–285) | 296 (280–309) |
+| Its p99 | 39 (39–47) | 49 (39–52) |
+| 1,000 brokers: burst | 544 (524–676) | 520 (497–552) |
+| Its p99 | 67 (66–68) | 59 (48–70) |
+| Zone: p99 | 3,119 (3,109–3,475) | 3,080 (2,570–3,305) |
+| Zone: until the leaders have moved | 5,389 (5,368–6,049) | 5,201 (4,544–5,355) |
