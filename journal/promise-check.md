@@ -136,7 +136,24 @@ On one machine, at the same commit:
 | S3: `LaggingBrokerTest` with 3 million records, and one of 300 simulated brokers | Each loaded a snapshot while commits continued |
 | 30,000 `quorum`, 20,000 `disk-loss`, 5,000 `cluster` and 3,000 `transactions` seeds, from 700,000 | None failed |
 
+## Two later fixes
+
+7e6e898 lets a dynamic quorum resume after a power loss during a voter change. It passed 90,000 `quorum` and `disk-loss` seeds, but
+a review found a loss that 05c2871 did not have. Remove voter 5, add voter 6, and commit on 1, 2 and 6 while the others lag. Then 1 and 2 reboot on
+volumes from before the removal, and 6 is absent: a leader without that commit is elected. 9bb9385 fixes this, and `RebootTest` has the script.
+
+**With volumes from between the removal and the addition, the commit is lost at all three commits.** No running voter knows of voter 6.
+Only a minority was restored, so this violates P6. It is documented and not fixed.
+
+The runs on separate machines were not repeated for these fixes. At 9bb9385, on one machine:
+
+| Check | Result |
+|---|---|
+| 5 dynamic voters, 54 faults including deletions of all witnesses, and 30 voter changes | Pass, with 86,144 acknowledged records |
+| Rolling upgrade from 51e5617 with 5 dynamic voters | Pass |
+| 30,000 `quorum`, 20,000 `disk-loss`, 2,000 `cluster` and 1,000 `transactions` seeds | None failed |
+
 ## Not covered
 
 The runs on separate machines had no stock controller, TLS, voter change or `transaction.version` 1. Those passed on one machine
-at earlier commits, except TLS, which only the upgrade and `RandomFaultTest` use. No history has a power loss of all stock brokers.
+at other commits, except TLS, which only the upgrade and `RandomFaultTest` use. No history has a power loss of all stock brokers.
