@@ -49,13 +49,17 @@ public final class NodeDirectories implements Closeable {
   }
 
   /** Returns the log directories that this node's broker role, if it has one, would convert. */
-  public static List<Path> listStockDirectories(Config config) {
+  public static List<Path> listStockDirectories(Config config) throws IOException {
     if (!config.get(NodeSettings.PROCESS_ROLES).contains(NodeSettings.Role.BROKER)) {
       return List.of();
     }
-    return NodeSettings.getLogDirectories(config).stream()
-        .filter(directory -> DirectoryHandover.isOwnedByStock(LocalDisk.INSTANCE, directory))
-        .toList();
+    var directories = new ArrayList<Path>();
+    for (Path directory : NodeSettings.getLogDirectories(config)) {
+      if (DirectoryHandover.isOwnedByStock(LocalDisk.INSTANCE, directory)) {
+        directories.add(directory);
+      }
+    }
+    return directories;
   }
 
   MetaProperties getMetadataIdentity() {

@@ -21,7 +21,6 @@ import io.towline.storage.disk.LocalDisk;
 import io.towline.storage.log.Log;
 import io.towline.storage.log.LogConfig;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -54,14 +53,14 @@ public final class StoredMetadata {
   public StoredMetadata(Path metadataDirectory) throws IOException {
     directory = MetadataPaths.getPartitionDirectory(metadataDirectory);
     snapshots =
-        Files.isDirectory(directory)
+        LocalDisk.INSTANCE.isDirectory(directory)
             ? MetadataPaths.listSnapshots(LocalDisk.INSTANCE, directory)
             : List.of();
   }
 
   /** Replays the latest snapshot and the log after it, as start-up would. */
   public MetadataImage replayAll() throws IOException {
-    if (!Files.isDirectory(directory)) {
+    if (!LocalDisk.INSTANCE.isDirectory(directory)) {
       return MetadataImage.EMPTY;
     }
     try (Log log = openLog()) {

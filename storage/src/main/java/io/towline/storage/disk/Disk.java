@@ -20,9 +20,11 @@ public interface Disk {
   /** Opens a file for reading and writing, and creates it if it is absent. */
   DiskFile openForWrite(Path path) throws IOException;
 
-  boolean exists(Path path);
+  /** Returns false only if {@code path} is known to be absent, and throws at any other error. */
+  boolean exists(Path path) throws IOException;
 
-  boolean isDirectory(Path path);
+  /** Returns false for a file or an absent {@code path}, and throws at any other error. */
+  boolean isDirectory(Path path) throws IOException;
 
   long getModifiedTimeMs(Path path) throws IOException;
 

@@ -11,10 +11,13 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -46,13 +49,13 @@ public final class LocalDisk implements Disk {
   }
 
   @Override
-  public boolean exists(Path path) {
-    return Files.exists(path);
+  public boolean exists(Path path) throws IOException {
+    return readAttributes(path).isPresent();
   }
 
   @Override
-  public boolean isDirectory(Path path) {
-    return Files.isDirectory(path);
+  public boolean isDirectory(Path path) throws IOException {
+    return readAttributes(path).filter(BasicFileAttributes::isDirectory).isPresent();
   }
 
   @Override
@@ -127,6 +130,15 @@ public final class LocalDisk implements Disk {
     } catch (IOException e) {
       lockedDirectories.remove(realPath);
       throw e;
+    }
+  }
+
+  /** {@link Files#exists} and {@link Files#isDirectory} return false for every I/O error. */
+  private static Optional<BasicFileAttributes> readAttributes(Path path) throws IOException {
+    try {
+      return Optional.of(Files.readAttributes(path, BasicFileAttributes.class));
+    } catch (NoSuchFileException _) {
+      return Optional.empty();
     }
   }
 

@@ -26,7 +26,7 @@ record MissingSegments(Disk disk, Path directory) {
     return FillerSegments.writeFiller(disk, previous, endOffset, lastEpoch);
   }
 
-  boolean hasMarker() {
+  boolean hasMarker() throws IOException {
     return disk.exists(directory.resolve(MARKER_NAME));
   }
 

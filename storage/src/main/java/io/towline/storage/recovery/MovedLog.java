@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,34 +25,41 @@ import org.slf4j.LoggerFactory;
 public record MovedLog(Path source, long logId, Path target) {
   private static final Logger LOG = LoggerFactory.getLogger(MovedLog.class);
 
-  /** Finds the logs that one of {@code directories} lists, while only another has their files. */
-  public static List<MovedLog> findAll(Disk disk, List<Path> directories) {
+  /**
+   * Finds the logs that one of {@code directories} lists, while only another has their files.
+   *
+   * @param failureHandler receives each directory that cannot be read
+   */
+  public static List<MovedLog> findAll(
+      Disk disk, List<Path> directories, BiConsumer<Path, IOException> failureHandler) {
     if (directories.size() == 1) {
       return List.of();
     }
-    var listedLogs = new LinkedHashMap<Path, LogIdentity>();
+    var absentLogs = new LinkedHashMap<Path, LogIdentity>();
     var unlistedTopicIds = new HashMap<Path, Uuid>();
     for (Path directory : directories) {
       try {
-        for (LogReplay replay : StoreHistory.read(disk, directory, _ -> false).replays.values()) {
+        StoreHistory history = StoreHistory.read(disk, directory, _ -> false);
+        var listedLogs = new LinkedHashMap<Path, LogIdentity>();
+        for (LogReplay replay : history.replays.values()) {
           listedLogs.put(directory.resolve(replay.identity.getDirectoryName()), replay.identity);
         }
-        for (Path path : disk.list(directory)) {
-          if (!listedLogs.containsKey(path)) {
+        for (Path path : StoreRecovery.listLogDirectories(disk, directory)) {
+          if (listedLogs.remove(path) == null) {
             PartitionMetadataFile.read(disk, path)
                 .ifPresent(topicId -> unlistedTopicIds.put(path, topicId));
           }
         }
+        absentLogs.putAll(listedLogs);
       } catch (IOException e) {
-        LOG.warn("Cannot search {} for moved partitions: {}", directory, e.toString());
+        failureHandler.accept(directory, e);
       }
     }
     var moves = new ArrayList<MovedLog>();
-    listedLogs.forEach((path, identity) -> {
+    absentLogs.forEach((path, identity) -> {
       for (Path target : directories) {
-        if (!disk.exists(path)
-            && unlistedTopicIds.remove(
-                target.resolve(identity.getDirectoryName()), identity.topicId())) {
+        if (unlistedTopicIds.remove(
+            target.resolve(identity.getDirectoryName()), identity.topicId())) {
           LOG.info("{} was moved to {}", path, target);
           moves.add(new MovedLog(requireNonNull(path.getParent()), identity.logId(), target));
           break;

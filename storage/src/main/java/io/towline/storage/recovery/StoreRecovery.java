@@ -215,9 +215,14 @@ public final class StoreRecovery {
 
   /** Returns the directories that are named like a log's, except that of the metadata log. */
   public static List<Path> listLogDirectories(Disk disk, Path directory) throws IOException {
-    return disk.list(directory).stream()
-        .filter(path -> LOG_DIRECTORY_NAME.matcher(path.getFileName().toString()).matches())
-        .filter(path -> !path.endsWith(Log.METADATA_DIRECTORY_NAME) && disk.isDirectory(path))
-        .toList();
+    var paths = new ArrayList<Path>();
+    for (Path path : disk.list(directory)) {
+      if (LOG_DIRECTORY_NAME.matcher(path.getFileName().toString()).matches()
+          && !path.endsWith(Log.METADATA_DIRECTORY_NAME)
+          && disk.isDirectory(path)) {
+        paths.add(path);
+      }
+    }
+    return paths;
   }
 }

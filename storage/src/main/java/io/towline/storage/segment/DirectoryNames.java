@@ -97,7 +97,7 @@ public final class DirectoryNames {
     }
   }
 
-  private static Path findUnusedSibling(Disk disk, Path path, String suffix) {
+  private static Path findUnusedSibling(Disk disk, Path path, String suffix) throws IOException {
     String name = path.getFileName().toString();
     String prefix = name.substring(Math.max(0, name.length() - MAX_PREFIX_LENGTH));
     for (int number = 1; ; number++) {

@@ -23,7 +23,7 @@ public final class DirectoryHandover {
   private DirectoryHandover() {}
 
   /** Returns whether a stock broker was the last to open the logs in {@code directory}. */
-  public static boolean isOwnedByStock(Disk disk, Path directory) {
+  public static boolean isOwnedByStock(Disk disk, Path directory) throws IOException {
     return disk.exists(OffsetFile.RECOVERY_POINTS.getPath(directory))
         && !disk.exists(directory.resolve(GUARD_NAME));
   }

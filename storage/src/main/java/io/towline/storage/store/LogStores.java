@@ -11,7 +11,6 @@ import io.towline.storage.stock.DirectoryHandover;
 import io.towline.storage.witness.WitnessLocation;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -62,25 +61,29 @@ public final class LogStores {
       Map<Uuid, WitnessLocation> locations,
       StoreConfig config,
       BiConsumer<Path, IOException> failureHandler) {
+    var failures = new LinkedHashMap<Path, IOException>();
     List<MovedLog> moves =
         MovedLog.findAll(
-            disk, locations.values().stream().map(WitnessLocation::dataDirectory).toList());
+            disk,
+            locations.values().stream().map(WitnessLocation::dataDirectory).toList(),
+            failures::put);
     var recoveredStores = new LinkedHashMap<Uuid, RecoveredStore>();
-    var failedPaths = new HashSet<Path>();
     locations.forEach((id, location) -> {
       try {
-        recoveredStores.put(id, RecoveredStore.recover(disk, location, id, config, moves));
+        if (!failures.containsKey(location.dataDirectory())) {
+          recoveredStores.put(id, RecoveredStore.recover(disk, location, id, config, moves));
+        }
       } catch (IOException e) {
-        failedPaths.add(location.dataDirectory());
-        failureHandler.accept(location.dataDirectory(), e);
+        failures.put(location.dataDirectory(), e);
       }
     });
+    failures.forEach(failureHandler);
     // Opening a store discards its write-ahead log, so each move's target must have replayed it.
     var stores = new LinkedHashMap<Uuid, LogStore>();
     recoveredStores.forEach((id, recovered) -> {
       try {
         for (MovedLog move : moves) {
-          if (move.source().equals(recovered.directory()) && failedPaths.contains(move.target())) {
+          if (move.source().equals(recovered.directory()) && failures.containsKey(move.target())) {
             recovered.close();
             throw new IOException(
                 "One of its partitions was moved to %s, which is offline".formatted(move.target()));
