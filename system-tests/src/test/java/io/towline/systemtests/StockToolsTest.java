@@ -9,6 +9,7 @@ import io.towline.testkit.Distribution;
 import io.towline.testkit.Node;
 import io.towline.testkit.PropertiesFile;
 import io.towline.testkit.Security;
+import io.towline.testkit.Waits;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -223,11 +224,31 @@ class StockToolsTest {
             .contains("REGISTER_BROKER_RECORD", "\"name\":\"archive\"")
             .doesNotContain("isvalid: false", "invalid bytes", "Error at");
       }
-      assertThat(runTool("metadata-shell", "ls /image/topics/byName", "--snapshot", snapshot))
-          .contains("archive");
+      assertShellListsTopic(snapshot, "archive");
     } finally {
       follower.start();
       cluster.waitUntilCaughtUp();
+    }
+  }
+
+  /**
+   * The shell runs commands on an empty image until another of its threads has published the
+   * snapshot, so a command on its command line can miss the snapshot.
+   */
+  private static void assertShellListsTopic(String snapshot, String topic) throws IOException {
+    try (var shell =
+        ChildProcess.start(
+            Distribution.STOCK_4_4.createCommand("metadata-shell", List.of("--snapshot", snapshot)),
+            directory.resolve("metadata-shell.log"))) {
+      Waits.waitUntil(
+          "topic " + topic + " in the output of the shell",
+          () -> {
+            shell.requireAlive();
+            shell.writeInputLine("ls /image/topics/byName");
+            return shell.readOutput().contains(topic);
+          });
+      shell.writeInputLine("exit");
+      assertThat(shell.waitForExit()).isZero();
     }
   }
 

@@ -88,6 +88,10 @@ public final class ChildProcess implements AutoCloseable {
     }
   }
 
+  public void writeInputLine(String line) throws IOException {
+    process.outputWriter(StandardCharsets.UTF_8).append(line).append('\n').flush();
+  }
+
   public int waitForExit() {
     Waits.waitUntil("exit of the process that writes " + logFile, () -> !process.isAlive());
     return process.exitValue();
