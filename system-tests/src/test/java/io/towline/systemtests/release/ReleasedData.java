@@ -47,6 +47,13 @@ final class ReleasedData {
   /** Was created after the last checkpoint, and has no directory. */
   static final String RECENT = "recent";
 
+  /**
+   * From 0.2.0: has a committed and an aborted transaction before the last checkpoint, and a
+   * committed and an open one after it. The second committed one has offset 1 for the group of this
+   * name.
+   */
+  static final String LEDGER = "ledger";
+
   /** The producer of offset 0 of {@link #EVENTS}, which only the saved state remembers. */
   static final long SAVED_PRODUCER_ID = 1_000_001;
 
@@ -71,6 +78,7 @@ final class ReleasedData {
         .setProperty("log.retention.ms", "-1")
         .setProperty("offsets.retention.minutes", Integer.toString(Integer.MAX_VALUE))
         .setProperty("offsets.topic.num.partitions", "1")
+        .setProperty("transaction.state.log.num.partitions", "1")
         .setProperty("group.initial.rebalance.delay.ms", "0");
   }
 
@@ -130,7 +138,7 @@ final class ReleasedData {
   static List<String> readRecords(Cluster cluster, String topic) {
     var partition = new TopicPartition(topic, 0);
     var records = new ArrayList<String>();
-    try (var consumer = createConsumer(cluster, Map.of())) {
+    try (var consumer = createConsumer(cluster, Map.of("isolation.level", "read_committed"))) {
       consumer.assign(List.of(partition));
       Long endOffset = requireNonNull(consumer.endOffsets(List.of(partition)).get(partition));
       cluster.waitUntil(

@@ -3,6 +3,7 @@ package io.towline.systemtests.release;
 import static io.towline.systemtests.release.ReleasedData.EVENTS;
 import static io.towline.systemtests.release.ReleasedData.EVENTS_END_OFFSET;
 import static io.towline.systemtests.release.ReleasedData.EVENTS_START_OFFSET;
+import static io.towline.systemtests.release.ReleasedData.LEDGER;
 import static io.towline.systemtests.release.ReleasedData.RECENT;
 import static io.towline.systemtests.release.ReleasedData.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,7 +21,10 @@ import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.utils.Utils;
@@ -46,10 +50,18 @@ class ReleasedDataTest {
         cluster.getNodes().forEach(Node::start);
         cluster.waitUntilServing();
         assertNoLossReported(cluster, startCount == 0);
-        assertMetadata(cluster.getAdmin());
+        boolean hasTransactions = !archiveName.startsWith("0.1.0");
+        assertMetadata(
+            cluster.getAdmin(),
+            hasTransactions
+                ? List.of(EVENTS, TABLE, RECENT, LEDGER)
+                : List.of(EVENTS, TABLE, RECENT));
         assertRecords(cluster);
         assertProducerState(cluster);
         assertGroups(cluster.getAdmin());
+        if (hasTransactions) {
+          assertTransactions(cluster);
+        }
         cluster.getNodes().reversed().forEach(Node::terminate);
       }
     }
@@ -101,8 +113,9 @@ class ReleasedDataTest {
         .allMatch(line -> line.endsWith("the witness has status UNVERIFIED"));
   }
 
-  private static void assertMetadata(Admin admin) throws Exception {
-    assertThat(admin.listTopics().names().get()).containsExactlyInAnyOrder(EVENTS, TABLE, RECENT);
+  private static void assertMetadata(Admin admin, List<String> expectedTopics) throws Exception {
+    assertThat(admin.listTopics().names().get())
+        .containsExactlyInAnyOrderElementsOf(expectedTopics);
     var resource = new ConfigResource(ConfigResource.Type.TOPIC, EVENTS);
     assertThat(admin.describeConfigs(List.of(resource)).all().get().values())
         .extracting(config -> config.get("max.message.bytes").value())
@@ -133,6 +146,26 @@ class ReleasedDataTest {
     assertThat(ReleasedData.sendEvent(cluster, 0)).isZero();
     assertThat(ReleasedData.sendEvent(cluster, EVENTS_END_OFFSET - 2))
         .isEqualTo(EVENTS_END_OFFSET - 2);
+  }
+
+  private static void assertTransactions(Cluster cluster) throws Exception {
+    var partition = new TopicPartition(LEDGER, 0);
+    Admin admin = cluster.getAdmin();
+    var options = new ListOffsetsOptions(IsolationLevel.READ_COMMITTED);
+    cluster.waitUntil(
+        "the abort of the open transaction at its timeout",
+        () ->
+            admin
+                    .listOffsets(Map.of(partition, OffsetSpec.latest()), options)
+                    .partitionResult(partition)
+                    .get()
+                    .offset()
+                >= 8);
+    assertThat(ReleasedData.readRecords(cluster, LEDGER))
+        .map(record -> record.substring(record.indexOf(':') + 1))
+        .containsExactly("a=1", "c=1");
+    assertThat(admin.listConsumerGroupOffsets(LEDGER).partitionsToOffsetAndMetadata().get())
+        .containsExactly(Map.entry(partition, new OffsetAndMetadata(1)));
   }
 
   private static void assertGroups(Admin admin) throws Exception {

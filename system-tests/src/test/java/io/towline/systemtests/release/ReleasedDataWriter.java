@@ -1,6 +1,7 @@
 package io.towline.systemtests.release;
 
 import static io.towline.systemtests.release.ReleasedData.EVENTS;
+import static io.towline.systemtests.release.ReleasedData.LEDGER;
 import static io.towline.systemtests.release.ReleasedData.RECENT;
 import static io.towline.systemtests.release.ReleasedData.TABLE;
 
@@ -20,10 +21,12 @@ import java.util.zip.ZipOutputStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringSerializer;
+import org.apache.kafka.common.utils.Utils;
 
 /** Has the current build write {@link ReleasedData}, kills it, and archives its directories. */
 final class ReleasedDataWriter {
@@ -40,8 +43,11 @@ final class ReleasedDataWriter {
 
   /** Runs a cluster in {@code directory}, and writes {@code archive}, which must not exist. */
   static void writeArchive(Path directory, Path archive) throws Exception {
+    // A node uses towline.witness.dir only if that is on another device than its data.
+    Path witnessDirectory = Files.createTempDirectory(Path.of("/dev/shm"), "released-witness-");
     try (Cluster cluster =
         ReleasedData.describeCluster(directory)
+            .setProperty("towline.witness.dir", witnessDirectory.toString())
             .setProperty("log.cleaner.backoff.ms", "100")
             .setProperty("metadata.log.max.record.bytes.between.snapshots", "2000")
             .start()) {
@@ -52,8 +58,12 @@ final class ReleasedDataWriter {
       broker.start();
       cluster.waitUntilServing();
       writer.writeUnreplayedData();
+      KafkaProducer<String, String> producer = writer.startLastTransactions();
       cluster.getNodes().forEach(Node::kill);
-      writer.archiveNodes(archive);
+      producer.close(Duration.ZERO);
+      writer.archiveNodes(archive, witnessDirectory);
+    } finally {
+      Utils.delete(witnessDirectory.toFile());
     }
   }
 
@@ -74,6 +84,13 @@ final class ReleasedDataWriter {
     sendRecords(TABLE, "a=1", "b=1", "c=1", "a=2", "b");
     cluster.waitUntil("compaction", () -> ReleasedData.readRecords(cluster, TABLE).size() == 3);
     consumeEvents(ReleasedData.GROUP_PROTOCOLS.getFirst(), CHECKPOINT_OFFSET);
+    createTopic(LEDGER, Map.of());
+    try (var producer = createTransactionalProducer()) {
+      startTransaction(producer, "a");
+      producer.commitTransaction();
+      startTransaction(producer, "b");
+      producer.abortTransaction();
+    }
     cluster.waitUntil(
         "a metadata snapshot on every node",
         () -> {
@@ -102,6 +119,42 @@ final class ReleasedDataWriter {
     for (String protocol : ReleasedData.GROUP_PROTOCOLS) {
       consumeEvents(protocol, ReleasedData.EVENTS_END_OFFSET);
     }
+  }
+
+  /** Commits a transaction with an offset, and returns the producer with the next one open. */
+  private KafkaProducer<String, String> startLastTransactions() throws Exception {
+    KafkaProducer<String, String> producer = createTransactionalProducer();
+    startTransaction(producer, "c");
+    try (var consumer = ReleasedData.createConsumer(cluster, Map.of("group.id", LEDGER))) {
+      producer.sendOffsetsToTransaction(
+          Map.of(new TopicPartition(LEDGER, 0), new OffsetAndMetadata(1)),
+          consumer.groupMetadata());
+    }
+    producer.commitTransaction();
+    startTransaction(producer, "d");
+    return producer;
+  }
+
+  private KafkaProducer<String, String> createTransactionalProducer() {
+    var producer =
+        new KafkaProducer<>(
+            Map.of(
+                "bootstrap.servers",
+                cluster.getBootstrapServers(),
+                "transactional.id",
+                LEDGER,
+                "transaction.timeout.ms",
+                "20000"),
+            new StringSerializer(),
+            new StringSerializer());
+    producer.initTransactions();
+    return producer;
+  }
+
+  private static void startTransaction(KafkaProducer<String, String> producer, String key)
+      throws Exception {
+    producer.beginTransaction();
+    producer.send(new ProducerRecord<>(LEDGER, key, "1")).get();
   }
 
   private void createTopic(String name, Map<String, String> configs) throws Exception {
@@ -146,14 +199,22 @@ final class ReleasedDataWriter {
     }
   }
 
-  private void archiveNodes(Path archive) throws IOException {
+  private void archiveNodes(Path archive, Path witnessDirectory) throws IOException {
     try (var zip =
         new ZipOutputStream(Files.newOutputStream(archive, StandardOpenOption.CREATE_NEW))) {
       for (Node node : cluster.getNodes()) {
         for (String name : ReleasedData.NODE_DIRECTORIES) {
-          try (Stream<Path> paths = Files.walk(node.getDirectory().resolve(name))) {
+          Path target = node.getDirectory().resolve(name);
+          Path source = name.equals("witness") ? witnessDirectory : target;
+          try (Stream<Path> paths = Files.walk(source)) {
             for (Path file : paths.filter(Files::isRegularFile).sorted().toList()) {
-              zip.putNextEntry(new ZipEntry(cluster.getDirectory().relativize(file).toString()));
+              zip.putNextEntry(
+                  new ZipEntry(
+                      cluster
+                          .getDirectory()
+                          .relativize(target)
+                          .resolve(source.relativize(file))
+                          .toString()));
               Files.copy(file, zip);
             }
           }
