@@ -48,8 +48,8 @@ public final class ActiveControllerChannel implements ControllerChannel {
 
   @Override
   public <R extends Response> CompletableFuture<R> send(
-      Request<R> request, Predicate<R> isNotController, int timeoutMs) {
-    var entry = new PendingRequest<>(request, isNotController);
+      Request<R> request, Predicate<R> isNotController, int timeoutMs, Runnable retryListener) {
+    var entry = new PendingRequest<>(request, isNotController, retryListener);
     if (!link.tryExecute(() -> add(entry, timeoutMs))) {
       entry.fail(Reason.CLOSED, "the network has stopped");
     }
@@ -130,13 +130,15 @@ public final class ActiveControllerChannel implements ControllerChannel {
   private final class PendingRequest<R extends Response> {
     private final Request<R> request;
     private final Predicate<R> isNotController;
+    private final Runnable retryListener;
     private final CompletableFuture<R> result = new CompletableFuture<>();
     private boolean isInFlight;
     private String lastProblem = "no active controller is known";
 
-    PendingRequest(Request<R> request, Predicate<R> isNotController) {
+    PendingRequest(Request<R> request, Predicate<R> isNotController, Runnable retryListener) {
       this.request = request;
       this.isNotController = isNotController;
+      this.retryListener = retryListener;
     }
 
     void sendIfWaiting(RequestSender destination) {
@@ -163,6 +165,7 @@ public final class ActiveControllerChannel implements ControllerChannel {
             failure == null
                 ? "the last answer was NOT_CONTROLLER"
                 : String.valueOf(failure.getMessage());
+        retryListener.run();
         scheduleRetry();
       } else {
         backoffMs = MIN_BACKOFF_MS;

@@ -13,8 +13,14 @@ public interface ControllerChannel extends AutoCloseable {
    * it must be idempotent. The future completes on an event loop, and fails with a {@code
    * ConnectionException} after {@code timeoutMs} or if the controller lacks the API.
    */
+  default <R extends Response> CompletableFuture<R> send(
+      Request<R> request, Predicate<R> isNotController, int timeoutMs) {
+    return send(request, isNotController, timeoutMs, () -> {});
+  }
+
+  /** Like the other {@code send}, and runs {@code retryListener} after each failed attempt. */
   <R extends Response> CompletableFuture<R> send(
-      Request<R> request, Predicate<R> isNotController, int timeoutMs);
+      Request<R> request, Predicate<R> isNotController, int timeoutMs, Runnable retryListener);
 
   @Override
   void close();

@@ -68,6 +68,16 @@ public final class FetchHandler {
           request, fetcher, (key, position) -> ReadPlan.ofRefusal(key, position, denial));
       return;
     }
+    if (request.getSenderId() >= 0
+        && replicas
+            .getBroker()
+            .isReplacedEpoch(request.getSenderId(), request.replicaState().replicaEpoch())) {
+      // Its session would replace its successor's, and confirm leaderships in that broker's name.
+      var refusal = ReadBounds.ofError(ErrorCode.NOT_LEADER_OR_FOLLOWER);
+      respondImmediately(
+          request, fetcher, (key, position) -> ReadPlan.ofRefusal(key, position, refusal));
+      return;
+    }
     if (request.getSenderId() == FetchRequest.ANY_REPLICA_READER_ID
         && fetcher.caller().isAllowedOnCluster(AclOperation.CLUSTER_ACTION)) {
       respondImmediately(request, fetcher, this::planReadInAnyRole);

@@ -161,8 +161,8 @@ final class SessionEntry implements ReplicaWatcher {
       PartitionReplica current = attachReplica(replicas);
       boolean acceptsFollower = replicas.getBroker().getFollowerReads().appliesTo(request);
       ReadBounds bounds =
-          acceptsFollower
-              ? current.startConsumerReadInAnyRole(position)
+          followerId < 0
+              ? current.startConsumerRead(position, request.isolationLevel() != 0, acceptsFollower)
               : current.startRead(followerId, position);
       if (acceptsFollower && !bounds.isRefusal()) {
         int preferredId =
@@ -171,9 +171,6 @@ final class SessionEntry implements ReplicaWatcher {
         if (preferredId >= 0) {
           return new ReadPlan(key, current, position, bounds, true, true, null, preferredId);
         }
-      }
-      if (followerId < 0 && request.isolationLevel() != 0) {
-        bounds = bounds.limitToStableRecords();
       }
       if (bounds.error() != ErrorCode.NONE) {
         // The replica may have been closed, and another one may replace it.

@@ -13,6 +13,7 @@ import io.towline.broker.partition.Replicas;
 import io.towline.broker.partition.TopicPolicy;
 import io.towline.broker.replication.IsrProposals;
 import io.towline.broker.replication.ReplicaFetchers;
+import io.towline.config.ConfigException;
 import io.towline.metadata.Broker;
 import io.towline.metadata.BrokerIds;
 import io.towline.metadata.ConfigResource;
@@ -95,6 +96,13 @@ final class ReplicaRoles {
         || (isFirst && (registration == null || registration.epoch() != broker.getEpoch()))) {
       return;
     }
+    if (registration != null && registration.epoch() > broker.getEpoch()) {
+      // The roles in this image are those of the successor, which has other logs.
+      close();
+      throw new ConfigException(
+          "Another process has registered node.id=%d with broker epoch %d, which replaces this process's epoch %d"
+              .formatted(broker.getId(), registration.epoch(), broker.getEpoch()));
+    }
     long startMs = broker.getScheduler().getNowMs();
     var changes = new MetadataChanges(image, next);
     image = next;
@@ -105,8 +113,7 @@ final class ReplicaRoles {
       next.getPartitionsOfBroker(broker.getId())
           .forEach(entry -> applyPartition(entry.topic(), entry.index(), null, entry.partition()));
     } else {
-      applyConfigs(changes.getChangedConfigResources());
-      changes.visitPartitions(this::applyPartition);
+      applyChanges(changes);
     }
     fetchers.commitChanges();
     expectedFollowers.forEach(followerNotifier::accept);
@@ -138,13 +145,17 @@ final class ReplicaRoles {
     replicas.getAll().forEach(replica -> close(replica, ErrorCode.NOT_LEADER_OR_FOLLOWER));
   }
 
-  private void applyConfigs(Set<ConfigResource> changed) {
+  private void applyChanges(MetadataChanges changes) {
+    Set<ConfigResource> changed = changes.getChangedConfigResources();
     boolean changesDefaults =
         changed.contains(ConfigResource.CLUSTER_DEFAULT)
             || changed.contains(ConfigResource.ofBroker(broker.getId()));
     if (changesDefaults || policies.size() > MAX_CACHED_POLICY_COUNT) {
       policies.clear();
     }
+    // A changed partition gets its state and its policy in one call. Either would be unsafe with
+    // the other's previous value: the leader could commit without a replica that is electable.
+    changes.visitPartitions(this::applyPartition);
     if (changesDefaults) {
       applyRates();
       replicas.getAll().forEach(replica -> replica.setPolicy(getPolicy(replica.getTopic())));
@@ -237,7 +248,7 @@ final class ReplicaRoles {
   private void applyRole(PartitionReplica replica, Partition state) {
     boolean wasLeader = replica.isLeader();
     boolean isNewEpoch = replica.getLeaderEpoch() != state.leaderEpoch();
-    replica.applyMetadata(state);
+    replica.applyMetadata(state, getPolicy(replica.getTopic()));
     boolean isLeader = state.leader() == broker.getId();
     if (isLeader || !state.hasLeader()) {
       fetchers.stopFollowing(replica.getId());

@@ -57,7 +57,7 @@ public final class LeaderRole {
         leaderEpoch,
         highWatermark,
         replica.getReplicaLog().getLastStableOffset(),
-        highWatermark >= leadership.getEpochStartOffset());
+        isHighWatermarkCurrent());
   }
 
   /** See {@link PartitionReplica#startVerification}. */
@@ -119,31 +119,38 @@ public final class LeaderRole {
 
   /** See {@link PartitionReplica#startRead}. */
   ReadBounds startRead(int followerId, FetchRequest.Partition position) {
-    if (followerId >= 0) {
-      FollowerProgress follower = leadership.findFollower(followerId);
-      if (follower == null) {
-        // The follower has seen a reassignment that this broker has not.
-        return ReadBounds.ofError(ErrorCode.UNKNOWN_LEADER_EPOCH);
-      }
-      follower.recordRead(position, getLog().getHighWatermark());
-    } else {
-      leadership.hasServedConsumer = true;
-      if (leadership.isUnconfirmed
-          && position.fetchOffset() >= replica.getReplicaLog().getLastStableOffset()) {
-        // A successor may have further records.
-        return ReadBounds.ofError(ErrorCode.NOT_LEADER_OR_FOLLOWER);
-      }
+    FollowerProgress follower = leadership.findFollower(followerId);
+    if (follower == null) {
+      // The follower has seen a reassignment that this broker has not.
+      return ReadBounds.ofError(ErrorCode.UNKNOWN_LEADER_EPOCH);
     }
+    follower.recordRead(position, getLog().getHighWatermark());
     return LogBounds.computeReadBounds(
-        replica.getReplicaLog(), position, leaderEpoch, followerId >= 0);
+        replica.getReplicaLog(), position, leaderEpoch, /* isFollower= */ true);
+  }
+
+  /** See {@link PartitionReplica#startConsumerRead}. */
+  ReadBounds startConsumerRead(FetchRequest.Partition position, boolean readsCommitted) {
+    leadership.hasServedConsumer = true;
+    ReadBounds bounds =
+        LogBounds.computeReadBounds(
+                replica.getReplicaLog(), position, leaderEpoch, /* isFollower= */ false)
+            .applyIsolation(readsCommitted);
+    // A successor may have further records, and a predecessor may have acknowledged some.
+    boolean isEndUnknown =
+        leadership.isUnconfirmed || (!bounds.isRefusal() && !isHighWatermarkCurrent());
+    return isEndUnknown && position.fetchOffset() >= bounds.maxOffset()
+        ? ReadBounds.ofError(ErrorCode.NOT_LEADER_OR_FOLLOWER)
+        : bounds;
   }
 
   /** Records a fetch for which {@link #startRead} gives no refusal. */
   boolean recordFollowerFetch(
       int followerId, long brokerEpoch, FetchRequest.Partition position, long knownHighWatermark) {
     FollowerProgress follower = requireNonNull(leadership.findFollower(followerId));
-    if (brokerEpoch != FollowerProgress.UNKNOWN && brokerEpoch < follower.brokerEpoch) {
-      // A delayed request of an earlier incarnation, whose disk may be gone.
+    if ((brokerEpoch != FollowerProgress.UNKNOWN && brokerEpoch < follower.brokerEpoch)
+        || broker.isReplacedEpoch(followerId, brokerEpoch)) {
+      // A request of an earlier incarnation says nothing about the current one's disk.
       return false;
     }
     long nowMs = broker.getScheduler().getNowMs();
@@ -172,6 +179,7 @@ public final class LeaderRole {
           broker.getMaxLagMs());
     }
     replica.sendProposal(proposal);
+    replica.sendProposal(leadership.proposeEpochBump());
     advanceHighWatermark();
   }
 
@@ -184,7 +192,7 @@ public final class LeaderRole {
   }
 
   void completeProposal(AlterPartitionResponse.Partition result) {
-    leadership.completeProposal(result);
+    replica.sendProposal(leadership.completeProposal(result));
     advanceHighWatermark();
   }
 
@@ -241,6 +249,10 @@ public final class LeaderRole {
     }
     waiters.completeCommitted(getAcknowledgeableOffset());
     completeDurableWaiters();
+  }
+
+  private boolean isHighWatermarkCurrent() {
+    return getLog().getHighWatermark() >= leadership.getEpochStartOffset();
   }
 
   private void requireMinIsr(AppendRequest request) {
@@ -301,14 +313,13 @@ public final class LeaderRole {
     return replica.getReplicaLog().getProducers();
   }
 
-  /** A successor would discard uncommitted records, so {@code acks=1} then waits for the commit. */
   private void completeDurableWaiters() {
-    waiters.completeDurable(
-        Math.min(
-            getLog().getDurableEndOffset(),
-            leadership.mayBeReplaced(replica.getMinIsrSize())
-                ? getLog().getHighWatermark()
-                : Long.MAX_VALUE));
+    long offset =
+        leadership.getLeaderAcknowledgeableOffset(
+            getLog().getDurableEndOffset(), getLog().getHighWatermark(), replica.getMinIsrSize());
+    if (waiters.completeDurable(offset)) {
+      leadership.recordLeaderAcknowledgement(offset);
+    }
   }
 
   /**

@@ -33,13 +33,23 @@ final class Leadership {
   private final long epochStartOffset;
   private final LatencyProbe localProbe;
   private FollowerProgress[] followers = {};
-  private int[] isr = BrokerIds.NONE;
 
   /**
-   * A superset of the ISR and the eligible leader replicas. The controller's answer to a proposal
-   * omits the latter, so a former member remains here until the metadata log has caught up.
+   * Only the metadata log changes it. The controller's answer to a proposal can overtake a change
+   * of the minimum ISR, under which a removed member stays electable.
    */
-  private int[] electable = BrokerIds.NONE;
+  private int[] isr = BrokerIds.NONE;
+
+  private int[] elr = BrokerIds.NONE;
+
+  /**
+   * The members of proposals with an unanswered request. The controller can apply such a request
+   * until the partition epoch rises, even after it has refused a retry.
+   */
+  private int[] possibleMembers = BrokerIds.NONE;
+
+  /** The end of the records that {@code acks=1} has acknowledged in this epoch. */
+  private long leaderAcknowledgedOffset;
 
   /** Whether the latest attempt to confirm this leadership has failed. */
   boolean isUnconfirmed;
@@ -73,7 +83,7 @@ final class Leadership {
   /** Whether the controller may have elected another leader, as far as this one can tell. */
   boolean mayBeReplaced(int minIsrSize) {
     // A suspicion moves no leadership below the minimum ISR, but a proposal may have committed.
-    return (isr.length >= minIsrSize || proposal != null)
+    return (isr.length >= minIsrSize || proposal != null || possibleMembers.length > 0)
         && (isUnconfirmed || !broker.getLease().isValid(broker.getScheduler().getNowMs()));
   }
 
@@ -88,9 +98,7 @@ final class Leadership {
             .toArray(FollowerProgress[]::new);
     reassigningState = state.isReassigning() ? state : null;
     commitIsr(state.isr(), state.partitionEpoch());
-    if (state.partitionEpoch() == partitionEpoch) {
-      electable = mergeIds(state.isr(), state.elr());
-    }
+    elr = state.elr();
   }
 
   /**
@@ -99,10 +107,7 @@ final class Leadership {
   List<Integer> listPossibleSuccessors(boolean isAnyElectable) {
     return Arrays.stream(followers)
         .map(follower -> follower.brokerId)
-        .filter(id ->
-            isAnyElectable
-                || BrokerIds.contains(electable, id)
-                || (proposal != null && proposal.contains(id)))
+        .filter(id -> isAnyElectable || mayBeInIsr(id) || BrokerIds.contains(elr, id))
         .toList();
   }
 
@@ -110,21 +115,40 @@ final class Leadership {
     return candidate.equals(proposal);
   }
 
-  /** Applies the controller's answer to the pending proposal. */
-  void completeProposal(AlterPartitionResponse.Partition result) {
+  void recordUnansweredProposal() {
+    possibleMembers =
+        Arrays.stream(followers)
+            .mapToInt(follower -> follower.brokerId)
+            .filter(id -> mayBeInIsr(id) && !isInIsr(id))
+            .toArray();
+  }
+
+  /** Applies the controller's answer to the pending proposal, and returns the next one or null. */
+  @Nullable IsrProposal completeProposal(AlterPartitionResponse.Partition result) {
     ErrorCode error = ErrorCode.forCode(result.errorCode());
-    if (error == ErrorCode.INELIGIBLE_REPLICA || error == ErrorCode.OPERATION_NOT_ATTEMPTED) {
-      // The controller has not applied it and never will.
-      proposal = null;
-      proposalBackoffMs =
-          Math.clamp(2 * proposalBackoffMs, MIN_PROPOSAL_BACKOFF_MS, MAX_PROPOSAL_BACKOFF_MS);
-      nextProposalMs = broker.getScheduler().getNowMs() + proposalBackoffMs;
-    } else if (error == ErrorCode.NONE && result.leaderEpoch() == epoch) {
-      commitIsr(result.isr(), result.partitionEpoch());
-      electable = mergeIds(electable, result.isr());
+    boolean isUnchanged =
+        error == ErrorCode.INELIGIBLE_REPLICA
+            || error == ErrorCode.OPERATION_NOT_ATTEMPTED
+            || (error == ErrorCode.NONE && result.partitionEpoch() == partitionEpoch);
+    if (!isUnchanged) {
+      // The proposal stays pending until the newer state arrives through the metadata log.
+      return null;
     }
-    // After any other answer an earlier attempt may have committed, so the proposal stays pending
-    // until the newer state arrives through the metadata log.
+    boolean wasExpansion = Objects.requireNonNull(proposal).members().size() > isr.length;
+    proposal = null;
+    proposalBackoffMs =
+        Math.clamp(2 * proposalBackoffMs, MIN_PROPOSAL_BACKOFF_MS, MAX_PROPOSAL_BACKOFF_MS);
+    nextProposalMs = broker.getScheduler().getNowMs() + proposalBackoffMs;
+    return wasExpansion && possibleMembers.length > 0 ? createEpochBump() : null;
+  }
+
+  /** Returns a proposal that invalidates the unanswered ones, or null if there is none to make. */
+  @Nullable IsrProposal proposeEpochBump() {
+    return possibleMembers.length > 0
+            && isr.length > 1
+            && canPropose(broker.getScheduler().getNowMs())
+        ? createEpochBump()
+        : null;
   }
 
   @Nullable FollowerProgress findFollower(int brokerId) {
@@ -165,16 +189,35 @@ final class Leadership {
   long getReplicatedOffset(long leaderDurableOffset) {
     long offset = leaderDurableOffset;
     for (FollowerProgress follower : followers) {
-      // A proposed member counts at once, since the controller may already have committed it. A
-      // member whose removal is proposed counts until that is known to be committed.
-      if (follower.endOffset < offset
-          && (isInIsr(follower.brokerId)
-              || (proposal != null && proposal.contains(follower.brokerId))
-              || isJoining(follower))) {
+      if (follower.endOffset < offset && (mayBeInIsr(follower.brokerId) || isJoining(follower))) {
         offset = follower.endOffset;
       }
     }
     return offset;
+  }
+
+  /** Returns the offset up to which records with {@code acks=1} may be acknowledged. */
+  long getLeaderAcknowledgeableOffset(long durableOffset, long highWatermark, int minIsrSize) {
+    if (mayBeReplaced(minIsrSize)) {
+      // A successor would discard uncommitted records.
+      return Math.min(durableOffset, highWatermark);
+    }
+    long offset = durableOffset;
+    if (requiresAcknowledgedRecords(minIsrSize)) {
+      long nowMs = broker.getScheduler().getNowMs();
+      for (FollowerProgress follower : followers) {
+        if (!isInIsr(follower.brokerId)
+            && (mayBeInIsr(follower.brokerId)
+                || (nowMs - follower.caughtUpMs <= JOIN_WINDOW_MS && isEligible(follower)))) {
+          offset = Math.min(offset, follower.endOffset);
+        }
+      }
+    }
+    return offset;
+  }
+
+  void recordLeaderAcknowledgement(long endOffset) {
+    leaderAcknowledgedOffset = Math.max(leaderAcknowledgedOffset, endOffset);
   }
 
   /** Returns the high watermark that every member of the ISR is known to have. */
@@ -258,6 +301,8 @@ final class Leadership {
     // A new leader's high watermark may be behind its predecessor's, but not its epoch's start.
     if (!canPropose(nowMs)
         || follower.endOffset < Math.max(highWatermark, epochStartOffset)
+        || (follower.endOffset < leaderAcknowledgedOffset
+            && requiresAcknowledgedRecords(minIsrSize))
         || !isEligible(follower)
         || isExcluded(follower.brokerId, minIsrSize, nowMs)
         || (follower.probe.isReturning()
@@ -283,10 +328,29 @@ final class Leadership {
   @Nullable IsrProposal proposeExclusion(int minIsrSize, long nowMs) {
     for (int member : isr) {
       if (isExcluded(member, minIsrSize, nowMs) && canPropose(nowMs)) {
-        return createProposal(Arrays.stream(isr).filter(id -> !isExcluded(id, minIsrSize, nowMs)));
+        return createProposal(
+            Arrays.stream(isr).filter(id -> id != member && !isExcluded(id, minIsrSize, nowMs)));
       }
     }
     return null;
+  }
+
+  /** A proposed member counts at once, and a member counts until its removal has committed. */
+  private boolean mayBeInIsr(int brokerId) {
+    return isInIsr(brokerId)
+        || (proposal != null && proposal.contains(brokerId))
+        || BrokerIds.contains(possibleMembers, brokerId);
+  }
+
+  /**
+   * Whether a follower joins only with every record that {@code acks=1} has acknowledged. Below the
+   * minimum ISR the high watermark stands still, and a reassignment that removes this leader elects
+   * another as soon as the follower has joined.
+   */
+  private boolean requiresAcknowledgedRecords(int minIsrSize) {
+    return isr.length < minIsrSize
+        || (reassigningState != null
+            && BrokerIds.contains(reassigningState.removingReplicas(), broker.getId()));
   }
 
   private boolean isExcluded(int brokerId, int minIsrSize, long nowMs) {
@@ -349,7 +413,6 @@ final class Leadership {
                 || nowMs - follower.caughtUpMs <= JOIN_WINDOW_MS);
   }
 
-  /** Adopts a committed ISR, unless the metadata log or the controller gave a later one first. */
   private void commitIsr(int[] committedIsr, int committedPartitionEpoch) {
     if (committedPartitionEpoch <= partitionEpoch) {
       return;
@@ -372,12 +435,16 @@ final class Leadership {
     nextProposalMs = Long.MIN_VALUE;
     // A proposal is valid for one partition epoch: it is part of this state, or it can never be.
     proposal = null;
+    possibleMembers = BrokerIds.NONE;
   }
 
-  private static int[] mergeIds(int[] first, int[] second) {
-    return second.length == 0
-        ? first
-        : IntStream.concat(Arrays.stream(first), Arrays.stream(second)).distinct().toArray();
+  /**
+   * Proposes the same members in another order, for which any controller raises the partition
+   * epoch. With a single member, only a Towline controller does.
+   */
+  private IsrProposal createEpochBump() {
+    return createProposal(
+        IntStream.range(0, isr.length).map(index -> isr[(index + 1) % isr.length]));
   }
 
   private boolean canPropose(long nowMs) {

@@ -102,6 +102,14 @@ public final class LocalBroker {
     return partition != null && partition.isInIsr(brokerId);
   }
 
+  /**
+   * Whether broker {@code brokerId} has registered since {@code brokerEpoch}, unless that is -1.
+   */
+  public boolean isReplacedEpoch(int brokerId, long brokerEpoch) {
+    Broker registration = brokerEpoch < 0 ? null : image.getBroker(brokerId);
+    return registration != null && registration.epoch() > brokerEpoch;
+  }
+
   /** Whether the latest registration of broker {@code brokerId} is a stock broker's. */
   public boolean isStockBroker(int brokerId) {
     Broker registration = image.getBroker(brokerId);

@@ -22,10 +22,13 @@ final class OffsetWaiters {
     waiters.add(new Waiter(offset, deadlineMs, executor, callback));
   }
 
-  void completeUpTo(long watermark) {
+  /** Returns whether any waiter has completed. */
+  boolean completeUpTo(long watermark) {
+    int previousCount = waiters.size();
     while (!waiters.isEmpty() && waiters.getFirst().offset <= watermark) {
       waiters.removeFirst().complete(ErrorCode.NONE);
     }
+    return waiters.size() < previousCount;
   }
 
   void failAll(ErrorCode error) {

@@ -171,6 +171,7 @@ public final class PartitionReplica {
     }
   }
 
+  /** Applies {@code newPolicy} from an image in which the partition's state is unchanged. */
   public synchronized void setPolicy(TopicPolicy newPolicy) {
     policy = newPolicy;
     getLog().setPolicy(newPolicy.logPolicy());
@@ -179,11 +180,13 @@ public final class PartitionReplica {
     }
   }
 
-  /** Takes the role that {@code state} gives this broker. */
-  public synchronized void applyMetadata(Partition state) {
+  /** Takes the role that {@code state} gives this broker. Both arguments are from one image. */
+  public synchronized void applyMetadata(Partition state, TopicPolicy newPolicy) {
     if (closeError != ErrorCode.NONE) {
       return;
     }
+    policy = newPolicy;
+    getLog().setPolicy(newPolicy.logPolicy());
     replicaCount = state.replicas().length;
     if (state.leaderEpoch() != leaderEpoch) {
       leaderEpoch = state.leaderEpoch();
@@ -295,10 +298,7 @@ public final class PartitionReplica {
     return requireLeadership(request.expectedLeaderEpoch()).appendMarker(marker, request);
   }
 
-  /**
-   * Records a fetch at {@code position} by broker {@code followerId}, or -1, and returns what it
-   * may read.
-   */
+  /** Records a fetch at {@code position} by broker {@code followerId}, and returns its bounds. */
   public synchronized ReadBounds startRead(int followerId, FetchRequest.Partition position) {
     ErrorCode error = checkLeadership(position.currentLeaderEpoch());
     return error == ErrorCode.NONE
@@ -306,12 +306,17 @@ public final class PartitionReplica {
         : ReadBounds.ofError(error);
   }
 
-  /** Like {@link #startRead}, for a consumer that accepts a follower. */
-  public synchronized ReadBounds startConsumerReadInAnyRole(FetchRequest.Partition position) {
+  /** Returns what a consumer may read at {@code position}. */
+  public synchronized ReadBounds startConsumerRead(
+      FetchRequest.Partition position, boolean readsCommitted, boolean acceptsFollower) {
     int epoch = position.currentLeaderEpoch();
-    return isFollowing(epoch == ANY_EPOCH ? leaderEpoch : epoch)
-        ? follower.startConsumerRead(position)
-        : startRead(-1, position);
+    if (acceptsFollower && isFollowing(epoch == ANY_EPOCH ? leaderEpoch : epoch)) {
+      return follower.startConsumerRead(position).applyIsolation(readsCommitted);
+    }
+    ErrorCode error = checkLeadership(epoch);
+    return error == ErrorCode.NONE
+        ? requireNonNull(leader).startConsumerRead(position, readsCommitted)
+        : ReadBounds.ofError(error);
   }
 
   /** Returns the follower to which this leader sends a consumer in {@code rack}, or -1. */
@@ -361,6 +366,13 @@ public final class PartitionReplica {
 
   public synchronized boolean isPending(IsrProposal proposal) {
     return leader != null && leader.getLeadership().isPending(proposal);
+  }
+
+  /** Notes that the controller may yet receive a request with {@code proposal}. */
+  public synchronized void recordUnansweredProposal(IsrProposal proposal) {
+    if (isPending(proposal)) {
+      requireNonNull(leader).getLeadership().recordUnansweredProposal();
+    }
   }
 
   /** Applies the controller's answer to {@code proposal}. */

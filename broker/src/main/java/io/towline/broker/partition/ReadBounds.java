@@ -21,9 +21,9 @@ public record ReadBounds(
     return new ReadBounds(error, -1, -1, -1, -1, -1, FetchResponse.DivergingEpoch.NONE);
   }
 
-  /** Returns the bounds of a consumer with {@code isolation.level=read_committed}. */
-  public ReadBounds limitToStableRecords() {
-    return maxOffset <= lastStableOffset
+  /** Limits a consumer to the last stable offset if {@code readsCommitted}. */
+  ReadBounds applyIsolation(boolean readsCommitted) {
+    return !readsCommitted || maxOffset <= lastStableOffset
         ? this
         : new ReadBounds(
             error,

@@ -29,8 +29,9 @@ final class ReplicaWaiters {
     durabilityWaiters.add(endOffset, Long.MAX_VALUE, executor, _ -> retry.run());
   }
 
-  void completeDurable(long durableOffset) {
-    durabilityWaiters.completeUpTo(durableOffset);
+  /** Returns whether any request has completed. */
+  boolean completeDurable(long durableOffset) {
+    return durabilityWaiters.completeUpTo(durableOffset);
   }
 
   void completeCommitted(long committedOffset) {

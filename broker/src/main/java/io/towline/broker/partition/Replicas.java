@@ -146,7 +146,10 @@ public final class Replicas {
       return null;
     }
     PartitionReplica local = replicas.get(new PartitionId(topicId, index));
-    if (local != null && local.isUnconfirmedLeader()) {
+    if (local != null
+        && (local.isUnconfirmedLeader()
+            || (error == ErrorCode.NOT_LEADER_OR_FOLLOWER
+                && local.isLeaderIn(partition.leaderEpoch())))) {
       // A hint would send the client back to this broker without a metadata refresh.
       return null;
     }

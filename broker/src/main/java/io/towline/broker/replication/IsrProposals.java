@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,7 +32,11 @@ public final class IsrProposals {
   /** Keeps one request's records within one metadata batch. */
   private static final int MAX_PROPOSALS_PER_REQUEST = 2_000;
 
-  private record Pending(PartitionReplica replica, IsrProposal proposal) {}
+  private record Pending(PartitionReplica replica, IsrProposal proposal) {
+    void recordUnanswered() {
+      replica.recordUnansweredProposal(proposal);
+    }
+  }
 
   private final LocalBroker broker;
   private final ControllerChannel controller;
@@ -95,17 +100,25 @@ public final class IsrProposals {
       var request =
           new AlterPartitionRequest(
               broker.getId(), broker.getEpoch(), List.copyOf(topics.values()));
+      var isRetried = new AtomicBoolean();
       Futures.handleResult(
-          controller.send(request, IsrProposals::isNotController, TIMEOUT_MS),
+          controller.send(
+              request, IsrProposals::isNotController, TIMEOUT_MS, () -> isRetried.set(true)),
           (response, failure) ->
-              broker.getScheduler().execute(() -> handleResponse(sent, response, failure)));
+              broker
+                  .getScheduler()
+                  .execute(() -> handleResponse(sent, isRetried.get(), response, failure)));
     }
   }
 
   private void handleResponse(
       Map<PartitionId, Pending> sent,
+      boolean isRetried,
       @Nullable AlterPartitionResponse response,
       @Nullable Throwable failure) {
+    if (isRetried) {
+      sent.values().forEach(Pending::recordUnanswered);
+    }
     if (response == null || response.errorCode() != ErrorCode.NONE.code()) {
       LOG.debug(
           "AlterPartition failed: {}",
@@ -121,6 +134,7 @@ public final class IsrProposals {
       }
     }
     // A proposal without an answer may have committed, so it is repeated and never reverted.
+    sent.values().forEach(Pending::recordUnanswered);
     sent.forEach(queue::putIfAbsent);
     if (sent.isEmpty()) {
       sendQueued();

@@ -92,7 +92,10 @@ class LeadershipConfirmationTest {
     cluster.getBroker(2).isMetadataDelayed = true;
     cluster.getBroker(3).isMetadataDelayed = true;
     deposeFirst(2, 2, 3);
-    cluster.getBroker(2).getReplica(0).applyMetadata(cluster.getPartition());
+    cluster
+        .getBroker(2)
+        .getReplica(0)
+        .applyMetadata(cluster.getPartition(), cluster.getBroker(2).getReplica(0).getPolicy());
     assertUnconfirmed(sendQuery(Query.END_OFFSET));
   }
 

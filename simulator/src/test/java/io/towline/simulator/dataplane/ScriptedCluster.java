@@ -229,9 +229,12 @@ final class ScriptedCluster {
   final class ScriptedController implements ControllerChannel {
     boolean isUnreachable;
 
+    /** A proposal with this member gets INELIGIBLE_REPLICA. */
+    int ineligibleBrokerId = -1;
+
     @Override
     public <R extends Response> CompletableFuture<R> send(
-        Request<R> request, Predicate<R> isNotController, int timeoutMs) {
+        Request<R> request, Predicate<R> isNotController, int timeoutMs, Runnable retryListener) {
       if (isUnreachable) {
         return CompletableFuture.failedFuture(new IOException("No controller"));
       }
@@ -256,12 +259,15 @@ final class ScriptedCluster {
         boolean isCurrent =
             requireNonNull(metadata.getPartition(topicId, index)).partitionEpoch()
                 == proposal.partitionEpoch();
-        if (isCurrent) {
+        boolean isEligible = !BrokerIds.contains(proposal.newIsr(), ineligibleBrokerId);
+        if (isCurrent && isEligible) {
           metadata.replay(buildChange().setPartitionId(index).setIsr(proposal.newIsr()).build());
         }
         Partition state = requireNonNull(metadata.getPartition(topicId, index));
         ErrorCode error = isCurrent ? ErrorCode.NONE : ErrorCode.INVALID_UPDATE_VERSION;
-        if (proposal.leaderEpoch() < state.leaderEpoch()) {
+        if (isCurrent && !isEligible) {
+          error = ErrorCode.INELIGIBLE_REPLICA;
+        } else if (proposal.leaderEpoch() < state.leaderEpoch()) {
           error = ErrorCode.FENCED_LEADER_EPOCH;
         }
         results.add(

@@ -174,6 +174,7 @@ class TransactionalAppendTest {
     Uuid current = IncarnationIds.generateWithLeases(new Random(1));
     // That release chose the highest 24 of the low bits at random.
     var released = new Uuid(current.high(), current.low() ^ Long.MIN_VALUE);
+    cluster.getBroker(3).losePower();
     cluster.applyRecord(
         new RegisterBrokerRecordBuilder()
             .setBrokerId(3)

@@ -1,0 +1,161 @@
+package io.towline.simulator.dataplane;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.towline.config.ConfigException;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.message.data.ProduceResponse;
+import io.towline.protocol.message.fetch.FetchResponse;
+import io.towline.protocol.metadata.RegisterBrokerRecordBuilder;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Every replica that the controller can elect has every acknowledged record. */
+class ElectableReplicaTest {
+  private final ScriptedCluster cluster = ScriptedCluster.createWithTopic(1);
+  private final ScriptedBroker leader = cluster.getBroker(1);
+
+  ElectableReplicaTest() throws IOException {}
+
+  @Test
+  void deposedLeaderAcknowledgesNothingUnderALaterMinimumIsr() {
+    cluster.getBroker(2).isIsolated = true;
+    cluster.getBroker(3).isIsolated = true;
+    var write = leader.produce(-1, Batches.createBatch("a"));
+    setIsr(1);
+    leader.isMetadataDelayed = true;
+    cluster.electLeader(2, 2);
+    cluster.setTopicConfig("min.insync.replicas", "1");
+
+    deliverMetadata();
+
+    assertThat(cluster.awaitError(write)).isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER);
+  }
+
+  @Test
+  void leaderThatHasMissedARaisedMinimumIsrCommitsNothingAfterAShrink() {
+    leader.isMetadataDelayed = true;
+    cluster.setTopicConfig("min.insync.replicas", "3");
+    cluster.getBroker(3).isIsolated = true;
+    var write = leader.produce(-1, Batches.createBatch("a"));
+    cluster.runFor(2 * ScriptedCluster.MAX_LAG_MS);
+    assertThat(cluster.getPartition().isr()).containsExactly(1, 2);
+
+    deliverMetadata();
+
+    assertThat(write).isNotDone();
+    assertThat(leader.getReplica(0).getLog().getHighWatermark()).isZero();
+  }
+
+  @Test
+  void unansweredExpansionCountsUntilThePartitionEpochRises() {
+    cluster.controller.isUnreachable = true;
+    setIsr(1, 2);
+    cluster.writeAndCommit("a");
+    int proposalEpoch = cluster.getPartition().partitionEpoch();
+    cluster.getBroker(3).isIsolated = true;
+    leader.isMetadataDelayed = true;
+    cluster.controller.ineligibleBrokerId = 3;
+    cluster.controller.isUnreachable = false;
+
+    var write = leader.produce(-1, Batches.createBatch("b"));
+    cluster.runFor(2 * ScriptedCluster.MAX_LAG_MS);
+
+    assertThat(write).isNotDone();
+    assertThat(cluster.getPartition().partitionEpoch()).isGreaterThan(proposalEpoch);
+    assertThat(cluster.getPartition().isr()).containsExactlyInAnyOrder(1, 2);
+    deliverMetadata();
+    assertThat(cluster.awaitError(write)).isEqualTo(ErrorCode.NONE);
+  }
+
+  @Test
+  void followerJoinsBelowTheMinimumIsrOnlyWithEveryAcknowledgedRecord() {
+    ScriptedBroker follower = cluster.getBroker(2);
+    follower.isIsolated = true;
+    cluster.getBroker(3).isIsolated = true;
+    setIsr(1);
+    assertThat(cluster.awaitError(leader.produce(1, Batches.createBatch("a"))))
+        .isEqualTo(ErrorCode.NONE);
+
+    follower.isDiskStalled = true;
+    follower.isIsolated = false;
+    cluster.runFor(ScriptedCluster.MAX_LAG_MS);
+    assertThat(cluster.getPartition().isr()).containsExactly(1);
+
+    follower.isDiskStalled = false;
+    var writes = new ArrayList<CompletableFuture<ProduceResponse.Partition>>();
+    for (int elapsedMs = 0; elapsedMs < 5_000 && !cluster.getPartition().isInIsr(2); elapsedMs++) {
+      writes.add(leader.produce(1, Batches.createBatch("a")));
+      cluster.runFor(1);
+    }
+
+    assertThat(cluster.getPartition().isr()).containsExactly(1, 2);
+
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    assertThat(writes).allMatch(write -> write.isDone() && write.join().errorCode() == 0);
+  }
+
+  @Test
+  void fetchOfAReplacedProcessAcknowledgesNothing() {
+    cluster.getBroker(2).isIsolated = true;
+    leader.isMetadataDelayed = true;
+    cluster.electLeader(1, 1, 3);
+    cluster.getBroker(3).isMetadataDelayed = true;
+    registerSuccessor(3);
+    deliverMetadata();
+
+    var write = leader.produce(-1, Batches.createBatch("a"));
+    cluster.runFor(ScriptedCluster.MAX_LAG_MS);
+
+    assertThat(write).isNotDone();
+  }
+
+  @Test
+  void replacedProcessClosesItsReplicasAndHalts() {
+    assertThatThrownBy(() -> registerSuccessor(1))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContaining("node.id=1");
+    assertThat(cluster.awaitError(leader.produce(1, Batches.createBatch("a"))))
+        .isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER);
+  }
+
+  @Test
+  void newLeaderReportsNoEndBelowAnAcknowledgedRecord() {
+    cluster.writeAndCommit("a");
+    cluster.writeAndCommit("b");
+    cluster.getBroker(2).isIsolated = true;
+    cluster.electLeader(2, 2, 3);
+
+    assertThat(Batches.readValues(cluster.fetchAsConsumer(2, 0))).containsExactly("a");
+    FetchResponse.Partition atEnd = cluster.fetchAsConsumer(2, 1);
+    assertThat(ErrorCode.forCode(atEnd.errorCode())).isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER);
+    assertThat(atEnd.currentLeader()).isEqualTo(FetchResponse.CurrentLeader.NONE);
+
+    cluster.getBroker(2).isIsolated = false;
+    cluster.runFor(ScriptedCluster.MAX_LAG_MS);
+    assertThat(cluster.fetchAsConsumer(2, 2).highWatermark()).isEqualTo(2);
+  }
+
+  private void setIsr(int... isr) {
+    cluster.applyRecord(cluster.buildChange().setIsr(isr).build());
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+  }
+
+  private void deliverMetadata() {
+    leader.isMetadataDelayed = false;
+    cluster.publishImage();
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+  }
+
+  private void registerSuccessor(int brokerId) {
+    cluster.applyRecord(
+        new RegisterBrokerRecordBuilder()
+            .setBrokerId(brokerId)
+            .setBrokerEpoch(100)
+            .setFenced(false)
+            .build());
+  }
+}
