@@ -12,8 +12,10 @@ import io.towline.config.NodeSettings;
 import io.towline.config.NodeSettings.Role;
 import io.towline.config.Setting;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -71,6 +73,9 @@ public final class Listeners {
         role == Role.BROKER && !explicit.isEmpty()
             ? explicit
             : getBound(role).stream()
+                .sorted(
+                    Comparator.comparingInt(
+                        endpoint -> controllerNames.indexOf(endpoint.listenerName())))
                 .map(endpoint ->
                     explicit.stream()
                         .filter(other -> other.listenerName().equals(endpoint.listenerName()))
@@ -191,6 +196,18 @@ public final class Listeners {
         getRole(endpoint) == Role.CONTROLLER && WILDCARD_HOSTS.contains(endpoint.host());
     if (!endpoint.host().isEmpty() && !isBindAddress) {
       return endpoint;
+    }
+    InetSocketAddress voterAddress =
+        endpoint.listenerName().equals(controllerNames.getFirst())
+                && config.isSet(VoterAddresses.SETTING)
+            ? config.get(VoterAddresses.SETTING).get(config.get(NodeSettings.NODE_ID))
+            : null;
+    if (voterAddress != null) {
+      return new Endpoint(
+          endpoint.listenerName(),
+          voterAddress.getHostString(),
+          voterAddress.getPort(),
+          endpoint.protocol());
     }
     try {
       return new Endpoint(

@@ -10,6 +10,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class ListenersTest {
   private static final Config COMBINED =
@@ -31,6 +32,23 @@ final class ListenersTest {
             new Endpoint("PLAINTEXT", "broker.example", 19092, SecurityProtocol.PLAINTEXT));
     assertThat(listeners.getAdvertised(Role.CONTROLLER))
         .containsExactly(new Endpoint("CONTROLLER", "::1", 9093, SecurityProtocol.PLAINTEXT));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "0.0.0.0", "[::]"})
+  void advertisesTheVoterAddressForAWildcardControllerListener(String host) {
+    Config config =
+        COMBINED.withOverrides(
+            Map.of(
+                "node.id", "2",
+                "controller.quorum.voters", "1@first.example:1,2@second.example:19093",
+                "controller.listener.names", "CONTROLLER,OTHER",
+                "listeners",
+                    "PLAINTEXT://:9092,OTHER://[::1]:9094,CONTROLLER://" + host + ":9093"));
+    assertThat(new Listeners(config).getAdvertised(Role.CONTROLLER))
+        .containsExactly(
+            new Endpoint("CONTROLLER", "second.example", 19093, SecurityProtocol.PLAINTEXT),
+            new Endpoint("OTHER", "::1", 9094, SecurityProtocol.PLAINTEXT));
   }
 
   @ParameterizedTest

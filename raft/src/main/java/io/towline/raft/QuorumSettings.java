@@ -1,27 +1,21 @@
 package io.towline.raft;
 
 import io.towline.config.Setting;
+import io.towline.network.VoterAddresses;
 import java.net.InetSocketAddress;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /** The keys of the metadata quorum and its log. */
 public final class QuorumSettings {
-  public static final Setting<Map<Integer, InetSocketAddress>> VOTERS =
-      Setting.defineList(
-              "controller.quorum.voters", "", "The voters of a static quorum, as ID@HOST:PORT.")
-          .map(QuorumSettings::parseVoters);
+  public static final Setting<Map<Integer, InetSocketAddress>> VOTERS = VoterAddresses.SETTING;
 
   public static final Setting<List<InetSocketAddress>> BOOTSTRAP_SERVERS =
       Setting.defineList(
               "controller.quorum.bootstrap.servers",
               "",
               "The HOST:PORT addresses at which to look for the leader. Default: the static voters.")
-          .map(addresses -> addresses.stream().map(QuorumSettings::parseAddress).toList());
+          .map(addresses -> addresses.stream().map(VoterAddresses::parseAddress).toList());
 
   public static final Setting<Integer> ELECTION_TIMEOUT_MS =
       Setting.defineDuration(
@@ -172,37 +166,5 @@ public final class QuorumSettings {
           true,
           "Whether a voter uses towline.witness.dir, and syncs its witness there before every acknowledgement. If false, it keeps the witness in memory: that saves one sync in each commit, and after a reboot it votes only once 3 of 3 or 4 of 5 voters run.");
 
-  private static final Pattern ADDRESS = Pattern.compile("(?:\\w+://)?\\[?([\\w.:%-]+)]?:(\\d+)");
-  private static final int MAX_PORT = 65_535;
-
   private QuorumSettings() {}
-
-  /**
-   * Parses {@code HOST:PORT} without resolving the host.
-   *
-   * @throws IllegalArgumentException if {@code text} has another form
-   */
-  public static InetSocketAddress parseAddress(String text) {
-    Matcher matcher = ADDRESS.matcher(text);
-    if (!matcher.matches()) {
-      throw new IllegalArgumentException("expected HOST:PORT, found '%s'".formatted(text));
-    }
-    return InetSocketAddress.createUnresolved(
-        matcher.group(1), (int) Setting.parseLong(matcher.group(2), 0, MAX_PORT));
-  }
-
-  private static Map<Integer, InetSocketAddress> parseVoters(List<String> entries) {
-    var voters = new TreeMap<Integer, InetSocketAddress>();
-    for (String entry : entries) {
-      int separatorIndex = entry.indexOf('@');
-      if (separatorIndex < 0) {
-        throw new IllegalArgumentException("expected ID@HOST:PORT, found '%s'".formatted(entry));
-      }
-      int id = (int) Setting.parseLong(entry.substring(0, separatorIndex), 0, Integer.MAX_VALUE);
-      if (voters.put(id, parseAddress(entry.substring(separatorIndex + 1))) != null) {
-        throw new IllegalArgumentException("voter id %d is listed twice".formatted(id));
-      }
-    }
-    return Collections.unmodifiableMap(voters);
-  }
 }

@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +72,7 @@ public final class QuorumClient implements AutoCloseable {
 
   private final ToolClient client;
   private final @Nullable String clusterId;
+  private final Set<InetSocketAddress> bootstrapAddresses;
   private final Set<InetSocketAddress> addresses;
 
   /** Takes ownership of {@code client}. */
@@ -85,6 +87,7 @@ public final class QuorumClient implements AutoCloseable {
       @Nullable String clusterId) {
     this.clusterId = clusterId;
     this.client = client;
+    this.bootstrapAddresses = Set.copyOf(bootstrapAddresses);
     addresses = new LinkedHashSet<>(bootstrapAddresses);
   }
 
@@ -121,16 +124,43 @@ public final class QuorumClient implements AutoCloseable {
         });
   }
 
-  /** Asks every known controller at once, and returns the first answer that names a leader. */
+  /** Returns the leader that the first answer names, at an address that this tool can use. */
   Leader findLeader() throws IOException {
+    Leader named =
+        askControllers(
+            buildFetchRequest(0, new LogPosition(0, 0), 0), (_, response) -> readLeader(response));
+    if (bootstrapAddresses.contains(named.address())) {
+      return named;
+    }
+    // Stock before 4.4 can name a host that only the leader resolves. Only the leader answers this
+    // request without an error, and it sends no records.
+    addresses.add(named.address());
+    return askControllers(
+        buildFetchRequest(named.epoch(), new LogPosition(Long.MAX_VALUE, named.epoch()), 0),
+        (address, response) -> {
+          ErrorCode error = ErrorCode.forCode(readPartition(response).errorCode());
+          if (error != ErrorCode.NONE) {
+            throw new IllegalStateException(
+                "%s; node %d led epoch %d".formatted(error, named.id(), named.epoch()));
+          }
+          return new Leader(named.id(), named.epoch(), address);
+        });
+  }
+
+  /**
+   * Sends {@code request} to every known address, and returns the first result of {@code reader}.
+   */
+  private Leader askControllers(
+      FetchRequest request, BiFunction<InetSocketAddress, FetchResponse, Leader> reader)
+      throws IOException {
     var firstLeader = new CompletableFuture<Leader>();
     var failures = new ConcurrentHashMap<String, String>();
     var probes =
         addresses.stream()
             .map(address ->
                 client
-                    .sendAsync(address, buildFetchRequest(0, new LogPosition(0, 0), 0))
-                    .thenAccept(response -> firstLeader.complete(readLeader(response)))
+                    .sendAsync(address, request)
+                    .thenAccept(response -> firstLeader.complete(reader.apply(address, response)))
                     .exceptionally(failure -> {
                       failures.put(
                           ToolClient.formatAddress(address),
@@ -142,9 +172,7 @@ public final class QuorumClient implements AutoCloseable {
     if (!firstLeader.isDone()) {
       throw new RequestException("Found no quorum leader: " + new TreeMap<>(failures));
     }
-    Leader leader = firstLeader.join();
-    addresses.add(leader.address());
-    return leader;
+    return firstLeader.join();
   }
 
   /** Builds a Fetch with replica id -1, which the leader serves without tracking it. */
@@ -166,7 +194,7 @@ public final class QuorumClient implements AutoCloseable {
         .build();
   }
 
-  private static Leader readLeader(FetchResponse response) {
+  private static FetchResponse.Partition readPartition(FetchResponse response) {
     if (response.errorCode() != ErrorCode.NONE.code()) {
       throw new IllegalStateException(ErrorCode.forCode(response.errorCode()).toString());
     }
@@ -174,7 +202,11 @@ public final class QuorumClient implements AutoCloseable {
     if (partition.errorCode() == ErrorCode.UNKNOWN_TOPIC_ID.code()) {
       throw new IllegalStateException("this is a broker's listener, expected a controller's");
     }
-    var leader = partition.currentLeader();
+    return partition;
+  }
+
+  private static Leader readLeader(FetchResponse response) {
+    var leader = readPartition(response).currentLeader();
     var endpoint =
         response.nodeEndpoints().stream()
             .filter(node -> node.nodeId() == leader.leaderId())

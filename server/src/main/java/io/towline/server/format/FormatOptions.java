@@ -1,9 +1,9 @@
 package io.towline.server.format;
 
 import io.towline.metadata.feature.MetadataVersion;
+import io.towline.network.VoterAddresses;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.metadata.UserScramCredentialRecord;
-import io.towline.raft.QuorumSettings;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
@@ -47,7 +47,7 @@ public record FormatOptions(
       }
       return new InitialVoter(
           Integer.parseInt(matcher.group(1)),
-          QuorumSettings.parseAddress(matcher.group(2)),
+          VoterAddresses.parseAddress(matcher.group(2)),
           directoryId);
     }
   }

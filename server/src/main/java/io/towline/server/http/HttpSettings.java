@@ -2,8 +2,8 @@ package io.towline.server.http;
 
 import io.towline.config.Config;
 import io.towline.config.Setting;
+import io.towline.network.VoterAddresses;
 import io.towline.node.security.SecuritySettings;
-import io.towline.raft.QuorumSettings;
 import java.net.InetSocketAddress;
 import java.util.Optional;
 
@@ -17,7 +17,7 @@ public final class HttpSettings {
           .map(text ->
               Optional.of(text)
                   .filter(address -> !address.isEmpty())
-                  .map(QuorumSettings::parseAddress));
+                  .map(VoterAddresses::parseAddress));
 
   /**
    * Off by default with ACLs, which hide topic names. Turn it on if only operators reach the

@@ -3,6 +3,7 @@ package io.towline.server.inspect;
 import io.towline.config.Config;
 import io.towline.config.ConfigException;
 import io.towline.config.ConfigFile;
+import io.towline.network.VoterAddresses;
 import io.towline.raft.QuorumSettings;
 import io.towline.server.client.QuorumClient;
 import io.towline.server.client.ToolClient;
@@ -93,7 +94,7 @@ public final class QuorumOptions {
 
   private List<InetSocketAddress> parseAddresses() {
     try {
-      return addressTexts.stream().map(QuorumSettings::parseAddress).toList();
+      return addressTexts.stream().map(VoterAddresses::parseAddress).toList();
     } catch (IllegalArgumentException e) {
       throw new ConfigException("--bootstrap-controller: " + e.getMessage());
     }
