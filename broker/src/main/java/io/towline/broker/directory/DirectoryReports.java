@@ -2,6 +2,10 @@ package io.towline.broker.directory;
 
 import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.partition.PartitionId;
+import io.towline.broker.partition.PartitionReplica;
+import io.towline.metadata.BrokerIds;
+import io.towline.metadata.MetadataImage;
+import io.towline.metadata.Partition;
 import io.towline.network.Futures;
 import io.towline.node.ControllerChannel;
 import io.towline.protocol.ControllerResponse;
@@ -25,17 +29,46 @@ public final class DirectoryReports {
   private static final long RETRY_BACKOFF_MS = 500;
 
   private final LocalBroker broker;
+  private final LogDirectories directories;
   private final ControllerChannel controller;
   private final LinkedHashMap<PartitionId, Uuid> queue = new LinkedHashMap<>();
   private boolean isSending;
 
-  public DirectoryReports(LocalBroker broker, ControllerChannel controller) {
+  public DirectoryReports(
+      LocalBroker broker, LogDirectories directories, ControllerChannel controller) {
+    this.directories = directories;
     this.broker = broker;
     this.controller = controller;
   }
 
-  /** Queues a report, from any thread. */
-  public void submit(PartitionId id, Uuid directoryId) {
+  /** Reports the directory of {@code replica} if the metadata names another. Thread-safe. */
+  public void reportDirectory(PartitionReplica replica) {
+    MetadataImage image = broker.getImage();
+    Partition state = image.getPartition(replica.getId().topicId(), replica.getId().index());
+    Uuid directoryId = directories.getDirectory(replica.getStore()).id();
+    if (state != null
+        && state.hasReplica(broker.getId())
+        && image.metadataVersion().supportsDirectoryAssignment()
+        && !state.getDirectory(broker.getId()).equals(directoryId)
+        && !mustStayOffline(state)) {
+      submit(replica.getId(), directoryId);
+    }
+  }
+
+  /**
+   * A replica that was re-created because its directory left {@code log.dirs} stays offline for as
+   * long as the controller prefers it to another replica. A stock controller without the ELR does
+   * so even after an unclean registration.
+   */
+  private boolean mustStayOffline(Partition state) {
+    Uuid assignedId = state.getDirectory(broker.getId());
+    return !assignedId.isReserved()
+        && directories.getAll().stream().noneMatch(directory -> directory.id().equals(assignedId))
+        && state.replicas().length > 1
+        && (state.isInIsr(broker.getId()) || BrokerIds.contains(state.elr(), broker.getId()));
+  }
+
+  private void submit(PartitionId id, Uuid directoryId) {
     broker
         .getScheduler()
         .execute(() -> {

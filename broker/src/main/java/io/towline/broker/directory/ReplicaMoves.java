@@ -148,7 +148,7 @@ public final class ReplicaMoves {
       return;
     }
     cancel(move.replica.getId());
-    reports.submit(move.replica.getId(), directories.getDirectory(move.target.getStore()).id());
+    reports.reportDirectory(move.replica);
     LOG.info("Moved {} to {}", move.replica, move.target.getStore().getDirectory());
   }
 }

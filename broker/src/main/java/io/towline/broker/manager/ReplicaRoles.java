@@ -15,14 +15,12 @@ import io.towline.broker.replication.IsrProposals;
 import io.towline.broker.replication.ReplicaFetchers;
 import io.towline.config.ConfigException;
 import io.towline.metadata.Broker;
-import io.towline.metadata.BrokerIds;
 import io.towline.metadata.ConfigResource;
 import io.towline.metadata.MetadataChanges;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Partition;
 import io.towline.metadata.Topic;
 import io.towline.protocol.ErrorCode;
-import io.towline.protocol.Uuid;
 import io.towline.storage.log.LogOrigin;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -75,7 +73,7 @@ final class ReplicaRoles {
     this.followerNotifier = followerNotifier;
     broker = replicas.getBroker();
     proposals = new IsrProposals(broker, environment.controller());
-    directoryReports = new DirectoryReports(broker, environment.controller());
+    directoryReports = new DirectoryReports(broker, directories, environment.controller());
     moves = new ReplicaMoves(replicas, directories, directoryReports, environment.diskExecutor());
   }
 
@@ -200,7 +198,7 @@ final class ReplicaRoles {
       }
       if (replica != null && directories.isOnline(directories.getDirectory(replica.getStore()))) {
         applyRole(replica, current);
-        reportDirectory(replica, current);
+        directoryReports.reportDirectory(replica);
       }
     } else if (previous != null && previous.hasReplica(broker.getId())) {
       PartitionReplica replica = replicas.remove(new PartitionId(topic.id(), index));
@@ -265,23 +263,6 @@ final class ReplicaRoles {
     } else if (wasLeader && !isLeader) {
       resignationCount++;
       listeners.forEach(listener -> listener.handleResignation(replica));
-    }
-  }
-
-  private void reportDirectory(PartitionReplica replica, Partition state) {
-    Uuid directoryId = directories.getDirectory(replica.getStore()).id();
-    Uuid assignedId = state.getDirectory(broker.getId());
-    if (!image.metadataVersion().supportsDirectoryAssignment() || assignedId.equals(directoryId)) {
-      return;
-    }
-    // A replica that was re-created because its directory left log.dirs must stay offline to the
-    // controller for as long as that counts on its old records for an election.
-    boolean isRecreated =
-        !assignedId.isReserved()
-            && directories.getAll().stream()
-                .noneMatch(directory -> directory.id().equals(assignedId));
-    if (!isRecreated || !BrokerIds.contains(state.elr(), broker.getId())) {
-      directoryReports.submit(replica.getId(), directoryId);
     }
   }
 

@@ -6,8 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.metadata.ConfigResource;
 import io.towline.protocol.ErrorCode;
-import io.towline.protocol.message.data.AlterReplicaLogDirsRequest;
-import io.towline.protocol.message.data.AlterReplicaLogDirsResponse;
 import io.towline.protocol.message.data.DescribeLogDirsRequest;
 import io.towline.protocol.message.data.DescribeLogDirsResponse;
 import io.towline.protocol.message.fetch.FetchRequest;
@@ -18,7 +16,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -123,7 +120,7 @@ class LogDirectoriesTest {
   void movesALeaderUnderLoadAndKeepsItsProducers() throws IOException {
     cluster.writeAndCommit(Batches.createIdempotentBatch(0, 0, "a"));
     var pending = first.produce(-1, Batches.createIdempotentBatch(0, 1, "b"));
-    startMove();
+    first.startMove(1);
     assertThat(cluster.awaitError(pending)).isEqualTo(ErrorCode.NONE);
     assertThat(cluster.getPartition().getDirectory(1)).isEqualTo(first.getDirectoryId(1));
     assertThat(cluster.writeAndCommit(Batches.createIdempotentBatch(0, 0, "a"))).isZero();
@@ -143,7 +140,7 @@ class LogDirectoriesTest {
   void losesNothingWhenPowerFailsDuringAMove(int elapsedMs) throws IOException {
     cluster.writeAndCommit("a");
     cluster.writeAndCommit("b");
-    startMove();
+    first.startMove(1);
     cluster.runFor(elapsedMs);
     first.losePower();
     cluster.electLeader(-1, 1, 2, 3);
@@ -162,23 +159,11 @@ class LogDirectoriesTest {
     cluster.applyRecord(
         new ConfigRecord(
             ConfigResource.BROKER, "1", "replica.alter.log.dirs.io.max.bytes.per.second", "10000"));
-    startMove();
+    first.startMove(1);
     cluster.runFor(5_000);
     assertThat(cluster.getPartition().getDirectory(1)).isEqualTo(first.getDirectoryId(0));
     cluster.runFor(5_000);
     assertThat(cluster.getPartition().getDirectory(1)).isEqualTo(first.getDirectoryId(1));
-  }
-
-  private void startMove() {
-    var topics =
-        List.of(new AlterReplicaLogDirsRequest.Topic(ScriptedCluster.TOPIC, new int[] {0}));
-    var request =
-        new AlterReplicaLogDirsRequest(
-            List.of(
-                new AlterReplicaLogDirsRequest.Directory(first.paths.get(1).toString(), topics)));
-    AlterReplicaLogDirsResponse response =
-        first.getPlane().createLogDirsHandler().alterReplicaLogDirs(request, ScriptedBroker.CALLER);
-    assertThat(response.results().getFirst().partitions().getFirst().errorCode()).isZero();
   }
 
   private void restartFirstWithAFlippedBit() throws IOException {

@@ -1,6 +1,7 @@
 package io.towline.simulator.dataplane;
 
 import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.broker.directory.DataDirectory;
 import io.towline.broker.directory.LogDirectories;
@@ -29,6 +30,8 @@ import io.towline.protocol.Records;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.message.data.AlterReplicaLogDirsRequest;
+import io.towline.protocol.message.data.AlterReplicaLogDirsResponse;
 import io.towline.protocol.message.data.ListOffsetsRequest;
 import io.towline.protocol.message.data.ListOffsetsResponse;
 import io.towline.protocol.message.data.ProduceRequest;
@@ -67,7 +70,7 @@ final class ScriptedBroker {
 
   final int id;
   final MemoryDisk disk = new MemoryDisk();
-  final List<Path> paths;
+  List<Path> paths;
   boolean isDiskStalled;
   boolean isIsolated;
   boolean isMetadataDelayed;
@@ -165,6 +168,29 @@ final class ScriptedBroker {
                 new ResourceBudget(1 << 30, 1 << 30, 65_536),
                 () -> false));
     plane.start(brokerEpoch);
+  }
+
+  /** Stops the broker as SIGTERM does. */
+  void shutDown() throws IOException {
+    getPlane().close();
+    for (DataDirectory directory : getDirectories().getOnline()) {
+      requireNonNull(directory.store()).close(getPlane().getReplicas().getBroker().getEpoch());
+    }
+    losePower();
+  }
+
+  /** Starts to move partition 0 to the directory with {@code directoryIndex}. */
+  void startMove(int directoryIndex) {
+    var topics =
+        List.of(new AlterReplicaLogDirsRequest.Topic(ScriptedCluster.TOPIC, new int[] {0}));
+    var request =
+        new AlterReplicaLogDirsRequest(
+            List.of(
+                new AlterReplicaLogDirsRequest.Directory(
+                    paths.get(directoryIndex).toString(), topics)));
+    AlterReplicaLogDirsResponse response =
+        getPlane().createLogDirsHandler().alterReplicaLogDirs(request, CALLER);
+    assertThat(response.results().getFirst().partitions().getFirst().errorCode()).isZero();
   }
 
   void losePower() {

@@ -1,5 +1,6 @@
 package io.towline.storage.recovery;
 
+import io.towline.protocol.Uuid;
 import io.towline.protocol.WireReader;
 import io.towline.protocol.WireWriter;
 import io.towline.storage.disk.ChecksummedFile;
@@ -22,13 +23,16 @@ import java.util.Optional;
  * @param brokerEpoch the epoch under which nothing durable was lost, or {@link #NO_BROKER_EPOCH}
  * @param isClosed whether the store was shut down cleanly
  * @param deletedLogs deleted logs whose directories may still have their original names
+ * @param directoryIds all log directories of the broker, in the order of {@code log.dirs}; empty if
+ *     unknown
  */
 public record Checkpoint(
     long brokerEpoch,
     boolean isClosed,
     WalPosition walStart,
     List<LogCheckpoint> entries,
-    List<LogIdentity> deletedLogs) {
+    List<LogIdentity> deletedLogs,
+    List<Uuid> directoryIds) {
   public static final String FILE_NAME = "towline-checkpoint";
   public static final long NO_BROKER_EPOCH = -1;
 
@@ -66,6 +70,8 @@ public record Checkpoint(
     entries.forEach(entry -> writer.writeByte(ORIGINS.indexOf(entry.origin())));
     writer.writeInt(deletedLogs.size());
     deletedLogs.forEach(identity -> identity.write(writer));
+    writer.writeInt(directoryIds.size());
+    directoryIds.forEach(writer::writeUuid);
   }
 
   private static Checkpoint readBody(WireReader reader) {
@@ -96,6 +102,11 @@ public record Checkpoint(
         deletedLogs.add(LogIdentity.read(reader));
       }
     }
-    return new Checkpoint(brokerEpoch, isClosed, walStart, entries, deletedLogs);
+    var directoryIds = new ArrayList<Uuid>();
+    // Release 0.2.0 ends the file here, and ignores what follows.
+    for (int count = reader.remaining() > 0 ? reader.readInt() : 0; count > 0; count--) {
+      directoryIds.add(reader.readUuid());
+    }
+    return new Checkpoint(brokerEpoch, isClosed, walStart, entries, deletedLogs, directoryIds);
   }
 }

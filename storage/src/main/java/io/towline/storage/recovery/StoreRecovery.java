@@ -51,12 +51,19 @@ public final class StoreRecovery {
   private final FileCache files;
   private final Disk disk;
   private final Path directory;
+  private final List<Uuid> directoryIds;
   private final NavigableMap<Long, LogReplay> replays = new TreeMap<>();
 
-  public StoreRecovery(FileCache files, Path directory) {
+  /** Creates the recovery of one of the directories {@code directoryIds} of a broker. */
+  public StoreRecovery(FileCache files, Path directory, List<Uuid> directoryIds) {
+    this.directoryIds = directoryIds;
     this.files = files;
     this.directory = directory;
     disk = files.getDisk();
+  }
+
+  public List<Uuid> getDirectoryIds() {
+    return directoryIds;
   }
 
   public long getBrokerEpoch() {
@@ -92,6 +99,10 @@ public final class StoreRecovery {
       if (checkpoint.isClosed() || witness.isTrusted()) {
         brokerEpoch = checkpoint.brokerEpoch();
       }
+      // The broker epoch covers the logs of all directories.
+      checkpoint.directoryIds().stream()
+          .filter(id -> !directoryIds.contains(id))
+          .forEach(id -> damage.add("directory.id=%s is no longer in log.dirs".formatted(id)));
     }
     if (witness.getInitialCount() > nextSequence) {
       damage.add(

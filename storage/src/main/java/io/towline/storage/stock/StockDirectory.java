@@ -121,7 +121,7 @@ public final class StockDirectory {
     volume.sync();
 
     var walStart = new WalPosition(0, commitCount, 0);
-    new Checkpoint(brokerEpoch, true, walStart, List.copyOf(entries.values()), List.of())
+    new Checkpoint(brokerEpoch, true, walStart, List.copyOf(entries.values()), List.of(), List.of())
         .write(disk, directory);
     disk.delete(OffsetFile.RECOVERY_POINTS.getPath(directory));
     LOG.info(

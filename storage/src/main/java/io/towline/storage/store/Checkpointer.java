@@ -108,7 +108,7 @@ final class Checkpointer {
         snapshot.logs().stream().map(PartitionLog::getCheckpointEntry).toList();
     // A log that the checkpoint omits must not come back through an earlier Create entry.
     wal.commit();
-    new Checkpoint(brokerEpoch, isClosed, walStart, entries, deletedLogs)
+    new Checkpoint(brokerEpoch, isClosed, walStart, entries, deletedLogs, store.directoryIds)
         .write(disk, store.getDirectory());
     saveNanos = System.nanoTime();
   }

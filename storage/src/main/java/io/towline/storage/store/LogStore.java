@@ -60,6 +60,7 @@ public final class LogStore implements Closeable {
   final WriteAheadLog wal;
   final RepairQueue repairs;
   final Checkpointer checkpointer;
+  final List<Uuid> directoryIds;
   private final Path directory;
   private final FileCache files;
   private final Volume volume;
@@ -101,6 +102,7 @@ public final class LogStore implements Closeable {
           strayCount);
     }
     StoreRecovery recovery = recovered.recovery();
+    directoryIds = recovery.getDirectoryIds();
     damage = List.copyOf(recovery.getDamage());
     recoveredBrokerEpoch = recovery.getBrokerEpoch();
     workers = new StoreWorkers(this, config);
@@ -128,7 +130,10 @@ public final class LogStore implements Closeable {
   public static LogStore open(
       Disk disk, WitnessLocation location, Uuid directoryId, StoreConfig config)
       throws IOException {
-    return open(RecoveredStore.recover(disk, location, directoryId, config, List.of()), config);
+    return open(
+        RecoveredStore.recover(
+            disk, location, directoryId, config, List.of(directoryId), List.of()),
+        config);
   }
 
   static LogStore open(RecoveredStore recovered, StoreConfig config) throws IOException {

@@ -31,18 +31,19 @@ public final class LogStores {
       throws IOException {
     StoreConfig storeConfig = StoreConfig.from(config, budget, identities.size());
     var locations = new LinkedHashMap<Uuid, WitnessLocation>();
+    var failures = new LinkedHashMap<Path, IOException>();
     for (var entry : identities.entrySet()) {
       Uuid id = entry.getValue().directoryId();
       WitnessLocation location = WitnessLocation.choose(config, entry.getKey());
       try {
         DirectoryHandover.acquireDirectory(
             LocalDisk.INSTANCE, location, id, storeConfig.threadCount());
-        locations.put(id, location);
       } catch (IOException e) {
-        failureHandler.accept(entry.getKey(), e);
+        failures.put(location.dataDirectory(), e);
       }
+      locations.put(id, location);
     }
-    return openAll(LocalDisk.INSTANCE, locations, storeConfig, failureHandler);
+    return openAll(LocalDisk.INSTANCE, locations, storeConfig, failures, failureHandler);
   }
 
   /** Shuts a store from {@link #acquireAll} down cleanly, and lets stock start on its directory. */
@@ -61,17 +62,31 @@ public final class LogStores {
       Map<Uuid, WitnessLocation> locations,
       StoreConfig config,
       BiConsumer<Path, IOException> failureHandler) {
-    var failures = new LinkedHashMap<Path, IOException>();
+    return openAll(disk, locations, config, new LinkedHashMap<>(), failureHandler);
+  }
+
+  /** Leaves the directories in {@code failures} closed, and adds those that it cannot recover. */
+  private static Map<Uuid, LogStore> openAll(
+      Disk disk,
+      Map<Uuid, WitnessLocation> locations,
+      StoreConfig config,
+      Map<Path, IOException> failures,
+      BiConsumer<Path, IOException> failureHandler) {
+    List<Uuid> directoryIds = List.copyOf(locations.keySet());
     List<MovedLog> moves =
         MovedLog.findAll(
             disk,
-            locations.values().stream().map(WitnessLocation::dataDirectory).toList(),
+            locations.values().stream()
+                .map(WitnessLocation::dataDirectory)
+                .filter(path -> !failures.containsKey(path))
+                .toList(),
             failures::put);
     var recoveredStores = new LinkedHashMap<Uuid, RecoveredStore>();
     locations.forEach((id, location) -> {
       try {
         if (!failures.containsKey(location.dataDirectory())) {
-          recoveredStores.put(id, RecoveredStore.recover(disk, location, id, config, moves));
+          recoveredStores.put(
+              id, RecoveredStore.recover(disk, location, id, config, directoryIds, moves));
         }
       } catch (IOException e) {
         failures.put(location.dataDirectory(), e);

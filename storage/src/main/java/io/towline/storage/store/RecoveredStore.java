@@ -24,6 +24,7 @@ record RecoveredStore(
       WitnessLocation location,
       Uuid directoryId,
       StoreConfig config,
+      List<Uuid> directoryIds,
       List<MovedLog> moves)
       throws IOException {
     Path directory = location.dataDirectory();
@@ -35,7 +36,7 @@ record RecoveredStore(
             files,
             disk.openVolume(directory),
             witness,
-            new StoreRecovery(files, directory));
+            new StoreRecovery(files, directory, directoryIds));
     try {
       recovered.recovery.recover(recovered.volume, witness, config.threadCount(), moves);
       return recovered;
