@@ -36,12 +36,14 @@ public final class NodeDirectories implements Closeable {
     List<Path> directories = NodeSettings.getAllDirectories(config);
     int nodeId = config.get(NodeSettings.NODE_ID);
 
+    MetadataLogLocation.requireUnchanged(config);
     // Reading first gives an unformatted directory its own message, and leaves no lock file in it.
     MetaProperties.readAll(LocalDisk.INSTANCE, directories, nodeId);
     WitnessDirectories.prepareDirectories(config);
     for (Path directory : directories) {
       locks.add(LocalDisk.INSTANCE.lockDirectory(directory));
     }
+    MetadataLogLocation.renameOtherLogs(config);
     identities = MetaProperties.load(LocalDisk.INSTANCE, directories, nodeId, new SecureRandom());
     for (WitnessNotice notice : WitnessNotice.listAll(config)) {
       LOG.atLevel(notice.isWarning() ? Level.WARN : Level.INFO).log("{}", notice.text());

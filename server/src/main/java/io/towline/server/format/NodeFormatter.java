@@ -14,6 +14,7 @@ import io.towline.protocol.control.VotersRecord;
 import io.towline.raft.QuorumSettings;
 import io.towline.raft.disk.BootstrapSnapshot;
 import io.towline.raft.disk.MetadataPaths;
+import io.towline.server.MetadataLogLocation;
 import io.towline.server.SettingCatalog;
 import io.towline.server.cli.CommandException;
 import io.towline.server.format.FormatOptions.InitialVoter;
@@ -55,6 +56,7 @@ public final class NodeFormatter {
 
   /** Checks everything before it writes anything, and returns the directories that it formatted. */
   public List<Path> format(FormatOptions options) throws IOException {
+    MetadataLogLocation.requireUnchanged(config);
     checkQuorumKind(options);
     ByteBuffer bootstrapBatch = buildBootstrapBatch(options);
     List<InitialVoter> voters = selectVoters(options);

@@ -1,0 +1,87 @@
+package io.towline.server;
+
+import io.towline.config.Config;
+import io.towline.config.ConfigException;
+import io.towline.config.NodeSettings;
+import io.towline.protocol.Uuid;
+import io.towline.storage.MetaProperties;
+import io.towline.storage.disk.Disk;
+import io.towline.storage.disk.LocalDisk;
+import io.towline.storage.log.Log;
+import io.towline.storage.recovery.Checkpoint;
+import io.towline.storage.segment.DirectoryNames;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Finds a metadata log outside the metadata directory, which is the first of {@code log.dirs} by
+ * default and changes with that list.
+ */
+public final class MetadataLogLocation {
+  private static final Disk DISK = LocalDisk.INSTANCE;
+
+  private MetadataLogLocation() {}
+
+  /**
+   * Throws {@link ConfigException} if a controller would ignore its metadata log and start an empty
+   * one.
+   */
+  public static void requireUnchanged(Config config) throws IOException {
+    if (!config.get(NodeSettings.PROCESS_ROLES).contains(NodeSettings.Role.CONTROLLER)) {
+      return;
+    }
+    Path directory = NodeSettings.getMetadataDirectory(config);
+    List<Path> otherLogs = listOtherLogs(config);
+    if (!otherLogs.isEmpty()) {
+      throw new ConfigException(
+          ("The metadata directory is %s, but this node has a metadata log in %s. Set metadata.log.dir to the directory with the cluster's log,"
+                  + " and move any other %s out of log.dirs.")
+              .formatted(directory, otherLogs.getFirst(), Log.METADATA_DIRECTORY_NAME));
+    }
+    if (DISK.exists(directory.resolve(Log.METADATA_DIRECTORY_NAME))) {
+      return;
+    }
+    List<Uuid> previousIds =
+        Checkpoint.read(DISK, directory).map(Checkpoint::directoryIds).orElse(List.of());
+    boolean wasLaterDirectory =
+        MetaProperties.read(DISK, directory)
+            .filter(identity -> previousIds.indexOf(identity.directoryId()) > 0)
+            .isPresent();
+    if (wasLaterDirectory && !config.isSet(NodeSettings.METADATA_LOG_DIR)) {
+      throw new ConfigException(
+          ("%s has no %s, and the former first entry of log.dirs, with directory.id=%s, is gone. Restore that entry."
+                  + " If its disk is lost, put an empty directory first and run 'towline format --ignore-formatted'.")
+              .formatted(directory, Log.METADATA_DIRECTORY_NAME, previousIds.getFirst()));
+    }
+  }
+
+  /** Renames a broker's outdated copies of the metadata log, on which stock would exit. */
+  static void renameOtherLogs(Config config) throws IOException {
+    for (Path path : listOtherLogs(config)) {
+      DirectoryNames.renameToStray(DISK, path, "the metadata directory has changed");
+    }
+  }
+
+  private static List<Path> listOtherLogs(Config config) throws IOException {
+    var paths = new ArrayList<Path>();
+    if (!config.isSet(NodeSettings.LOG_DIRS) && !config.isSet(NodeSettings.LOG_DIR)) {
+      return paths;
+    }
+    Path metadataDirectory = NodeSettings.getMetadataDirectory(config);
+    int nodeId = config.get(NodeSettings.NODE_ID);
+    for (Path directory : NodeSettings.getLogDirectories(config)) {
+      Path path = directory.resolve(Log.METADATA_DIRECTORY_NAME);
+      if (DISK.exists(path)
+          && !(DISK.exists(metadataDirectory) && Files.isSameFile(directory, metadataDirectory))
+          && MetaProperties.read(DISK, directory)
+              .filter(identity -> identity.nodeId() == nodeId)
+              .isPresent()) {
+        paths.add(path);
+      }
+    }
+    return paths;
+  }
+}
