@@ -62,6 +62,10 @@ class ManualDirectoryChangesTest {
   void keepsAMovedPartitionIfPowerFailsDuringTheNextStart() throws IOException {
     stopBroker(false);
     disk.rename(FIRST, SECOND);
+    assertEveryInterruptedStartKeepsTheLog();
+  }
+
+  private void assertEveryInterruptedStartKeepsTheLog() throws IOException {
     List<MemoryDisk.Backup> backups =
         List.of(disk.createBackup(FIRST.getParent()), disk.createBackup(SECOND.getParent()));
     boolean isInterrupted = true;
@@ -76,6 +80,19 @@ class ManualDirectoryChangesTest {
           .containsExactly("a", "b", "c", "d");
       broker.losePower();
     }
+  }
+
+  @Test
+  void keepsAPartitionThatTheBrokerMovedIfPowerFailsTwice() throws IOException {
+    broker.startMove(1);
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    stopBroker(true);
+    startBroker();
+    broker.startMove(0);
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    stopBroker(false);
+    assertThat(List.of(disk.exists(FIRST), disk.exists(SECOND))).containsExactly(false, true);
+    assertEveryInterruptedStartKeepsTheLog();
   }
 
   @Test

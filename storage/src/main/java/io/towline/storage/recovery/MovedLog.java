@@ -12,7 +12,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,8 +46,13 @@ public record MovedLog(Path source, long logId, Path target) {
         for (LogReplay replay : history.replays.values()) {
           listedLogs.put(directory.resolve(replay.identity.getDirectoryName()), replay.identity);
         }
+        // The source of a broker's own move is deleted, possibly before its target has any file.
+        Set<Path> deletedPaths =
+            history.deletedLogs.stream()
+                .map(identity -> directory.resolve(identity.getDirectoryName()))
+                .collect(Collectors.toSet());
         for (Path path : StoreRecovery.listLogDirectories(disk, directory)) {
-          if (listedLogs.remove(path) == null) {
+          if (listedLogs.remove(path) == null && !deletedPaths.contains(path)) {
             PartitionMetadataFile.read(disk, path)
                 .ifPresent(topicId -> unlistedTopicIds.put(path, topicId));
           }
