@@ -9,6 +9,7 @@ import io.towline.protocol.Uuid;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordBatchBuilder;
 import io.towline.storage.disk.DiskFile;
+import io.towline.storage.log.LogOrigin;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.stock.DirectoryHandover;
 import io.towline.storage.store.LogStore;
@@ -130,6 +131,41 @@ class StockConversionTest {
     assertThat(DirectoryHandover.isOwnedByStock(disk, DATA)).isTrue();
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, MISSING_SEGMENTS", "2, MISSING_SEGMENTS", "4, ADOPTED"})
+  void dropsTheCleanEpochIfASegmentIsMissing(long baseOffset, LogOrigin origin) throws IOException {
+    writeCleanLog();
+    disk.delete(getPath(baseOffset, ".log"));
+    disk.delete(getPath(baseOffset, ".index"));
+    try (LogStore store = openStore()) {
+      assertThat(store.getCleanShutdownEpoch()).isEmpty();
+      assertThat(store.getLogs().getFirst().getOrigin()).isEqualTo(origin);
+      assertThat(readOffsets(store.getLogs().getFirst())).hasSize(4);
+    }
+  }
+
+  @Test
+  void detectsAMissingCompactedSegmentByItsIndex() throws IOException {
+    writeCleanLog();
+    writeText(DATA.resolve("cleaner-offset-checkpoint"), "0\n1\nevents 0 4\n");
+    disk.delete(getPath(2, ".log"));
+    try (LogStore store = openStore()) {
+      assertThat(store.getLogs().getFirst().getOrigin()).isEqualTo(LogOrigin.MISSING_SEGMENTS);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsTheCleanEpochOnlyWithEveryPartition(boolean isRemoved) throws IOException {
+    writeCleanLog();
+    if (isRemoved) {
+      disk.deleteDirectory(PARTITION);
+    }
+    try (LogStore store = openStore()) {
+      assertThat(store.getCleanShutdownEpoch().orElse(-1)).isEqualTo(isRemoved ? -1 : 9);
+    }
+  }
+
   @Test
   void usesNoneOfItsEarlierFilesAfterStockHasRun() throws IOException {
     createDirectory(0);
@@ -211,6 +247,14 @@ class StockConversionTest {
       file.truncate(file.getSize() - 3);
       file.sync();
     }
+  }
+
+  private void writeCleanLog() throws IOException {
+    createDirectory(6);
+    for (long offset = 0; offset < 6; offset += 2) {
+      writeSegment(offset, ".log", offset, offset + 1);
+    }
+    writeText(CLEAN_SHUTDOWN, "{\"version\":0,\"brokerEpoch\":9}");
   }
 
   private void createDirectory(long recoveryPoint) throws IOException {

@@ -12,18 +12,23 @@ import org.slf4j.LoggerFactory;
  * Closes the gaps that deleted segments have left in one log. A filled gap looks like compacted
  * records, so a marker file records the loss until a checkpoint does.
  */
-record MissingSegments(Disk disk, Path directory) {
+public record MissingSegments(Disk disk, Path directory) {
   private static final Logger LOG = LoggerFactory.getLogger(MissingSegments.class);
   private static final String MARKER_NAME = "towline-gap";
 
-  Segment fillGap(Segment previous, long endOffset, int lastEpoch) throws IOException {
+  public Segment fillGap(Segment previous, long endOffset, int lastEpoch) throws IOException {
     LOG.error(
         "{} has no segment for offsets {} to {}",
         directory,
         previous.getEndOffset(),
         endOffset - 1);
-    disk.replace(directory.resolve(MARKER_NAME), new byte[0]);
+    writeMarker();
     return FillerSegments.writeFiller(disk, previous, endOffset, lastEpoch);
+  }
+
+  /** Makes the next recovery report that the log lacks segments. */
+  public void writeMarker() throws IOException {
+    disk.replace(directory.resolve(MARKER_NAME), new byte[0]);
   }
 
   boolean hasMarker() throws IOException {

@@ -17,9 +17,9 @@ public final class DirectoryNames {
       Pattern.compile(
           "(leader-epoch-checkpoint|\\d{20}\\.(index|timeindex|txnindex|snapshot))(\\.\\w+)?");
 
-  /** The files that only Towline keeps in a partition's directory. */
+  /** The files that Towline derives from a partition's log, which go stale under stock. */
   public static final Pattern TOWLINE_FILE_NAME =
-      Pattern.compile("towline-(gap|(start-)?state)|\\d{20}\\.towline-index");
+      Pattern.compile("towline-(start-)?state|\\d{20}\\.towline-index");
 
   /** Stock also removes a directory with this suffix. */
   private static final String DELETED_SUFFIX = "-towline-delete";
@@ -37,6 +37,7 @@ public final class DirectoryNames {
               "|",
               "\\d{20}\\.log(\\.cleaned|\\.deleted)?",
               "partition\\.metadata(\\.tmp)?",
+              "towline-gap",
               TOWLINE_FILE_NAME.pattern(),
               STOCK_FILE_NAME.pattern()));
 

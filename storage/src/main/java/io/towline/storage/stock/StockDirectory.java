@@ -19,12 +19,15 @@ import io.towline.storage.wal.WalPosition;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -110,7 +113,8 @@ public final class StockDirectory {
     renameFutureLogs();
 
     // From here on stock would recover every segment, so it trusts none of the files deleted next.
-    long brokerEpoch = readBrokerEpoch();
+    long brokerEpoch =
+        hasAllRecords(entries.values()) ? readBrokerEpoch() : Checkpoint.NO_BROKER_EPOCH;
     disk.delete(directory.resolve(CLEAN_SHUTDOWN_FILE));
     OffsetFile.RECOVERY_POINTS.writeOffsets(disk, directory, List.of(), PartitionLog::getEndOffset);
     Parallel.forEach(partitions, threadCount, StockPartition::deleteDerivedFiles);
@@ -137,6 +141,7 @@ public final class StockDirectory {
     String name = identity.getDirectoryName();
     var partition = new StockPartition(disk, directory.resolve(name));
     long startOffset = startOffsets.getOrDefault(name, 0L);
+    partition.detectMissingSegments(startOffset, wasShutDown);
     boolean trustsDerivedFiles = wasShutDown && partition.hasAllIndexes();
     if (trustsDerivedFiles) {
       indexedBytes.add(partition.convertIndexes(startOffset));
@@ -155,6 +160,26 @@ public final class StockDirectory {
         highWatermarks.getOrDefault(name, 0L),
         CompactionProgress.NONE,
         LogOrigin.ADOPTED);
+  }
+
+  /** Returns whether {@code logs} reach every recovery point and high watermark of stock. */
+  private boolean hasAllRecords(Collection<LogCheckpoint> logs) {
+    var expectedEndOffsets = new TreeMap<>(recoveryPoints);
+    highWatermarks.forEach((name, offset) -> expectedEndOffsets.merge(name, offset, Math::max));
+    Map<String, Long> endOffsets =
+        logs.stream()
+            .collect(
+                Collectors.toMap(
+                    log -> log.identity().getDirectoryName(), log -> log.flushed().endOffset()));
+    expectedEndOffsets
+        .entrySet()
+        .removeIf(entry -> entry.getValue() <= endOffsets.getOrDefault(entry.getKey(), 0L));
+    expectedEndOffsets.forEach((name, offset) ->
+        LOG.warn(
+            "Records may be missing and must be fetched from other replicas: {} is absent or ends before offset={}",
+            directory.resolve(name),
+            offset));
+    return expectedEndOffsets.isEmpty();
   }
 
   /** Ends stock's moves between log directories. The source of each still has all records. */

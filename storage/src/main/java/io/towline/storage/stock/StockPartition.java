@@ -8,6 +8,7 @@ import io.towline.storage.disk.DiskFile;
 import io.towline.storage.log.Log;
 import io.towline.storage.log.StateFile;
 import io.towline.storage.log.StateSnapshot;
+import io.towline.storage.recovery.MissingSegments;
 import io.towline.storage.segment.DirectoryNames;
 import io.towline.storage.segment.FillerSegments;
 import io.towline.storage.segment.IndexFile;
@@ -120,6 +121,33 @@ record StockPartition(Disk disk, Path directory) {
     return state.isPresent();
   }
 
+  /**
+   * Marks the log as incomplete if stock's other files describe a segment that is absent and not
+   * the last. This finds the first segment, and one in the compacted range, which leave no
+   * unexplained gap.
+   *
+   * @param wasShutDown after a crash, an index may belong to a segment that stock was deleting
+   */
+  void detectMissingSegments(long checkpointedStartOffset, boolean wasShutDown) throws IOException {
+    NavigableMap<Long, Path> segments = listFiles(".log");
+    if (segments.isEmpty()) {
+      return;
+    }
+    List<EpochCache.Entry> epochs = readEpochs().entries();
+    boolean lacksFirst =
+        !epochs.isEmpty()
+            && Math.max(checkpointedStartOffset, epochs.getFirst().startOffset())
+                < segments.firstKey();
+    if (lacksFirst
+        || (wasShutDown
+            && !segments
+                .keySet()
+                .containsAll(listFiles(".index").headMap(segments.lastKey()).keySet()))) {
+      LOG.error("{} lacks a segment that its leader epochs or indexes describe", directory);
+      new MissingSegments(disk, directory).writeMarker();
+    }
+  }
+
   /** Stock rebuilds all indexes of a segment without an offset index, even after a clean stop. */
   boolean hasAllIndexes() throws IOException {
     return listFiles(".index").keySet().equals(listFiles(".log").keySet());
@@ -136,15 +164,17 @@ record StockPartition(Disk disk, Path directory) {
       throws IOException {
     NavigableMap<Long, Path> replaced = listFiles(".log.deleted");
     var loader = new LogLoader(disk, directory, true, 0);
-    // Stock's compaction can remove the last batches of a segment.
-    // Any other gap may be an unsynced end of a segment that a power loss has removed.
-    loader.setGapFiller((previous, endOffset) ->
-        endOffset <= recoveryPoint
-                || previous.getBaseOffset() < compactedOffset
-                || replaced.ceilingKey(previous.getBaseOffset()) != null
-            ? FillerSegments.writeFiller(
-                disk, previous, endOffset, loader.getEpochs().getLastEpoch())
-            : null);
+    loader.setGapFiller((previous, endOffset) -> {
+      int epoch = loader.getEpochs().getLastEpoch();
+      // Stock's compaction can remove the last batches of a segment.
+      if (endOffset <= compactedOffset || replaced.ceilingKey(previous.getBaseOffset()) != null) {
+        return FillerSegments.writeFiller(disk, previous, endOffset, epoch);
+      }
+      // Above the recovery point, a power loss may have removed the unsynced end of a segment.
+      return endOffset <= recoveryPoint || previous.getBaseOffset() < compactedOffset
+          ? new MissingSegments(disk, directory).fillGap(previous, endOffset, epoch)
+          : null;
+    });
     loader.load(checkpointedStartOffset);
     List<Segment> segments = loader.getSegments();
     if (segments.isEmpty()) {
