@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -166,6 +167,42 @@ class StockConversionTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsTheEpochStartsThatCompactionRemovedInTheBatches(boolean isClean) throws IOException {
+    boolean isInterrupted = true;
+    for (int operationCount = 0; isInterrupted; operationCount++) {
+      createDirectory(13);
+      writeText(DATA.resolve("cleaner-offset-checkpoint"), "0\n1\nevents 0 12\n");
+      writeText(PARTITION.resolve("leader-epoch-checkpoint"), "0\n5\n2 0\n3 2\n4 4\n5 6\n6 9\n");
+      writeSegment(0, ".log", List.of(createBatch(3, 3), createBatch(7, 5)));
+      writeSegment(12, ".log", List.of(createBatch(12, 6)));
+      if (isClean) {
+        writeText(CLEAN_SHUTDOWN, "");
+      }
+      disk.failAfterOperations(operationCount);
+      try {
+        acquireDirectory();
+        isInterrupted = false;
+      } catch (IOException e) {
+        assertThat(e).hasMessageContaining("Injected failure");
+      }
+      disk.losePower(new Random(operationCount));
+      try (LogStore store = openStore()) {
+        PartitionLog log = store.getLogs().getFirst();
+        var startOffsets = new TreeMap<Integer, Long>();
+        log.forEachBatch(
+            0,
+            bytes ->
+                startOffsets.putIfAbsent(
+                    RecordBatch.wrap(bytes).leaderEpoch(), RecordBatch.wrap(bytes).baseOffset()));
+        assertThat(startOffsets).isEqualTo(Map.of(2, 0L, 3, 2L, 4, 4L, 5, 6L, 6, 9L));
+        assertThat(readOffsets(log)).containsExactly(3L, 7L, 12L);
+        assertThat(store.getDamage()).isEmpty();
+      }
+    }
+  }
+
   @Test
   void usesNoneOfItsEarlierFilesAfterStockHasRun() throws IOException {
     createDirectory(0);
@@ -266,9 +303,17 @@ class StockConversionTest {
   }
 
   private void writeSegment(long baseOffset, String suffix, long... offsets) throws IOException {
+    writeSegment(
+        baseOffset,
+        suffix,
+        LongStream.of(offsets).mapToObj(offset -> createBatch(offset)).toList());
+  }
+
+  private void writeSegment(long baseOffset, String suffix, List<ByteBuffer> batches)
+      throws IOException {
     disk.delete(getPath(baseOffset, suffix));
     try (DiskFile file = disk.openForWrite(getPath(baseOffset, suffix))) {
-      file.write(LongStream.of(offsets).mapToObj(StockConversionTest::createBatch).toList(), 0);
+      file.write(batches, 0);
       file.sync();
     }
     writeText(getPath(baseOffset, suffix.replace(".log", ".index")), "");
@@ -300,7 +345,11 @@ class StockConversionTest {
   }
 
   private static ByteBuffer createBatch(long offset) {
-    return new RecordBatchBuilder().append(0, null, null).build(offset, 3);
+    return createBatch(offset, 3);
+  }
+
+  private static ByteBuffer createBatch(long offset, int epoch) {
+    return new RecordBatchBuilder().append(0, null, null).build(offset, epoch);
   }
 
   private static List<Long> readOffsets(PartitionLog log) throws IOException {

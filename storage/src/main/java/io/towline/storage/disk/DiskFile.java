@@ -45,4 +45,18 @@ public interface DiskFile extends Closeable {
    * bytes may be lost although reads return them and a second call succeeds.
    */
   void sync() throws IOException;
+
+  /**
+   * Writes the bytes from {@code startPosition} to {@code endPosition} at {@code targetPosition} of
+   * {@code target}.
+   */
+  default void copyTo(long startPosition, long endPosition, DiskFile target, long targetPosition)
+      throws IOException {
+    int chunkBytes = 1 << 20;
+    for (long position = startPosition; position < endPosition; position += chunkBytes) {
+      target.write(
+          read(position, (int) Math.min(chunkBytes, endPosition - position)),
+          targetPosition + position - startPosition);
+    }
+  }
 }

@@ -19,7 +19,6 @@ import org.slf4j.LoggerFactory;
 /** Collects what a recovery cannot use in a stray directory, which it creates at the first file. */
 final class Salvage {
   private static final Logger LOG = LoggerFactory.getLogger(Salvage.class);
-  private static final int COPY_BYTES = 1 << 20;
 
   private final Disk disk;
   private final Path source;
@@ -71,11 +70,7 @@ final class Salvage {
       }
       Path target = createPath(name);
       try (DiskFile output = disk.openForWrite(target)) {
-        for (long position = startPosition; position < sizeBytes; position += COPY_BYTES) {
-          output.write(
-              input.read(position, (int) Math.min(COPY_BYTES, sizeBytes - position)),
-              position - startPosition);
-        }
+        input.copyTo(startPosition, sizeBytes, output, 0);
         output.sync();
       }
       disk.syncDirectory(Disk.getParent(target));

@@ -10,6 +10,7 @@ import io.towline.storage.log.StateFile;
 import io.towline.storage.log.StateSnapshot;
 import io.towline.storage.recovery.MissingSegments;
 import io.towline.storage.segment.DirectoryNames;
+import io.towline.storage.segment.EpochStarts;
 import io.towline.storage.segment.FillerSegments;
 import io.towline.storage.segment.IndexFile;
 import io.towline.storage.segment.LogLoader;
@@ -164,8 +165,9 @@ record StockPartition(Disk disk, Path directory) {
       throws IOException {
     NavigableMap<Long, Path> replaced = listFiles(".log.deleted");
     var loader = new LogLoader(disk, directory, true, 0);
+    EpochCache epochs = readEpochs();
     loader.setGapFiller((previous, endOffset) -> {
-      int epoch = loader.getEpochs().getLastEpoch();
+      int epoch = Math.max(loader.getEpochs().getLastEpoch(), epochs.getEpochAt(endOffset - 1));
       // Stock's compaction can remove the last batches of a segment.
       if (endOffset <= compactedOffset || replaced.ceilingKey(previous.getBaseOffset()) != null) {
         return FillerSegments.writeFiller(disk, previous, endOffset, epoch);
@@ -188,6 +190,13 @@ record StockPartition(Disk disk, Path directory) {
           ("%s is invalid at offset=%d, which no crash explains. Start stock Kafka again, or move that"
                   + " directory out of log.dirs so that the replica is fetched from its leader")
               .formatted(directory, last.getEndOffset()));
+    }
+    boolean isRewritten = false;
+    for (Segment segment : segments) {
+      isRewritten |= EpochStarts.insertBatches(disk, segment, epochs);
+    }
+    if (isRewritten) {
+      return scanSegments(checkpointedStartOffset, recoveryPoint, compactedOffset);
     }
     if (isCut) {
       moveToStray(listFiles(".log").tailMap(last.getBaseOffset(), false));
