@@ -11,6 +11,7 @@ import io.towline.storage.segment.LogLoader;
 import io.towline.storage.wal.LogIdentity;
 import io.towline.storage.wal.Revision;
 import io.towline.storage.wal.WalEntry;
+import io.towline.storage.wal.WalRegion;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -21,12 +22,23 @@ import org.jspecify.annotations.Nullable;
 
 /** Rebuilds one log from its checkpoint entry, its segments and its write-ahead log entries. */
 final class LogReplay {
+  /**
+   * The write-ahead logs may exceed the heap, so a replay holds only this much of their batches.
+   */
+  private static final int MAX_CACHED_BYTES = 1 << 20;
+
+  private sealed interface Change {}
+
+  private record Append(long version, WalRegion batches) implements Change {}
+
+  private record Removal(Revision revision, boolean isRestart) implements Change {}
+
   LogIdentity identity;
   private final long highWatermark;
   private final boolean wasClosed;
   private LogOrigin origin;
-  private final List<WalEntry> changes = new ArrayList<>();
-  private final List<ByteBuffer> startStates = new ArrayList<>();
+  private final List<Change> changes = new ArrayList<>();
+  private final List<WalRegion> startStates = new ArrayList<>();
   private CompactionProgress compaction;
   private RecoveryFiles.@Nullable PendingCheckpoint checkpoint;
 
@@ -37,7 +49,7 @@ final class LogReplay {
   private long startOffset;
   private long keptEndOffset;
   private int keptEpoch;
-  private final List<ByteBuffer> batches = new ArrayList<>();
+  private final List<WalRegion> batches = new ArrayList<>();
 
   /** Why the log lacks durable records. */
   @Nullable String damage;
@@ -63,16 +75,16 @@ final class LogReplay {
     compaction = CompactionProgress.NONE;
   }
 
-  void addAppend(WalEntry.Append append) {
-    if (append.version() == WalEntry.START_STATE_VERSION) {
-      startStates.add(append.batches());
+  void addAppend(long version, WalRegion region) {
+    if (version == WalEntry.START_STATE_VERSION) {
+      startStates.add(region);
     } else {
-      changes.add(append);
+      changes.add(new Append(version, region));
     }
   }
 
   void addRemoval(WalEntry.Remove removal) {
-    changes.add(removal);
+    changes.add(new Removal(removal.revision(), removal.isRestart()));
     compaction = compaction.truncate(removal.isRestart() ? 0 : removal.revision().endOffset());
   }
 
@@ -97,7 +109,7 @@ final class LogReplay {
       throws IOException {
     Path directory = storeDirectory.resolve(identity.getDirectoryName());
     if (flushed != null) {
-      foldChanges(flushed);
+      foldChanges(files, flushed);
     }
     var loader = new LogLoader(files.getDisk(), directory, true, 0);
     var missingSegments = new MissingSegments(files.getDisk(), directory);
@@ -118,17 +130,17 @@ final class LogReplay {
       adoptSegments(log);
       salvage.saveRemovedBytes(log, loader.getSegmentFiles());
     } else {
-      boolean isForeign = hasForeignRecords(log);
+      boolean isForeign = hasForeignRecords(files, log);
       truncateSegments(log);
       if (damage != null || isForeign || !isHistoryComplete) {
         salvage.saveRemovedBytes(log, loader.getSegmentFiles());
       }
-      if (log.getEndOffset() == keptEndOffset) {
-        batches.forEach(log::append);
-      } else {
-        salvage.saveBatches(batches);
-      }
       log.setRewriting(hasOnlyAppends() && damage == null && !isForeign);
+      if (log.getEndOffset() == keptEndOffset) {
+        appendBatches(files, log);
+      } else {
+        salvage.saveBatches(files, batches);
+      }
     }
     if (missingSegments.hasMarker()) {
       damage = "%s has a gap between its segments".formatted(directory);
@@ -138,7 +150,11 @@ final class LogReplay {
       log.restartAt(startOffset);
     }
     log.deletePrefix(startOffset);
-    startStates.forEach(log.getStartState()::restoreContent);
+    for (WalRegion region : startStates) {
+      log.getStartState().restoreContent(region.readBytes(files));
+    }
+    // The pending checkpoint would retain the batches that it writes.
+    log.shrinkCache(0);
     startStates.clear();
     changes.clear();
     batches.clear();
@@ -155,26 +171,35 @@ final class LogReplay {
     log.finishRecovery(highWatermark, compaction);
   }
 
-  private void foldChanges(Revision base) {
+  private void appendBatches(FileCache files, PartitionLog log) throws IOException {
+    for (WalRegion region : batches) {
+      log.append(region.readBytes(files));
+      if (log.getSegments().getCachedBytes() >= MAX_CACHED_BYTES) {
+        log.shrinkCache(0);
+      }
+    }
+  }
+
+  private void foldChanges(FileCache files, Revision base) throws IOException {
     startOffset = base.startOffset();
     keptEndOffset = base.endOffset();
     keptEpoch = base.lastEpoch();
     // Appends that bypassed the write-ahead log leave a gap in the versions. None of those after
     // the gap was acknowledged, but a removal may have reached the files, so removals still apply.
     long version = base.version();
-    for (WalEntry change : changes) {
-      if (change instanceof WalEntry.Append append && append.version() == version + 1) {
+    for (Change change : changes) {
+      if (change instanceof Append append && append.version() == version + 1) {
         version++;
         batches.add(append.batches());
-      } else if (change instanceof WalEntry.Remove removal
+      } else if (change instanceof Removal removal
           && removal.revision().version() > base.version()) {
         version += removal.revision().version() == version + 1 ? 1 : 0;
-        foldRemoval(removal.revision(), removal.isRestart());
+        foldRemoval(files, removal.revision(), removal.isRestart());
       }
     }
   }
 
-  private void foldRemoval(Revision result, boolean isRestart) {
+  private void foldRemoval(FileCache files, Revision result, boolean isRestart) throws IOException {
     startOffset = result.startOffset();
     if (isRestart) {
       keptEndOffset = startOffset;
@@ -186,10 +211,11 @@ final class LogReplay {
       keptEpoch = result.lastEpoch();
     }
     while (!batches.isEmpty()) {
-      ByteBuffer last = batches.removeLast();
-      int keptBytes = Batches.skipBatches(last, 0, result.endOffset(), Integer.MAX_VALUE);
+      WalRegion last = batches.removeLast();
+      int keptBytes =
+          Batches.skipBatches(last.readBytes(files), 0, result.endOffset(), Integer.MAX_VALUE);
       if (keptBytes > 0) {
-        batches.add(last.slice(0, keptBytes));
+        batches.add(new WalRegion(last.path(), last.position(), keptBytes));
         return;
       }
     }
@@ -200,7 +226,7 @@ final class LogReplay {
   }
 
   private boolean hasOnlyAppends() {
-    return changes.stream().allMatch(WalEntry.Append.class::isInstance);
+    return changes.stream().allMatch(Append.class::isInstance);
   }
 
   private void adoptSegments(PartitionLog log) {
@@ -216,13 +242,16 @@ final class LogReplay {
    * Returns whether a log that was empty at its recovery point has segments that {@code changes} do
    * not explain.
    */
-  private boolean hasForeignRecords(PartitionLog log) {
-    return keptEndOffset <= startOffset
-        && log.getEndOffset() > keptEndOffset
-        && hasOnlyAppends()
-        && (batches.isEmpty()
-            || Batches.getEpoch(batches.getFirst(), 0)
-                != log.getEpochs().getEpochAt(Batches.getBaseOffset(batches.getFirst(), 0)));
+  private boolean hasForeignRecords(FileCache files, PartitionLog log) throws IOException {
+    if (keptEndOffset > startOffset || log.getEndOffset() <= keptEndOffset || !hasOnlyAppends()) {
+      return false;
+    }
+    if (batches.isEmpty()) {
+      return true;
+    }
+    ByteBuffer first = batches.getFirst().readBytes(files);
+    return Batches.getEpoch(first, 0)
+        != log.getEpochs().getEpochAt(Batches.getBaseOffset(first, 0));
   }
 
   private void truncateSegments(PartitionLog log) throws IOException {

@@ -1,13 +1,14 @@
 package io.towline.storage.recovery;
 
 import io.towline.storage.batch.Batches;
+import io.towline.storage.cache.FileCache;
 import io.towline.storage.disk.Disk;
 import io.towline.storage.disk.DiskFile;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.segment.DirectoryNames;
 import io.towline.storage.segment.Segment;
+import io.towline.storage.wal.WalRegion;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -49,12 +50,16 @@ final class Salvage {
   }
 
   /** Saves batches from the write-ahead log in the format of a segment. */
-  void saveBatches(List<ByteBuffer> batches) throws IOException {
+  void saveBatches(FileCache files, List<WalRegion> batches) throws IOException {
     if (!batches.isEmpty()) {
       Path target =
-          createPath("%020d.wal.log".formatted(Batches.getBaseOffset(batches.getFirst(), 0)));
+          createPath(
+              "%020d.wal.log"
+                  .formatted(Batches.getBaseOffset(batches.getFirst().readBytes(files), 0)));
       try (DiskFile output = disk.openForWrite(target)) {
-        output.write(batches, 0);
+        for (WalRegion region : batches) {
+          output.write(region.readBytes(files), output.getSize());
+        }
         output.sync();
       }
       disk.syncDirectory(Disk.getParent(target));

@@ -8,6 +8,7 @@ import io.towline.storage.wal.LogIdentity;
 import io.towline.storage.wal.Revision;
 import io.towline.storage.wal.WalEntry;
 import io.towline.storage.wal.WalReader;
+import io.towline.storage.wal.WalRegion;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -58,7 +59,7 @@ final class StoreHistory {
     return history;
   }
 
-  private void addEntry(WalEntry entry) {
+  private void addEntry(WalEntry entry, Path path, long endPosition) {
     switch (entry) {
       case WalEntry.Create(LogIdentity identity) ->
           replays.putIfAbsent(
@@ -70,10 +71,14 @@ final class StoreHistory {
       case WalEntry.Delete(long logId) ->
           Optional.ofNullable(replays.remove(logId))
               .ifPresent(replay -> deletedLogs.add(replay.identity));
-      case WalEntry.Append append ->
-          findReplay(append.logId())
-              .filter(_ -> needsRecords.test(append.logId()))
-              .ifPresent(replay -> replay.addAppend(append));
+      case WalEntry.Append append -> {
+        int sizeBytes = append.batches().remaining();
+        findReplay(append.logId())
+            .filter(_ -> needsRecords.test(append.logId()))
+            .ifPresent(replay ->
+                replay.addAppend(
+                    append.version(), new WalRegion(path, endPosition - sizeBytes, sizeBytes)));
+      }
       case WalEntry.Remove removal ->
           findReplay(removal.logId()).ifPresent(replay -> replay.addRemoval(removal));
       case WalEntry.Flush(long logId, Revision revision) ->

@@ -122,10 +122,13 @@ public final class StoreRecovery {
                 replay.recover(files, directory, isHistoryComplete && !moved.contains(replay))));
     volume.sync();
     Parallel.forEach(List.copyOf(replays.values()), threadCount, LogReplay::finishReplay);
+    // This closes the write-ahead logs that the replays have read.
+    files.close();
     replays.values().stream()
         .map(replay -> replay.damage)
         .filter(Objects::nonNull)
         .forEach(damage::add);
+    replays.clear();
     for (String reason : damage) {
       LOG.warn("Records may be missing and must be fetched from other replicas: {}", reason);
       brokerEpoch = Checkpoint.NO_BROKER_EPOCH;

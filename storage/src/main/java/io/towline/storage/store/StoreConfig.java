@@ -32,7 +32,7 @@ public record StoreConfig(
    */
   public static StoreConfig from(Config config, ResourceBudget budget, int directoryCount) {
     MemoryPool pool = budget.getPool(MemoryOwner.BATCH_CACHE);
-    // A recovery holds the write-ahead log in memory.
+    // A recovery holds the position of each entry of the write-ahead log in memory.
     int checkpointBytes =
         limitDefault(config, StorageSettings.WAL_CHECKPOINT_BYTES, pool.getLimitBytes());
     int cacheBytes =

@@ -6,10 +6,13 @@ import io.towline.storage.disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.function.Consumer;
 
 /** Reads the committed entries of a write-ahead log, from a checkpoint's position on. */
 public final class WalReader {
+  /** Receives each entry, and the position in the file {@code path} at which it ends. */
+  public interface EntryConsumer {
+    void accept(WalEntry entry, Path path, long endPosition);
+  }
 
   /** The sequence number after the last valid frame. */
   long nextSequence;
@@ -18,9 +21,9 @@ public final class WalReader {
   boolean isDamaged;
 
   private final long salt;
-  private final Consumer<WalEntry> consumer;
+  private final EntryConsumer consumer;
 
-  private WalReader(WalPosition start, Consumer<WalEntry> consumer) {
+  private WalReader(WalPosition start, EntryConsumer consumer) {
     this.consumer = consumer;
     salt = start.salt();
     nextSequence = start.sequence();
@@ -34,8 +37,7 @@ public final class WalReader {
     return nextSequence;
   }
 
-  public static WalReader read(
-      Disk disk, Path directory, WalPosition start, Consumer<WalEntry> consumer)
+  public static WalReader read(Disk disk, Path directory, WalPosition start, EntryConsumer consumer)
       throws IOException {
     var reader = new WalReader(start, consumer);
     for (int index = 0; index < WalPosition.FILE_COUNT && !reader.isDamaged; index++) {
@@ -46,14 +48,14 @@ public final class WalReader {
         try (DiskFile file = disk.openForWrite(path)) {
           // Replay changes segments, so what it reads must not vanish in a later power loss.
           file.sync();
-          reader.readFrames(file);
+          reader.readFrames(file, path);
         }
       }
     }
     return reader;
   }
 
-  private void readFrames(DiskFile file) throws IOException {
+  private void readFrames(DiskFile file, Path path) throws IOException {
     long fileBytes = file.getSize();
     long position = 0;
     while (true) {
@@ -64,7 +66,8 @@ public final class WalReader {
       position += WalFrame.HEADER_BYTES + entries.remaining();
       nextSequence++;
       for (var reader = new WireReader(entries); reader.remaining() > 0; ) {
-        consumer.accept(WalEntry.read(reader));
+        WalEntry entry = WalEntry.read(reader);
+        consumer.accept(entry, path, position - reader.remaining());
       }
     }
     isDamaged = WalFrame.hasLaterFrame(file, position, salt + nextSequence);

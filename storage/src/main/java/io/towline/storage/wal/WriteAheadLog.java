@@ -102,7 +102,7 @@ public final class WriteAheadLog implements Closeable {
     return position;
   }
 
-  /** Returns the bytes that a recovery would hold in memory. */
+  /** Returns the bytes that a recovery would replay. */
   public long getReplayBytes() {
     return previousFileBytes + position;
   }
