@@ -43,7 +43,7 @@ final class MarkerOrder {
             : isOvertaken(marker, arrival, latest))) {
       return false;
     }
-    // The partition itself refuses an earlier coordinator epoch.
+    // An operator's abort has the epoch of the partition's last marker, or 0.
     if (latest == null || marker.coordinatorEpoch() >= latest.coordinatorEpoch) {
       latestMarkers.putLast(
           marker.producerId(), new LatestMarker(marker.coordinatorEpoch(), arrival));
@@ -55,9 +55,12 @@ final class MarkerOrder {
   }
 
   private static boolean isOvertaken(Marker marker, Arrival arrival, LatestMarker latest) {
+    if (arrival.minSendTimeMs > latest.arrival.timeMs) {
+      return false;
+    }
     // The shift gives the sign of the difference modulo 2^31, at which correlation ids wrap around.
     return marker.coordinatorEpoch() == latest.coordinatorEpoch
-        && arrival.minSendTimeMs <= latest.arrival.timeMs
-        && ((arrival.correlationId - latest.arrival.correlationId) << 1) < 0;
+        ? ((arrival.correlationId - latest.arrival.correlationId) << 1) < 0
+        : marker.coordinatorEpoch() < latest.coordinatorEpoch;
   }
 }
