@@ -179,13 +179,16 @@ record CommitHandlers(
    * Returns the equivalent of {@code error} that a producer of TxnOffsetCommit {@code version}
    * handles.
    */
-  private static ErrorCode convertError(ErrorCode error, short version) {
+  static ErrorCode convertError(ErrorCode error, short version) {
     return switch (error) {
       case NOT_LEADER_OR_FOLLOWER, FENCED_LEADER_EPOCH, UNKNOWN_LEADER_EPOCH, KAFKA_STORAGE_ERROR ->
           ErrorCode.NOT_COORDINATOR;
       case NOT_ENOUGH_REPLICAS -> ErrorCode.COORDINATOR_NOT_AVAILABLE;
-      case COORDINATOR_LOAD_IN_PROGRESS ->
-          version < LOADING_ERROR_VERSION ? ErrorCode.COORDINATOR_NOT_AVAILABLE : error;
+      // Java producers up to 3.6 treat CONCURRENT_TRANSACTIONS as fatal here.
+      case COORDINATOR_LOAD_IN_PROGRESS, CONCURRENT_TRANSACTIONS, REQUEST_TIMED_OUT ->
+          version < LOADING_ERROR_VERSION
+              ? ErrorCode.COORDINATOR_NOT_AVAILABLE
+              : ErrorCode.COORDINATOR_LOAD_IN_PROGRESS;
       case TRANSACTION_ABORTABLE ->
           version < ABORTABLE_ERROR_VERSION ? ErrorCode.INVALID_TXN_STATE : error;
       case GROUP_ID_NOT_FOUND, STALE_MEMBER_EPOCH ->
