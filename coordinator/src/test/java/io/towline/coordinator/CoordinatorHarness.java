@@ -3,6 +3,7 @@ package io.towline.coordinator;
 import io.towline.config.Config;
 import io.towline.config.resource.MemoryPool;
 import io.towline.coordinator.record.LatestRecords;
+import io.towline.coordinator.record.RecordType;
 import io.towline.coordinator.shard.Client;
 import io.towline.coordinator.shard.Coordinator;
 import io.towline.coordinator.shard.CoordinatorEnvironment;
@@ -19,6 +20,7 @@ import io.towline.protocol.metadata.MetadataRecord;
 import io.towline.protocol.metadata.PartitionRecordBuilder;
 import io.towline.protocol.metadata.TopicRecord;
 import io.towline.protocol.record.RecordBatch;
+import io.towline.protocol.record.RecordBatchBuilder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -148,6 +150,29 @@ final class CoordinatorHarness implements CoordinatorEnvironment, CoordinatorLog
                     .partitions()
                     .getFirst()
                     .committedOffset()));
+  }
+
+  /** Commits a record as another coordinator would, for the next load. */
+  <K, V> void writeRecord(RecordType<K, V> type, K key, V value) {
+    committed.add(
+        RecordBatch.wrap(
+            new RecordBatchBuilder()
+                .append(nowMs, type.encodeKey(key), type.encodeValue(value))
+                .build(0, 0)));
+  }
+
+  /** Returns the live values of {@code type} in the log, including those of open transactions. */
+  <K, V> List<V> readValues(RecordType<K, V> type) {
+    var records = new LatestRecords();
+    committed.forEach(records::addBatch);
+    var values = new ArrayList<V>();
+    records.forEach(type, (_, value) -> values.add(value));
+    records.forEachPending(type, (_, _, value) -> values.add(value));
+    return values;
+  }
+
+  List<RecordBatch> getBatches() {
+    return committed;
   }
 
   void holdAppends() {

@@ -2,6 +2,7 @@ package io.towline.coordinator.consumer;
 
 import io.towline.coordinator.record.LatestRecords;
 import io.towline.coordinator.record.MemberKey;
+import io.towline.coordinator.record.MemberValue;
 import io.towline.coordinator.record.RecordType;
 import io.towline.coordinator.shard.ShardContext;
 import java.util.Map;
@@ -32,14 +33,28 @@ public final class ConsumerGroupLoader {
     records.forEach(
         RecordType.REGEX,
         (key, value) -> getGroup(key.groupId()).regexes.restore(key.name(), value));
-    records.forEach(
-        RecordType.MEMBER,
-        (key, value) -> getGroup(key.groupId()).setDescription(getMember(key), value));
+    records.forEach(RecordType.MEMBER, this::restoreDescription);
     records.forEach(
         RecordType.TARGET_ASSIGNMENT,
         (key, value) -> getMember(key).target = PartitionKey.flatten(value.topicPartitions()));
     records.forEach(
         RecordType.CURRENT_ASSIGNMENT, (key, value) -> getMember(key).assignment.restore(value));
+  }
+
+  private void restoreDescription(MemberKey key, MemberValue stored) {
+    ConsumerGroup group = getGroup(key.groupId());
+    ConsumerMember member = getMember(key);
+    if (stored.classic() == null || !stored.classic().protocols().isEmpty()) {
+      group.setDescription(member, stored);
+      return;
+    }
+    // Releases up to 0.2.0 omitted the tag of a null value, which stock needs.
+    group.setDescription(member, new MemberValueBuilder(stored).setClassic(null).build());
+    context.runWhenWritable(() -> {
+      if (member.equals(group.members.find(member.id, null))) {
+        group.writer.saveDescription(member);
+      }
+    });
   }
 
   private ConsumerGroup getGroup(String groupId) {

@@ -17,7 +17,10 @@ public record MemberValue(
     @Nullable String subscribedTopicRegex,
     @Field(defaultValue = "-1") int rebalanceTimeoutMs,
     @Nullable String serverAssignor,
-    @Field(tag = 0, defaultValue = "null") @Nullable Classic classic) {
-  /** Present if the member speaks the classic protocol. */
+    @Field(tag = 0) @Nullable Classic classic) {
+  /**
+   * Null unless the member speaks the classic protocol. Stock reads an absent tag as a classic
+   * member without protocols, so null is not the default.
+   */
   public record Classic(int sessionTimeoutMs, List<JoinGroupRequest.Protocol> protocols) {}
 }

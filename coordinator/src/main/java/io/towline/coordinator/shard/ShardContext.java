@@ -96,6 +96,11 @@ public final class ShardContext {
     return timers;
   }
 
+  /** Runs {@code task} soon, or never if the shard is read-only and so loads again later. */
+  public void runWhenWritable(Runnable task) {
+    timers.create(task).restart(0);
+  }
+
   public String generateId() {
     return Uuid.generate(environment.getRandom()).toString();
   }

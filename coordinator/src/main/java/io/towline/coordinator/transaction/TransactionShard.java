@@ -62,8 +62,8 @@ public final class TransactionShard implements Shard {
           id.restoreValue(value);
           restartTimer(id);
           if (id.state.isPrepared()) {
-            // Timers do not fire in a read-only shard, whose state may lack the end of the log.
-            context.getTimers().create(() -> deliverMarkers(id)).restart(0);
+            // The state of a read-only shard may lack the end of the log.
+            context.runWhenWritable(() -> deliverMarkers(id));
           }
         });
   }
