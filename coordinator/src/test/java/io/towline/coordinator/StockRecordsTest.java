@@ -3,10 +3,15 @@ package io.towline.coordinator;
 import static io.towline.coordinator.CoordinatorHarness.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.coordinator.record.GroupEpochValue;
+import io.towline.coordinator.record.GroupKey;
 import io.towline.coordinator.record.MemberKey;
 import io.towline.coordinator.record.MemberValue;
 import io.towline.coordinator.record.RecordType;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.record.RecordCursor;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -43,6 +48,21 @@ class StockRecordsTest {
                 .getFirst()
                 .memberType())
         .isOne();
+  }
+
+  @Test
+  void deletesThePartitionMetadataOfAGroupBeforeItsEpoch() {
+    harness.writeRecord(RecordType.GROUP_EPOCH, new GroupKey(GROUP), new GroupEpochValue(3, 0));
+    harness.failOver();
+
+    assertThat(harness.run(shard -> shard.deleteGroup(GROUP))).isCompletedWithValue(ErrorCode.NONE);
+
+    var typeCodes = new ArrayList<Integer>();
+    for (RecordCursor record = harness.getBatches().getLast().openCursor(); record.next(); ) {
+      assertThat(record.value()).isNull();
+      typeCodes.add((int) record.key().getShort());
+    }
+    assertThat(typeCodes).containsExactly(6, 4, 3);
   }
 
   private static MemberValue createMember(MemberValue.Classic classic) {

@@ -24,6 +24,7 @@ record GroupWriter(ShardContext context, String groupId) {
 
   void deleteGroup() {
     context.write(RecordType.TARGET_EPOCH, new GroupKey(groupId), null);
+    context.write(RecordType.PARTITION_METADATA, new GroupKey(groupId), null);
     context.write(RecordType.GROUP_EPOCH, new GroupKey(groupId), null);
   }
 

@@ -25,6 +25,11 @@ public record RecordType<K, V>(int code, Codec<K> keyCodec, Codec<V> valueCodec,
       new RecordType<>(2, GroupKeyCodec.INSTANCE, ClassicGroupValueCodec.INSTANCE, 3);
   public static final RecordType<GroupKey, GroupEpochValue> GROUP_EPOCH =
       new RecordType<>(3, GroupKeyCodec.INSTANCE, GroupEpochValueCodec.INSTANCE, 0);
+
+  /** Stock up to 4.0 stores a group's topics in this record. Towline writes only its tombstone. */
+  public static final RecordType<GroupKey, ?> PARTITION_METADATA =
+      new RecordType<>(4, GroupKeyCodec.INSTANCE, GroupKeyCodec.INSTANCE, 0);
+
   public static final RecordType<MemberKey, MemberValue> MEMBER =
       new RecordType<>(5, MemberKeyCodec.INSTANCE, MemberValueCodec.INSTANCE, 0);
   public static final RecordType<GroupKey, TargetEpochValue> TARGET_EPOCH =
