@@ -4,6 +4,7 @@ import static io.towline.coordinator.CoordinatorHarness.GROUP;
 import static io.towline.coordinator.CoordinatorHarness.getError;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.coordinator.shard.Coordinator;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.group.HeartbeatRequest;
 import io.towline.protocol.message.group.JoinGroupRequest;
@@ -14,6 +15,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ClassicGroupTest {
   private static final int SESSION_MS = 10_000;
@@ -111,6 +114,27 @@ class ClassicGroupTest {
     assertThat(List.of(join("", null, "range"), join("", null, "range"), join("", null, "range")))
         .map(CoordinatorHarness::getError)
         .containsExactly(ErrorCode.NONE, ErrorCode.NONE, ErrorCode.GROUP_MAX_SIZE_REACHED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, UNKNOWN_MEMBER_ID", "true, COORDINATOR_NOT_AVAILABLE"})
+  void confirmsNoHeartbeatDuringALoad(boolean isLoadStalled, ErrorCode expectedError) {
+    String first = stabilizeFirstMember(null);
+    harness.isLoadStalled = isLoadStalled;
+    harness.holdAppends();
+    assertThat(harness.commit(first, 1, 0, 5)).isNotDone();
+    harness.releaseAppends(ErrorCode.REQUEST_TIMED_OUT);
+
+    var response =
+        harness.coordinator.runAfterLoad(
+            GROUP,
+            Coordinator.Access.READ,
+            shard ->
+                CompletableFuture.completedFuture(
+                    shard.handleHeartbeat(new HeartbeatRequest(GROUP, 1, "expired", null))));
+    harness.advance(1000);
+
+    assertThat(getError(response)).isEqualTo(expectedError);
   }
 
   private String stabilizeFirstMember(String instanceId) {

@@ -46,6 +46,7 @@ final class CoordinatorHarness implements CoordinatorEnvironment, CoordinatorLog
   final GroupCoordinator coordinator;
   boolean isDeposed;
   boolean isBelowMinIsr;
+  boolean isLoadStalled;
   int loadCount;
   private final PriorityQueue<Task> tasks =
       new PriorityQueue<>(Comparator.comparingLong(Task::timeMs).thenComparingLong(Task::sequence));
@@ -214,6 +215,9 @@ final class CoordinatorHarness implements CoordinatorEnvironment, CoordinatorLog
   @Override
   public void load(Consumer<Contents> callback) {
     loadCount++;
+    if (isLoadStalled) {
+      return;
+    }
     var records = new LatestRecords();
     committed.forEach(records::addBatch);
     execute(() -> callback.accept(new Contents(records, true)));

@@ -47,6 +47,16 @@ class OffsetsTest {
   }
 
   @Test
+  void reportsNoLoadWithoutAConfirmedLeadership() {
+    harness.holdAppends();
+    assertThat(harness.commit("", -1, 0, 8)).isNotDone();
+    harness.isDeposed = true;
+    harness.releaseAppends(ErrorCode.REQUEST_TIMED_OUT);
+
+    assertThat(getError(harness.fetchOffset())).isEqualTo(ErrorCode.NOT_COORDINATOR);
+  }
+
+  @Test
   void refusesNoMemberWithoutAConfirmedLeadership() {
     harness.isDeposed = true;
     assertThat(getError(harness.commit("joined-the-successor", 3, 0, 7)))

@@ -56,8 +56,12 @@ record GroupRequests(GroupCoordinator coordinator) {
       return CompletableFuture.completedFuture(
           refusal.apply(new ApiException(ErrorCode.INVALID_GROUP_ID)));
     }
+    Coordinator.Access access = getAccess(exchange.api());
     return Responses.recover(
-        coordinator.runDeferred(groupId, getAccess(exchange.api()), action), refusal);
+        exchange.api() == ApiKey.HEARTBEAT
+            ? coordinator.runAfterLoad(groupId, access, action)
+            : coordinator.runDeferred(groupId, access, action),
+        refusal);
   }
 
   private static Coordinator.Access getAccess(ApiKey api) {

@@ -75,14 +75,11 @@ record MemberHandlers(GroupRequests requests, Supplier<MetadataImage> images) {
 
   private void handleHeartbeat(Exchange<HeartbeatRequest, HeartbeatResponse> exchange) {
     HeartbeatRequest request = exchange.request();
-    // No session can expire while the group loads.
     respondFromShard(
         exchange,
         request.groupId(),
         shard -> new HeartbeatResponse(0, shard.handleHeartbeat(request).code()),
-        refused ->
-            new HeartbeatResponse(
-                0, (isLoading(refused) ? ErrorCode.NONE : refused.error()).code()));
+        refused -> new HeartbeatResponse(0, refused.error().code()));
   }
 
   private void handleLeave(Exchange<LeaveGroupRequest, LeaveGroupResponse> exchange) {

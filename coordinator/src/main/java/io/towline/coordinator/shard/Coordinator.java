@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,8 @@ public class Coordinator<S extends Shard> {
 
   private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
   private static final long RELOAD_DELAY_MS = 500;
+  private static final long LOAD_WAIT_MS = 1_000;
+  private static final long LOAD_POLL_INTERVAL_MS = 50;
 
   /** Whether an operation may write records. Only reads are served below the minimum ISR. */
   public enum Access {
@@ -110,6 +113,38 @@ public class Coordinator<S extends Shard> {
     var response = new CompletableFuture<T>();
     environment.execute(() -> runOn(findPartition(key), access, operation, response));
     return response;
+  }
+
+  /**
+   * Like {@link #runDeferred}, for a request whose clients do not handle
+   * COORDINATOR_LOAD_IN_PROGRESS. It waits briefly for a load, and then fails with
+   * COORDINATOR_NOT_AVAILABLE.
+   */
+  public <T> CompletableFuture<T> runAfterLoad(
+      String key, Access access, Function<S, CompletableFuture<T>> operation) {
+    var response = new CompletableFuture<T>();
+    environment.execute(() ->
+        pollLoad(
+            key,
+            environment.getNowMs() + LOAD_WAIT_MS,
+            response,
+            partition -> runOn(partition, access, operation, response)));
+    return response;
+  }
+
+  private void pollLoad(
+      String key,
+      long deadlineMs,
+      CompletableFuture<?> response,
+      Consumer<@Nullable LedPartition> task) {
+    LedPartition partition = findPartition(key);
+    if (partition == null || partition.runtime != null) {
+      task.accept(partition);
+    } else if (environment.getNowMs() >= deadlineMs) {
+      response.completeExceptionally(new ApiException(ErrorCode.COORDINATOR_NOT_AVAILABLE));
+    } else {
+      environment.schedule(LOAD_POLL_INTERVAL_MS, () -> pollLoad(key, deadlineMs, response, task));
+    }
   }
 
   /**
@@ -202,12 +237,16 @@ public class Coordinator<S extends Shard> {
       CompletableFuture<T> response) {
     if (partition != null && partition.runtime != null) {
       partition.runtime.run(access, operation, response);
+    } else if (partition == null) {
+      response.completeExceptionally(new ApiException(ErrorCode.NOT_COORDINATOR));
     } else {
-      response.completeExceptionally(
-          new ApiException(
-              partition == null
-                  ? ErrorCode.NOT_COORDINATOR
-                  : ErrorCode.COORDINATOR_LOAD_IN_PROGRESS));
+      // The load of a deposed leader never ends, and clients wait for a load on the same broker.
+      partition.log.confirmLeadership(isConfirmed ->
+          response.completeExceptionally(
+              new ApiException(
+                  isConfirmed
+                      ? ErrorCode.COORDINATOR_LOAD_IN_PROGRESS
+                      : ErrorCode.NOT_COORDINATOR)));
     }
   }
 
