@@ -3,6 +3,7 @@ package io.towline.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Uuid;
 import io.towline.protocol.message.group.ConsumerGroupHeartbeatRequest;
 import io.towline.protocol.message.group.ConsumerGroupHeartbeatResponse;
 import io.towline.protocol.message.group.HeartbeatRequest;
@@ -11,6 +12,7 @@ import io.towline.protocol.message.group.JoinGroupResponse;
 import io.towline.protocol.message.group.OffsetCommitRequest;
 import io.towline.protocol.message.group.SyncGroupRequest;
 import io.towline.protocol.message.group.SyncGroupResponse;
+import io.towline.protocol.metadata.RemoveTopicRecord;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -101,6 +103,29 @@ class GroupMemoryTest {
         .isCompletedWithValue(ErrorCode.NONE);
     harness.advance(1000);
     assertThat(commit(refusedId)).isCompletedWithValue(List.of(ErrorCode.NONE));
+  }
+
+  @Test
+  void refusesAnAssignmentThatGrowsWithItsTopicsUntilItFitsAgain() {
+    int epoch = sendHeartbeat(0, 1).resultNow().memberEpoch();
+    harness.createTopic("t".repeat(100) + 0, new Uuid(4, 4), 2_000);
+
+    assertRefused(sendHeartbeat(epoch, 1));
+    harness.failOver();
+    assertRefused(sendHeartbeat(epoch, 1));
+
+    harness.apply(new RemoveTopicRecord(new Uuid(4, 4)));
+    assertThat(sendHeartbeat(epoch, 1)).isCompleted();
+  }
+
+  @Test
+  void keepsNoMemberWhoseFirstAssignmentIsRefused() {
+    harness.createTopic("t".repeat(100) + 0, new Uuid(4, 4), 2_000);
+
+    assertRefused(sendHeartbeat(0, 1));
+
+    assertThat(harness.run(shard -> shard.describeConsumerGroup(GROUP)).resultNow().members())
+        .isEmpty();
   }
 
   /** Creates groups, with a measurement before the last ones, and returns the first refused id. */

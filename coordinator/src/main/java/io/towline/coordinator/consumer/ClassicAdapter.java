@@ -6,6 +6,7 @@ import io.towline.coordinator.record.ConsumerProtocol;
 import io.towline.coordinator.record.ConsumerSubscription;
 import io.towline.coordinator.record.MemberValue;
 import io.towline.coordinator.shard.Client;
+import io.towline.coordinator.shard.GroupMemory;
 import io.towline.coordinator.shard.ShardContext;
 import io.towline.metadata.MetadataView;
 import io.towline.metadata.Topic;
@@ -53,6 +54,15 @@ public final class ClassicAdapter {
             "Group %s is a classic group with a custom protocol or assignor, which cannot be converted"
                 .formatted(groupId));
       }
+      long partitionCount =
+          assignment.assignedPartitions().stream()
+              .mapToLong(topic -> topic.partitions().length)
+              .sum();
+      context
+          .getMemory()
+          .reserveGrowth(
+              partitionCount * GroupMemory.PARTITION_BYTES
+                  + subscription.topics().stream().mapToLong(GroupMemory::estimateBytes).sum());
       var protocol =
           new JoinGroupRequest.Protocol(
               Objects.requireNonNullElse(classic.protocol(), ""), stored.subscription());

@@ -47,6 +47,9 @@ public final class ConsumerGroup implements Group {
   private int targetEpoch = INITIAL_EPOCH;
   private long metadataHash;
 
+  /** The number of partitions in all members' targets. */
+  private long targetPartitionCount;
+
   /** The metadata offset at which {@code metadataHash} was last verified. */
   private long hashedOffset = -1;
 
@@ -78,7 +81,7 @@ public final class ConsumerGroup implements Group {
 
   @Override
   public long estimateBytes() {
-    long sizeBytes = (long) heldPartitions.size() * GroupMemory.PARTITION_BYTES;
+    long sizeBytes = countPartitions() * GroupMemory.PARTITION_BYTES + regexes.estimateBytes();
     for (ConsumerMember member : members.getAll()) {
       sizeBytes += member.estimateBytes();
     }
@@ -211,11 +214,23 @@ public final class ConsumerGroup implements Group {
                   description.subscribedTopicRegex(), previous.subscribedTopicRegex())
               || !Objects.equals(description.serverAssignor(), previous.serverAssignor());
     }
-    if (regexes.refresh(member.getRegex(), client) || raisesEpoch) {
-      raiseEpoch();
-    }
-    refreshTarget();
     renewSession(member);
+    try {
+      try {
+        raisesEpoch |= regexes.refresh(member.getRegex(), client);
+      } finally {
+        if (raisesEpoch) {
+          raiseEpoch();
+        }
+      }
+      refreshTarget();
+    } catch (ApiException e) {
+      if (previous.equals(ConsumerMember.NO_DESCRIPTION)) {
+        // Its retry may come with another member id.
+        evict(member, "its assignment exceeds the memory limit");
+      }
+      throw e;
+    }
     boolean hasChanged = member.assignment.reconcile(targetEpoch, member.target, owned);
     if (hasChanged) {
       writer.saveAssignment(member);
@@ -224,7 +239,10 @@ public final class ConsumerGroup implements Group {
     return hasChanged;
   }
 
-  /** Computes the target assignment if the group or its topics have changed. */
+  /**
+   * Computes the target assignment if the group or its topics have changed. At the memory limit, it
+   * throws and keeps the previous one.
+   */
   void refreshTarget() {
     if (hashedOffset != context.getMetadata().endOffset()) {
       hashedOffset = context.getMetadata().endOffset();
@@ -266,7 +284,7 @@ public final class ConsumerGroup implements Group {
     saveEpoch();
     saveTargetEpoch();
     members.getAll().forEach(writer::saveMember);
-    members.getAll().forEach(this::renewSession);
+    activateMembers();
   }
 
   ConsumerMember getOrAddMember(String memberId) {
@@ -296,9 +314,10 @@ public final class ConsumerGroup implements Group {
     lastChangeMs = stored.assignmentTimestamp();
   }
 
-  /** Starts the timeouts of the restored members. */
-  void startTimers() {
+  /** Starts the timeouts of restored or converted members, and counts their targets. */
+  void activateMembers() {
     for (ConsumerMember member : members.getAll()) {
+      targetPartitionCount += member.target.size();
       renewSession(member);
       member.resetRebalanceTimer();
     }
@@ -320,7 +339,16 @@ public final class ConsumerGroup implements Group {
     writer.saveTargetEpoch(targetEpoch, lastChangeMs);
   }
 
+  private long countPartitions() {
+    return Math.max(heldPartitions.size(), targetPartitionCount);
+  }
+
   private void computeTarget() {
+    long subscribedCount = topics.countPartitions();
+    context
+        .getMemory()
+        .reserveGrowth((subscribedCount - countPartitions()) * GroupMemory.PARTITION_BYTES);
+    targetPartitionCount = subscribedCount;
     topics.assignTargets(writer::saveTarget);
     targetEpoch = epoch;
     saveTargetEpoch();

@@ -21,7 +21,7 @@ public final class ConsumerGroupLoader {
   public static Map<String, ConsumerGroup> restoreAll(ShardContext context, LatestRecords records) {
     var loader = new ConsumerGroupLoader(context);
     loader.applyRecords(records);
-    loader.groups.values().forEach(ConsumerGroup::startTimers);
+    loader.groups.values().forEach(ConsumerGroup::activateMembers);
     return loader.groups;
   }
 

@@ -6,6 +6,7 @@ import io.towline.coordinator.record.MemberKey;
 import io.towline.coordinator.record.RecordType;
 import io.towline.coordinator.record.RegexValue;
 import io.towline.coordinator.shard.Client;
+import io.towline.coordinator.shard.GroupMemory;
 import io.towline.coordinator.shard.ShardContext;
 import io.towline.metadata.MetadataView;
 import io.towline.metadata.Topic;
@@ -95,6 +96,7 @@ public final class RegexSubscriptions {
       }
     }
     topics.sort(Comparator.naturalOrder());
+    context.getMemory().reserveGrowth(estimateBytes(topics) - estimateBytes(getTopics(regex)));
     var match = new RegexValue(topics, metadata.endOffset(), nowMs);
     matches.put(regex, match);
     boolean hasChanged = previous == null || !previous.topics().equals(topics);
@@ -112,5 +114,13 @@ public final class RegexSubscriptions {
         context.write(RecordType.REGEX, new MemberKey(groupId, regex), null);
       }
     }
+  }
+
+  long estimateBytes() {
+    return matches.values().stream().mapToLong(match -> estimateBytes(match.topics())).sum();
+  }
+
+  private static long estimateBytes(List<String> topics) {
+    return topics.stream().mapToLong(GroupMemory::estimateBytes).sum();
   }
 }

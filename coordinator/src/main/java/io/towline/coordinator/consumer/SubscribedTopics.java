@@ -84,6 +84,14 @@ final class SubscribedTopics {
                 .count()));
   }
 
+  long countPartitions() {
+    return getNames().stream()
+        .map(context.getMetadata()::getTopic)
+        .filter(Objects::nonNull)
+        .mapToLong(Topic::partitionCount)
+        .sum();
+  }
+
   long computeMetadataHash() {
     long hash = 0;
     for (String name : getNames()) {
