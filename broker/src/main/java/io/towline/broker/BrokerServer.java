@@ -140,6 +140,7 @@ public final class BrokerServer implements Closeable {
     admin.registerApis(quotas, server::getApiVersions);
     groups = startCoordinators(config, network, quotas, publisher::getImage, forwarder);
     publisher.addListener(applier);
+    publisher.addListener(update -> groups.handleMetadata(update.image()));
   }
 
   private GroupApis startCoordinators(
@@ -155,14 +156,16 @@ public final class BrokerServer implements Closeable {
     CoordinatorThread transactionThread =
         createCoordinatorThread("transaction-coordinator", network, images);
     var producerIds = new ProducerIdAllocator(plane.getReplicas().getBroker(), dataPlaneChannel);
+    var clusterAccess =
+        new BrokerClusterAccess(
+            plane, transactionThread, producerIds, forwarder::queryHighWatermark);
     var transactions =
         new TransactionApis(
             config,
             transactionThread,
             network.resources().getPool(MemoryOwner.TRANSACTION_STATE),
             plane,
-            new BrokerClusterAccess(
-                plane, transactionThread, producerIds, forwarder::queryHighWatermark));
+            clusterAccess);
     transactions.registerApis(registry, producerIds, lookup);
 
     var groupApis =
@@ -172,6 +175,7 @@ public final class BrokerServer implements Closeable {
             network.resources().getPool(MemoryOwner.GROUP_STATE),
             plane,
             transactions.getVerifier(),
+            clusterAccess,
             forwarder::waitForCommitted);
     groupApis.registerApis(registry);
     listings.add(groupApis.getListings());

@@ -2,6 +2,7 @@ package io.towline.coordinator;
 
 import io.towline.coordinator.record.OffsetKey;
 import io.towline.coordinator.record.OffsetValue;
+import io.towline.coordinator.record.OffsetValueBuilder;
 import io.towline.coordinator.record.PendingWrites;
 import io.towline.coordinator.record.RecordType;
 import io.towline.coordinator.shard.Group;
@@ -18,7 +19,9 @@ import io.towline.protocol.record.RecordBatchBuilder;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -46,6 +49,10 @@ final class CommittedOffsets {
   private final ShardContext context;
   private final Map<String, Map<OffsetKey, OffsetValue>> offsetsByGroup = new HashMap<>();
   private final PendingWrites<OffsetKey, OffsetValue> pending = new PendingWrites<>();
+
+  /** Includes the topic id of every offset. */
+  private final Set<Uuid> topicIds = new HashSet<>();
+
   private long sizeBytes;
 
   CommittedOffsets(ShardContext context) {
@@ -53,6 +60,7 @@ final class CommittedOffsets {
   }
 
   void put(OffsetKey key, OffsetValue value) {
+    topicIds.add(value.topicId());
     OffsetValue previous =
         offsetsByGroup
             .computeIfAbsent(key.groupId(), _ -> new TreeMap<>(KEY_ORDER))
@@ -63,6 +71,7 @@ final class CommittedOffsets {
   }
 
   void putPending(long producerId, OffsetKey key, OffsetValue value) {
+    topicIds.add(value.topicId());
     pending.addWrite(producerId, key, value);
   }
 
@@ -120,16 +129,42 @@ final class CommittedOffsets {
   }
 
   List<ErrorCode> commit(OffsetCommitRequest request) {
-    return createRecords(
-        request,
-        (key, value) -> {
-          context.write(
-              value.expireTimestamp() < 0 ? RecordType.OFFSET : RecordType.EXPIRING_OFFSET,
-              key,
-              value);
-          pending.removeKey(key);
-          put(key, value);
-        });
+    var values = new LinkedHashMap<OffsetKey, OffsetValue>();
+    List<ErrorCode> outcomes = createRecords(request, values::put);
+    values.forEach((key, value) -> {
+      writeOffset(key, value);
+      pending.removeKey(key);
+      put(key, value);
+    });
+    return outcomes;
+  }
+
+  /** Writes the current offset again, unless that would cancel the value of an open transaction. */
+  void rewriteOffset(OffsetKey key) {
+    OffsetValue value = getOffsets(key.groupId()).get(key);
+    if (value != null && !pending.getKeys().contains(key)) {
+      writeOffset(key, value);
+      context.getHost().flushIfFull();
+    }
+  }
+
+  /**
+   * No version of the record has both a topic id and an expiry time, so the stored commit time is
+   * the one from which the default retention ends at that expiry time.
+   */
+  private void writeOffset(OffsetKey key, OffsetValue value) {
+    context.write(
+        RecordType.OFFSET,
+        key,
+        value.expireTimestamp() < 0
+            ? value
+            : new OffsetValueBuilder(value)
+                .setCommitTimestamp(Math.max(0, value.expireTimestamp() - getRetentionMs()))
+                .build());
+  }
+
+  private long getRetentionMs() {
+    return TimeUnit.MINUTES.toMillis(context.getNumber(GroupSettings.OFFSETS_RETENTION_MINUTES));
   }
 
   /** Writes offsets that take effect with the commit marker of {@code writer}'s producer. */
@@ -224,6 +259,7 @@ final class CommittedOffsets {
   void delete(OffsetKey key) {
     Map<OffsetKey, OffsetValue> offsets = offsetsByGroup.get(key.groupId());
     if (pending.getKeys().contains(key) || (offsets != null && offsets.containsKey(key))) {
+      context.getHost().flushIfFull();
       context.write(RecordType.OFFSET, key, null);
       pending.removeKey(key);
     }
@@ -240,22 +276,50 @@ final class CommittedOffsets {
     listPendingKeys(groupId).forEach(this::delete);
   }
 
+  boolean mayHaveTopic(Uuid topicId) {
+    return topicIds.contains(topicId);
+  }
+
+  /**
+   * Deletes the committed and pending offsets of those {@code candidateIds} that the image lacks.
+   */
+  void deleteTopics(Set<Uuid> candidateIds) {
+    var keys = new LinkedHashSet<OffsetKey>();
+    BiConsumer<OffsetKey, OffsetValue> collector =
+        (key, value) -> {
+          if (candidateIds.contains(value.topicId()) && isTopicDeleted(key, value)) {
+            keys.add(key);
+          }
+        };
+    offsetsByGroup.values().forEach(offsets -> offsets.forEach(collector));
+    pending.forEach((_, key, value) -> collector.accept(key, value));
+    pending.forEach((_, key, value) -> {
+      // A tombstone would also cancel an open transaction's offset in the re-created topic.
+      if (!isTopicDeleted(key, value)) {
+        keys.remove(key);
+      }
+    });
+    keys.forEach(this::delete);
+    candidateIds.stream()
+        .filter(id -> context.getMetadata().getTopic(id) == null)
+        .forEach(topicIds::remove);
+  }
+
   /**
    * Deletes the offsets of deleted topics, and old ones of topics that the group does not consume.
    */
   void expire(String groupId, Group group) {
-    long retentionMs =
-        TimeUnit.MINUTES.toMillis(context.getNumber(GroupSettings.OFFSETS_RETENTION_MINUTES));
+    long nowMs = context.getWallClockMs();
     Optional<Set<String>> subscribed = group.findSubscribedTopics();
     var expired = new ArrayList<OffsetKey>();
     getOffsets(groupId)
         .forEach((key, value) -> {
-          long expiryMs =
+          boolean isExpired =
               value.expireTimestamp() >= 0
-                  ? value.expireTimestamp()
-                  : group.getRetentionStartMs(value.commitTimestamp()) + retentionMs;
+                  ? nowMs >= value.expireTimestamp()
+                  : nowMs - getRetentionMs() >= group.getRetentionStartMs(value.commitTimestamp());
           boolean isUnused = subscribed.isPresent() && !subscribed.get().contains(key.topic());
-          if (isTopicDeleted(key, value) || (isUnused && context.getWallClockMs() >= expiryMs)) {
+          if (isTopicDeleted(key, value) || (isUnused && isExpired)) {
             expired.add(key);
           }
         });
@@ -277,6 +341,10 @@ final class CommittedOffsets {
         > Math.min(
             MAX_METADATA_LENGTH, context.getNumber(GroupSettings.OFFSET_METADATA_MAX_BYTES))) {
       return ErrorCode.OFFSET_METADATA_TOO_LARGE;
+    }
+    if (context.getMetadata().getTopic(topic.topicId()) == null) {
+      // The topic was deleted after the request arrived.
+      return ErrorCode.UNKNOWN_TOPIC_OR_PARTITION;
     }
     long nowMs = context.getWallClockMs();
     // Versions 2 to 4 may give a retention of their own. Clients pass Long.MAX_VALUE for none.

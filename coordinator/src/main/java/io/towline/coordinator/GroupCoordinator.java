@@ -4,7 +4,13 @@ import io.towline.config.Config;
 import io.towline.config.resource.MemoryPool;
 import io.towline.coordinator.shard.Coordinator;
 import io.towline.coordinator.shard.CoordinatorEnvironment;
+import io.towline.coordinator.shard.MetadataCatchUp;
+import io.towline.metadata.MetadataChanges;
+import io.towline.metadata.MetadataImage;
+import io.towline.metadata.Topic;
 import io.towline.metadata.TopicNames;
+import io.towline.protocol.Uuid;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -13,8 +19,32 @@ import java.util.concurrent.CompletableFuture;
 public final class GroupCoordinator extends Coordinator<GroupShard> {
   public static final String TOPIC = TopicNames.CONSUMER_OFFSETS;
 
-  public GroupCoordinator(Config config, CoordinatorEnvironment environment, MemoryPool pool) {
-    super(TOPIC, GroupShard::new, config, environment, GroupSettings.MEMORY_BYTES, pool);
+  /** Belongs to the caller of {@link #handleMetadata}. */
+  private MetadataImage previousImage = MetadataImage.EMPTY;
+
+  public GroupCoordinator(
+      Config config,
+      CoordinatorEnvironment environment,
+      MetadataCatchUp.OffsetQuery offsetQuery,
+      MemoryPool pool) {
+    super(
+        TOPIC,
+        (context, records) -> new GroupShard(context, offsetQuery, records),
+        config,
+        environment,
+        GroupSettings.MEMORY_BYTES,
+        pool);
+  }
+
+  /** Takes every image in order, once the environment returns it. */
+  public void handleMetadata(MetadataImage image) {
+    List<Uuid> deletedIds =
+        new MetadataChanges(previousImage, image)
+            .getDeletedTopics().stream().map(Topic::id).toList();
+    previousImage = image;
+    if (!deletedIds.isEmpty()) {
+      visitShards(shard -> shard.handleTopicDeletion(deletedIds));
+    }
   }
 
   public CompletableFuture<GroupCounts> countGroups() {

@@ -11,6 +11,7 @@ import io.towline.coordinator.record.RecordType;
 import io.towline.coordinator.shard.Client;
 import io.towline.coordinator.shard.Group;
 import io.towline.coordinator.shard.GroupMemory;
+import io.towline.coordinator.shard.MetadataCatchUp;
 import io.towline.coordinator.shard.RequestOrder;
 import io.towline.coordinator.shard.Shard;
 import io.towline.coordinator.shard.ShardContext;
@@ -18,6 +19,7 @@ import io.towline.coordinator.shard.ShardHost;
 import io.towline.coordinator.shard.Timers;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Uuid;
 import io.towline.protocol.message.group.ConsumerGroupDescribeResponse;
 import io.towline.protocol.message.group.ConsumerGroupHeartbeatRequest;
 import io.towline.protocol.message.group.ConsumerGroupHeartbeatResponse;
@@ -54,11 +56,13 @@ public final class GroupShard implements Shard {
   private final ShardContext context;
   private final Map<String, Group> groups = new TreeMap<>();
   private final CommittedOffsets offsets;
+  private final OffsetTopics offsetTopics;
   private final Timers.Timer expiryTimer;
 
-  GroupShard(ShardContext context, LatestRecords records) {
+  GroupShard(ShardContext context, MetadataCatchUp.OffsetQuery offsetQuery, LatestRecords records) {
     this.context = context;
     offsets = new CommittedOffsets(context);
+    offsetTopics = new OffsetTopics(context, offsets, offsetQuery);
     records.forEach(
         RecordType.CLASSIC_GROUP,
         (key, value) -> groups.put(key.groupId(), new ClassicGroup(context, key.groupId(), value)));
@@ -66,14 +70,14 @@ public final class GroupShard implements Shard {
     records.forEach(
         RecordType.OFFSET,
         (key, value) -> {
-          offsets.put(key, value);
+          offsets.put(key, offsetTopics.bindOffset(key, value));
           // Consumers that assign their own partitions have offsets but no group record.
           groups.computeIfAbsent(key.groupId(), groupId -> new ClassicGroup(context, groupId));
         });
     records.forEachPending(
         RecordType.OFFSET,
         (producerId, key, value) -> {
-          offsets.putPending(producerId, key, value);
+          offsets.putPending(producerId, key, offsetTopics.bindOffset(key, value));
           groups.computeIfAbsent(key.groupId(), groupId -> new ClassicGroup(context, groupId));
         });
     expiryTimer = context.getTimers().create(this::expireOffsets);
@@ -294,6 +298,10 @@ public final class GroupShard implements Shard {
 
   public List<ListGroupsResponse.Group> listGroups() {
     return groups.values().stream().map(Group::createListEntry).toList();
+  }
+
+  void handleTopicDeletion(List<Uuid> topicIds) {
+    context.getHost().submitTask(() -> offsetTopics.handleDeletion(topicIds));
   }
 
   long countOffsets() {

@@ -48,6 +48,10 @@ final class CoordinatorHarness implements CoordinatorEnvironment, CoordinatorLog
   boolean isBelowMinIsr;
   boolean isLoadStalled;
   int loadCount;
+
+  /** The number of committed metadata records that the image lacks. */
+  int metadataLag;
+
   private final PriorityQueue<Task> tasks =
       new PriorityQueue<>(Comparator.comparingLong(Task::timeMs).thenComparingLong(Task::sequence));
   private final RandomGenerator random = new SplittableRandom(1);
@@ -64,7 +68,11 @@ final class CoordinatorHarness implements CoordinatorEnvironment, CoordinatorLog
         .map(setting -> setting.split("=", 2))
         .forEach(pair -> values.put(pair[0], pair[1]));
     coordinator =
-        new GroupCoordinator(new Config("test", values), this, new MemoryPool(Long.MAX_VALUE));
+        new GroupCoordinator(
+            new Config("test", values),
+            this,
+            callback -> callback.accept(image.endOffset() + metadataLag),
+            new MemoryPool(Long.MAX_VALUE));
     createTopic(GroupCoordinator.TOPIC, new Uuid(8, 8), 1);
     createTopic(TOPIC, TOPIC_ID, PARTITION_COUNT);
     failOver();
@@ -99,6 +107,7 @@ final class CoordinatorHarness implements CoordinatorEnvironment, CoordinatorLog
     builder.replay(record);
     builder.setEndOffset(image.endOffset() + 1);
     image = builder.build();
+    coordinator.handleMetadata(image);
   }
 
   /** Replaces the coordinator's state with what a new leader loads from the log. */

@@ -4,12 +4,14 @@ import static io.towline.coordinator.CoordinatorHarness.GROUP;
 import static io.towline.coordinator.CoordinatorHarness.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.coordinator.record.RecordType;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.group.OffsetCommitRequest;
 import io.towline.protocol.message.group.OffsetFetchRequest;
 import io.towline.protocol.message.group.OffsetFetchResponse;
+import io.towline.protocol.metadata.RemoveTopicRecord;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.TransactionMarker;
 import java.util.List;
@@ -79,6 +81,17 @@ class TransactionalOffsetsTest {
     harness.failOver();
     writeMarker(7, true);
     assertThat(fetchOffset(true).committedOffset()).isEqualTo(7);
+  }
+
+  @Test
+  void deletesThePendingOffsetOfADeletedTopic() {
+    assertThat(writeOffset(7, 1)).isCompleted();
+
+    harness.apply(new RemoveTopicRecord(CoordinatorHarness.TOPIC_ID));
+    harness.advance(0);
+
+    assertThat(harness.readValues(RecordType.OFFSET)).isEmpty();
+    assertThat(fetchOffset(true).errorCode()).isZero();
   }
 
   private CompletableFuture<List<ErrorCode>> writeOffset(int producerId, int epoch) {

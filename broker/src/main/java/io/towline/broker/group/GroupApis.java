@@ -10,6 +10,7 @@ import io.towline.coordinator.GroupCoordinator;
 import io.towline.coordinator.GroupCounts;
 import io.towline.coordinator.GroupSettings;
 import io.towline.coordinator.GroupShard;
+import io.towline.coordinator.shard.MetadataCatchUp;
 import io.towline.metadata.MetadataImage;
 import io.towline.network.ApiRegistry;
 import java.util.concurrent.CompletableFuture;
@@ -29,16 +30,22 @@ public final class GroupApis {
       MemoryPool pool,
       DataPlane plane,
       TransactionVerifier verifier,
+      MetadataCatchUp.OffsetQuery offsetQuery,
       Supplier<CompletableFuture<Void>> metadataBarrier) {
     images = thread.images();
     int timeoutMs = config.get(GroupSettings.COMMIT_TIMEOUT_MS);
-    coordinator = new GroupCoordinator(config, thread, pool);
+    coordinator = new GroupCoordinator(config, thread, offsetQuery, pool);
     thread.attachCoordinator(coordinator, plane, timeoutMs);
     listings = new CoordinatorListings<>(coordinator, plane, thread.scheduler(), metadataBarrier);
     transactions =
         new OffsetTransactions(
             coordinator, plane.getReplicas(), verifier, thread.scheduler(), timeoutMs);
     plane.getMarkerHandler().setOffsetsWriter(transactions::writeMarker);
+  }
+
+  /** See {@link GroupCoordinator#handleMetadata}. */
+  public void handleMetadata(MetadataImage image) {
+    coordinator.handleMetadata(image);
   }
 
   public CompletableFuture<GroupCounts> countGroups() {

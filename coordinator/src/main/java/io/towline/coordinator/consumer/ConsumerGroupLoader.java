@@ -3,6 +3,7 @@ package io.towline.coordinator.consumer;
 import io.towline.coordinator.record.LatestRecords;
 import io.towline.coordinator.record.MemberKey;
 import io.towline.coordinator.record.MemberValue;
+import io.towline.coordinator.record.MemberValueBuilder;
 import io.towline.coordinator.record.RecordType;
 import io.towline.coordinator.shard.ShardContext;
 import java.util.Map;

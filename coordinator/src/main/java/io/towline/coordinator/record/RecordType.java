@@ -17,10 +17,6 @@ public record RecordType<K, V>(int code, Codec<K> keyCodec, Codec<V> valueCodec,
   public static final RecordType<OffsetKey, OffsetValue> OFFSET =
       new RecordType<>(1, OffsetKeyCodec.INSTANCE, OffsetValueCodec.INSTANCE, 4);
 
-  /** The same record in the only version that has an expiry time. */
-  public static final RecordType<OffsetKey, OffsetValue> EXPIRING_OFFSET =
-      new RecordType<>(1, OffsetKeyCodec.INSTANCE, OffsetValueCodec.INSTANCE, 1);
-
   public static final RecordType<GroupKey, ClassicGroupValue> CLASSIC_GROUP =
       new RecordType<>(2, GroupKeyCodec.INSTANCE, ClassicGroupValueCodec.INSTANCE, 3);
   public static final RecordType<GroupKey, GroupEpochValue> GROUP_EPOCH =

@@ -212,17 +212,22 @@ public class Coordinator<S extends Shard> {
 
   /** Applies {@code query} to the loaded partitions, whose state may be uncommitted or outdated. */
   protected <T> CompletableFuture<T> inspectShards(Function<List<S>, T> query) {
-    return CompletableFuture.supplyAsync(
-        () -> {
-          var shards = new ArrayList<S>();
-          for (LedPartition partition : partitions.values()) {
-            if (partition.runtime != null) {
-              shards.add(partition.runtime.getShard());
-            }
-          }
-          return query.apply(shards);
-        },
-        environment);
+    return CompletableFuture.supplyAsync(() -> query.apply(listShards()), environment);
+  }
+
+  /** Passes the loaded partitions to {@code visitor}, on the coordinator's thread. */
+  protected void visitShards(Consumer<S> visitor) {
+    environment.execute(() -> listShards().forEach(visitor));
+  }
+
+  private List<S> listShards() {
+    var shards = new ArrayList<S>();
+    for (LedPartition partition : partitions.values()) {
+      if (partition.runtime != null) {
+        shards.add(partition.runtime.getShard());
+      }
+    }
+    return shards;
   }
 
   private @Nullable LedPartition findPartition(String key) {

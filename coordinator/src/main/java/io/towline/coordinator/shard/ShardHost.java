@@ -27,6 +27,9 @@ public interface ShardHost {
    */
   void appendForProducer(int sizeBytes, ProducerAppend append);
 
+  /** Ends the batch if it is large. Call it between records that need not commit together. */
+  void flushIfFull();
+
   /** Runs {@code task} once the record that was just written is committed, if it ever is. */
   void runAfterCommit(Runnable task);
 

@@ -158,6 +158,13 @@ final class ShardRuntime<S extends Shard> implements ShardHost {
   }
 
   @Override
+  public void flushIfFull() {
+    if (context.getBatchBytes() >= TARGET_BATCH_BYTES) {
+      flushBatch();
+    }
+  }
+
+  @Override
   public void runAfterCommit(Runnable task) {
     deferResponse(NO_REQUEST, () -> submitTask(task));
   }

@@ -1,5 +1,6 @@
 package io.towline.coordinator.transaction;
 
+import io.towline.coordinator.shard.MetadataCatchUp;
 import io.towline.protocol.message.transaction.WriteTxnMarkersRequest;
 import io.towline.protocol.message.transaction.WriteTxnMarkersResponse;
 import java.util.List;
@@ -8,12 +9,9 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /** The transaction coordinator's requests to other nodes. Each calls back once, on any thread. */
-public interface ClusterAccess {
+public interface ClusterAccess extends MetadataCatchUp.OffsetQuery {
   /** Calls back with an unused producer id, or with -1. */
   void allocateProducerId(LongConsumer callback);
-
-  /** Calls back with the current high watermark of the metadata log, or with -1. */
-  void queryMetadataOffset(LongConsumer callback);
 
   /**
    * Sends {@code marker} to a leader, and calls back with the outcomes that are known.

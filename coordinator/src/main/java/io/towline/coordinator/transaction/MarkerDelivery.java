@@ -1,5 +1,6 @@
 package io.towline.coordinator.transaction;
 
+import io.towline.coordinator.shard.MetadataCatchUp;
 import io.towline.coordinator.shard.ShardContext;
 import io.towline.coordinator.shard.ShardHost;
 import io.towline.coordinator.shard.Timers;
@@ -48,13 +49,11 @@ final class MarkerDelivery {
   private final Timers.Timer retryTimer;
   private final Map<NamedPartition, Attempt> inFlight = new HashMap<>();
   private long retryDelayMs = MIN_RETRY_DELAY_MS;
-  private boolean isQueryingMetadata;
+
   private boolean isComplete;
 
-  /**
-   * An image that reaches this offset lacks a partition of the transaction only if it was deleted.
-   */
-  private long requiredMetadataOffset = Long.MAX_VALUE;
+  /** The previous coordinator may have known a topic that this broker's image does not have yet. */
+  private final MetadataCatchUp catchUp;
 
   MarkerDelivery(
       ShardContext context, ClusterAccess cluster, TransactionalId id, Runnable completion) {
@@ -62,6 +61,7 @@ final class MarkerDelivery {
     this.cluster = cluster;
     this.id = id;
     this.completion = completion;
+    catchUp = new MetadataCatchUp(context, cluster);
     retryTimer = context.getTimers().create(this::sendMarkers);
   }
 
@@ -72,10 +72,10 @@ final class MarkerDelivery {
     for (NamedPartition partition : List.copyOf(id.partitions)) {
       Partition state = partition.findState(metadata);
       Attempt previous = inFlight.get(partition);
-      if (state == null && metadata.endOffset() >= requiredMetadataOffset) {
-        id.partitions.remove(partition);
-      } else if (state == null) {
-        queryMetadataOffset();
+      if (state == null) {
+        if (catchUp.isReachedBy(metadata)) {
+          id.partitions.remove(partition);
+        }
       } else if (state.hasLeader() && (previous == null || previous.brokerId != state.leader())) {
         if (previous != null) {
           previous.isSuperseded = true;
@@ -136,20 +136,6 @@ final class MarkerDelivery {
       retryDelayMs = Math.min(2 * retryDelayMs, MAX_RETRY_DELAY_MS);
     }
     completeIfDelivered();
-  }
-
-  /** The previous coordinator may have known a topic that this broker's image does not have yet. */
-  private void queryMetadataOffset() {
-    if (!isQueryingMetadata && requiredMetadataOffset == Long.MAX_VALUE) {
-      isQueryingMetadata = true;
-      cluster.queryMetadataOffset(offset ->
-          context
-              .getHost()
-              .submitTask(() -> {
-                isQueryingMetadata = false;
-                requiredMetadataOffset = offset < 0 ? Long.MAX_VALUE : offset;
-              }));
-    }
   }
 
   private void completeIfDelivered() {

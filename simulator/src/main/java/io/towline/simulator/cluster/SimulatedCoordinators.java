@@ -60,14 +60,11 @@ final class SimulatedCoordinators implements ApiRegistry {
       ControllerChannel controller,
       Forwarder forwarder) {
     var producerIds = new ProducerIdAllocator(plane.getReplicas().getBroker(), controller);
+    var clusterAccess =
+        new BrokerClusterAccess(plane, environment, producerIds, forwarder::queryHighWatermark);
     var transactions =
         new TransactionApis(
-            config,
-            environment,
-            new MemoryPool(Long.MAX_VALUE),
-            plane,
-            new BrokerClusterAccess(
-                plane, environment, producerIds, forwarder::queryHighWatermark));
+            config, environment, new MemoryPool(Long.MAX_VALUE), plane, clusterAccess);
     // The scenario creates the coordinators' topics.
     transactions.registerApis(
         this, producerIds, new CoordinatorLookup(config, environment.images(), _ -> {}));
@@ -77,6 +74,7 @@ final class SimulatedCoordinators implements ApiRegistry {
             new MemoryPool(Long.MAX_VALUE),
             plane,
             transactions.getVerifier(),
+            clusterAccess,
             forwarder::waitForCommitted)
         .registerApis(this);
     register(
