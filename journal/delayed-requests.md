@@ -25,20 +25,27 @@ None of the rejected ones was built.
 
 | Option | Verdict |
 |---|---|
-| Drop a request whose connection has closed | The FIN can arrive after the request has run |
+| Drop a request whose connection has closed | The FIN can arrive after the request has run. Used only for clients that do not retry |
 | Refuse every older connection for good | A client with a connection pool would never succeed |
 | Refuse the first EndTxn on any other connection | Fails kafkajs after every reconnection and failover |
 | Refuse an older connection once | Chosen. A second request of the same API proves that the client is alive |
 
-The order is in memory, and survives reloads and consecutive leader epochs. A coordinator that returns to a broker has missed what happened elsewhere.
-That is a single fault too: a broker that was cut off gets its leaderships back while the client's kernel still retransmits. It takes all existing
-connections of a known sender for older ones, and for any other sender those from before its resignation. The first version did so at every reload,
-which cost kafkajs its open transaction. The coordinator now closes each known producer's latest connection at a return, and kafkajs opens a new one for its next request.
-It is still refused if it has replaced that connection during the absence, or has an unused one from before it.
-The first load in a process needs no such rule. A partition remembers 1,000 senders; an evicted one costs at most a retry.
+The order is in memory, and survives reloads and consecutive leader epochs. Any other election above epoch 0 has missed what happened elsewhere,
+so it distrusts all existing connections. That is a single fault too: a broker that was cut off gets its leaderships back while the client's kernel
+still retransmits. A partition remembers 1,000 producers; an evicted one costs at most a retry.
 
-A consumer pipelines its offset commits, so a second one proves nothing. Its connection is closed instead, and only if the commit lowers an offset.
-A delayed commit can therefore still raise an offset that its client has since lowered on purpose.
+A consumer pipelines its commits, and the Java client's heartbeats follow a timer, so a second one of either proves nothing. The connection is
+closed instead, and only if the commit changes a stored offset. The order is kept for each offset, because consumers without a member id share a group.
+
+## Clients that do not retry
+
+Distrust at every election would fail kafkajs and librdkafka's admin client after each move. Closing producers' connections at the election helped only
+known producers, and hung kafka-python. So where the order is merely unknown, their request is held for 1 s, and admitted if its connection is still open.
+
+| Client | Recognized by | What remains |
+|---|---|---|
+| kafkajs | Its request versions, and ApiVersions 2 with correlation id 0, or none | Nothing for kafkajs, which keeps its connection after a timeout |
+| librdkafka without a member id | Its software name. A newer connection is the same client's if it continues the correlation ids | A commit that is delayed across a coordinator's move, and whose FIN is over 1 s later still |
 
 ## Markers
 
@@ -49,5 +56,6 @@ election. Asking the coordinator about each marker would add a round trip to eve
 ## Not covered
 
 The order is that of acceptance. If a request is the first on its connection, and the handshake's last packet is delayed with it, the abandoned
-connection can be accepted after its successor. That needs a reconnection, a delay, and a client that skips ApiVersions.
+connection can be accepted after its successor. kafka-python skips ApiVersions, so its first transaction request on a connection is refused once.
+Such a connection's first commit cannot be refused, since the next connection would look the same. It is held if it lowers an offset, and otherwise applied.
 The simulator's producers use version 2, so no seed exercises these rules.

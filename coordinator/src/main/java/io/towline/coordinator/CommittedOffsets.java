@@ -110,18 +110,26 @@ final class CommittedOffsets {
     return isTransactional ? PENDING_COST_FACTOR * addedBytes : addedBytes;
   }
 
-  boolean lowersOffset(OffsetCommitRequest request) {
+  /**
+   * Returns how each offset of {@code request} compares with the stored one, where there is one.
+   */
+  Map<OffsetKey, Integer> compareWithStored(OffsetCommitRequest request) {
     Map<OffsetKey, OffsetValue> offsets = getOffsets(request.groupId());
+    var comparisons = new HashMap<OffsetKey, Integer>();
     for (OffsetCommitRequest.Topic topic : request.topics()) {
       for (OffsetCommitRequest.Partition partition : topic.partitions()) {
-        OffsetValue stored =
-            offsets.get(new OffsetKey(request.groupId(), topic.name(), partition.partitionIndex()));
-        if (stored != null && partition.committedOffset() < stored.offset()) {
-          return true;
+        var key = new OffsetKey(request.groupId(), topic.name(), partition.partitionIndex());
+        OffsetValue stored = offsets.get(key);
+        if (stored != null) {
+          comparisons.put(key, Long.compare(partition.committedOffset(), stored.offset()));
         }
       }
     }
-    return false;
+    return comparisons;
+  }
+
+  boolean hasOffset(OffsetKey key) {
+    return getOffsets(key.groupId()).containsKey(key);
   }
 
   boolean hasOffsets(String groupId) {
@@ -265,6 +273,7 @@ final class CommittedOffsets {
     }
     if (offsets != null && offsets.containsKey(key)) {
       sizeBytes -= estimateBytes(key, offsets.remove(key).metadata());
+      context.getHost().getRequestOrder().getCommittedKeys().remove(key);
       if (offsets.isEmpty()) {
         offsetsByGroup.remove(key.groupId());
       }

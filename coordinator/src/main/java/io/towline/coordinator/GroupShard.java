@@ -80,6 +80,7 @@ public final class GroupShard implements Shard {
           offsets.putPending(producerId, key, offsetTopics.bindOffset(key, value));
           groups.computeIfAbsent(key.groupId(), groupId -> new ClassicGroup(context, groupId));
         });
+    context.getHost().getRequestOrder().getCommittedKeys().removeIf(key -> !offsets.hasOffset(key));
     expiryTimer = context.getTimers().create(this::expireOffsets);
     expiryTimer.restart(context.getNumber(GroupSettings.OFFSETS_RETENTION_CHECK_INTERVAL_MS));
   }
@@ -177,13 +178,26 @@ public final class GroupShard implements Shard {
     return ConsumerHeartbeats.handle(consumer, request, client);
   }
 
-  /**
-   * Returns whether {@code request} lowers an offset, and may have been overtaken by its sender's
-   * later commits.
-   */
-  public boolean detectDelayedCommit(OffsetCommitRequest request, RequestOrder.Origin origin) {
-    return !context.getHost().getRequestOrder().recordRequest(origin)
-        && offsets.lowersOffset(request);
+  /** Checks whether {@code request} could undo a later commit of its sender. */
+  public RequestOrder.Verdict checkCommitOrder(
+      OffsetCommitRequest request, RequestOrder.Origin origin) {
+    Map<OffsetKey, Integer> changes = offsets.compareWithStored(request);
+    changes.values().removeIf(comparison -> comparison == 0);
+    return context
+        .getHost()
+        .getRequestOrder()
+        .checkCommit(
+            origin,
+            changes.keySet(),
+            changes.values().stream().anyMatch(comparison -> comparison < 0));
+  }
+
+  /** Records the origin of a request that {@link #commitOffsets} has accepted. */
+  public void recordCommitOrder(OffsetCommitRequest request, RequestOrder.Origin origin) {
+    context
+        .getHost()
+        .getRequestOrder()
+        .recordCommit(origin, offsets.compareWithStored(request).keySet());
   }
 
   /** Commits offsets and returns the outcome for each, in order. Topics need name and id. */

@@ -1,5 +1,6 @@
 package io.towline.broker.admin;
 
+import io.towline.broker.coordinator.RequestOrigins;
 import io.towline.broker.forward.Forwarder;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
@@ -87,7 +88,7 @@ public final class AdminApis implements AutoCloseable {
       ApiRegistry registry, Supplier<Map<ApiKey, VersionRange>> localVersions) {
     new ApiVersionsHandler(images, raft)
         .register(
-            registry,
+            RequestOrigins.recordHandshakes(registry),
             () -> getAdvertisedVersions(localVersions.get()),
             request -> clusterId.equals(request.clusterId()) && request.nodeId() == brokerId);
     registry.register(

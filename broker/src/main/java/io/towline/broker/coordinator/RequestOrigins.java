@@ -3,23 +3,111 @@ package io.towline.broker.coordinator;
 import io.netty.util.AttributeKey;
 import io.towline.coordinator.shard.RequestOrder;
 import io.towline.coordinator.shard.SenderConnection;
+import io.towline.network.ApiRegistry;
 import io.towline.network.Connection;
 import io.towline.network.Exchange;
+import io.towline.protocol.ApiKey;
+import io.towline.protocol.Request;
+import io.towline.protocol.Response;
+import io.towline.protocol.message.common.ApiVersionsRequest;
+import io.towline.protocol.message.group.OffsetCommitRequest;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** Describes a request's connection to a coordinator's {@link RequestOrder}. */
+/**
+ * Describes a request's connection and client to a coordinator's {@link RequestOrder}.
+ * journal/delayed-requests.md lists what each client does.
+ */
 public final class RequestOrigins {
   private static final AttributeKey<SenderConnection> CONNECTION =
       AttributeKey.valueOf(RequestOrigins.class, "connection");
+  private static final AttributeKey<Handshake> HANDSHAKE =
+      AttributeKey.valueOf(RequestOrigins.class, "handshake");
+
+  // The latest versions of kafkajs 2.2.4.
+  private static final int KAFKAJS_HANDSHAKE_VERSION = 2;
+  private static final int KAFKAJS_COMMIT_VERSION = 5;
+  private static final int KAFKAJS_TRANSACTION_VERSION = 1;
+
+  /**
+   * The clients with this version of the transaction requests start every connection with
+   * ApiVersions.
+   */
+  private static final int NEGOTIATED_TRANSACTION_VERSION = 3;
+
+  /** A connection's first ApiVersions request. */
+  private record Handshake(short version, int correlationId, boolean isLibrdkafka) {}
 
   private RequestOrigins() {}
+
+  /** Returns a view of {@code registry} that records the ApiVersions request of each connection. */
+  public static ApiRegistry recordHandshakes(ApiRegistry registry) {
+    return new ApiRegistry() {
+      @Override
+      public <Q extends Request<R>, R extends Response> void register(
+          Class<Q> requestType, Consumer<Exchange<Q, R>> handler) {
+        registry.register(
+            requestType,
+            exchange -> {
+              if (exchange.request() instanceof ApiVersionsRequest request) {
+                exchange
+                    .connection()
+                    .attributes()
+                    .attr(HANDSHAKE)
+                    .setIfAbsent(
+                        new Handshake(
+                            exchange.version(), exchange.correlationId(), isLibrdkafka(request)));
+              }
+              handler.accept(exchange);
+            });
+      }
+    };
+  }
 
   /** Must be called by the handler of {@code exchange}. */
   public static RequestOrder.Origin createOrigin(Exchange<?, ?> exchange, Object sender) {
     Connection connection = exchange.connection();
+    Handshake handshake = connection.attributes().attr(HANDSHAKE).get();
+    int firstCorrelationId =
+        handshake != null && handshake.isLibrdkafka
+            ? handshake.correlationId
+            : SenderConnection.NO_CORRELATION_ID;
     return new RequestOrder.Origin(
         sender,
         connection.getOrCreateAttribute(
-            CONNECTION, () -> new SenderConnection(connection.getOpenTimeMs(), connection::close)),
-        exchange.api());
+            CONNECTION,
+            () ->
+                new SenderConnection(
+                    connection.getOpenTimeMs(),
+                    firstCorrelationId,
+                    connection::isOpen,
+                    connection::close)),
+        exchange.api(),
+        exchange.correlationId(),
+        isRetried(exchange, handshake),
+        handshake == null
+            && (exchange.api() == ApiKey.OFFSET_COMMIT
+                || exchange.version() < NEGOTIATED_TRANSACTION_VERSION));
+  }
+
+  /** Returns false for kafkajs and for librdkafka's admin client, which fail at a refusal. */
+  private static boolean isRetried(Exchange<?, ?> exchange, @Nullable Handshake handshake) {
+    // kafkajs sends no software name, and no ApiVersions when it reconnects.
+    boolean mayBeKafkajs =
+        handshake == null
+            || (handshake.version == KAFKAJS_HANDSHAKE_VERSION && handshake.correlationId == 0);
+    if (exchange.request() instanceof OffsetCommitRequest commit) {
+      return handshake != null && handshake.isLibrdkafka
+          ? !commit.memberId().isEmpty()
+          : !mayBeKafkajs || exchange.version() > KAFKAJS_COMMIT_VERSION;
+    }
+    return !mayBeKafkajs
+        || exchange.api() == ApiKey.INIT_PRODUCER_ID
+        || exchange.version() > KAFKAJS_TRANSACTION_VERSION;
+  }
+
+  private static boolean isLibrdkafka(ApiVersionsRequest request) {
+    String software = request.clientSoftwareName() + " " + request.clientSoftwareVersion();
+    return software.contains("rdkafka") || software.startsWith("confluent-kafka-");
   }
 }

@@ -22,7 +22,6 @@ import io.towline.protocol.message.transaction.TxnOffsetCommitResponse;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -95,26 +94,27 @@ record CommitHandlers(
   private void handleCommit(Exchange<OffsetCommitRequest, OffsetCommitResponse> exchange) {
     Commit commit = resolveCommit(exchange, exchange.request());
     OffsetCommitRequest filtered = commit.filterPartitions();
+    if (!exchange.caller().authorize(AclOperation.READ, ResourceType.GROUP, filtered.groupId())) {
+      exchange.sendResponse(commit.reportRefusal(ErrorCode.GROUP_AUTHORIZATION_FAILED));
+      return;
+    }
     RequestOrder.Origin origin =
-        RequestOrigins.createOrigin(
-            exchange, Objects.hash(filtered.groupId(), filtered.memberId()));
+        RequestOrigins.createOrigin(exchange, filtered.memberId().hashCode());
     short version = exchange.version();
+    CompletableFuture<OffsetCommitResponse> response =
+        requests
+            .coordinator()
+            .runInOrder(
+                filtered.groupId(),
+                origin,
+                (shard, _) -> shard.checkCommitOrder(filtered, origin),
+                shard -> {
+                  List<ErrorCode> outcomes = shard.commitOffsets(filtered, version);
+                  shard.recordCommitOrder(filtered, origin);
+                  return CompletableFuture.completedFuture(commit.reportOutcomes(outcomes));
+                });
     Responses.respond(
-        exchange,
-        requests.run(
-            exchange,
-            AclOperation.READ,
-            filtered.groupId(),
-            shard -> {
-              if (shard.detectDelayedCommit(filtered, origin)) {
-                // A consumer pipelines its commits, so only a new connection shows that it has seen
-                // a refusal.
-                exchange.connection().close();
-                throw new ApiException(ErrorCode.NOT_COORDINATOR);
-              }
-              return commit.reportOutcomes(shard.commitOffsets(filtered, version));
-            },
-            refused -> commit.reportRefusal(refused.error())));
+        exchange, Responses.recover(response, refused -> commit.reportRefusal(refused.error())));
   }
 
   private void handleTransactionalCommit(
@@ -146,11 +146,11 @@ record CommitHandlers(
       return CompletableFuture.completedFuture(List.of());
     }
     boolean sharesEpoch = exchange.version() < IMPLICIT_ADDITION_VERSION;
+    // A key with each transaction's own epoch would evict the other producers' keys.
     RequestOrder.Origin origin =
-        sharesEpoch
-            ? RequestOrigins.createOrigin(
-                exchange, new ProducerIdentity(request.producerId(), request.producerEpoch()))
-            : null;
+        RequestOrigins.createOrigin(
+            exchange,
+            new ProducerIdentity(request.producerId(), sharesEpoch ? request.producerEpoch() : -1));
     return transactions
         .verifyProducer(request, sharesEpoch)
         .thenCompose(writer ->

@@ -1,7 +1,5 @@
 package io.towline.coordinator.shard;
 
-import static java.util.Objects.requireNonNull;
-
 import io.towline.config.Config;
 import io.towline.config.Setting;
 import io.towline.config.resource.MemoryPool;
@@ -11,7 +9,6 @@ import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.MalformedInputException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -34,6 +31,10 @@ import org.slf4j.LoggerFactory;
 public class Coordinator<S extends Shard> {
 
   private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
+
+  /** The FIN of an abandoned connection follows its last request within a round trip. */
+  private static final long HOLD_MS = 1_000;
+
   private static final long RELOAD_DELAY_MS = 500;
   private static final long LOAD_WAIT_MS = 1_000;
   private static final long LOAD_POLL_INTERVAL_MS = 50;
@@ -47,9 +48,11 @@ public class Coordinator<S extends Shard> {
   /** A partition that this broker leads. It has no runtime while it loads. */
   private final class LedPartition {
     final CoordinatorLog log;
+    final RequestOrder order;
     @Nullable ShardRuntime<S> runtime;
 
-    LedPartition(CoordinatorLog log) {
+    LedPartition(CoordinatorLog log, RequestOrder order) {
+      this.order = order;
       this.log = log;
     }
   }
@@ -60,9 +63,6 @@ public class Coordinator<S extends Shard> {
   private final CoordinatorEnvironment environment;
   private final Map<Integer, LedPartition> partitions = new TreeMap<>();
   private final StateMemory memory;
-
-  /** By index, for the partitions that this process has led at any time. */
-  private final Map<Integer, RequestOrder> requestOrders = new HashMap<>();
 
   protected Coordinator(
       String topicName,
@@ -91,11 +91,14 @@ public class Coordinator<S extends Shard> {
   /** Starts loading a partition for a new leader epoch. */
   public void handleElection(int partitionIndex, CoordinatorLog log) {
     environment.execute(() -> {
+      LedPartition previous = partitions.get(partitionIndex);
       unloadPartition(partitionIndex);
-      requestOrders
-          .computeIfAbsent(partitionIndex, _ -> new RequestOrder())
-          .recordElection(log.leaderEpoch(), environment.getNowMs());
-      var partition = new LedPartition(log);
+      var partition =
+          new LedPartition(
+              log,
+              previous != null && log.leaderEpoch() <= previous.log.leaderEpoch() + 1
+                  ? previous.order
+                  : new RequestOrder(log.leaderEpoch(), environment.getNowMs()));
       partitions.put(partitionIndex, partition);
       loadPartition(partitionIndex, partition);
     });
@@ -155,17 +158,51 @@ public class Coordinator<S extends Shard> {
       String key,
       RequestOrder.@Nullable Origin origin,
       Function<S, CompletableFuture<T>> operation) {
-    return runDeferred(
-        key,
-        Access.WRITE,
-        shard -> {
-          if (origin != null) {
-            requireNonNull(requireNonNull(findPartition(key)).runtime)
-                .getRequestOrder()
-                .admitRequest(origin, environment.getNowMs());
-          }
-          return operation.apply(shard);
-        });
+    return origin == null
+        ? runDeferred(key, Access.WRITE, operation)
+        : runInOrder(key, origin, (_, order) -> order.admitRequest(origin), operation);
+  }
+
+  /** Runs an operation that may write, if {@code check} admits {@code origin}. */
+  public <T> CompletableFuture<T> runInOrder(
+      String key,
+      RequestOrder.Origin origin,
+      BiFunction<S, RequestOrder, RequestOrder.Verdict> check,
+      Function<S, CompletableFuture<T>> operation) {
+    var response = new CompletableFuture<T>();
+    environment.execute(() -> checkOrder(key, origin, check, operation, response));
+    return response;
+  }
+
+  private <T> void checkOrder(
+      String key,
+      RequestOrder.Origin origin,
+      BiFunction<S, RequestOrder, RequestOrder.Verdict> check,
+      Function<S, CompletableFuture<T>> operation,
+      CompletableFuture<T> response) {
+    LedPartition partition = findPartition(key);
+    RequestOrder.Verdict verdict =
+        partition == null || partition.runtime == null
+            ? RequestOrder.Verdict.ADMIT
+            : check.apply(partition.runtime.getShard(), partition.order);
+    long nowMs = environment.getNowMs();
+    switch (verdict) {
+      case ADMIT -> runOn(partition, Access.WRITE, operation, response);
+      case REFUSE ->
+          response.completeExceptionally(
+              new ApiException(origin.connection().refuseRequest(origin.api(), nowMs)));
+      case HOLD ->
+          environment.schedule(
+              HOLD_MS,
+              () -> {
+                if (origin.connection().isOpen()) {
+                  origin.connection().confirmClient(nowMs);
+                  checkOrder(key, origin, check, operation, response);
+                } else {
+                  response.completeExceptionally(new ApiException(ErrorCode.NOT_COORDINATOR));
+                }
+              });
+    }
   }
 
   /** Runs an operation that may write on the partition {@code partitionIndex}. */
@@ -278,7 +315,7 @@ public class Coordinator<S extends Shard> {
                 memory,
                 partition.log,
                 contents,
-                requireNonNull(requestOrders.get(partitionIndex)),
+                partition.order,
                 reason -> reloadPartition(partitionIndex, partition, reason));
       } catch (MalformedInputException e) {
         // Serving without a record could return an older offset, or revive a fenced producer.
@@ -299,11 +336,7 @@ public class Coordinator<S extends Shard> {
 
   private void unloadPartition(int partitionIndex) {
     LedPartition partition = partitions.remove(partitionIndex);
-    if (partition == null) {
-      return;
-    }
-    requireNonNull(requestOrders.get(partitionIndex)).recordResignation(environment.getNowMs());
-    if (partition.runtime != null) {
+    if (partition != null && partition.runtime != null) {
       partition.runtime.close(ErrorCode.NOT_COORDINATOR);
     }
   }

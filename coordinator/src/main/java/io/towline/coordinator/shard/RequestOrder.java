@@ -2,102 +2,145 @@ package io.towline.coordinator.shard;
 
 import static java.util.Objects.requireNonNull;
 
-import io.towline.protocol.ApiException;
+import io.towline.coordinator.record.OffsetKey;
 import io.towline.protocol.ApiKey;
-import io.towline.protocol.ErrorCode;
-import java.lang.ref.WeakReference;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
-import org.jspecify.annotations.Nullable;
+import java.util.Map;
+import java.util.Set;
 
 /**
- * Refuses a request that may have been overtaken by its own retry. A client closes its connection
- * when a request times out, so such a request arrives on an older connection than its sender's
- * latest. A client that still uses the older one retries there, and is then admitted. See
+ * Detects a request that may have been overtaken by its own retry, during one uninterrupted
+ * leadership of a partition. A client closes its connection when a request times out, so such a
+ * request arrives on an older connection than its sender's latest, or than this leadership. See
  * journal/delayed-requests.md.
  */
 public final class RequestOrder {
   private static final int MAX_SENDER_COUNT = 1_000;
 
+  /** What to do with a request. */
+  public enum Verdict {
+    ADMIT,
+    /** Admit it if its connection stays open for a while. */
+    HOLD,
+    REFUSE
+  }
+
   /**
    * Where a request came from.
    *
    * @param sender a small key that is equal for the requests that must stay in order
+   * @param isRetried whether the client repeats the request after a refusal
+   * @param mayPrecedeAccept whether the request may have been sent before this broker accepted its
+   *     connection
    */
-  public record Origin(Object sender, SenderConnection connection, ApiKey api) {}
+  public record Origin(
+      Object sender,
+      SenderConnection connection,
+      ApiKey api,
+      int correlationId,
+      boolean isRetried,
+      boolean mayPrecedeAccept) {}
+
+  private record LatestCommit(Object sender, long minSendTimeMs, int firstCorrelationId) {}
+
+  /** The bound on each producer's latest request, least recently used first. */
+  private final LinkedHashMap<Object, Long> minSendTimesMs = new LinkedHashMap<>();
 
   /**
-   * A sender's latest request.
-   *
-   * @param connection null unless the sender is a producer; weak, since it may have closed
+   * By stored offset, since consumers without a member id share a sender but not their partitions.
    */
-  private record LatestRequest(
-      long minSendTimeMs, @Nullable WeakReference<SenderConnection> connection) {}
+  private final Map<OffsetKey, LatestCommit> latestCommits = new HashMap<>();
 
-  /** By sender, least recently used first. */
-  private final LinkedHashMap<Object, LatestRequest> latestRequests = new LinkedHashMap<>();
+  /** Until this time, another coordinator may have served a retry. */
+  private final long electionTimeMs;
 
-  /** Applies to the senders that are not in {@code latestRequests}. */
-  private long defaultMinSendTimeMs = Long.MIN_VALUE;
+  private long evictedSendTimeMs = Long.MIN_VALUE;
 
-  private boolean hasEvicted;
-  private int leaderEpoch = -1;
-  private long resignationTimeMs = Long.MAX_VALUE;
-
-  void recordResignation(long nowMs) {
-    resignationTimeMs = Math.min(resignationTimeMs, nowMs);
+  RequestOrder(int leaderEpoch, long nowMs) {
+    electionTimeMs = leaderEpoch == 0 ? Long.MIN_VALUE : nowMs;
   }
 
-  /**
-   * Stops trusting the senders' connections if another coordinator may have served their retries.
-   * It closes those of producers: kafkajs reconnects, but would not retry after a refusal.
-   */
-  void recordElection(int epoch, long nowMs) {
-    boolean hasReturned = leaderEpoch >= 0 && epoch > leaderEpoch + 1;
-    if (hasReturned) {
-      for (LatestRequest latest : latestRequests.values()) {
-        SenderConnection connection = latest.connection == null ? null : latest.connection.get();
-        if (connection != null) {
-          connection.close();
-        }
-      }
-      latestRequests.replaceAll((_, _) -> new LatestRequest(nowMs, null));
-      defaultMinSendTimeMs = hasEvicted ? nowMs : Math.min(resignationTimeMs, nowMs);
-    }
-    leaderEpoch = epoch;
-    resignationTimeMs = Long.MAX_VALUE;
-  }
-
-  /**
-   * Throws {@link ApiException} with an error that clients retry on the same connection, unless the
-   * request is in order.
-   */
-  void admitRequest(Origin origin, long nowMs) {
-    if (!recordRequest(origin, new WeakReference<>(origin.connection))) {
-      origin.connection.recordRefusal(origin.api, nowMs);
-      throw new ApiException(ErrorCode.COORDINATOR_LOAD_IN_PROGRESS);
-    }
-  }
-
-  /** Returns false if the sender may have used a newer connection. */
-  public boolean recordRequest(Origin origin) {
-    return recordRequest(origin, null);
-  }
-
-  private boolean recordRequest(
-      Origin origin, @Nullable WeakReference<SenderConnection> connection) {
+  /** Checks a producer's request, and records it if it is admitted. */
+  Verdict admitRequest(Origin origin) {
     long minSendTimeMs = origin.connection.recordRequest(origin.api);
-    LatestRequest latest = latestRequests.get(origin.sender);
-    if (minSendTimeMs < (latest == null ? defaultMinSendTimeMs : latest.minSendTimeMs)) {
-      return false;
+    Long latestMs = minSendTimesMs.get(origin.sender);
+    if (latestMs != null && minSendTimeMs < latestMs) {
+      return Verdict.REFUSE;
     }
-    latestRequests.putLast(origin.sender, new LatestRequest(minSendTimeMs, connection));
-    if (latestRequests.size() > MAX_SENDER_COUNT) {
-      hasEvicted = true;
-      defaultMinSendTimeMs =
-          Math.max(
-              defaultMinSendTimeMs,
-              requireNonNull(latestRequests.pollFirstEntry()).getValue().minSendTimeMs);
+    if (minSendTimeMs < electionTimeMs
+        || (latestMs == null && minSendTimeMs < evictedSendTimeMs)
+        || (origin.mayPrecedeAccept && !origin.connection.isConfirmed())) {
+      return judgeUnknownOrder(origin);
     }
-    return true;
+    minSendTimesMs.putLast(origin.sender, minSendTimeMs);
+    if (minSendTimesMs.size() > MAX_SENDER_COUNT) {
+      evictedSendTimeMs =
+          Math.max(evictedSendTimeMs, requireNonNull(minSendTimesMs.pollFirstEntry()).getValue());
+    }
+    return Verdict.ADMIT;
+  }
+
+  /** Checks an OffsetCommit that changes the stored offsets of {@code changedKeys}. */
+  public Verdict checkCommit(
+      Origin origin, Collection<OffsetKey> changedKeys, boolean lowersOffset) {
+    if (changedKeys.isEmpty()) {
+      return Verdict.ADMIT;
+    }
+    long minSendTimeMs = origin.connection.recordRequest(origin.api);
+    boolean isOrderUnknown = minSendTimeMs < electionTimeMs;
+    for (OffsetKey key : changedKeys) {
+      LatestCommit latest = latestCommits.get(key);
+      if (latest != null
+          && latest.sender.equals(origin.sender)
+          && minSendTimeMs < latest.minSendTimeMs) {
+        if (origin.connection.getFirstCorrelationId() == SenderConnection.NO_CORRELATION_ID
+            || origin.correlationId < latest.firstCorrelationId) {
+          return Verdict.REFUSE;
+        }
+        // The newer connection does not continue this one's correlation ids, so it is another
+        // client's.
+        isOrderUnknown = true;
+      }
+    }
+    if (isOrderUnknown) {
+      return judgeUnknownOrder(origin);
+    }
+    // After a refusal, the client's next connection would be as uncertain as this one.
+    return lowersOffset && origin.mayPrecedeAccept && !origin.connection.isConfirmed()
+        ? Verdict.HOLD
+        : Verdict.ADMIT;
+  }
+
+  /** Records the OffsetCommit that has stored the offsets of {@code keys}. */
+  public void recordCommit(Origin origin, Collection<OffsetKey> keys) {
+    var commit =
+        new LatestCommit(
+            origin.sender,
+            origin.connection.recordRequest(origin.api),
+            origin.connection.getFirstCorrelationId());
+    // An older connection may repeat the stored value, which does not make it the latest.
+    keys.forEach(key ->
+        latestCommits.merge(
+            key,
+            commit,
+            (previous, _) ->
+                previous.sender.equals(commit.sender)
+                        && previous.minSendTimeMs > commit.minSendTimeMs
+                    ? previous
+                    : commit));
+  }
+
+  /**
+   * Returns a view of the keys with a recorded commit, from which the shard removes deleted
+   * offsets.
+   */
+  public Set<OffsetKey> getCommittedKeys() {
+    return latestCommits.keySet();
+  }
+
+  private static Verdict judgeUnknownOrder(Origin origin) {
+    return origin.isRetried ? Verdict.REFUSE : Verdict.HOLD;
   }
 }

@@ -12,6 +12,7 @@ import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.common.ApiVersionsRequest;
+import io.towline.protocol.message.common.ApiVersionsRequestBuilder;
 import io.towline.protocol.message.data.InitProducerIdRequest;
 import io.towline.protocol.message.data.InitProducerIdResponse;
 import io.towline.protocol.message.data.ProduceRequest;
@@ -62,7 +63,10 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 class DelayedRequestTest {
   private static final int BROKER_ID = 101;
   private static final int OTHER_BROKER_ID = 102;
+  private static final int UNUSED_BROKER_ID = 103;
   private static final int VERSION = 3;
+  private static final int KAFKA_PYTHON_VERSION = 2;
+  private static final int EPOCH_BUMP_VERSION = 5;
   private static final int MARKER_VERSION = 1;
 
   @TempDir static Path directory;
@@ -130,10 +134,82 @@ class DelayedRequestTest {
     assertThat(readState()).isEqualTo(TransactionState.ONGOING);
     abandoned.send(createEnd(true), VERSION);
     reopened.send(createEnd(true), VERSION);
-    assertThatThrownBy(() -> latest.send(createEnd(true), VERSION)).isInstanceOf(IOException.class);
+    // kafka-python hangs if the coordinator closes its connection.
+    assertThat(latest.send(createEnd(true), VERSION).errorCode())
+        .isEqualTo(ErrorCode.COORDINATOR_LOAD_IN_PROGRESS.code());
     openConnection();
     endTransaction(false);
     assertCommittedValues("first");
+  }
+
+  @Test
+  void delayedCommitIsRefusedByACoordinatorThatHasNotSeenItsProducer() throws Exception {
+    WireConnection delayed = openConnection(UNUSED_BROKER_ID);
+    openConnection();
+    commitFirstAndBeginSecond();
+    movePartition(TransactionCoordinator.TOPIC, UNUSED_BROKER_ID);
+    assertThat(readState()).isEqualTo(TransactionState.ONGOING);
+
+    delayed.send(createEnd(true), VERSION);
+
+    movePartition(TransactionCoordinator.TOPIC, BROKER_ID);
+    endTransaction(false);
+    assertCommittedValues("first");
+  }
+
+  @Test
+  void delayedCommitIsRefusedAsTheFirstRequestOfItsConnection() throws Exception {
+    commitFirstAndBeginSecond();
+
+    try (var acceptedLate = new WireConnection(cluster.getNode(BROKER_ID))) {
+      acceptedLate.send(createEnd(true), KAFKA_PYTHON_VERSION);
+    }
+
+    endTransaction(false);
+    assertCommittedValues("first");
+  }
+
+  @Test
+  void delayedOffsetDoesNotReplaceALaterOneOfItsTransaction() throws Exception {
+    writeOffset(1);
+    connections.getLast().send(createOffsetCommit(2), EPOCH_BUMP_VERSION);
+
+    abandoned.send(createOffsetCommit(1), EPOCH_BUMP_VERSION);
+
+    endTransaction(true);
+    cluster.waitUntil("the markers", () -> readState() == TransactionState.COMPLETE_COMMIT);
+    assertThat(group.readCommittedOffsets()).isEqualTo(Map.of(0, 2L));
+  }
+
+  @Test
+  void librdkafkaAdminRewindsAfterAnotherClientsCommit() throws Exception {
+    try (var admin = new WireConnection(cluster.getNode(BROKER_ID))) {
+      admin.send(
+          new ApiVersionsRequestBuilder()
+              .setClientSoftwareName("librdkafka")
+              .setClientSoftwareVersion("2.14.0")
+              .build(),
+          VERSION);
+      openConnection();
+      commitOffset(10);
+
+      admin.send(createPlainCommit(3), VERSION);
+    }
+
+    assertThat(group.readCommittedOffsets()).isEqualTo(Map.of(0, 3L));
+  }
+
+  @Test
+  void kafkajsRewindsAfterItsCoordinatorHasReturned() throws Exception {
+    // kafkajs sends no ApiVersions when it reconnects.
+    connections.add(new WireConnection(cluster.getNode(BROKER_ID)));
+    commitOffset(10);
+    movePartition(GroupCoordinator.TOPIC, OTHER_BROKER_ID);
+    movePartition(GroupCoordinator.TOPIC, BROKER_ID);
+
+    commitOffset(3);
+
+    assertThat(group.readCommittedOffsets()).isEqualTo(Map.of(0, 3L));
   }
 
   @Test
@@ -213,24 +289,21 @@ class DelayedRequestTest {
   @Test
   void delayedOffsetCommitsDoNotLowerTheOffset() throws Exception {
     commitOffset(3);
-    // The close runs as a task of the event loop, so a refusal can precede it.
-    assertThatThrownBy(
-            () -> {
-              for (int count = 0; count < 3; count++) {
-                var response = abandoned.send(createPlainCommit(1), VERSION);
-                assertThat(response.topics().getFirst().partitions().getFirst().errorCode())
-                    .isEqualTo(ErrorCode.NOT_COORDINATOR.code());
-              }
-            })
-        .isInstanceOf(IOException.class);
-    assertThat(group.readCommittedOffsets()).isEqualTo(Map.of(0, 3L));
 
-    WireConnection pooled = connections.getLast();
+    assertCommitIsRefused(1);
+
+    assertThat(group.readCommittedOffsets()).isEqualTo(Map.of(0, 3L));
+  }
+
+  @Test
+  void delayedOffsetCommitDoesNotUndoARewind() throws Exception {
+    commitOffset(4);
     openConnection();
     commitOffset(2);
+
+    assertCommitIsRefused(4);
+
     assertThat(group.readCommittedOffsets()).isEqualTo(Map.of(0, 2L));
-    pooled.send(createPlainCommit(4), VERSION);
-    assertThat(group.readCommittedOffsets()).isEqualTo(Map.of(0, 4L));
   }
 
   @Test
@@ -239,6 +312,19 @@ class DelayedRequestTest {
     abandoned.send(createEnd(true), VERSION);
     assertThat(abandoned.send(createEnd(true), VERSION).errorCode()).isZero();
     assertCommittedValues("first");
+  }
+
+  private void assertCommitIsRefused(long offset) {
+    // The close runs as a task of the event loop, so a refusal can precede it.
+    assertThatThrownBy(
+            () -> {
+              for (int count = 0; count < 3; count++) {
+                var response = abandoned.send(createPlainCommit(offset), VERSION);
+                assertThat(response.topics().getFirst().partitions().getFirst().errorCode())
+                    .isEqualTo(ErrorCode.NOT_COORDINATOR.code());
+              }
+            })
+        .isInstanceOf(IOException.class);
   }
 
   private static void createTopic(String topic) throws Exception {
@@ -251,8 +337,12 @@ class DelayedRequestTest {
 
   /** Opens the producer's next connection. The broker orders connections by their millisecond. */
   private WireConnection openConnection() throws Exception {
+    return openConnection(BROKER_ID);
+  }
+
+  private WireConnection openConnection(int brokerId) throws Exception {
     Thread.sleep(2);
-    var connection = new WireConnection(cluster.getNode(BROKER_ID));
+    var connection = new WireConnection(cluster.getNode(brokerId));
     connections.add(connection);
     connection.send(ApiVersionsRequest.DEFAULT, 0);
     return connection;

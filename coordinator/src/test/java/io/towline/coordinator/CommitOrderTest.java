@@ -1,0 +1,92 @@
+package io.towline.coordinator;
+
+import static io.towline.coordinator.CoordinatorHarness.GROUP;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.coordinator.shard.RequestOrder;
+import io.towline.coordinator.shard.SenderConnection;
+import io.towline.protocol.ApiKey;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.message.group.OffsetCommitRequest;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CommitOrderTest {
+  private final CoordinatorHarness harness = new CoordinatorHarness();
+
+  /** A connection of a client without a member id that does not retry. */
+  private final class Committer {
+    final SenderConnection connection;
+    int correlationId;
+    boolean isOpen = true;
+
+    Committer(int firstCorrelationId) {
+      harness.advance(1);
+      correlationId = firstCorrelationId;
+      connection =
+          new SenderConnection(
+              harness.getNowMs(), firstCorrelationId, () -> isOpen, () -> isOpen = false);
+    }
+
+    CompletableFuture<List<ErrorCode>> commitOffset(int partition, long offset) {
+      var topic =
+          new OffsetCommitRequest.Topic(
+              CoordinatorHarness.TOPIC,
+              CoordinatorHarness.TOPIC_ID,
+              List.of(new OffsetCommitRequest.Partition(partition, offset, -1, "")));
+      var request = new OffsetCommitRequest(GROUP, -1, "", null, -1, List.of(topic));
+      var origin =
+          new RequestOrder.Origin(
+              "", connection, ApiKey.OFFSET_COMMIT, ++correlationId, false, false);
+      CompletableFuture<List<ErrorCode>> response =
+          harness.coordinator.runInOrder(
+              GROUP,
+              origin,
+              (shard, _) -> shard.checkCommitOrder(request, origin),
+              shard -> {
+                List<ErrorCode> outcomes = shard.commitOffsets(request, (short) 9);
+                shard.recordCommitOrder(request, origin);
+                return CompletableFuture.completedFuture(outcomes);
+              });
+      harness.advance(0);
+      return response;
+    }
+  }
+
+  @Test
+  void ordersNoCommitsOfDifferentPartitions() {
+    var older = new Committer(1);
+    assertThat(older.commitOffset(0, 5)).isCompleted();
+    assertThat(new Committer(100).commitOffset(1, 5)).isCompleted();
+
+    assertThat(older.commitOffset(0, 3)).isCompleted();
+  }
+
+  @Test
+  void refusesAConnectionWhoseCorrelationIdsANewerOneContinues() {
+    var abandoned = new Committer(1);
+    assertThat(new Committer(4).commitOffset(0, 5)).isCompleted();
+
+    assertThat(abandoned.commitOffset(0, 5)).isCompleted();
+    assertThat(abandoned.commitOffset(0, 3)).isCompletedExceptionally();
+
+    assertThat(abandoned.isOpen).isFalse();
+    assertThat(harness.fetchOffset()).isCompletedWithValue(5L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 3", "false, 5"})
+  void appliesAHeldCommitOnlyIfItsConnectionStaysOpen(boolean staysOpen, long expectedOffset) {
+    var older = new Committer(1);
+    assertThat(new Committer(1).commitOffset(0, 5)).isCompleted();
+
+    assertThat(older.commitOffset(0, 3)).isNotDone();
+    older.isOpen = staysOpen;
+    harness.advance(1000);
+
+    assertThat(harness.fetchOffset()).isCompletedWithValue(expectedOffset);
+  }
+}
