@@ -13,7 +13,7 @@ replaced a new one, and an InitProducerId fenced its own producer.
 |---|---|---|
 | Java | Closes the connection | Retries |
 | librdkafka | Closes it, with the default `socket.max.fails=1` | Retries |
-| kafka-python 2.3.0 | Closes it | Retries |
+| kafka-python 2.3.0 | Closes it | Retries, but hangs after any error of TxnOffsetCommit |
 | kafkajs 2.2.4 | Keeps it, so TCP keeps the order | Does not retry EndTxn or AddOffsetsToTxn |
 
 We read the sources, and ran the last three while the coordinator moved away and back, between two transactions and inside one.
@@ -45,6 +45,7 @@ known producers, and hung kafka-python. So where the order is merely unknown, th
 | Client | Recognized by | What remains |
 |---|---|---|
 | kafkajs | Its request versions, and ApiVersions 2 with correlation id 0, or none | Nothing for kafkajs, which keeps its connection after a timeout |
+| kafka-python's TxnOffsetCommit | Its version, and its software name or no ApiVersions | A request that is delayed across a move or with its connection's setup, and whose FIN is over 1 s later still |
 | librdkafka without a member id | Its software name. A newer connection is the same client's if it continues the correlation ids | A commit that is delayed across a coordinator's move, and whose FIN is over 1 s later still |
 
 ## Markers

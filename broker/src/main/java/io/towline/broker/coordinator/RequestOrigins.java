@@ -36,7 +36,8 @@ public final class RequestOrigins {
   private static final int NEGOTIATED_TRANSACTION_VERSION = 3;
 
   /** A connection's first ApiVersions request. */
-  private record Handshake(short version, int correlationId, boolean isLibrdkafka) {}
+  private record Handshake(
+      short version, int correlationId, boolean isLibrdkafka, boolean isKafkaPython) {}
 
   private RequestOrigins() {}
 
@@ -56,7 +57,10 @@ public final class RequestOrigins {
                     .attr(HANDSHAKE)
                     .setIfAbsent(
                         new Handshake(
-                            exchange.version(), exchange.correlationId(), isLibrdkafka(request)));
+                            exchange.version(),
+                            exchange.correlationId(),
+                            isLibrdkafka(request),
+                            request.clientSoftwareName().equals("kafka-python")));
               }
               handler.accept(exchange);
             });
@@ -90,16 +94,20 @@ public final class RequestOrigins {
                 || exchange.version() < NEGOTIATED_TRANSACTION_VERSION));
   }
 
-  /** Returns false for kafkajs and for librdkafka's admin client, which fail at a refusal. */
+  /** Returns false where kafkajs, kafka-python or librdkafka's admin client fails at a refusal. */
   private static boolean isRetried(Exchange<?, ?> exchange, @Nullable Handshake handshake) {
     // kafkajs sends no software name, and no ApiVersions when it reconnects.
     boolean mayBeKafkajs =
         handshake == null
             || (handshake.version == KAFKAJS_HANDSHAKE_VERSION && handshake.correlationId == 0);
     if (exchange.request() instanceof OffsetCommitRequest commit) {
-      return handshake != null && handshake.isLibrdkafka
+      return (handshake != null && handshake.isLibrdkafka)
           ? !commit.memberId().isEmpty()
           : !mayBeKafkajs || exchange.version() > KAFKAJS_COMMIT_VERSION;
+    }
+    if (exchange.api() == ApiKey.TXN_OFFSET_COMMIT
+        && (handshake == null || handshake.isKafkaPython)) {
+      return exchange.version() >= NEGOTIATED_TRANSACTION_VERSION;
     }
     return !mayBeKafkajs
         || exchange.api() == ApiKey.INIT_PRODUCER_ID

@@ -151,17 +151,25 @@ record CommitHandlers(
         RequestOrigins.createOrigin(
             exchange,
             new ProducerIdentity(request.producerId(), sharesEpoch ? request.producerEpoch() : -1));
-    return transactions
-        .verifyProducer(request, sharesEpoch)
-        .thenCompose(writer ->
-            requests
-                .coordinator()
-                .runInOrder(
-                    request.groupId(),
-                    origin,
-                    shard ->
-                        CompletableFuture.completedFuture(
-                            shard.commitInTransaction(filtered, writer))));
+    Supplier<CompletableFuture<List<ErrorCode>>> attempt =
+        () ->
+            transactions
+                .verifyProducer(request, sharesEpoch)
+                .thenCompose(writer ->
+                    requests
+                        .coordinator()
+                        .runInOrder(
+                            request.groupId(),
+                            origin,
+                            shard ->
+                                CompletableFuture.completedFuture(
+                                    shard.commitInTransaction(filtered, writer))));
+    return origin.isRetried()
+        ? attempt.get()
+        : transactions.repeatWhileLeading(
+            request.groupId(),
+            () -> exchange.connection().isOpen() && !origin.connection().hasRefused(origin.api()),
+            attempt);
   }
 
   private Commit resolveCommit(Exchange<?, ?> exchange, OffsetCommitRequest request) {

@@ -12,19 +12,24 @@ import io.towline.coordinator.GroupCoordinator;
 import io.towline.coordinator.TransactionalWriter;
 import io.towline.coordinator.shard.Coordinator;
 import io.towline.metadata.Topic;
+import io.towline.network.Futures;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.transaction.TxnOffsetCommitRequest;
 import io.towline.protocol.message.transaction.WriteTxnMarkersRequest;
 import io.towline.protocol.record.RecordBatch;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Makes the partitions of {@code __consumer_offsets} take part in transactions, through their
  * coordinator.
  */
 final class OffsetTransactions {
+  private static final long RETRY_DELAY_MS = 50;
+
   private final GroupCoordinator coordinator;
   private final Replicas replicas;
   private final TransactionVerifier verifier;
@@ -103,6 +108,44 @@ final class OffsetTransactions {
           }
         });
     return verified;
+  }
+
+  /**
+   * Runs {@code attempt} for a client that does not retry. It is repeated after a retriable error
+   * while {@code mayRepeat} holds and this broker leads the group's partition, for at most the
+   * commit timeout.
+   */
+  <T> CompletableFuture<T> repeatWhileLeading(
+      String groupId, BooleanSupplier mayRepeat, Supplier<CompletableFuture<T>> attempt) {
+    long deadlineMs = scheduler.getNowMs() + timeoutMs;
+    return repeatAttempt(
+        () -> scheduler.getNowMs() < deadlineMs && isLeading(groupId) && mayRepeat.getAsBoolean(),
+        attempt);
+  }
+
+  private <T> CompletableFuture<T> repeatAttempt(
+      BooleanSupplier mayRepeat, Supplier<CompletableFuture<T>> attempt) {
+    return attempt
+        .get()
+        .exceptionallyCompose(failure -> {
+          if (Futures.unwrapFailure(failure) instanceof ApiException refused
+              && refused.error().isRetriable()
+              && mayRepeat.getAsBoolean()) {
+            var delay = new CompletableFuture<Boolean>();
+            scheduler.schedule(() -> delay.complete(true), RETRY_DELAY_MS);
+            return delay.thenCompose(_ -> repeatAttempt(mayRepeat, attempt));
+          }
+          return CompletableFuture.failedFuture(failure);
+        });
+  }
+
+  private boolean isLeading(String groupId) {
+    Topic topic = replicas.getBroker().getImage().getTopic(GroupCoordinator.TOPIC);
+    return topic != null
+        && topic
+                .requirePartition(Coordinator.getPartitionIndex(groupId, topic.partitionCount()))
+                .leader()
+            == replicas.getBroker().getId();
   }
 
   /** Appends {@code marker} and applies it to the offsets. Returns an error of WriteTxnMarkers. */

@@ -65,6 +65,11 @@ public final class SenderConnection {
     isConfirmed = true;
   }
 
+  /** Returns whether the latest request of {@code api} was refused for its order. */
+  public synchronized boolean hasRefused(ApiKey api) {
+    return refusalTimesMs.containsKey(api);
+  }
+
   synchronized boolean isConfirmed() {
     return isConfirmed;
   }
