@@ -1,5 +1,6 @@
 package io.towline.config;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -54,7 +55,7 @@ public final class ConfigProviders {
       String value =
           switch (config.get(classSetting)) {
             case CLASS_PREFIX + "FileConfigProvider" ->
-                ConfigFile.readProperties(requireAllowedPath(config, prefix, path)).get(name);
+                ConfigFile.readProperties(requireAllowedPath(config, prefix, path), UTF_8).getProperty(name);
             case CLASS_PREFIX + "DirectoryConfigProvider" ->
                 Files.readString(requireAllowedPath(config, prefix, path.resolve(name)));
             case CLASS_PREFIX + "EnvVarConfigProvider" ->

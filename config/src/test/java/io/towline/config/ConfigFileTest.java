@@ -91,6 +91,38 @@ class ConfigFileTest {
   }
 
   @Test
+  void resolvesReferencesProvidersAndAliasesOfOverrides() throws IOException {
+    Path secrets = Files.writeString(directory.resolve("secrets"), "password=real\n");
+    String reference = "${file:%s:password}".formatted(secrets);
+    Path file =
+        Files.writeString(
+            directory.resolve("node.properties"),
+            FILE_PROVIDER + "config.providers=\nnode.id=1\nreplaced=${file:absent:key}\nfirst=" + reference);
+
+    Config config =
+        ConfigFile.load(
+            file,
+            Map.of("config.providers", "file", "broker.id", "2", "replaced", "plain", "second", reference));
+
+    assertThat(config.values())
+        .containsEntry("node.id", "2")
+        .containsEntry("replaced", "plain")
+        .containsEntry("first", "real")
+        .containsEntry("second", "real");
+  }
+
+  @Test
+  void readsAProviderFileAsUtf8AndKeepsTrailingSpaces() throws IOException {
+    Path secrets = Files.writeString(directory.resolve("secrets"), "\ufeffadmin=p\u00e4ss \nj\u00f6rg=other\n");
+    String text = FILE_PROVIDER + "key=<${file:%s:admin}>\n".formatted(secrets);
+
+    assertThat(load(text).values()).containsEntry("key", "<p\u00e4ss >");
+
+    Files.writeString(secrets, "admin=p\u00e4ss\n", StandardCharsets.ISO_8859_1);
+    assertThatThrownBy(() -> load(text)).hasMessageContaining("is not valid UTF-8");
+  }
+
+  @Test
   void refusesUnresolvedAndDisallowedReferences() throws IOException {
     Path secrets = Files.writeString(directory.resolve("secrets"), "password=a\n");
     assertThatThrownBy(() -> load(FILE_PROVIDER + "key=${file:%s:other}\n".formatted(secrets)))

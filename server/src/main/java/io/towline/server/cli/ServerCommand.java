@@ -48,7 +48,7 @@ final class ServerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    return runNode(ConfigFile.load(configFile).withOverrides(overrides), stopsAtEndOfInput);
+    return runNode(ConfigFile.load(configFile, overrides), stopsAtEndOfInput);
   }
 
   /** Runs a node until the process ends. */
