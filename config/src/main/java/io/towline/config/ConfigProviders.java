@@ -22,26 +22,39 @@ public final class ConfigProviders {
           "",
           "Names for ${NAME:[PATH:]KEY} references. config.providers.NAME.class selects stock's FileConfigProvider, DirectoryConfigProvider or EnvVarConfigProvider.");
 
-  private static final String CLASS_PREFIX = "org.apache.kafka.common.config.provider.";
+  private static final int MAX_FILE_BYTES = 4 << 20;
+private static final String CLASS_PREFIX = "org.apache.kafka.common.config.provider.";
   private static final Pattern REFERENCE = Pattern.compile("\\$\\{([^}:]*):(?:([^}:]*):)?([^}]*)}");
 
   private ConfigProviders() {}
 
-  static Config resolveReferences(Config config) {
+  /** Returns whether {@code key} names or configures the providers. */
+  public static boolean isProviderKey(String key) {
+    return key.equals(PROVIDERS.name()) || key.startsWith(PROVIDERS.name() + ".");
+  }
+
+  public static boolean hasReference(String text) {
+    return text.contains("${") && REFERENCE.matcher(text).find();
+  }
+
+  /**
+   * Resolves {@code text}, the value of {@code key}, with the providers of {@code config}, or throws
+   * {@link ConfigException}. A reference to an undeclared provider stays text.
+   */
+  public static String resolveValue(Config config, String key, String text) {
     List<String> providerNames = config.get(PROVIDERS);
-    var resolved = new HashMap<String, String>();
-    config
-        .values()
-        .forEach((key, text) ->
-            resolved.put(
-                key,
-                REFERENCE
-                    .matcher(text)
-                    .replaceAll(reference ->
-                        Matcher.quoteReplacement(
-                            providerNames.contains(reference.group(1))
-                                ? resolveReference(config, key, reference)
-                                : reference.group()))));
+    return REFERENCE
+        .matcher(text)
+        .replaceAll(reference ->
+            Matcher.quoteReplacement(
+                providerNames.contains(reference.group(1))
+                    ? resolveReference(config, key, reference)
+                    : reference.group()));
+  }
+
+  static Config resolveReferences(Config config) {
+    var resolved = new HashMap<>(config.values());
+    resolved.replaceAll((key, text) -> resolveValue(config, key, text));
     return new Config(config.source(), resolved);
   }
 
@@ -49,9 +62,7 @@ public final class ConfigProviders {
     String prefix = PROVIDERS.name() + "." + reference.group(1) + ".";
     var classSetting =
         Setting.defineString(prefix + "class", null, "It selects the config provider.");
-    Path path = Path.of(Objects.toString(reference.group(2), ""));
-    String name = reference.group(3);
-    try {
+    String name = reference.group(3); try { Path path = Path.of(Objects.toString(reference.group(2), ""));
       String value =
           switch (config.get(classSetting)) {
             case CLASS_PREFIX + "FileConfigProvider" ->
@@ -82,13 +93,18 @@ public final class ConfigProviders {
     }
   }
 
-  private static Path requireAllowedPath(Config config, String prefix, Path path) {
+  private static Path requireAllowedPath(Config config, String prefix, Path path) throws IOException {
     var setting = Setting.defineList(prefix + "param.allowed.paths", "", "");
     List<String> allowedPaths = config.get(setting);
     if (!allowedPaths.isEmpty()
         && allowedPaths.stream()
             .noneMatch(allowed -> path.normalize().startsWith(Path.of(allowed).normalize()))) {
       throw config.createError(setting, path + " is outside these paths");
+    }
+    // A dynamic value can name any path, and reading a device or a pipe might never end.
+    if (Files.exists(path) && (!Files.isRegularFile(path) || Files.size(path) > MAX_FILE_BYTES)) {
+      throw new ConfigException(
+          "%s is not a regular file of at most %d bytes".formatted(path, MAX_FILE_BYTES));
     }
     return path;
   }

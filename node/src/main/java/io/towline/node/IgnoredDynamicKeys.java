@@ -1,5 +1,6 @@
 package io.towline.node;
 
+import io.towline.config.ConfigProviders;
 import io.towline.metadata.ConfigResource;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.config.BrokerConfigs;
@@ -64,9 +65,10 @@ public final class IgnoredDynamicKeys implements MetadataListener {
         image.configs().get(ConfigResource.ofBroker(nodeId)));
   }
 
-  private static boolean isApplied(String key) {
+  /** Returns whether the dynamic broker key {@code key} has an effect on a Towline node. */
+public static boolean isApplied(String key) {
     return APPLIED_KEYS.contains(key)
-        || NetworkReconfigurer.isDynamic(key)
+        || ConfigProviders.isProviderKey(key) || NetworkReconfigurer.isDynamic(key)
         || BrokerConfigs.getDefaultSettings().stream()
             .anyMatch(setting -> setting.name().equals(key));
   }

@@ -1,5 +1,7 @@
 package io.towline.node;
 
+import java.util.List;
+import io.towline.metadata.config.NodeOverrides;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
 import io.towline.metadata.ConfigResource;
@@ -19,9 +21,9 @@ public final class NetworkReconfigurer implements MetadataListener {
   private final Network network;
 
   /** Null until the first call of {@link Network#reconfigure}, which completes the start-up. */
-  private @Nullable Map<String, String> applied;
+  private @Nullable Config applied;
 
-  private Configs examined = MetadataImage.EMPTY.configs();
+private List<Map<String, String>> examinedValues = List.of();
 
   public NetworkReconfigurer(Config config, Network network) {
     this.config = config;
@@ -36,20 +38,28 @@ public final class NetworkReconfigurer implements MetadataListener {
   }
 
   @Override
-  @SuppressWarnings("ReferenceEquality") // Images share the configs that did not change.
   public void handleUpdate(MetadataUpdate update) {
     Configs configs = update.image().configs();
-    if (!update.isCaughtUp() || configs == examined) {
+    List<Map<String, String>> values =
+        List.of(
+            configs.get(ConfigResource.CLUSTER_DEFAULT),
+            configs.get(ConfigResource.ofBroker(config.get(NodeSettings.NODE_ID))));
+    if (!update.isCaughtUp() || isExamined(values)) {
       return;
     }
-    examined = configs;
-    var overrides = new HashMap<>(configs.get(ConfigResource.CLUSTER_DEFAULT));
-    overrides.keySet().removeIf(BrokerConfigs::isPerBroker);
-    overrides.putAll(configs.get(ConfigResource.ofBroker(config.get(NodeSettings.NODE_ID))));
-    overrides.keySet().removeIf(key -> !isDynamic(key));
-    if (!overrides.equals(applied)) {
-      applied = overrides;
-      network.reconfigure(config.withOverrides(overrides));
+    examinedValues = values;
+    Config next = NodeOverrides.read(config, update.image()).resolveConfig(NetworkReconfigurer::isDynamic);
+    if (!next.equals(applied)) {
+      applied = next;
+      network.reconfigure(next);
     }
+  }
+
+  /** Compares by identity, so that setting a value again resolves its references again. */
+  @SuppressWarnings("ReferenceEquality")
+  private boolean isExamined(List<Map<String, String>> values) {
+    return !examinedValues.isEmpty()
+        && values.getFirst() == examinedValues.getFirst()
+        && values.getLast() == examinedValues.getLast();
   }
 }

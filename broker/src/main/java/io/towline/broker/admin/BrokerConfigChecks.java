@@ -1,5 +1,13 @@
 package io.towline.broker.admin;
 
+import java.util.Optional;
+import io.towline.metadata.ConfigResource;
+import java.util.HashSet;
+import io.towline.metadata.Configs;
+import io.towline.metadata.config.NodeOverrides;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.util.function.Predicate;
 import io.towline.broker.lifecycle.LifecycleSettings;
 import io.towline.config.Config;
 import io.towline.config.ConfigException;
@@ -21,6 +29,8 @@ import java.util.stream.Collectors;
 
 /** The checks of a dynamic broker config that only the broker itself can make. */
 final class BrokerConfigChecks {
+private static final Logger LOG = LoggerFactory.getLogger(BrokerConfigChecks.class);
+
 
   /** The keys of SASL mechanisms that no Towline listener can enable. */
   private static final Pattern UNUSED_LOGIN_KEY =
@@ -49,13 +59,51 @@ final class BrokerConfigChecks {
       ConfigAccess.requireLocalNode(name, config.get(NodeSettings.NODE_ID));
     }
     changes.forEach((key, value) -> checkKey(image, key, value, name.isEmpty()));
+    Configs stored = image.configs();
+    NodeOverrides overrides =
+        name.isEmpty()
+            ? new NodeOverrides(config, result, stored.get(ConfigResource.ofBroker(config.get(NodeSettings.NODE_ID))))
+            : new NodeOverrides(config, stored.get(ConfigResource.CLUSTER_DEFAULT), result);
+    Set<String> unresolvedKeys = checkReferences(image, overrides, changes.keySet());
+    Predicate<String> isChecked =
+        key -> (NetworkReconfigurer.isDynamic(key) || key.equals(BrokerConfigs.CORDONED_LOG_DIRS))
+            && !(name.isEmpty() && BrokerConfigs.isPerBroker(key))
+            && !unresolvedKeys.contains(key);
     try {
-      Config next = config.withOverrides(result);
+      Config next = overrides.resolveConfig(isChecked);
       network.validate(next);
       checkCordonedDirectories(next);
     } catch (ConfigException e) {
+      // The message may quote any value but a password, and a reference can name any file.
+      if (overrides.listReferencingKeys().stream()
+          .filter(isChecked)
+          .anyMatch(key -> BrokerConfigs.findDynamicType(key) != Setting.Type.PASSWORD)) {
+        LOG.warn("Refused a config change: {}", e.getMessage());
+        throw createError("The resolved values are invalid. The broker's log has the reason.");
+      }
       throw createError(String.valueOf(e.getMessage()));
     }
+  }
+
+  /**
+   * Refuses a change that leaves a reference without a valid value. Returns the unchanged keys that
+   * already had none, which must not block other changes.
+   */
+  private Set<String> checkReferences(MetadataImage image, NodeOverrides next, Set<String> changedKeys) {
+    NodeOverrides previous = NodeOverrides.read(config, image);
+    var unresolvedKeys = new HashSet<String>();
+    for (String key : next.listReferencingKeys()) {
+      Optional<String> error = next.findReferenceError(image, key);
+      if (error.isPresent()) {
+        if (changedKeys.contains(key)
+            || !previous.listReferencingKeys().contains(key)
+            || previous.findReferenceError(image, key).isEmpty()) {
+          throw createError(error.get());
+        }
+        unresolvedKeys.add(key);
+      }
+    }
+    return unresolvedKeys;
   }
 
   private void checkKey(MetadataImage image, String key, String value, boolean isClusterDefault) {

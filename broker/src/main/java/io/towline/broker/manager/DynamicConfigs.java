@@ -33,7 +33,7 @@ final class DynamicConfigs {
     try {
       return setting
           .parser()
-          .apply(requireNonNull(configs.describeNodeKey(image, setting).value()).strip());
+          .apply(configs.getNodeText(image, setting).strip());
     } catch (IllegalArgumentException e) {
       LOG.warn("Ignoring the dynamic value of {}: {}", setting.name(), e.getMessage());
       return config.get(setting);

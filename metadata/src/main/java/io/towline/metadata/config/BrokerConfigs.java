@@ -1,5 +1,7 @@
 package io.towline.metadata.config;
 
+import io.towline.protocol.ErrorCode;
+import io.towline.config.ConfigProviders;
 import io.towline.config.Setting;
 import io.towline.metadata.ConfigResource;
 import io.towline.metadata.MetadataView;
@@ -224,9 +226,16 @@ public final class BrokerConfigs {
   /** Throws {@link ApiException} if a known key has a value that the brokers cannot use. */
   public static void validateValue(MetadataView metadata, String name, String text) {
     // Each broker resolves config providers itself.
-    if (text.contains("${")) {
-      return;
+    if (!ConfigProviders.hasReference(text)) {
+      validateResolvedValue(metadata, name, text);
+    } else if (name.startsWith("towline.")) {
+      throw new ApiException(
+          ErrorCode.INVALID_CONFIG, "%.200s must not have a config provider reference.".formatted(name));
     }
+  }
+
+  /** Like {@link #validateValue}, but a reference in {@code text} is only text. */
+  static void validateResolvedValue(MetadataView metadata, String name, String text) {
     Setting<?> setting = DEFAULT_SETTINGS.get(name);
     try {
       var _ =

@@ -1,5 +1,8 @@
 package io.towline.metadata.config;
 
+import io.towline.config.ConfigProviders;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import io.towline.config.Config;
 import io.towline.config.ConfigException;
 import io.towline.config.NodeSettings;
@@ -25,11 +28,30 @@ import org.slf4j.LoggerFactory;
 public final class EffectiveConfigs {
   private static final Logger LOG = LoggerFactory.getLogger(EffectiveConfigs.class);
 
-  /** A cache of the keys' values without an override, valid for these dynamic broker values. */
+  /**
+   * What replaces a reference that gives no valid value. The next source's value could delete
+   * records that the intended one keeps.
+   */
+  private static final Map<String, String> SAFE_VALUES =
+      Map.of(
+          "log.retention.ms", "-1",
+          "log.retention.bytes", "-1",
+          "log.cleanup.policy", "",
+          "log.cleaner.delete.retention.ms", Long.toString(Long.MAX_VALUE),
+          "log.cleaner.min.compaction.lag.ms", Long.toString(Long.MAX_VALUE),
+          "unclean.leader.election.enable", "false");
+
+  /**
+   * Caches that are valid for these dynamic broker values.
+   *
+   * @param textsByKey the keys' values without an override
+   * @param resolvedTexts the values of the candidates that have a config provider reference
+   */
   private record InheritedValues(
       Map<String, String> nodeValues,
       Map<String, String> clusterValues,
-      Map<ConfigKey<?>, String> textsByKey) {}
+      Map<ConfigKey<?>, String> textsByKey,
+      Map<ConfigEntry.Candidate, String> resolvedTexts) {}
 
   private final Config config;
   private final ConfigResource nodeResource;
@@ -55,8 +77,7 @@ public final class EffectiveConfigs {
       return key.parse(resolveText(metadata, overrides, key));
     }
     return key.parse(
-        getInheritedTexts(metadata)
-            .computeIfAbsent(key, _ -> resolveText(metadata, Map.of(), key)));
+        getInheritedValues(metadata).textsByKey().computeIfAbsent(key, _ -> resolveText(metadata, Map.of(), key)));
   }
 
   /** Returns the value that this node's file or the built-in default gives {@code key}. */
@@ -87,8 +108,51 @@ public final class EffectiveConfigs {
             setting, candidates.getFirst().value(), candidates.getFirst().source(), candidates);
   }
 
+  /**
+   * Returns the value of one of this node's own keys, which must have a default. Unlike {@link
+   * #describeNodeKey}, it resolves references.
+   */
+  public String getNodeText(MetadataView metadata, Setting<?> setting) {
+    return resolveReferences(
+        metadata,
+        describeNodeKey(metadata, setting).candidates().getFirst(),
+        text -> setting.parser().apply(text.strip()));
+  }
+
+  /** Returns the text of {@code candidate}, or what it refers to if {@code parser} accepts that. */
+  private String resolveReferences(
+      MetadataView metadata, ConfigEntry.Candidate candidate, Function<String, ?> parser) {
+    boolean isDynamic =
+        candidate.source() == ConfigSource.DYNAMIC_BROKER
+            || candidate.source() == ConfigSource.DYNAMIC_CLUSTER_DEFAULT;
+    if (!isDynamic || !ConfigProviders.hasReference(candidate.value())) {
+      return candidate.value();
+    }
+    return getInheritedValues(metadata)
+        .resolvedTexts()
+        .computeIfAbsent(candidate, _ -> readReferences(metadata, candidate, parser));
+  }
+
+  private String readReferences(
+      MetadataView metadata, ConfigEntry.Candidate candidate, Function<String, ?> parser) {
+    try {
+      String text = NodeOverrides.read(config, metadata).resolveValue(candidate.name(), candidate.value());
+      var _ = parser.apply(text);
+      return text.strip();
+    } catch (ConfigException | IllegalArgumentException e) {
+      String safeValue = SAFE_VALUES.get(candidate.name());
+      LOG.error(
+          "Using {} for {}={}: {}",
+          safeValue == null ? "the next source's value" : "'" + safeValue + "'",
+          candidate.name(),
+          candidate.value(),
+          e instanceof ConfigException ? e.getMessage() : "it does not resolve to a valid value");
+      return safeValue == null ? candidate.value() : safeValue;
+    }
+  }
+
   @SuppressWarnings("ReferenceEquality") // An image shares the maps that did not change.
-  private Map<ConfigKey<?>, String> getInheritedTexts(MetadataView metadata) {
+  private InheritedValues getInheritedValues(MetadataView metadata) {
     Map<String, String> nodeValues = metadata.configs().get(nodeResource);
     Map<String, String> clusterValues = metadata.configs().get(ConfigResource.CLUSTER_DEFAULT);
     InheritedValues current = inheritedValues;
@@ -97,10 +161,10 @@ public final class EffectiveConfigs {
         || current.clusterValues() != clusterValues) {
       current =
           new InheritedValues(
-              nodeValues, clusterValues, Collections.synchronizedMap(new IdentityHashMap<>()));
+              nodeValues, clusterValues, Collections.synchronizedMap(new IdentityHashMap<>()), new ConcurrentHashMap<>());
       inheritedValues = current;
     }
-    return current.textsByKey();
+    return current;
   }
 
   private String resolveText(
@@ -120,7 +184,7 @@ public final class EffectiveConfigs {
     BiConsumer<ConfigKey.Synonym, ConfigEntry.Candidate> addIfValid =
         (synonym, candidate) -> {
           try {
-            String value = synonym.convert(candidate.value());
+            String value = synonym.convert(resolveReferences(metadata, candidate, text -> key.parse(synonym.convert(text))));
             key.parse(value);
             values.add(value);
             candidates.add(candidate);

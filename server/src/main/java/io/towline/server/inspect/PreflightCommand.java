@@ -1,5 +1,6 @@
 package io.towline.server.inspect;
 
+import io.towline.metadata.config.NodeOverrides;
 import io.towline.broker.lifecycle.StockFeatureCheck;
 import io.towline.config.Config;
 import io.towline.config.ConfigFile;
@@ -137,6 +138,12 @@ public final class PreflightCommand implements Callable<Integer> {
       findings.reportWarning(
           "Towline ignores the dynamic broker keys " + String.join(", ", ignoredKeys));
     }
+    NodeOverrides overrides = NodeOverrides.read(config, image);
+    boolean isBroker = config.get(NodeSettings.PROCESS_ROLES).contains(NodeSettings.Role.BROKER);
+    overrides.listReferencingKeys().stream()
+        .filter(IgnoredDynamicKeys::isApplied)
+        .flatMap(key -> overrides.findReferenceError(image, key).stream())
+        .forEach(isBroker ? findings::reportFailure : findings::reportWarning);
   }
 
   private void reportComparison(StoredMetadata.Comparison comparison) {

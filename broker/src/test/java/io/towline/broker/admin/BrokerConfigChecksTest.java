@@ -1,0 +1,60 @@
+package io.towline.broker.admin;
+
+import io.towline.metadata.MetadataImage;
+import java.util.Map;
+import java.nio.file.Path;
+import io.towline.network.Network;
+import org.junit.jupiter.api.AfterEach;
+import java.nio.file.Files;
+import io.towline.config.Config;
+import java.io.IOException;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.towline.protocol.ApiException;
+import io.towline.network.transport.NettyNetwork;
+import java.util.List;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.api.io.TempDir;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assertions.assertThat;
+class BrokerConfigChecksTest {
+  private static final Config CONFIG =
+      new Config(
+          "node.properties",
+          Map.of(
+              "node.id", "1",
+              "process.roles", "broker",
+              "listeners", "PLAINTEXT://127.0.0.1:9092",
+              "controller.listener.names", "CONTROLLER",
+              "config.providers", "file",
+              "config.providers.file.class", "org.apache.kafka.common.config.provider.FileConfigProvider"));
+
+  private final Network network = new NettyNetwork(CONFIG);
+  private final BrokerConfigChecks checks = new BrokerConfigChecks(CONFIG, network, List.of());
+
+  @AfterEach
+  void closeNetwork() {
+    network.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "log.retention.ms, number, true",
+    "max.connections, number, true",
+    "log.retention.ms, absent, false",
+    "log.retention.ms, word, false",
+    "max.connections.per.ip.overrides, word, false"
+  })
+  void acceptsOnlyAReferenceToAValidValueAndNeverShowsIt(
+      String key, String name, boolean isValid, @TempDir Path directory) throws IOException {
+    Path file = Files.writeString(directory.resolve("values"), "number=5000\nword=secret\n");
+    Map<String, String> values = Map.of(key, "${file:%s:%s}".formatted(file, name));
+
+    Throwable failure = catchThrowable(() -> checks.validateChanges(MetadataImage.EMPTY, "", values, values));
+
+    if (isValid) {
+      assertThat(failure).isNull();
+    } else {
+      assertThat(failure).isInstanceOf(ApiException.class).hasMessageNotContaining("secret");
+    }
+  }
+}
