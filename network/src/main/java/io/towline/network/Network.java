@@ -1,5 +1,6 @@
 package io.towline.network;
 
+import java.util.Set;
 import io.netty.channel.EventLoopGroup;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings.Role;
@@ -47,6 +48,12 @@ public interface Network extends AutoCloseable {
    * it was.
    */
   void reconfigure(Config config);
+
+  /**
+   * Sets the hosts that no limit of {@link #reconfigure} excludes from the controller listeners, so
+   * that the quorum survives any limit and a tool on such a host can revert it.
+   */
+  void setControllerHosts(Set<String> hosts);
 
   /** Blocks to check that {@link #reconfigure} would succeed; throws {@code ConfigException}. */
   void validate(Config config);

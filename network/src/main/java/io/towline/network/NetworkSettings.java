@@ -1,5 +1,6 @@
 package io.towline.network;
 
+import io.towline.config.Config;
 import io.towline.config.Setting;
 import java.util.HashMap;
 import java.util.List;
@@ -119,6 +120,16 @@ public final class NetworkSettings {
           "The memory that the requests and responses of all clients may hold together. When it is full, the connections that have held the most for the longest time are closed. Default: a quarter of the heap, or of the direct memory if that is less.");
 
   private NetworkSettings() {}
+
+  /** Throws {@code ConfigException} if the limits of {@code config} admit no address. */
+  public static void requireAdmittedAddress(Config config) {
+    if (config.get(MAX_CONNECTIONS_PER_IP) == 0
+        && config.get(MAX_CONNECTIONS_PER_IP_OVERRIDES).values().stream().allMatch(count -> count == 0)) {
+      throw config.createError(
+          MAX_CONNECTIONS_PER_IP,
+          "no address could connect. 0 needs a positive count in " + MAX_CONNECTIONS_PER_IP_OVERRIDES.name());
+    }
+  }
 
   private static <V> Map<String, V> parsePairs(
       List<String> entries, UnaryOperator<String> keyParser, Function<String, V> valueParser) {

@@ -1,5 +1,11 @@
 package io.towline.node;
 
+import java.util.HashSet;
+import io.towline.metadata.collection.IntTrie;
+import io.towline.protocol.metadata.RegisterControllerRecord;
+import io.towline.raft.QuorumSettings;
+import java.net.InetAddress;
+import java.util.Set;
 import java.util.List;
 import io.towline.metadata.config.NodeOverrides;
 import io.towline.config.Config;
@@ -24,6 +30,7 @@ public final class NetworkReconfigurer implements MetadataListener {
   private @Nullable Config applied;
 
 private List<Map<String, String>> examinedValues = List.of();
+private @Nullable IntTrie<RegisterControllerRecord> examinedControllers;
 
   public NetworkReconfigurer(Config config, Network network) {
     this.config = config;
@@ -38,7 +45,13 @@ private List<Map<String, String>> examinedValues = List.of();
   }
 
   @Override
-  public void handleUpdate(MetadataUpdate update) {
+  @SuppressWarnings("ReferenceEquality") // Images share the registrations that did not change.
+public void handleUpdate(MetadataUpdate update) {
+    IntTrie<RegisterControllerRecord> controllers = update.image().cluster().controllers();
+    if (update.isCaughtUp() && controllers != examinedControllers) {
+      examinedControllers = controllers;
+      network.setControllerHosts(listControllerHosts(controllers));
+    }
     Configs configs = update.image().configs();
     List<Map<String, String>> values =
         List.of(
@@ -61,5 +74,16 @@ private List<Map<String, String>> examinedValues = List.of();
     return !examinedValues.isEmpty()
         && values.getFirst() == examinedValues.getFirst()
         && values.getLast() == examinedValues.getLast();
+  }
+
+  /** Includes loopback, the source address of a tool on this host. */
+  private Set<String> listControllerHosts(Iterable<RegisterControllerRecord> controllers) {
+    var hosts = new HashSet<String>();
+    hosts.add(InetAddress.getLoopbackAddress().getHostAddress());
+    config.get(QuorumSettings.VOTERS).values().forEach(voter -> hosts.add(voter.getHostString()));
+    for (RegisterControllerRecord controller : controllers) {
+      controller.endPoints().forEach(endpoint -> hosts.add(endpoint.host()));
+    }
+    return hosts;
   }
 }

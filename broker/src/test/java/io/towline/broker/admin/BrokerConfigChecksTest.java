@@ -1,5 +1,6 @@
 package io.towline.broker.admin;
 
+import io.towline.protocol.ErrorCode;
 import io.towline.metadata.MetadataImage;
 import java.util.Map;
 import java.nio.file.Path;
@@ -56,5 +57,16 @@ class BrokerConfigChecksTest {
     } else {
       assertThat(failure).isInstanceOf(ApiException.class).hasMessageNotContaining("secret");
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', false", "127.0.0.1:0, false", "127.0.0.1:5, true"})
+  void acceptsZeroConnectionsPerAddressOnlyWithAnAdmittedAddress(String overrides, boolean isValid) {
+    Map<String, String> values = Map.of("max.connections.per.ip", "0", "max.connections.per.ip.overrides", overrides);
+
+    Throwable failure = catchThrowable(() -> checks.validateChanges(MetadataImage.EMPTY, "", values, values));
+
+    assertThat(failure == null ? ErrorCode.NONE : ((ApiException) failure).error())
+        .isEqualTo(isValid ? ErrorCode.NONE : ErrorCode.INVALID_REQUEST);
   }
 }

@@ -1,5 +1,8 @@
 package io.towline.controller.admin;
 
+import io.towline.config.ConfigException;
+import io.towline.metadata.config.NodeOverrides;
+import io.towline.network.NetworkSettings;
 import static io.towline.protocol.ApiException.requireValidConfig;
 
 import io.towline.config.Config;
@@ -50,11 +53,13 @@ final class ConfigEditor {
 
   private static final String MIN_ISR = TopicConfigs.MIN_INSYNC_REPLICAS.name();
 
-  private final ConfigValidator validator;
+  private final Config config;
+private final ConfigValidator validator;
   private final Set<Integer> staticVoterIds;
 
   ConfigEditor(Config config) {
-    validator = new ConfigValidator(config);
+    this.config = config;
+validator = new ConfigValidator(config);
     staticVoterIds = config.get(QuorumSettings.VOTERS).keySet();
   }
 
@@ -141,7 +146,31 @@ final class ConfigEditor {
     records.forEach(record -> checkRecord(record, previous, isForwarded, image));
     ConfigAccess.validateName(resource);
     validateResult(resource, previous, next, image);
+    // A forwarding broker has made this check with its own file, which may have the overrides.
+    if (resource.type() == ConfigResource.BROKER
+        && !isForwarded
+        && values.keySet().stream().anyMatch(ConfigEditor::isAddressLimit)) {
+      checkAddressLimits(resource, next, image);
+    }
     return records;
+  }
+
+  private static boolean isAddressLimit(String key) {
+    return key.startsWith(NetworkSettings.MAX_CONNECTIONS_PER_IP.name());
+  }
+
+  private void checkAddressLimits(ConfigResource resource, Map<String, String> next, MetadataView image) {
+    Map<String, String> defaults =
+        resource.name().isEmpty() ? Map.of() : image.configs().get(ConfigResource.CLUSTER_DEFAULT);
+    var overrides = new NodeOverrides(config, defaults, next);
+    // Only the node that uses a reference can resolve it.
+    if (overrides.listReferencingKeys().stream().noneMatch(ConfigEditor::isAddressLimit)) {
+      try {
+        NetworkSettings.requireAdmittedAddress(overrides.resolveConfig(ConfigEditor::isAddressLimit));
+      } catch (ConfigException e) {
+        throw new ApiException(ErrorCode.INVALID_CONFIG, "%.1000s".formatted(e.getMessage()));
+      }
+    }
   }
 
   private static void checkRecord(

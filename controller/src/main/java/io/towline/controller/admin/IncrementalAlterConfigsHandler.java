@@ -86,7 +86,7 @@ record IncrementalAlterConfigsHandler(ConfigEditor editor, LoggerConfigs loggers
       Operation operation = operations.getLast();
       String value =
           switch (operation.configOperation()) {
-            case IncrementalAlterConfigsRequest.SET -> operation.value();
+            case IncrementalAlterConfigsRequest.SET -> requireValue(operation);
             case IncrementalAlterConfigsRequest.DELETE -> null;
             case IncrementalAlterConfigsRequest.APPEND, IncrementalAlterConfigsRequest.SUBTRACT ->
                 editList(resource.resourceType(), operation, previous);
@@ -100,6 +100,14 @@ record IncrementalAlterConfigsHandler(ConfigEditor editor, LoggerConfigs loggers
     return values;
   }
 
+  private static String requireValue(Operation operation) {
+    if (operation.value() == null) {
+      throw new ApiException(
+          ErrorCode.INVALID_REQUEST, "Key %.200s has a null value.".formatted(operation.name()));
+    }
+    return operation.value();
+  }
+
   private static String editList(
       byte resourceType, Operation operation, Map<String, String> previous) {
     String defaultText = findListDefault(resourceType, operation.name());
@@ -108,14 +116,12 @@ record IncrementalAlterConfigsHandler(ConfigEditor editor, LoggerConfigs loggers
           ErrorCode.INVALID_CONFIG,
           "%.200s is not a list-typed topic or broker key.".formatted(operation.name()));
     }
-    if (operation.value() == null) {
-      throw new ApiException(ErrorCode.INVALID_REQUEST, "APPEND and SUBTRACT need a value.");
-    }
+    String value = requireValue(operation);
     List<String> items =
         new ArrayList<>(
             List.of(previous.getOrDefault(operation.name(), defaultText).split(",", 0)));
     items.removeIf(String::isEmpty);
-    for (String item : operation.value().split(",", 0)) {
+    for (String item : value.split(",", 0)) {
       if (operation.configOperation() == IncrementalAlterConfigsRequest.SUBTRACT) {
         items.remove(item);
       } else if (!items.contains(item)) {

@@ -1,5 +1,9 @@
 package io.towline.network.transport;
 
+import org.slf4j.LoggerFactory;
+import java.util.Set;
+import org.slf4j.Logger;
+import java.util.HashSet;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.config.Config;
 import io.towline.network.Endpoint;
@@ -15,6 +19,8 @@ import java.util.Optional;
 
 /** Counts a server's connections, in total, by listener and by address. Thread-safe. */
 final class ConnectionLimits {
+private static final Logger LOG = LoggerFactory.getLogger(ConnectionLimits.class);
+
   private final String exemptListenerName;
   private final List<Endpoint> endpoints;
 
@@ -27,7 +33,11 @@ final class ConnectionLimits {
   @GuardedBy("this")
   private int totalCount;
 
+  private final Limits fileLimits;
   private Limits limits;
+
+  @GuardedBy("this")
+  private Set<InetAddress> protectedAddresses = Set.of();
 
   private record Limits(
       int total,
@@ -39,33 +49,42 @@ final class ConnectionLimits {
   ConnectionLimits(Config config, List<Endpoint> endpoints, String exemptListenerName) {
     this.endpoints = endpoints;
     this.exemptListenerName = exemptListenerName;
-    limits = readLimits(config, endpoints);
-  }
+    fileLimits = readLimits(config, endpoints); limits = fileLimits; }
 
   /** Throws {@code ConfigException} if a limit is invalid. It may resolve host names. */
   static void validate(Config config) {
     readLimits(config, List.of());
   }
 
-  /** Applies new limits to later connections. It may resolve host names. */
-  void reconfigure(Config config) {
+  /**
+   * Applies new limits to later connections. It may resolve host names.
+   *
+   * @param protectedHosts the hosts that stay admitted within the limits of the properties file
+   */
+  void reconfigure(Config config, Set<String> protectedHosts) {
     Limits next = readLimits(config, endpoints);
+    var addresses = new HashSet<InetAddress>();
+    for (String host : next.equals(fileLimits) ? Set.<String>of() : protectedHosts) {
+      try {
+        addresses.addAll(List.of(InetAddress.getAllByName(host)));
+      } catch (UnknownHostException e) {
+        LOG.warn("Dynamic connection limits apply to the controller host {}", e.getMessage());
+      }
+    }
     synchronized (this) {
       limits = next;
+      protectedAddresses = addresses;
     }
   }
 
   /** Counts a new connection, or returns the key of the limit that it would exceed. */
   synchronized Optional<String> acquire(String listenerName, InetAddress address) {
-    boolean isExempt = endpoints.size() > 1 && listenerName.equals(exemptListenerName);
-    if ((totalCount >= limits.total() && !isExempt)
-        || countsByListener.getOrDefault(listenerName, 0)
-            >= limits.byListener().getOrDefault(listenerName, Integer.MAX_VALUE)) {
-      return Optional.of(NetworkSettings.MAX_CONNECTIONS.name());
+    Optional<String> exceeded = findExceededLimit(limits, listenerName, address);
+    if (exceeded.isPresent() && protectedAddresses.contains(address)) {
+      exceeded = findExceededLimit(fileLimits, listenerName, address);
     }
-    if (countsByAddress.getOrDefault(address, 0)
-        >= limits.byAddress().getOrDefault(address, limits.perAddress())) {
-      return Optional.of(NetworkSettings.MAX_CONNECTIONS_PER_IP.name());
+    if (exceeded.isPresent()) {
+      return exceeded;
     }
     totalCount++;
     countsByListener.merge(listenerName, 1, Integer::sum);
@@ -80,8 +99,28 @@ final class ConnectionLimits {
     countsByAddress.remove(address, 0);
   }
 
+  /** Whether {@code listenerName} serves only the cluster, and no server-wide limit applies. */
+  boolean isExempt(String listenerName) {
+    return endpoints.size() > 1 && listenerName.equals(exemptListenerName);
+  }
+
+  @GuardedBy("this")
+  private Optional<String> findExceededLimit(Limits checked, String listenerName, InetAddress address) {
+    if ((totalCount >= checked.total() && !isExempt(listenerName))
+        || countsByListener.getOrDefault(listenerName, 0)
+            >= checked.byListener().getOrDefault(listenerName, Integer.MAX_VALUE)) {
+      return Optional.of(NetworkSettings.MAX_CONNECTIONS.name());
+    }
+    if (countsByAddress.getOrDefault(address, 0)
+        >= checked.byAddress().getOrDefault(address, checked.perAddress())) {
+      return Optional.of(NetworkSettings.MAX_CONNECTIONS_PER_IP.name());
+    }
+    return Optional.empty();
+  }
+
   private static Limits readLimits(Config config, List<Endpoint> endpoints) {
-    var byListener = new HashMap<String, Integer>();
+    NetworkSettings.requireAdmittedAddress(config);
+var byListener = new HashMap<String, Integer>();
     for (Endpoint endpoint : endpoints) {
       byListener.put(
           endpoint.listenerName(),

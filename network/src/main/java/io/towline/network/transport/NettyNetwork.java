@@ -1,5 +1,6 @@
 package io.towline.network.transport;
 
+import java.util.Set;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -58,6 +59,7 @@ public final class NettyNetwork implements Network {
   private final ExecutorService blockingExecutor = Executors.newVirtualThreadPerTaskExecutor();
 
   private volatile Config latestConfig;
+private volatile Set<String> controllerHosts = Set.of();
 
   /** Creates a network on which no SCRAM user or delegation token exists. */
   public NettyNetwork(Config config) {
@@ -191,6 +193,12 @@ public final class NettyNetwork implements Network {
   }
 
   @Override
+  public void setControllerHosts(Set<String> hosts) {
+    controllerHosts = hosts;
+    blockingExecutor.execute(this::applyConnectionLimits);
+  }
+
+  @Override
   public void validate(Config next) {
     ConnectionLimits.validate(next);
     security.validateStores(next);
@@ -235,7 +243,7 @@ public final class NettyNetwork implements Network {
   /** Reads the latest configuration under the lock, since the executor's tasks run in any order. */
   private synchronized void applyConnectionLimits() {
     try {
-      servers.forEach(server -> server.reconfigure(latestConfig));
+      servers.forEach(server -> server.reconfigure(latestConfig, controllerHosts));
     } catch (ConfigException e) {
       LOG.error("Kept the previous connection limits: {}", e.getMessage());
     }

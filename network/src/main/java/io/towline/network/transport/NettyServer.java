@@ -1,5 +1,6 @@
 package io.towline.network.transport;
 
+import java.util.Set;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
@@ -47,7 +48,7 @@ import org.slf4j.LoggerFactory;
 final class NettyServer implements Server {
   private static final Logger LOG = LoggerFactory.getLogger(NettyServer.class);
 
-  private final Config config;
+  private final Config config; private final Role role;
   private final EventLoopGroup eventLoops;
   private final Executor blockingExecutor;
   private final NetworkCounters counters;
@@ -60,7 +61,7 @@ final class NettyServer implements Server {
   private volatile ToIntFunction<InetAddress> connectionThrottle = _ -> 0;
 
   NettyServer(NettyNetwork network, Config config, Role role, Authorizer authorizer) {
-    this.config = config;
+    this.config = config; this.role = role;
     eventLoops = network.eventLoops();
     blockingExecutor = network.blockingExecutor();
     counters = network.getCounters();
@@ -139,8 +140,7 @@ final class NettyServer implements Server {
     channels.close().awaitUninterruptibly();
   }
 
-  void reconfigure(Config next) {
-    limits.reconfigure(next);
+  void reconfigure(Config next, Set<String> controllerHosts) { limits.reconfigure(next, role == Role.CONTROLLER ? controllerHosts : Set.of());
   }
 
   private @Nullable Route<?, ?> findRoute(int apiKey) {
