@@ -56,8 +56,7 @@ final class DirectExchange<Q extends Request<R>, R extends Response> extends Rec
     connection
         .getLoops()
         .runBulkTask(() -> {
-          if (connection.isOpen()) {
-            runHandler(task);
+          if (OneWayRequests.isOneWay(request()) ? connection.isChannelOpen() : connection.isOpen()) { runHandler(task);
           } else {
             sendNoResponse();
           }
@@ -111,7 +110,8 @@ final class DirectExchange<Q extends Request<R>, R extends Response> extends Rec
 
   @Override
   public void closeConnection() {
-    connection.close();
+    // A client that has closed would learn nothing, and its later requests may succeed.
+    if (connection.isOpen()) { connection.close(); }
     sendNoResponse();
   }
 
@@ -199,8 +199,8 @@ final class DirectExchange<Q extends Request<R>, R extends Response> extends Rec
     isComplete = true;
     response = result;
     encodedResponse = encodedResult;
-    if (connection.isOpen()) {
-      // A response that waits for its turn or for a bulk loop is freed by closing the connection.
+    if (connection.isChannelOpen()) {
+ // A response that waits for its turn or for a bulk loop is freed by closing the connection.
       memory.setCancellation(() -> {});
       connection.writeCompleted();
     } else {

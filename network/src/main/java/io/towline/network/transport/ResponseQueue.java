@@ -22,6 +22,7 @@ final class ResponseQueue {
   private long unansweredBytes;
   private long unflushedBytes;
   private boolean needsFlush;
+private boolean discardsOutput;
 
   ResponseQueue(Channel channel, boolean usesTls, ConnectionMemory memory) {
     this.channel = channel;
@@ -31,6 +32,16 @@ final class ResponseQueue {
 
   boolean hasUnansweredRequests() {
     return !unanswered.isEmpty();
+  }
+
+  boolean hasOneWayRequests() {
+    return unanswered.stream().anyMatch(exchange -> OneWayRequests.isOneWay(exchange.request()));
+  }
+
+  /** Ends long polls and writes no further response, since a failed write closes the channel. */
+  void discardOutput() {
+    discardsOutput = true;
+    List.copyOf(unanswered).forEach(exchange -> exchange.memory().cancel());
   }
 
   boolean needsFlush() {
@@ -63,7 +74,8 @@ final class ResponseQueue {
   void writeCompleted() {
     while (!unanswered.isEmpty() && unanswered.getFirst().isComplete()) {
       DirectExchange<?, ?> exchange = unanswered.getFirst();
-      long queuedBytes = exchange.writeTo(output);
+      if (discardsOutput) { exchange.discard(); }
+long queuedBytes = exchange.writeTo(output);
       if (!channel.isOpen()) {
         return;
       }

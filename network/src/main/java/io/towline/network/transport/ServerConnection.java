@@ -1,5 +1,6 @@
 package io.towline.network.transport;
 
+import java.util.function.Predicate;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -12,6 +13,8 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslCloseCompletionEvent;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.AttributeMap;
 import io.netty.util.concurrent.ScheduledFuture;
@@ -46,6 +49,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Reading stops while a received frame cannot be handled yet, so a connection holds at most one
  * read's worth of waiting frames, plus its unanswered requests.
+ *
+ * <p>The client's close ends the connection, but only after its Produce requests with {@code acks=0}
+ * are handled, since it counts those as sent. It may have retried any other request elsewhere.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Failures close the channel, which is observed.
 final class ServerConnection extends ChannelInboundHandlerAdapter implements Connection {
@@ -75,6 +81,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
   private boolean isReading;
   private boolean isDispatching;
   private boolean isFlushScheduled;
+private volatile boolean isInputClosed;
   private int turnRequestCount;
   private long turnStartNanos;
 
@@ -86,6 +93,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
   ServerConnection(EpollSocketChannel channel, Listener listener) {
     this.channel = channel;
     this.listener = listener;
+channel.config().setAllowHalfClosure(true);
     Traffic traffic = listener.traffic();
     memory = new ConnectionMemory(traffic.clientMemory(), reason -> execute(() -> fail(reason)));
     slot =
@@ -138,6 +146,8 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
     if (event instanceof SslHandshakeCompletionEvent completion) {
       identity.completeTlsHandshake(
           completion, context.pipeline().get(SslHandler.class).engine().getSession());
+    } else if (event instanceof ChannelInputShutdownEvent || event instanceof SslCloseCompletionEvent) {
+      handleEndOfInput();
     }
   }
 
@@ -148,9 +158,9 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
     timeouts.recordActivity();
     slot.recordActivity();
     try {
-      while (bytes.isReadable() && isOpen()) {
+      while (bytes.isReadable() && channel.isOpen()) {
         ByteBuffer frame = input.readFrame(bytes, identity.getMaxFrameBytes());
-        if (frame != null) {
+        if (frame != null && (!isInputClosed || OneWayRequests.isOneWayFrame(frame))) {
           waitingFrames.add(frame);
           dispatchWaiting();
         }
@@ -183,7 +193,12 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    fail(cause);
+    // A client that closes with unread bytes, such as a TLS session ticket, resets the connection.
+    if (cause instanceof IOException && hasOneWayRequests()) {
+      handleEndOfInput();
+    } else {
+      fail(cause);
+    }
   }
 
   @Override
@@ -197,7 +212,10 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
   }
 
   @Override
-  public boolean isOpen() {
+  public boolean isOpen() { return !isInputClosed && channel.isOpen(); }
+
+  /** Unlike {@link #isOpen}, it is true while the last requests of a closed client are handled. */
+  boolean isChannelOpen() {
     return channel.isOpen();
   }
 
@@ -271,7 +289,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
 
   /** Writes the responses whose turn has come, and handles the requests that waited for them. */
   void writeCompleted() {
-    if (loops.isMoving() || !isOpen()) {
+    if (loops.isMoving() || !channel.isOpen()) {
       return;
     }
     try {
@@ -289,7 +307,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
     if (responses.needsFlush()) {
       requestFlush();
     }
-    if (!waitingFrames.isEmpty() && !isDispatching) {
+    if ((!waitingFrames.isEmpty() || isInputClosed) && !isDispatching) {
       // The caller may be inside another handler's state machine, so it must not be re-entered.
       execute(this::dispatchWaiting);
     }
@@ -316,6 +334,29 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
     }
   }
 
+  private void handleEndOfInput() {
+    if (!hasOneWayRequests()) {
+      close();
+    } else if (!isInputClosed) {
+      isInputClosed = true;
+      dropWaitingFrames(frame -> !OneWayRequests.isOneWayFrame(frame));
+      responses.discardOutput();
+      execute(this::dispatchWaiting);
+    }
+  }
+
+  private boolean hasOneWayRequests() {
+    return identity.isAuthenticated()
+        && (responses.hasOneWayRequests() || waitingFrames.stream().anyMatch(OneWayRequests::isOneWayFrame));
+  }
+
+  private void dropWaitingFrames(Predicate<ByteBuffer> isDropped) {
+    waitingFrames.stream()
+        .filter(isDropped)
+        .forEach(frame -> memory.release(RequestFrameBuffer.getHeldBytes(frame.limit())));
+    waitingFrames.removeIf(isDropped);
+  }
+
   private void dispatchWaiting() {
     isDispatching = true;
     try {
@@ -336,7 +377,9 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
       turnRequestCount = isReading ? turnRequestCount : 0;
     }
 
-    if (channel.config().isAutoRead() != waitingFrames.isEmpty()) {
+    if (isInputClosed && !hasOneWayRequests()) {
+      close();
+    } else if (channel.config().isAutoRead() != waitingFrames.isEmpty()) {
       channel.config().setAutoRead(waitingFrames.isEmpty());
     }
   }
@@ -472,7 +515,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
   }
 
   void fail(Throwable cause) {
-    if (cause instanceof MemoryLimitException && !isOpen()) {
+    if (cause instanceof MemoryLimitException && !channel.isOpen()) {
       return;
     }
     if (cause instanceof MalformedInputException || cause instanceof MemoryLimitException) {
@@ -504,8 +547,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
     timeouts.cancel();
     input.reset();
     slot.remove();
-    waitingFrames.forEach(frame -> memory.release(RequestFrameBuffer.getHeldBytes(frame.limit())));
-    waitingFrames.clear();
+    dropWaitingFrames(_ -> true);
     List<ConnectionMemory.Reservation> abandoned = responses.close();
     memory.close();
     if (memory.isCharged() && !abandoned.isEmpty() && !eventLoop().isShuttingDown()) {

@@ -56,7 +56,8 @@ record SocketOptions(
       tlsHandler
           .sslCloseFuture()
           .addListener(_ -> {
-            var _ = channel.close();
+            // With half closure, the connection's handler decides when to close.
+            if (!channel.config().isAllowHalfClosure()) { var _ = channel.close(); }
           });
       ChannelPipeline pipeline = channel.pipeline().addLast(tlsHandler);
       pipeline.addLast(new TlsEncryptor(pipeline.context(tlsHandler)), new ChunkedWriteHandler());
