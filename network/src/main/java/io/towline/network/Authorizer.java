@@ -21,6 +21,14 @@ public interface Authorizer {
       String name);
 
   /**
+   * Whether a denial to {@code principal} is a decision, and not due to ACLs that are still loading.
+   * Once true, it stays true.
+   */
+  default boolean canDecide(Principal principal) {
+    return true;
+  }
+
+  /**
    * Whether {@code operation} is allowed on at least one resource of {@code type}. The default asks
    * for the wildcard name only.
    */

@@ -23,6 +23,11 @@ public interface CredentialStore {
   /** A delegation token. Its SCRAM password is the base64 form of {@code hmac}. */
   record Token(String ownerName, byte[] hmac, long expiryTimeMs) {}
 
+  /** Whether an absent credential does not exist, as opposed to not being replayed yet. */
+  default boolean isLoaded() {
+    return true;
+  }
+
   Optional<ScramKeys> findScramKeys(String userName, SaslMechanism mechanism);
 
   Optional<Token> findToken(String tokenId);

@@ -56,6 +56,11 @@ public final class SaslServerConfig {
     return failureDelayMs;
   }
 
+  /** Whether the credentials of {@code mechanism} are known yet. */
+  public boolean canAuthenticate(SaslMechanism mechanism) {
+    return mechanism == SaslMechanism.PLAIN || credentials.isLoaded();
+  }
+
   public SaslServerExchange startExchange(SaslMechanism mechanism) {
     return mechanism == SaslMechanism.PLAIN
         ? this::evaluatePlain

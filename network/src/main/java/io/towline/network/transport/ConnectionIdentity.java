@@ -100,11 +100,17 @@ final class ConnectionIdentity {
   /** Returns whether a request of {@code api} may be handled; if not, closes the connection. */
   boolean admitRequest(ApiKey api) {
     boolean isExpired = hasSessionDeadline && System.nanoTime() - sessionDeadlineNanos > 0;
-    if ((isAuthenticated && sasl == null && !isExpired)
-        || api == ApiKey.SASL_HANDSHAKE
+    if (api == ApiKey.SASL_HANDSHAKE
         || api == ApiKey.SASL_AUTHENTICATE
         || (api == ApiKey.API_VERSIONS && sasl == null && !isExpired)) {
       return true;
+    }
+    if (isAuthenticated && sasl == null && !isExpired) {
+      boolean canAuthorize = listener.authorizer().canDecide(caller.principal());
+      if (!canAuthorize) {
+        closeUntilLoaded("the ACLs for %s, which is not in super.users".formatted(caller.principal()));
+      }
+      return canAuthorize;
     }
     reject(
         "received %s %s"
@@ -154,6 +160,11 @@ final class ConnectionIdentity {
           () ->
               exchange.sendResponse(
                   new SaslHandshakeResponse(error.code(), config.getMechanismNames())));
+      return;
+    }
+    if (!config.canAuthenticate(requested)) {
+      closeUntilLoaded("the SCRAM credentials");
+      exchange.sendNoResponse();
       return;
     }
     mechanism = requested;
@@ -212,6 +223,16 @@ final class ConnectionIdentity {
   private void setPrincipal(Principal principal) {
     caller = new Caller(principal, caller.address(), listener.authorizer());
     isAuthenticated = true;
+  }
+
+  /** Clients retry after a disconnect, but a denial or a failed login is fatal to them. */
+  private void closeUntilLoaded(String missingData) {
+    LOG.info(
+        "Closing the connection from {} on {}: this node has not caught up with the quorum, and lacks {}",
+        caller.address().getHostAddress(),
+        listener.endpoint().listenerName(),
+        missingData);
+    connection.close();
   }
 
   private void rejectAfterDelay(String reason, Runnable reply) {

@@ -66,6 +66,9 @@ final class ForwardedExchange<Q extends Request<R>, R extends Response>
     Runnable dispatch;
     try {
       Caller caller = Envelopes.readCaller(envelope.request(), envelope.caller().authorizer());
+      if (!caller.authorizer().canDecide(caller.principal())) {
+        throw new ApiException(ErrorCode.NOT_CONTROLLER, "the ACLs are not loaded yet");
+      }
       var reader = new WireReader(ByteBuffer.wrap(envelope.request().requestData()));
       RequestHeader header = RequestHeader.read(reader);
       Route<?, ?> route = routes.apply(header.apiKey());

@@ -23,6 +23,7 @@ public final class ClusterSecurity implements MetadataListener, CredentialStore 
   private final @Nullable StandardAuthorizer authorizer;
   private final Optional<TokenSigner> tokenSigner;
   private volatile Credentials credentials = MetadataImage.EMPTY.credentials();
+private volatile boolean isLoaded;
 
   /** Throws {@code ConfigException} if {@code config} names an authorizer that is not built in. */
   public ClusterSecurity(Config config) {
@@ -37,11 +38,20 @@ public final class ClusterSecurity implements MetadataListener, CredentialStore 
 
   @Override
   public void handleUpdate(MetadataUpdate update) {
-    // Credentials apply during replay too, since peers may need them to log in at start-up.
+    // An earlier state may have a password or a permission that was revoked since.
+    if (!update.isCaughtUp()) {
+      return;
+    }
     credentials = update.image().credentials();
-    if (authorizer != null && update.isCaughtUp()) {
+    if (authorizer != null) {
       authorizer.setAcls(update.image().acls());
     }
+    isLoaded = true;
+  }
+
+  @Override
+  public boolean isLoaded() {
+    return isLoaded;
   }
 
   @Override

@@ -36,6 +36,11 @@ final class StandardAuthorizer implements Authorizer {
   }
 
   @Override
+  public boolean canDecide(Principal principal) {
+    return index != null || superUsers.contains(principal.toString());
+  }
+
+  @Override
   public boolean isAllowed(
       Principal principal,
       InetAddress address,

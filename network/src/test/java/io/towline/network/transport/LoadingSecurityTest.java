@@ -1,0 +1,81 @@
+package io.towline.network.transport;
+
+import io.towline.protocol.message.common.SaslHandshakeRequest;
+import io.towline.protocol.message.client.DescribeClusterRequestBuilder;
+import io.towline.protocol.acl.ResourceType;
+import org.junit.jupiter.api.Test;
+import java.util.Optional;
+import io.towline.network.sasl.CredentialStore;
+import io.towline.network.Authorizer;
+import io.towline.network.sasl.SaslMechanism;
+import java.net.InetAddress;
+import java.util.Map;
+import io.towline.protocol.message.common.ApiVersionsRequest;
+import io.towline.protocol.Principal;
+import org.junit.jupiter.api.Timeout;
+import io.towline.protocol.acl.AclOperation;
+import static org.assertj.core.api.Assertions.assertThat;
+/** A node whose ACLs and credentials are still loading gives no verdict on them. */
+@Timeout(60)
+final class LoadingSecurityTest {
+  private record LoadingAuthorizer(Principal superUser) implements Authorizer {
+    @Override
+    public boolean canDecide(Principal principal) {
+      return principal.equals(superUser);
+    }
+
+    @Override
+    public boolean isAllowed(Principal principal, InetAddress address, AclOperation operation, ResourceType type, String name) {
+      return canDecide(principal);
+    }
+  }
+
+  private static final Principal ALICE = Principal.ofUser("alice", false);
+
+  @Test
+  void closesTheConnectionInsteadOfCallingAHandler() throws Exception {
+    try (var node = new TestNode(Map.of(), CredentialStore.EMPTY, new LoadingAuthorizer(ALICE)).start();
+        var client = new RawClient(node.port)) {
+      assertThat(client.send(ApiVersionsRequest.DEFAULT, 0).errorCode()).isZero();
+
+      client.write(RawClient.encode(new DescribeClusterRequestBuilder().build(), 0, 0));
+
+      assertThat(client.isClosedByServer()).isTrue();
+    }
+  }
+
+  @Test
+  void closesTheConnectionInsteadOfFailingAScramLogin() throws Exception {
+    var credentials =
+        new CredentialStore() {
+          @Override
+          public boolean isLoaded() {
+            return false;
+          }
+
+          @Override
+          public Optional<ScramKeys> findScramKeys(String userName, SaslMechanism mechanism) {
+            return Optional.empty();
+          }
+
+          @Override
+          public Optional<Token> findToken(String tokenId) {
+            return Optional.empty();
+          }
+        };
+    Map<String, String> settings =
+        Map.of(
+            "listener.security.protocol.map", "CONTROLLER:SASL_PLAINTEXT",
+            "sasl.enabled.mechanisms", "PLAIN,SCRAM-SHA-256",
+            "sasl.mechanism.controller.protocol", "PLAIN",
+            "listener.name.controller.plain.sasl.jaas.config",
+            "org.apache.kafka.common.security.plain.PlainLoginModule required username=node password=secret user_node=secret;");
+    try (var node = new TestNode(settings, credentials, Authorizer.DISABLED).start();
+        var client = new RawClient(node.port)) {
+      client.write(RawClient.encode(new SaslHandshakeRequest("SCRAM-SHA-256"), 1, 0));
+
+      assertThat(client.isClosedByServer()).isTrue();
+      assertThat(TestNode.getPrincipal(node.createSender())).isEqualTo("User:node");
+    }
+  }
+}
