@@ -87,10 +87,10 @@ public final class SaslServerConfig {
     String expectedPassword = plainOptions.get(PLAIN_USER_PREFIX + userName);
     if (expectedPassword == null
         || !MessageDigest.isEqual(fields[2].getBytes(UTF_8), expectedPassword.getBytes(UTF_8))) {
-      throw new SaslFailure("unknown PLAIN user '%s', or a wrong password".formatted(userName));
+      throw new SaslFailure("unknown PLAIN user '%.200s', or a wrong password".formatted(userName));
     }
     if (!fields[0].isEmpty() && !fields[0].equals(userName)) {
-      throw new SaslFailure("PLAIN user '%s' asked to act as another user".formatted(userName));
+      throw new SaslFailure("PLAIN user '%.200s' asked to act as another user".formatted(userName));
     }
     return new SaslServerExchange.Step(
         new byte[0], Principal.ofUser(userName, false), Long.MAX_VALUE);

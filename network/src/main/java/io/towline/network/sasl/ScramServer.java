@@ -49,7 +49,7 @@ final class ScramServer implements SaslServerExchange {
     String name = message.group("user").replace("=2C", ",").replace("=3D", "=");
     if (message.group("authorizationId") != null
         && !message.group("authorizationId").equals(message.group("user"))) {
-      throw new SaslFailure("SCRAM user '%s' asked to act as another user".formatted(name));
+      throw new SaslFailure("SCRAM user '%.200s' asked to act as another user".formatted(name));
     }
     boolean isToken = (message.group("extensions") + ",").contains(",tokenauth=true,");
     Login login = isToken ? findTokenLogin(name) : findUserLogin(name);
@@ -97,7 +97,7 @@ final class ScramServer implements SaslServerExchange {
         credentials
             .findScramKeys(userName, mechanism)
             .orElseThrow(() ->
-                new SaslFailure("unknown %s user '%s'".formatted(mechanism.saslName(), userName)));
+                new SaslFailure("unknown %s user '%.200s'".formatted(mechanism.saslName(), userName)));
     return new Login(Principal.ofUser(userName, false), keys, Long.MAX_VALUE);
   }
 
@@ -107,7 +107,7 @@ final class ScramServer implements SaslServerExchange {
             .findToken(tokenId)
             .filter(found -> found.expiryTimeMs() > System.currentTimeMillis())
             .orElseThrow(() ->
-                new SaslFailure("unknown or expired delegation token '%s'".formatted(tokenId)));
+                new SaslFailure("unknown or expired delegation token '%.200s'".formatted(tokenId)));
     // The password has 512 random bits, so a salt that is merely unique to the token is enough.
     byte[] salt = tokenId.getBytes(UTF_8);
     byte[] salted = scram.saltPassword(Scram.encode(token.hmac()), salt, Scram.MIN_ITERATIONS);

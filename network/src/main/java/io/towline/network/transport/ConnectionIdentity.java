@@ -156,7 +156,7 @@ final class ConnectionIdentity {
       ErrorCode error =
           requested == null ? ErrorCode.UNSUPPORTED_SASL_MECHANISM : ErrorCode.ILLEGAL_SASL_STATE;
       rejectAfterDelay(
-          "SaslHandshake for '%s' got %s".formatted(exchange.request().mechanism(), error),
+          "SaslHandshake for '%.200s' got %s".formatted(exchange.request().mechanism(), error),
           () ->
               exchange.sendResponse(
                   new SaslHandshakeResponse(error.code(), config.getMechanismNames())));

@@ -1,5 +1,7 @@
 package io.towline.server.logging;
 
+import java.util.HexFormat;
+import java.util.stream.Collectors;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.classic.spi.ThrowableProxyUtil;
 import ch.qos.logback.core.LayoutBase;
@@ -9,11 +11,13 @@ import java.util.regex.Pattern;
 /**
  * One line per event. Control characters are escaped, so that a client's text cannot forge a line.
  */
-final class LineLayout extends LayoutBase<ILoggingEvent> {
-  private static final Pattern CONTROL_CHARACTER = Pattern.compile("[\\p{Cc}&&[^\t]]");
+final class LineLayout {
+  private static final String OMISSION = " [...] ";
 
-  @Override
-  public String doLayout(ILoggingEvent event) {
+  private LineLayout() {}
+
+  /** Keeps about {@code maxLength} characters of the message and of the stack trace each. */
+  static String formatEvent(ILoggingEvent event, int maxLength) {
     String loggerName = event.getLoggerName();
     var text =
         new StringBuilder()
@@ -23,19 +27,38 @@ final class LineLayout extends LayoutBase<ILoggingEvent> {
             .append(' ')
             .append(loggerName, loggerName.lastIndexOf('.') + 1, loggerName.length())
             .append(": ")
-            .append(escapeControlCharacters(event.getFormattedMessage()))
+            .append(abbreviate(escapeControlCharacters(abbreviate(String.valueOf(event.getFormattedMessage()), maxLength)), maxLength))
             .append('\n');
     if (event.getThrowableProxy() != null) {
-      ThrowableProxyUtil.asString(event.getThrowableProxy())
-          .lines()
-          .forEach(line -> text.append('\t').append(escapeControlCharacters(line)).append('\n'));
+      String trace =
+          abbreviate(ThrowableProxyUtil.asString(event.getThrowableProxy()), maxLength)
+              .lines()
+              .map(line -> "\t" + escapeControlCharacters(line) + "\n")
+              .collect(Collectors.joining());
+      text.append(abbreviate(trace, maxLength));
     }
     return text.toString();
   }
 
+  /** Omits the middle, since a message often ends with its reason. */
+  private static String abbreviate(String text, int maxLength) {
+    if (text.length() <= maxLength) {
+      return text;
+    }
+    int partLength = (maxLength - OMISSION.length()) / 2;
+    return text.substring(0, partLength) + OMISSION + text.substring(text.length() - partLength);
+  }
+
   private static String escapeControlCharacters(String text) {
-    return CONTROL_CHARACTER
-        .matcher(String.valueOf(text))
-        .replaceAll(match -> "\\\\x%02x".formatted((int) match.group().charAt(0)));
+    var escaped = new StringBuilder(text.length());
+    for (int index = 0; index < text.length(); index++) {
+      char character = text.charAt(index);
+      if (Character.isISOControl(character) && character != '\t') {
+        escaped.append("\\x").append(HexFormat.of().toHexDigits((byte) character));
+      } else {
+        escaped.append(character);
+      }
+    }
+    return escaped.toString();
   }
 }

@@ -6,6 +6,7 @@ import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.spi.Configurator;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.ConsoleAppender;
+import ch.qos.logback.core.LayoutBase;
 import ch.qos.logback.core.encoder.LayoutWrappingEncoder;
 import ch.qos.logback.core.spi.ContextAwareBase;
 import org.slf4j.Logger;
@@ -16,23 +17,25 @@ import org.slf4j.LoggerFactory;
  * start-up time.
  */
 public final class LogConfigurator extends ContextAwareBase implements Configurator {
-  private static final int QUEUE_SIZE = 8192;
+  
 
   @Override
   public ExecutionStatus configure(LoggerContext context) {
     var encoder = new LayoutWrappingEncoder<ILoggingEvent>();
-    encoder.setLayout(new LineLayout());
+    encoder.setLayout(new LayoutBase<>() {
+      @Override
+      public String doLayout(ILoggingEvent finished) {
+        return finished.getMessage();
+      }
+    });
     var console = new ConsoleAppender<ILoggingEvent>();
     console.setContext(context);
     console.setTarget("System.err");
     console.setEncoder(encoder);
     console.start();
 
-    // A full pipe or a stalled log disk must not block the Raft thread or an event loop.
-    var queue = new AsyncAppender();
+    var queue = new BoundedLogQueue();
     queue.setContext(context);
-    queue.setQueueSize(QUEUE_SIZE);
-    queue.setNeverBlock(true);
     queue.addAppender(console);
     queue.addFilter(new RateLimitFilter());
     queue.start();

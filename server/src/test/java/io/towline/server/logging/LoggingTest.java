@@ -1,8 +1,13 @@
 package io.towline.server.logging;
 
+import ch.qos.logback.classic.LoggerContext;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CompletableFuture;
+import ch.qos.logback.classic.spi.ILoggingEvent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import ch.qos.logback.classic.Level;
+import ch.qos.logback.core.AppenderBase;
 import ch.qos.logback.classic.spi.LoggingEvent;
 import ch.qos.logback.core.spi.FilterReply;
 import org.junit.jupiter.api.Test;
@@ -10,7 +15,7 @@ import org.junit.jupiter.api.Test;
 class LoggingTest {
   @Test
   void keepsClientTextOnOneLine() {
-    assertThat(new LineLayout().doLayout(createEvent("Denied a\nINFO forged\u001b[0m", 0)))
+    assertThat(LineLayout.formatEvent(createEvent("Denied a\nINFO forged\u001b[0m", 0), 100))
         .isEqualTo("1970-01-01T00:00:00Z INFO Test: Denied a\\x0aINFO forged\\x1b[0m\n");
   }
 
@@ -24,6 +29,36 @@ class LoggingTest {
     assertThat(filter.decide(createEvent("rare", 2))).isEqualTo(FilterReply.NEUTRAL);
     assertThat(filter.decide(createEvent("frequent", RateLimitFilter.WINDOW_MS)))
         .isEqualTo(FilterReply.NEUTRAL);
+  }
+
+  @Test
+  void boundsTheTextThatWaitsForAStalledWriter() {
+    var resumption = new CompletableFuture<Void>();
+    var texts = new ConcurrentLinkedQueue<String>();
+    var writer =
+        new AppenderBase<ILoggingEvent>() {
+          @Override
+          protected void append(ILoggingEvent event) {
+            resumption.join();
+            texts.add(event.getFormattedMessage());
+          }
+        };
+    writer.start();
+    var queue = new BoundedLogQueue();
+    queue.setContext(new LoggerContext());
+    queue.setMaxFlushTime(0);
+    queue.addAppender(writer);
+    queue.start();
+    String message = "User '" + "\1".repeat(500_000) + "' is unknown";
+
+    for (int index = 0; index < 1000; index++) {
+      queue.doAppend(createEvent(message, 0));
+    }
+    resumption.complete(null);
+    queue.stop();
+
+    assertThat(texts.stream().mapToLong(String::length).sum()).isLessThan(4 << 20);
+    assertThat(texts).hasSize(1000).allMatch(text -> text.endsWith("' is unknown\n"));
   }
 
   private static LoggingEvent createEvent(String message, long timestampMs) {
