@@ -1,10 +1,12 @@
 package io.towline.metadata;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import io.towline.protocol.metadata.QuotaEntityPart;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * @param clientId null if the quota does not distinguish client ids
  */
 public record ClientQuota(@Nullable String user, @Nullable String clientId, double value) {
+  /** Beyond this length, a digest replaces the rest of {@code user} or {@code clientId}. */
+  public static final int MAX_NAME_LENGTH = 256;
+
   /** How an entity selects one attribute of a client, from most to least specific. */
   private enum Match {
     EXACT,
@@ -41,13 +46,20 @@ public record ClientQuota(@Nullable String user, @Nullable String clientId, doub
             quotas.getOrDefault(new QuotaEntity(parts), Collections.emptySortedMap()).get(key);
         if (value != null) {
           return new ClientQuota(
-              userMatch == Match.ABSENT ? null : user,
-              clientMatch == Match.ABSENT ? null : clientId,
+              userMatch == Match.ABSENT ? null : shortenName(user),
+              clientMatch == Match.ABSENT ? null : shortenName(clientId),
               value);
         }
       }
     }
     return null;
+  }
+
+  /** Accounts outlive their requests, and a client id can have 32,767 bytes. */
+  private static String shortenName(String name) {
+    return name.length() <= MAX_NAME_LENGTH
+        ? name
+        : name.substring(0, MAX_NAME_LENGTH) + UUID.nameUUIDFromBytes(name.getBytes(UTF_8));
   }
 
   private static void addPart(List<QuotaEntityPart> parts, String type, String name, Match match) {

@@ -13,11 +13,18 @@ public interface Server extends ApiRegistry, AutoCloseable {
    */
   void serveEnvelopes();
 
-  /**
-   * Sets the function that charges a new connection to its address. It returns the milliseconds to
-   * wait before the connection is served, or -1 to close it.
-   */
-  void setConnectionThrottle(ToIntFunction<InetAddress> throttle);
+  /** Limits the rate of new connections. */
+  @FunctionalInterface
+  interface ConnectionThrottle {
+    /**
+     * Returns the milliseconds to wait before the connection is served, or -1 to close it.
+     *
+     * @param isInterBroker whether it is on a separate inter-broker listener
+     */
+    int chargeConnection(InetAddress address, boolean isInterBroker);
+  }
+
+  void setConnectionThrottle(ConnectionThrottle throttle);
 
   /** The version ranges of the registered APIs. */
   Map<ApiKey, VersionRange> getApiVersions();

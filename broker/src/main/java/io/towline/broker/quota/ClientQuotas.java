@@ -1,5 +1,8 @@
 package io.towline.broker.quota;
 
+import io.towline.metadata.ClientQuota;
+import io.towline.protocol.Principal;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import io.netty.util.AttributeKey;
 import io.towline.config.Config;
 import io.towline.metadata.MetadataImage;
@@ -39,7 +42,7 @@ public final class ClientQuotas implements ApiRegistry {
 
   private final Server server;
   private final Supplier<MetadataImage> images;
-  private final QuotaTracker tracker;
+  private final QuotaTracker tracker; private final int windowMs;
   private final QuotaHosts hosts = new QuotaHosts(Thread::startVirtualThread);
   private final QuotaTracker.@Nullable Limit brokerConnectionLimit;
 
@@ -57,7 +60,8 @@ public final class ClientQuotas implements ApiRegistry {
     tracker =
         new QuotaTracker(
             (double) Math.max(1, config.get(QuotaSettings.WINDOW_COUNT) - 1)
-                * config.get(QuotaSettings.WINDOW_SECONDS));
+                * config.get(QuotaSettings.WINDOW_SECONDS), Runtime.getRuntime().maxMemory());
+windowMs = Math.clamp(SECONDS.toMillis(config.get(QuotaSettings.WINDOW_SECONDS)), 0, Integer.MAX_VALUE);
     brokerConnectionLimit =
         config
             .find(QuotaSettings.MAX_CONNECTION_RATE)
@@ -79,7 +83,7 @@ public final class ClientQuotas implements ApiRegistry {
         requestType,
         exchange -> {
           var quotas = images.get().quotas();
-          if (quotas.isEmpty() || isFromBroker(exchange.request(), exchange.caller())) {
+          if (quotas.isEmpty() || precedesLogin(exchange) || isFromBroker(exchange.request(), exchange.caller())) {
             handler.accept(exchange);
           } else {
             handleWithLimits(exchange, handler, getLimits(exchange, quotas));
@@ -100,7 +104,7 @@ public final class ClientQuotas implements ApiRegistry {
     int throttleMs =
         Math.max(
             tracker.charge(produceLimit, exchange.frame().limit(), startNanos),
-            tracker.charge(limits.time(), 0, startNanos));
+            Math.min(windowMs, tracker.charge(limits.time(), 0, startNanos)));
     if (throttleMs > 0) {
       exchange.connection().throttle(throttleMs);
     }
@@ -111,6 +115,13 @@ public final class ClientQuotas implements ApiRegistry {
             sizeBytes -> tracker.charge(fetchLimit, sizeBytes, System.nanoTime())));
     long endNanos = System.nanoTime();
     tracker.charge(limits.time(), (double) (endNanos - startNanos) / NANOS_PER_TIME_UNIT, endNanos);
+  }
+
+  /** Such a request has no user yet, so anybody could overdraw the account that it would use. */
+  private static boolean precedesLogin(Exchange<?, ?> exchange) {
+    return exchange.api() == ApiKey.API_VERSIONS
+        && exchange.listener().protocol().usesSasl()
+        && exchange.principal().equals(Principal.ANONYMOUS);
   }
 
   /** Whether {@code request} is another broker's. Any client can send a replica id. */
@@ -130,7 +141,7 @@ public final class ClientQuotas implements ApiRegistry {
   private static Limits getLimits(
       Exchange<?, ?> exchange, Map<QuotaEntity, SortedMap<String, Double>> quotas) {
     String clientId = Objects.toString(exchange.clientId(), "");
-    // Before SASL the principal is still anonymous, so the limits of that time are not kept.
+    
     var attribute = exchange.connection().attributes().attr(LIMITS);
     Limits limits = attribute.get();
     if (limits == null || limits.quotas() != quotas || !limits.clientId().equals(clientId)) {
@@ -142,12 +153,12 @@ public final class ClientQuotas implements ApiRegistry {
               QuotaTracker.findLimit(quotas, QuotaTracker.Kind.PRODUCED_BYTES, user, clientId),
               QuotaTracker.findLimit(quotas, QuotaTracker.Kind.FETCHED_BYTES, user, clientId),
               QuotaTracker.findLimit(quotas, QuotaTracker.Kind.REQUEST_TIME, user, clientId));
-      attribute.set(exchange.api() == ApiKey.API_VERSIONS ? null : limits);
+      attribute.set(clientId.length() > ClientQuota.MAX_NAME_LENGTH ? null : limits);
     }
     return limits;
   }
 
-  private int chargeConnection(InetAddress address) {
+  private int chargeConnection(InetAddress address, boolean isInterBroker) { QuotaTracker.Limit brokerLimit = isInterBroker ? null : brokerConnectionLimit;
     var quotas = images.get().quotas();
     QuotaTracker.Limit addressLimit = null;
     if (!quotas.isEmpty()) {
@@ -159,12 +170,12 @@ public final class ClientQuotas implements ApiRegistry {
     int delayMs =
         Math.max(
             tracker.charge(addressLimit, 1, nowNanos),
-            tracker.charge(brokerConnectionLimit, 1, nowNanos));
+            tracker.charge(brokerLimit, 1, nowNanos));
     if (delayMs <= MAX_CONNECTION_DELAY_MS) {
       return delayMs;
     }
     tracker.charge(addressLimit, -1, nowNanos);
-    tracker.charge(brokerConnectionLimit, -1, nowNanos);
+    tracker.charge(brokerLimit, -1, nowNanos);
     return -1;
   }
 }

@@ -23,9 +23,14 @@ final class QuotaTracker {
   /** Clients choose their ids, so the number of meters needs a bound. */
   private static final int MAX_METER_COUNT = 200_000;
 
+  /** A meter with the longest client id holds 1 KiB, and all may take a sixteenth of the heap. */
+  private static final int HEAP_BYTES_PER_METER = 16 << 10;
+
+  
+
   private static final long EVICTION_INTERVAL_NANOS = SECONDS.toNanos(1);
   private static final int MAX_REPORTED_ACCOUNTS = 1000;
-  private static final int MAX_REPORTED_NAME_LENGTH = 256;
+  
   private static final long REPORTING_WINDOW_NANOS = MINUTES.toNanos(1);
 
   /** What a quota limits, by its key in the metadata. */
@@ -48,12 +53,12 @@ final class QuotaTracker {
 
   record Account(Kind kind, @Nullable String userOrAddress, @Nullable String clientId) {}
 
-  private final double burstSeconds;
+  private final double burstSeconds; private final int maxMeterCount;
   private final Map<Account, QuotaMeter> meters = new ConcurrentHashMap<>();
   private final AtomicLong lastEvictionNanos = new AtomicLong();
   private final Map<Kind, Long> throttleCounts = new ConcurrentHashMap<>();
 
-  QuotaTracker(double burstSeconds) {
+  QuotaTracker(double burstSeconds, long heapBytes) { maxMeterCount = Math.clamp(heapBytes / HEAP_BYTES_PER_METER, 1, MAX_METER_COUNT);
     this.burstSeconds = burstSeconds;
   }
 
@@ -114,7 +119,7 @@ final class QuotaTracker {
 
   private static boolean isReported(Account account) {
     return account.kind() != Kind.CONNECTIONS
-        && (account.clientId() == null || account.clientId().length() <= MAX_REPORTED_NAME_LENGTH);
+        && (account.clientId() == null || account.clientId().length() <= ClientQuota.MAX_NAME_LENGTH);
   }
 
   private QuotaMeter getOrCreateMeter(Limit limit, long nowNanos) {
@@ -123,14 +128,14 @@ final class QuotaTracker {
     if (meter != null) {
       return meter;
     }
-    if (meters.size() >= MAX_METER_COUNT
+    if (meters.size() >= maxMeterCount
         && Math.abs(nowNanos - lastEvictionNanos.get()) > EVICTION_INTERVAL_NANOS) {
       lastEvictionNanos.set(nowNanos);
       meters.values().removeIf(candidate -> candidate.isBucketFull(nowNanos));
     }
     // Past the bound, further clients share one meter rather than escape their quota.
     return meters.computeIfAbsent(
-        meters.size() < MAX_METER_COUNT ? account : new Account(account.kind(), "", ""),
+        meters.size() < maxMeterCount ? account : new Account(account.kind(), "", ""),
         _ -> new QuotaMeter(limit.ratePerSecond(), burstSeconds, nowNanos));
   }
 }

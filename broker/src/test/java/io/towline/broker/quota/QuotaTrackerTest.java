@@ -17,7 +17,7 @@ final class QuotaTrackerTest {
   private static final QuotaTracker.Kind KIND = QuotaTracker.Kind.PRODUCED_BYTES;
 
   private final Map<QuotaEntity, SortedMap<String, Double>> quotas = new HashMap<>();
-  private final QuotaTracker tracker = new QuotaTracker(10);
+  private final QuotaTracker tracker = new QuotaTracker(10, /* heapBytes= */ 16 << 20);
 
   @Test
   void prefersAUsersQuotaToAClientIdsAndANameToTheDefault() {
@@ -54,6 +54,27 @@ final class QuotaTrackerTest {
       nowNanos += MILLISECONDS.toNanos(tracker.charge(findLimit("alice", "app"), 100, nowNanos));
     }
     assertThat(nowNanos).isBetween(SECONDS.toNanos(600), SECONDS.toNanos(601));
+  }
+
+  @Test
+  void separatesLongClientIdsWithoutKeepingThem() {
+    setQuota(List.of(createClient(null)), 1000);
+    String prefix = "x".repeat(32_000);
+
+    assertThat(findLimit("alice", prefix + 1).account().clientId()).hasSizeLessThan(300);
+    assertThat(tracker.charge(findLimit("alice", prefix + 1), 10_000, 0)).isZero();
+    assertThat(tracker.charge(findLimit("alice", prefix + 2), 10_000, 0)).isZero();
+    assertThat(tracker.charge(findLimit("alice", prefix + 1), 500, 0)).isEqualTo(500);
+  }
+
+  @Test
+  void sharesOneAccountAmongTheClientsThatDoNotFitTheHeap() {
+    setQuota(List.of(createClient(null)), 1000);
+    for (int index = 0; index <= 1024; index++) {
+      assertThat(tracker.charge(findLimit("alice", "client-" + index), 10_000, 0)).isZero();
+    }
+
+    assertThat(tracker.charge(findLimit("alice", "last"), 500, 0)).isEqualTo(500);
   }
 
   private QuotaTracker.Limit findLimit(String user, String clientId) {

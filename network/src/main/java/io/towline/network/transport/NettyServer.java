@@ -58,7 +58,7 @@ final class NettyServer implements Server {
   private final @Nullable Route<?, ?>[] routes = new Route<?, ?>[ApiKey.ID_LIMIT];
   private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
   private final List<Channel> acceptors = new CopyOnWriteArrayList<>();
-  private volatile ToIntFunction<InetAddress> connectionThrottle = _ -> 0;
+  private volatile ConnectionThrottle connectionThrottle = (_, _) -> 0;
 
   NettyServer(NettyNetwork network, Config config, Role role, Authorizer authorizer) {
     this.config = config; this.role = role;
@@ -110,7 +110,7 @@ final class NettyServer implements Server {
   }
 
   @Override
-  public void setConnectionThrottle(ToIntFunction<InetAddress> throttle) {
+  public void setConnectionThrottle(ConnectionThrottle throttle) {
     connectionThrottle = throttle;
   }
 
@@ -185,7 +185,7 @@ final class NettyServer implements Server {
   private void accept(EpollSocketChannel channel, Listener listener) {
     String name = listener.endpoint().listenerName();
     InetAddress address = channel.remoteAddress().getAddress();
-    int throttleMs = connectionThrottle.applyAsInt(address);
+    int throttleMs = connectionThrottle.chargeConnection(address, limits.isExempt(name));
     Optional<String> exceededLimit =
         throttleMs < 0
             ? Optional.of("the connection creation rate")

@@ -241,7 +241,13 @@ channel.config().setAllowHalfClosure(true);
       return;
     }
     pauseCount++;
-    schedule(this::resume, durationMs);
+    ScheduledFuture<?> timer = schedule(this::resume, durationMs);
+    if (durationMs > 0) {
+      // A throttle can last for hours, and its timer must not keep a closed connection in memory.
+      ChannelFutureListener cancellation = _ -> timer.cancel(false);
+      channel.closeFuture().addListener(cancellation);
+      timer.addListener(_ -> channel.closeFuture().removeListener(cancellation));
+    }
   }
 
   @Override
