@@ -24,13 +24,12 @@ public final class RegexSubscriptions {
   /** Matching reads every topic name, so it is repeated no more often than this. */
   private static final long REFRESH_INTERVAL_MS = 5_000;
 
-  /** Counted repetitions multiply a pattern's compiled size, so their product is limited. */
-  private static final long MAX_EXPANDED_LENGTH = 1_000_000;
+  
 
   /** Bounds the time of a match and the depth of its recursion. */
   private static final int MAX_PROGRAM_SIZE = 2_000;
 
-  private static final Pattern REPETITION_BOUND = Pattern.compile("[{,](\\d{1,4}),?}");
+  
 
   private final ShardContext context;
   private final String groupId;
@@ -43,15 +42,7 @@ public final class RegexSubscriptions {
 
   /** Compiles {@code regex}, or throws INVALID_REGULAR_EXPRESSION. */
   public static Pattern compile(String regex) {
-    long expandedLength = regex.length();
-    for (var bounds = REPETITION_BOUND.matcher(regex); bounds.find(); ) {
-      expandedLength *= Math.max(1, Integer.parseInt(bounds.group(1)));
-      if (expandedLength > MAX_EXPANDED_LENGTH) {
-        throw new ApiException(
-            ErrorCode.INVALID_REGULAR_EXPRESSION,
-            "SubscribedTopicRegex has too many counted repetitions");
-      }
-    }
+    RegexCost.requireBounded(regex);
     try {
       Pattern pattern = Pattern.compile(regex);
       if (pattern.programSize() > MAX_PROGRAM_SIZE) {
@@ -64,7 +55,7 @@ public final class RegexSubscriptions {
     } catch (PatternSyntaxException | StackOverflowError e) {
       throw new ApiException(
           ErrorCode.INVALID_REGULAR_EXPRESSION,
-          "SubscribedTopicRegex is not a valid RE2 expression: " + e.getMessage());
+          "SubscribedTopicRegex is not a valid RE2 expression: %.1000s".formatted(e.getMessage()));
     }
   }
 
