@@ -24,6 +24,7 @@ public abstract sealed class MetadataView permits MetadataImage, MetadataImageBu
   Credentials credentials = Credentials.EMPTY;
   HashTrie<QuotaEntity, SortedMap<String, Double>> quotas = HashTrie.createEmpty();
   long nextProducerId;
+MetadataSize size = MetadataSize.EMPTY;
 
   /** The state before the open transaction, or null if none is open. */
   @Nullable MetadataImage transactionStart;
@@ -39,7 +40,7 @@ public abstract sealed class MetadataView permits MetadataImage, MetadataImageBu
     configs = source.configs;
     acls = source.acls;
     credentials = source.credentials;
-    quotas = source.quotas;
+    quotas = source.quotas; size = source.size;
     nextProducerId = source.nextProducerId;
     transactionStart = source.transactionStart;
   }
@@ -83,6 +84,15 @@ public abstract sealed class MetadataView permits MetadataImage, MetadataImageBu
   /** Returns each entity's quota values by key. */
   public final HashTrie<QuotaEntity, SortedMap<String, Double>> quotas() {
     return quotas;
+  }
+
+  public final MetadataSize size() {
+    return size;
+  }
+
+  /** Returns the estimated heap of this state, in constant time. */
+  public final long estimateSizeBytes() {
+    return topicTable.sizeBytes() + size.entryBytes() + size.tokenBytes();
   }
 
   /** Returns the first producer id that has not been allocated. */

@@ -45,7 +45,7 @@ public final class ControllerEngine {
   private final PendingImageListener pendingImages;
   private final RandomGenerator random;
   private final long maxIdleMs;
-  private final Config config;
+  private final Config config; private final MetadataLimit metadataLimit;
   private final ArrayDeque<QueuedOperation> urgentQueue = new ArrayDeque<>();
   private final ArrayDeque<QueuedOperation> failoverQueue = new ArrayDeque<>();
   private final ArrayDeque<QueuedOperation> registrationQueue = new ArrayDeque<>();
@@ -68,7 +68,7 @@ public final class ControllerEngine {
     this.pendingImages = pendingImages;
     this.random = random;
     maxIdleMs = config.get(EngineSettings.MAX_IDLE_INTERVAL_MS);
-    this.config = config;
+    this.config = config; metadataLimit = new MetadataLimit(config);
   }
 
   public EngineStatistics getStatistics() {
@@ -346,7 +346,11 @@ public final class ControllerEngine {
     statistics.startedCount.increment();
     ChangeSet changes = active.beginChanges(time, random);
     try {
+      long previousBytes = changes.getImage().estimateSizeBytes();
       queued.step().accept(changes);
+      if (operation instanceof RequestOperation<?, ?> request) {
+        request.checkGrowth(metadataLimit, previousBytes, changes.getImage());
+      }
     } catch (ApiException e) {
       refuseOperation(active, operation, e);
       return;

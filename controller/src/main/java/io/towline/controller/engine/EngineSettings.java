@@ -35,5 +35,12 @@ public final class EngineSettings {
           null,
           "Whether to compress large metadata batches with zstd. Default: while every registered node is Towline, unless towline.quorum.strict.stock.replies is set.");
 
+  public static final Setting<Long> METADATA_MEMORY_BYTES =
+      Setting.defineLong(
+          "towline.controller.metadata.memory.bytes",
+          null,
+          1,
+          "The estimated heap of the metadata above which no topic, partition or delegation token is created. Every node must have five times as much heap. Default: a fifth of this controller's heap.");
+
   private EngineSettings() {}
 }

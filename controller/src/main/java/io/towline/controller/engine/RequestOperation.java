@@ -1,5 +1,6 @@
 package io.towline.controller.engine;
 
+import io.towline.metadata.MetadataView;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.controller.operation.ChangeSet;
@@ -92,6 +93,11 @@ public final class RequestOperation<Q extends Request<R>, R extends Response> im
   @Override
   public void execute(ChangeSet changes) {
     response = handler.handle(request, context, changes);
+  }
+
+  /** Throws {@code ApiException} if this request must not grow the metadata to {@code next}. */
+  void checkGrowth(MetadataLimit limit, long previousBytes, MetadataView next) {
+    limit.checkGrowth(Api.forRequest(request).key(), context.caller().principal(), previousBytes, next);
   }
 
   @Override
