@@ -1,9 +1,9 @@
 package io.towline.config;
 
-import java.nio.charset.Charset;
 import java.io.IOException;
-import java.nio.charset.CharacterCodingException;
 import java.io.StringReader;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -15,7 +15,6 @@ import java.util.regex.Pattern;
 
 /** Reads a properties file as stock Kafka does, so that both derive the same values from it. */
 public final class ConfigFile {
-  
 
   private static final Pattern PRINTABLE_ASCII = Pattern.compile("[!-~]*");
 
@@ -43,7 +42,8 @@ public final class ConfigFile {
     try {
       String text = Files.readString(file, charset);
       String mark = new String("\ufeff".getBytes(StandardCharsets.UTF_8), charset);
-      properties.load(new StringReader(text.startsWith(mark) ? text.substring(mark.length()) : text));
+      properties.load(
+          new StringReader(text.startsWith(mark) ? text.substring(mark.length()) : text));
     } catch (NoSuchFileException _) {
       throw new ConfigException(file + ": no such file");
     } catch (CharacterCodingException _) {

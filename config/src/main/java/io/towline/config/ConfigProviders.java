@@ -1,6 +1,7 @@
 package io.towline.config;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,7 +24,7 @@ public final class ConfigProviders {
           "Names for ${NAME:[PATH:]KEY} references. config.providers.NAME.class selects stock's FileConfigProvider, DirectoryConfigProvider or EnvVarConfigProvider.");
 
   private static final int MAX_FILE_BYTES = 4 << 20;
-private static final String CLASS_PREFIX = "org.apache.kafka.common.config.provider.";
+  private static final String CLASS_PREFIX = "org.apache.kafka.common.config.provider.";
   private static final Pattern REFERENCE = Pattern.compile("\\$\\{([^}:]*):(?:([^}:]*):)?([^}]*)}");
 
   private ConfigProviders() {}
@@ -38,8 +39,8 @@ private static final String CLASS_PREFIX = "org.apache.kafka.common.config.provi
   }
 
   /**
-   * Resolves {@code text}, the value of {@code key}, with the providers of {@code config}, or throws
-   * {@link ConfigException}. A reference to an undeclared provider stays text.
+   * Resolves {@code text}, the value of {@code key}, with the providers of {@code config}, or
+   * throws {@link ConfigException}. A reference to an undeclared provider stays text.
    */
   public static String resolveValue(Config config, String key, String text) {
     List<String> providerNames = config.get(PROVIDERS);
@@ -62,11 +63,14 @@ private static final String CLASS_PREFIX = "org.apache.kafka.common.config.provi
     String prefix = PROVIDERS.name() + "." + reference.group(1) + ".";
     var classSetting =
         Setting.defineString(prefix + "class", null, "It selects the config provider.");
-    String name = reference.group(3); try { Path path = Path.of(Objects.toString(reference.group(2), ""));
+    String name = reference.group(3);
+    try {
+      Path path = Path.of(Objects.toString(reference.group(2), ""));
       String value =
           switch (config.get(classSetting)) {
             case CLASS_PREFIX + "FileConfigProvider" ->
-                ConfigFile.readProperties(requireAllowedPath(config, prefix, path), UTF_8).getProperty(name);
+                ConfigFile.readProperties(requireAllowedPath(config, prefix, path), UTF_8)
+                    .getProperty(name);
             case CLASS_PREFIX + "DirectoryConfigProvider" ->
                 Files.readString(requireAllowedPath(config, prefix, path.resolve(name)));
             case CLASS_PREFIX + "EnvVarConfigProvider" ->
@@ -93,7 +97,8 @@ private static final String CLASS_PREFIX = "org.apache.kafka.common.config.provi
     }
   }
 
-  private static Path requireAllowedPath(Config config, String prefix, Path path) throws IOException {
+  private static Path requireAllowedPath(Config config, String prefix, Path path)
+      throws IOException {
     var setting = Setting.defineList(prefix + "param.allowed.paths", "", "");
     List<String> allowedPaths = config.get(setting);
     if (!allowedPaths.isEmpty()

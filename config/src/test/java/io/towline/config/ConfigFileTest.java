@@ -97,12 +97,22 @@ class ConfigFileTest {
     Path file =
         Files.writeString(
             directory.resolve("node.properties"),
-            FILE_PROVIDER + "config.providers=\nnode.id=1\nreplaced=${file:absent:key}\nfirst=" + reference);
+            FILE_PROVIDER
+                + "config.providers=\nnode.id=1\nreplaced=${file:absent:key}\nfirst="
+                + reference);
 
     Config config =
         ConfigFile.load(
             file,
-            Map.of("config.providers", "file", "broker.id", "2", "replaced", "plain", "second", reference));
+            Map.of(
+                "config.providers",
+                "file",
+                "broker.id",
+                "2",
+                "replaced",
+                "plain",
+                "second",
+                reference));
 
     assertThat(config.values())
         .containsEntry("node.id", "2")
@@ -113,7 +123,9 @@ class ConfigFileTest {
 
   @Test
   void readsAProviderFileAsUtf8AndKeepsTrailingSpaces() throws IOException {
-    Path secrets = Files.writeString(directory.resolve("secrets"), "\ufeffadmin=p\u00e4ss \nj\u00f6rg=other\n");
+    Path secrets =
+        Files.writeString(
+            directory.resolve("secrets"), "\ufeffadmin=p\u00e4ss \nj\u00f6rg=other\n");
     String text = FILE_PROVIDER + "key=<${file:%s:admin}>\n".formatted(secrets);
 
     assertThat(load(text).values()).containsEntry("key", "<p\u00e4ss >");

@@ -1,13 +1,14 @@
 package io.towline.metadata;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.towline.protocol.metadata.QuotaEntityPart;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.SortedMap;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -83,7 +83,8 @@ public final class MetadataImageBuilder extends MetadataView {
     return topicTable.freeze();
   }
 
-  private void changeState(MetadataRecord metadataRecord) { size = size.replay(metadataRecord, this);
+  private void changeState(MetadataRecord metadataRecord) {
+    size = size.replay(metadataRecord, this);
     switch (metadataRecord) {
       case PartitionChangeRecord record -> topicTable.replay(record, cluster);
       case PartitionRecord record -> topicTable.replay(record, cluster);

@@ -24,7 +24,7 @@ public abstract sealed class MetadataView permits MetadataImage, MetadataImageBu
   Credentials credentials = Credentials.EMPTY;
   HashTrie<QuotaEntity, SortedMap<String, Double>> quotas = HashTrie.createEmpty();
   long nextProducerId;
-MetadataSize size = MetadataSize.EMPTY;
+  MetadataSize size = MetadataSize.EMPTY;
 
   /** The state before the open transaction, or null if none is open. */
   @Nullable MetadataImage transactionStart;
@@ -40,7 +40,8 @@ MetadataSize size = MetadataSize.EMPTY;
     configs = source.configs;
     acls = source.acls;
     credentials = source.credentials;
-    quotas = source.quotas; size = source.size;
+    quotas = source.quotas;
+    size = source.size;
     nextProducerId = source.nextProducerId;
     transactionStart = source.transactionStart;
   }

@@ -36,7 +36,8 @@ final class TopicTable {
   private IntTrie<KeyIndex> keysByBroker = IntTrie.createEmpty();
   private IntTrie<KeyIndex> keysByCondition = IntTrie.createEmpty();
   private int nextSlot;
-  private int partitionCount; private long sizeBytes;
+  private int partitionCount;
+  private long sizeBytes;
 
   /** The topic that was stored last, which the next record most often concerns too. */
   private @Nullable Topic lastTopic;
@@ -51,7 +52,8 @@ final class TopicTable {
     copy.keysByBroker = keysByBroker;
     copy.keysByCondition = keysByCondition;
     copy.nextSlot = nextSlot;
-    copy.partitionCount = partitionCount; copy.sizeBytes = sizeBytes;
+    copy.partitionCount = partitionCount;
+    copy.sizeBytes = sizeBytes;
     return copy;
   }
 
@@ -69,9 +71,11 @@ final class TopicTable {
     return partitionCount;
   }
 
-  long sizeBytes() { return sizeBytes; }
+  long sizeBytes() {
+    return sizeBytes;
+  }
 
-@Nullable Topic getTopic(Uuid id) {
+  @Nullable Topic getTopic(Uuid id) {
     Integer slot = slotsById.get(id);
     return slot == null ? null : topicsBySlot.get(slot);
   }
@@ -138,7 +142,8 @@ final class TopicTable {
     setTopic(slot, new Topic(record.name(), record.topicId(), slot, IntTrie.createEmpty()));
     slotsById = slotsById.with(owner, record.topicId(), slot);
     slotsByName = slotsByName.with(owner, record.name(), slot);
-    updatePeriodNames(record.name(), true); sizeBytes += MetadataSize.estimateTopic(record.name());
+    updatePeriodNames(record.name(), true);
+    sizeBytes += MetadataSize.estimateTopic(record.name());
   }
 
   /** Returns the removed topic. */
@@ -154,7 +159,8 @@ final class TopicTable {
     partitionCount -= topic.partitionCount();
     slotsById = slotsById.with(owner, topic.id(), null);
     slotsByName = slotsByName.with(owner, topic.name(), null);
-    updatePeriodNames(topic.name(), false); sizeBytes -= MetadataSize.estimateTopic(topic.name());
+    updatePeriodNames(topic.name(), false);
+    sizeBytes -= MetadataSize.estimateTopic(topic.name());
     return topic;
   }
 
@@ -217,7 +223,7 @@ final class TopicTable {
   private void updateIndexes(
       Topic topic, int index, @Nullable Partition previous, @Nullable Partition current) {
     sizeBytes += MetadataSize.estimatePartition(current) - MetadataSize.estimatePartition(previous);
-long key = (long) topic.slot() << Integer.SIZE | Integer.toUnsignedLong(index);
+    long key = (long) topic.slot() << Integer.SIZE | Integer.toUnsignedLong(index);
     int[] previousReplicas = previous == null ? BrokerIds.NONE : previous.replicas();
     int[] currentReplicas = current == null ? BrokerIds.NONE : current.replicas();
     if (!Arrays.equals(previousReplicas, currentReplicas)) {

@@ -21,8 +21,8 @@ public interface Authorizer {
       String name);
 
   /**
-   * Whether a denial to {@code principal} is a decision, and not due to ACLs that are still loading.
-   * Once true, it stays true.
+   * Whether a denial to {@code principal} is a decision, and not due to ACLs that are still
+   * loading. Once true, it stays true.
    */
   default boolean canDecide(Principal principal) {
     return true;

@@ -19,7 +19,9 @@ public record Caller(Principal principal, InetAddress address, Authorizer author
     LOG.info(
         "Denied {} on {} '{}' to {} from {}: the ACLs do not allow it",
         operation,
-        type, "%.300s".formatted(name), principal,
+        type,
+        "%.300s".formatted(name),
+        principal,
         address.getHostAddress());
     return false;
   }

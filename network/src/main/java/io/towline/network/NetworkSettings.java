@@ -124,10 +124,12 @@ public final class NetworkSettings {
   /** Throws {@code ConfigException} if the limits of {@code config} admit no address. */
   public static void requireAdmittedAddress(Config config) {
     if (config.get(MAX_CONNECTIONS_PER_IP) == 0
-        && config.get(MAX_CONNECTIONS_PER_IP_OVERRIDES).values().stream().allMatch(count -> count == 0)) {
+        && config.get(MAX_CONNECTIONS_PER_IP_OVERRIDES).values().stream()
+            .allMatch(count -> count == 0)) {
       throw config.createError(
           MAX_CONNECTIONS_PER_IP,
-          "no address could connect. 0 needs a positive count in " + MAX_CONNECTIONS_PER_IP_OVERRIDES.name());
+          "no address could connect. 0 needs a positive count in "
+              + MAX_CONNECTIONS_PER_IP_OVERRIDES.name());
     }
   }
 

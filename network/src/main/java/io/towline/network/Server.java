@@ -3,7 +3,6 @@ package io.towline.network;
 import io.towline.protocol.ApiKey;
 import java.net.InetAddress;
 import java.util.Map;
-import java.util.function.ToIntFunction;
 
 /** The listeners of one role, which share their handlers. Register all handlers, then start it. */
 public interface Server extends ApiRegistry, AutoCloseable {

@@ -66,9 +66,10 @@ public final class IgnoredDynamicKeys implements MetadataListener {
   }
 
   /** Returns whether the dynamic broker key {@code key} has an effect on a Towline node. */
-public static boolean isApplied(String key) {
+  public static boolean isApplied(String key) {
     return APPLIED_KEYS.contains(key)
-        || ConfigProviders.isProviderKey(key) || NetworkReconfigurer.isDynamic(key)
+        || ConfigProviders.isProviderKey(key)
+        || NetworkReconfigurer.isDynamic(key)
         || BrokerConfigs.getDefaultSettings().stream()
             .anyMatch(setting -> setting.name().equals(key));
   }

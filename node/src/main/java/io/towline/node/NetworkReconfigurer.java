@@ -1,24 +1,22 @@
 package io.towline.node;
 
-import java.util.HashSet;
-import io.towline.metadata.collection.IntTrie;
-import io.towline.protocol.metadata.RegisterControllerRecord;
-import io.towline.raft.QuorumSettings;
-import java.net.InetAddress;
-import java.util.Set;
-import java.util.List;
-import io.towline.metadata.config.NodeOverrides;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
 import io.towline.metadata.ConfigResource;
 import io.towline.metadata.Configs;
-import io.towline.metadata.MetadataImage;
+import io.towline.metadata.collection.IntTrie;
 import io.towline.metadata.config.BrokerConfigs;
+import io.towline.metadata.config.NodeOverrides;
 import io.towline.network.Network;
 import io.towline.node.follower.MetadataListener;
 import io.towline.node.follower.MetadataUpdate;
-import java.util.HashMap;
+import io.towline.protocol.metadata.RegisterControllerRecord;
+import io.towline.raft.QuorumSettings;
+import java.net.InetAddress;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Applies a node's dynamic connection limits and TLS stores to its network. */
@@ -29,8 +27,8 @@ public final class NetworkReconfigurer implements MetadataListener {
   /** Null until the first call of {@link Network#reconfigure}, which completes the start-up. */
   private @Nullable Config applied;
 
-private List<Map<String, String>> examinedValues = List.of();
-private @Nullable IntTrie<RegisterControllerRecord> examinedControllers;
+  private List<Map<String, String>> examinedValues = List.of();
+  private @Nullable IntTrie<RegisterControllerRecord> examinedControllers;
 
   public NetworkReconfigurer(Config config, Network network) {
     this.config = config;
@@ -46,7 +44,7 @@ private @Nullable IntTrie<RegisterControllerRecord> examinedControllers;
 
   @Override
   @SuppressWarnings("ReferenceEquality") // Images share the registrations that did not change.
-public void handleUpdate(MetadataUpdate update) {
+  public void handleUpdate(MetadataUpdate update) {
     IntTrie<RegisterControllerRecord> controllers = update.image().cluster().controllers();
     if (update.isCaughtUp() && controllers != examinedControllers) {
       examinedControllers = controllers;
@@ -61,7 +59,8 @@ public void handleUpdate(MetadataUpdate update) {
       return;
     }
     examinedValues = values;
-    Config next = NodeOverrides.read(config, update.image()).resolveConfig(NetworkReconfigurer::isDynamic);
+    Config next =
+        NodeOverrides.read(config, update.image()).resolveConfig(NetworkReconfigurer::isDynamic);
     if (!next.equals(applied)) {
       applied = next;
       network.reconfigure(next);

@@ -1,36 +1,35 @@
 package io.towline.broker.admin;
 
-import java.util.Optional;
-import io.towline.metadata.ConfigResource;
-import java.util.HashSet;
-import io.towline.metadata.Configs;
-import io.towline.metadata.config.NodeOverrides;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.util.function.Predicate;
 import io.towline.broker.lifecycle.LifecycleSettings;
 import io.towline.config.Config;
 import io.towline.config.ConfigException;
 import io.towline.config.NodeSettings;
 import io.towline.config.Setting;
+import io.towline.metadata.ConfigResource;
+import io.towline.metadata.Configs;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.config.BrokerConfigs;
+import io.towline.metadata.config.NodeOverrides;
 import io.towline.network.Network;
 import io.towline.node.NetworkReconfigurer;
 import io.towline.node.admin.ConfigAccess;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The checks of a dynamic broker config that only the broker itself can make. */
 final class BrokerConfigChecks {
-private static final Logger LOG = LoggerFactory.getLogger(BrokerConfigChecks.class);
-
+  private static final Logger LOG = LoggerFactory.getLogger(BrokerConfigChecks.class);
 
   /** The keys of SASL mechanisms that no Towline listener can enable. */
   private static final Pattern UNUSED_LOGIN_KEY =
@@ -62,13 +61,17 @@ private static final Logger LOG = LoggerFactory.getLogger(BrokerConfigChecks.cla
     Configs stored = image.configs();
     NodeOverrides overrides =
         name.isEmpty()
-            ? new NodeOverrides(config, result, stored.get(ConfigResource.ofBroker(config.get(NodeSettings.NODE_ID))))
+            ? new NodeOverrides(
+                config,
+                result,
+                stored.get(ConfigResource.ofBroker(config.get(NodeSettings.NODE_ID))))
             : new NodeOverrides(config, stored.get(ConfigResource.CLUSTER_DEFAULT), result);
     Set<String> unresolvedKeys = checkReferences(image, overrides, changes.keySet());
     Predicate<String> isChecked =
-        key -> (NetworkReconfigurer.isDynamic(key) || key.equals(BrokerConfigs.CORDONED_LOG_DIRS))
-            && !(name.isEmpty() && BrokerConfigs.isPerBroker(key))
-            && !unresolvedKeys.contains(key);
+        key ->
+            (NetworkReconfigurer.isDynamic(key) || key.equals(BrokerConfigs.CORDONED_LOG_DIRS))
+                && !(name.isEmpty() && BrokerConfigs.isPerBroker(key))
+                && !unresolvedKeys.contains(key);
     try {
       Config next = overrides.resolveConfig(isChecked);
       network.validate(next);
@@ -89,7 +92,8 @@ private static final Logger LOG = LoggerFactory.getLogger(BrokerConfigChecks.cla
    * Refuses a change that leaves a reference without a valid value. Returns the unchanged keys that
    * already had none, which must not block other changes.
    */
-  private Set<String> checkReferences(MetadataImage image, NodeOverrides next, Set<String> changedKeys) {
+  private Set<String> checkReferences(
+      MetadataImage image, NodeOverrides next, Set<String> changedKeys) {
     NodeOverrides previous = NodeOverrides.read(config, image);
     var unresolvedKeys = new HashSet<String>();
     for (String key : next.listReferencingKeys()) {

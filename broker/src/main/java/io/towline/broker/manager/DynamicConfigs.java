@@ -1,7 +1,5 @@
 package io.towline.broker.manager;
 
-import static java.util.Objects.requireNonNull;
-
 import io.towline.broker.partition.TopicPolicy;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
@@ -31,9 +29,7 @@ final class DynamicConfigs {
   /** Returns the dynamic value of a broker key, or the file's if that is absent or invalid. */
   <T> T get(MetadataImage image, Setting<T> setting) {
     try {
-      return setting
-          .parser()
-          .apply(configs.getNodeText(image, setting).strip());
+      return setting.parser().apply(configs.getNodeText(image, setting).strip());
     } catch (IllegalArgumentException e) {
       LOG.warn("Ignoring the dynamic value of {}: {}", setting.name(), e.getMessage());
       return config.get(setting);

@@ -1,10 +1,10 @@
 package io.towline.broker.quota;
 
-import io.towline.metadata.ClientQuota;
-import io.towline.protocol.Principal;
 import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.netty.util.AttributeKey;
 import io.towline.config.Config;
+import io.towline.metadata.ClientQuota;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.QuotaEntity;
 import io.towline.network.ApiRegistry;
@@ -12,6 +12,7 @@ import io.towline.network.Caller;
 import io.towline.network.Exchange;
 import io.towline.network.Server;
 import io.towline.protocol.ApiKey;
+import io.towline.protocol.Principal;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.protocol.acl.AclOperation;
@@ -42,7 +43,8 @@ public final class ClientQuotas implements ApiRegistry {
 
   private final Server server;
   private final Supplier<MetadataImage> images;
-  private final QuotaTracker tracker; private final int windowMs;
+  private final QuotaTracker tracker;
+  private final int windowMs;
   private final QuotaHosts hosts = new QuotaHosts(Thread::startVirtualThread);
   private final QuotaTracker.@Nullable Limit brokerConnectionLimit;
 
@@ -60,8 +62,11 @@ public final class ClientQuotas implements ApiRegistry {
     tracker =
         new QuotaTracker(
             (double) Math.max(1, config.get(QuotaSettings.WINDOW_COUNT) - 1)
-                * config.get(QuotaSettings.WINDOW_SECONDS), Runtime.getRuntime().maxMemory());
-windowMs = Math.clamp(SECONDS.toMillis(config.get(QuotaSettings.WINDOW_SECONDS)), 0, Integer.MAX_VALUE);
+                * config.get(QuotaSettings.WINDOW_SECONDS),
+            Runtime.getRuntime().maxMemory());
+    windowMs =
+        Math.clamp(
+            SECONDS.toMillis(config.get(QuotaSettings.WINDOW_SECONDS)), 0, Integer.MAX_VALUE);
     brokerConnectionLimit =
         config
             .find(QuotaSettings.MAX_CONNECTION_RATE)
@@ -83,7 +88,9 @@ windowMs = Math.clamp(SECONDS.toMillis(config.get(QuotaSettings.WINDOW_SECONDS))
         requestType,
         exchange -> {
           var quotas = images.get().quotas();
-          if (quotas.isEmpty() || precedesLogin(exchange) || isFromBroker(exchange.request(), exchange.caller())) {
+          if (quotas.isEmpty()
+              || precedesLogin(exchange)
+              || isFromBroker(exchange.request(), exchange.caller())) {
             handler.accept(exchange);
           } else {
             handleWithLimits(exchange, handler, getLimits(exchange, quotas));
@@ -141,7 +148,7 @@ windowMs = Math.clamp(SECONDS.toMillis(config.get(QuotaSettings.WINDOW_SECONDS))
   private static Limits getLimits(
       Exchange<?, ?> exchange, Map<QuotaEntity, SortedMap<String, Double>> quotas) {
     String clientId = Objects.toString(exchange.clientId(), "");
-    
+
     var attribute = exchange.connection().attributes().attr(LIMITS);
     Limits limits = attribute.get();
     if (limits == null || limits.quotas() != quotas || !limits.clientId().equals(clientId)) {
@@ -158,7 +165,8 @@ windowMs = Math.clamp(SECONDS.toMillis(config.get(QuotaSettings.WINDOW_SECONDS))
     return limits;
   }
 
-  private int chargeConnection(InetAddress address, boolean isInterBroker) { QuotaTracker.Limit brokerLimit = isInterBroker ? null : brokerConnectionLimit;
+  private int chargeConnection(InetAddress address, boolean isInterBroker) {
+    QuotaTracker.Limit brokerLimit = isInterBroker ? null : brokerConnectionLimit;
     var quotas = images.get().quotas();
     QuotaTracker.Limit addressLimit = null;
     if (!quotas.isEmpty()) {
@@ -169,8 +177,7 @@ windowMs = Math.clamp(SECONDS.toMillis(config.get(QuotaSettings.WINDOW_SECONDS))
     long nowNanos = System.nanoTime();
     int delayMs =
         Math.max(
-            tracker.charge(addressLimit, 1, nowNanos),
-            tracker.charge(brokerLimit, 1, nowNanos));
+            tracker.charge(addressLimit, 1, nowNanos), tracker.charge(brokerLimit, 1, nowNanos));
     if (delayMs <= MAX_CONNECTION_DELAY_MS) {
       return delayMs;
     }

@@ -26,11 +26,9 @@ final class QuotaTracker {
   /** A meter with the longest client id holds 1 KiB, and all may take a sixteenth of the heap. */
   private static final int HEAP_BYTES_PER_METER = 16 << 10;
 
-  
-
   private static final long EVICTION_INTERVAL_NANOS = SECONDS.toNanos(1);
   private static final int MAX_REPORTED_ACCOUNTS = 1000;
-  
+
   private static final long REPORTING_WINDOW_NANOS = MINUTES.toNanos(1);
 
   /** What a quota limits, by its key in the metadata. */
@@ -53,12 +51,14 @@ final class QuotaTracker {
 
   record Account(Kind kind, @Nullable String userOrAddress, @Nullable String clientId) {}
 
-  private final double burstSeconds; private final int maxMeterCount;
+  private final double burstSeconds;
+  private final int maxMeterCount;
   private final Map<Account, QuotaMeter> meters = new ConcurrentHashMap<>();
   private final AtomicLong lastEvictionNanos = new AtomicLong();
   private final Map<Kind, Long> throttleCounts = new ConcurrentHashMap<>();
 
-  QuotaTracker(double burstSeconds, long heapBytes) { maxMeterCount = Math.clamp(heapBytes / HEAP_BYTES_PER_METER, 1, MAX_METER_COUNT);
+  QuotaTracker(double burstSeconds, long heapBytes) {
+    maxMeterCount = Math.clamp(heapBytes / HEAP_BYTES_PER_METER, 1, MAX_METER_COUNT);
     this.burstSeconds = burstSeconds;
   }
 
@@ -119,7 +119,8 @@ final class QuotaTracker {
 
   private static boolean isReported(Account account) {
     return account.kind() != Kind.CONNECTIONS
-        && (account.clientId() == null || account.clientId().length() <= ClientQuota.MAX_NAME_LENGTH);
+        && (account.clientId() == null
+            || account.clientId().length() <= ClientQuota.MAX_NAME_LENGTH);
   }
 
   private QuotaMeter getOrCreateMeter(Limit limit, long nowNanos) {

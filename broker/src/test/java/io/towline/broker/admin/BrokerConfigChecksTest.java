@@ -1,22 +1,24 @@
 package io.towline.broker.admin;
 
-import io.towline.protocol.ErrorCode;
-import io.towline.metadata.MetadataImage;
-import java.util.Map;
-import java.nio.file.Path;
-import io.towline.network.Network;
-import org.junit.jupiter.api.AfterEach;
-import java.nio.file.Files;
-import io.towline.config.Config;
-import java.io.IOException;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.towline.protocol.ApiException;
-import io.towline.network.transport.NettyNetwork;
-import java.util.List;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.towline.config.Config;
+import io.towline.metadata.MetadataImage;
+import io.towline.network.Network;
+import io.towline.network.transport.NettyNetwork;
+import io.towline.protocol.ApiException;
+import io.towline.protocol.ErrorCode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
 class BrokerConfigChecksTest {
   private static final Config CONFIG =
       new Config(
@@ -27,7 +29,8 @@ class BrokerConfigChecksTest {
               "listeners", "PLAINTEXT://127.0.0.1:9092",
               "controller.listener.names", "CONTROLLER",
               "config.providers", "file",
-              "config.providers.file.class", "org.apache.kafka.common.config.provider.FileConfigProvider"));
+              "config.providers.file.class",
+                  "org.apache.kafka.common.config.provider.FileConfigProvider"));
 
   private final Network network = new NettyNetwork(CONFIG);
   private final BrokerConfigChecks checks = new BrokerConfigChecks(CONFIG, network, List.of());
@@ -50,7 +53,8 @@ class BrokerConfigChecksTest {
     Path file = Files.writeString(directory.resolve("values"), "number=5000\nword=secret\n");
     Map<String, String> values = Map.of(key, "${file:%s:%s}".formatted(file, name));
 
-    Throwable failure = catchThrowable(() -> checks.validateChanges(MetadataImage.EMPTY, "", values, values));
+    Throwable failure =
+        catchThrowable(() -> checks.validateChanges(MetadataImage.EMPTY, "", values, values));
 
     if (isValid) {
       assertThat(failure).isNull();
@@ -61,10 +65,13 @@ class BrokerConfigChecksTest {
 
   @ParameterizedTest
   @CsvSource({"'', false", "127.0.0.1:0, false", "127.0.0.1:5, true"})
-  void acceptsZeroConnectionsPerAddressOnlyWithAnAdmittedAddress(String overrides, boolean isValid) {
-    Map<String, String> values = Map.of("max.connections.per.ip", "0", "max.connections.per.ip.overrides", overrides);
+  void acceptsZeroConnectionsPerAddressOnlyWithAnAdmittedAddress(
+      String overrides, boolean isValid) {
+    Map<String, String> values =
+        Map.of("max.connections.per.ip", "0", "max.connections.per.ip.overrides", overrides);
 
-    Throwable failure = catchThrowable(() -> checks.validateChanges(MetadataImage.EMPTY, "", values, values));
+    Throwable failure =
+        catchThrowable(() -> checks.validateChanges(MetadataImage.EMPTY, "", values, values));
 
     assertThat(failure == null ? ErrorCode.NONE : ((ApiException) failure).error())
         .isEqualTo(isValid ? ErrorCode.NONE : ErrorCode.INVALID_REQUEST);

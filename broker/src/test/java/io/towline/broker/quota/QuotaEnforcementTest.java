@@ -1,29 +1,31 @@
 package io.towline.broker.quota;
 
-import java.util.HexFormat;
-import org.junit.jupiter.api.Timeout;
-import io.towline.metadata.MetadataImage;
-import io.towline.config.NodeSettings;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.towline.config.Config;
-import java.util.List;
-import java.net.Socket;
-import java.net.InetAddress;
+import io.towline.config.NodeSettings;
+import io.towline.metadata.MetadataImage;
 import io.towline.metadata.MetadataImageBuilder;
-import io.towline.network.transport.NettyNetwork;
-import org.junit.jupiter.api.Test;
-import java.net.ServerSocket;
-import io.towline.network.Server;
-import org.junit.jupiter.api.BeforeEach;
-import io.towline.protocol.message.common.ApiVersionsResponseBuilder;
-import io.towline.network.Authorizer;
 import io.towline.metadata.QuotaEntity;
-import io.towline.protocol.message.common.ApiVersionsRequest;
-import java.io.IOException;
+import io.towline.network.Authorizer;
 import io.towline.network.Network;
-import java.util.Map;
+import io.towline.network.Server;
+import io.towline.network.transport.NettyNetwork;
+import io.towline.protocol.message.common.ApiVersionsRequest;
+import io.towline.protocol.message.common.ApiVersionsResponseBuilder;
 import io.towline.protocol.metadata.ClientQuotaRecord;
 import io.towline.protocol.metadata.QuotaEntityPart;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
 /** The quotas of a broker's listeners, on real sockets. */
 @Timeout(60)
 class QuotaEnforcementTest {
@@ -36,7 +38,9 @@ class QuotaEnforcementTest {
   @BeforeEach
   void findFreePorts() throws IOException {
     InetAddress address = InetAddress.getLoopbackAddress();
-    try (var first = new ServerSocket(0, 1, address); var second = new ServerSocket(0, 1, address); var third = new ServerSocket(0, 1, address)) {
+    try (var first = new ServerSocket(0, 1, address);
+        var second = new ServerSocket(0, 1, address);
+        var third = new ServerSocket(0, 1, address)) {
       saslPort = first.getLocalPort();
       clientPort = second.getLocalPort();
       interBrokerPort = third.getLocalPort();
@@ -56,12 +60,14 @@ class QuotaEnforcementTest {
 
   @Test
   void servesTheInterBrokerListenerBeyondTheConnectionRate() throws IOException {
-    try (var broker = new QuotaServer(Map.of("max.connection.creation.rate", "1"), "producer_byte_rate", 1)) {
+    try (var broker =
+        new QuotaServer(Map.of("max.connection.creation.rate", "1"), "producer_byte_rate", 1)) {
       for (int index = 0; index < 30; index++) {
         assertThat(isServed(interBrokerPort)).isTrue();
       }
 
-      assertThat(broker.quotas.getStatus().throttleCounts()).containsEntry("connection_creation_rate", 0L);
+      assertThat(broker.quotas.getStatus().throttleCounts())
+          .containsEntry("connection_creation_rate", 0L);
     }
   }
 
@@ -72,8 +78,6 @@ class QuotaEnforcementTest {
       return socket.getInputStream().read() >= 0;
     }
   }
-
-  
 
   /** A started server with one default user quota. */
   private final class QuotaServer implements AutoCloseable {
@@ -86,19 +90,26 @@ class QuotaEnforcementTest {
                   "node.properties",
                   Map.of(
                       "process.roles", "broker",
-                      "listeners", "SASL://%1$s:%2$d,CLIENT://%1$s:%3$d,INTERNAL://%1$s:%4$d".formatted(HOST, saslPort, clientPort, interBrokerPort),
-                      "listener.security.protocol.map", "SASL:SASL_PLAINTEXT,CLIENT:PLAINTEXT,INTERNAL:PLAINTEXT,CONTROLLER:PLAINTEXT",
+                      "listeners",
+                          "SASL://%1$s:%2$d,CLIENT://%1$s:%3$d,INTERNAL://%1$s:%4$d"
+                              .formatted(HOST, saslPort, clientPort, interBrokerPort),
+                      "listener.security.protocol.map",
+                          "SASL:SASL_PLAINTEXT,CLIENT:PLAINTEXT,INTERNAL:PLAINTEXT,CONTROLLER:PLAINTEXT",
                       "sasl.enabled.mechanisms", "SCRAM-SHA-256",
                       "inter.broker.listener.name", "INTERNAL",
                       "controller.listener.names", "CONTROLLER"))
               .withOverrides(settings);
       MetadataImageBuilder builder = MetadataImage.EMPTY.toBuilder();
-      builder.replay(new ClientQuotaRecord(List.of(new QuotaEntityPart(QuotaEntity.USER, null)), quotaKey, rate, false));
+      builder.replay(
+          new ClientQuotaRecord(
+              List.of(new QuotaEntityPart(QuotaEntity.USER, null)), quotaKey, rate, false));
       MetadataImage image = builder.build();
       network = new NettyNetwork(config);
       Server server = network.createServer(NodeSettings.Role.BROKER, Authorizer.DISABLED);
       quotas = new ClientQuotas(config, server, () -> image);
-      quotas.register(ApiVersionsRequest.class, exchange -> exchange.sendResponse(new ApiVersionsResponseBuilder().build()));
+      quotas.register(
+          ApiVersionsRequest.class,
+          exchange -> exchange.sendResponse(new ApiVersionsResponseBuilder().build()));
       server.start();
     }
 

@@ -1,11 +1,9 @@
 package io.towline.controller.admin;
 
-import io.towline.config.ConfigException;
-import io.towline.metadata.config.NodeOverrides;
-import io.towline.network.NetworkSettings;
 import static io.towline.protocol.ApiException.requireValidConfig;
 
 import io.towline.config.Config;
+import io.towline.config.ConfigException;
 import io.towline.config.Setting;
 import io.towline.controller.operation.ChangeSet;
 import io.towline.controller.operation.Lookups;
@@ -18,8 +16,10 @@ import io.towline.metadata.MetadataView;
 import io.towline.metadata.config.BrokerConfigs;
 import io.towline.metadata.config.ConfigKeys;
 import io.towline.metadata.config.ConfigValidator;
+import io.towline.metadata.config.NodeOverrides;
 import io.towline.metadata.config.TopicConfigs;
 import io.towline.metadata.feature.MetadataVersion;
+import io.towline.network.NetworkSettings;
 import io.towline.node.admin.ConfigAccess;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
@@ -54,12 +54,12 @@ final class ConfigEditor {
   private static final String MIN_ISR = TopicConfigs.MIN_INSYNC_REPLICAS.name();
 
   private final Config config;
-private final ConfigValidator validator;
+  private final ConfigValidator validator;
   private final Set<Integer> staticVoterIds;
 
   ConfigEditor(Config config) {
     this.config = config;
-validator = new ConfigValidator(config);
+    validator = new ConfigValidator(config);
     staticVoterIds = config.get(QuorumSettings.VOTERS).keySet();
   }
 
@@ -159,14 +159,16 @@ validator = new ConfigValidator(config);
     return key.startsWith(NetworkSettings.MAX_CONNECTIONS_PER_IP.name());
   }
 
-  private void checkAddressLimits(ConfigResource resource, Map<String, String> next, MetadataView image) {
+  private void checkAddressLimits(
+      ConfigResource resource, Map<String, String> next, MetadataView image) {
     Map<String, String> defaults =
         resource.name().isEmpty() ? Map.of() : image.configs().get(ConfigResource.CLUSTER_DEFAULT);
     var overrides = new NodeOverrides(config, defaults, next);
     // Only the node that uses a reference can resolve it.
     if (overrides.listReferencingKeys().stream().noneMatch(ConfigEditor::isAddressLimit)) {
       try {
-        NetworkSettings.requireAdmittedAddress(overrides.resolveConfig(ConfigEditor::isAddressLimit));
+        NetworkSettings.requireAdmittedAddress(
+            overrides.resolveConfig(ConfigEditor::isAddressLimit));
       } catch (ConfigException e) {
         throw new ApiException(ErrorCode.INVALID_CONFIG, "%.1000s".formatted(e.getMessage()));
       }

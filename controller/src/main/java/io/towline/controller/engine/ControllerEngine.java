@@ -45,7 +45,8 @@ public final class ControllerEngine {
   private final PendingImageListener pendingImages;
   private final RandomGenerator random;
   private final long maxIdleMs;
-  private final Config config; private final MetadataLimit metadataLimit;
+  private final Config config;
+  private final MetadataLimit metadataLimit;
   private final ArrayDeque<QueuedOperation> urgentQueue = new ArrayDeque<>();
   private final ArrayDeque<QueuedOperation> failoverQueue = new ArrayDeque<>();
   private final ArrayDeque<QueuedOperation> registrationQueue = new ArrayDeque<>();
@@ -68,7 +69,8 @@ public final class ControllerEngine {
     this.pendingImages = pendingImages;
     this.random = random;
     maxIdleMs = config.get(EngineSettings.MAX_IDLE_INTERVAL_MS);
-    this.config = config; metadataLimit = new MetadataLimit(config);
+    this.config = config;
+    metadataLimit = new MetadataLimit(config);
   }
 
   public EngineStatistics getStatistics() {

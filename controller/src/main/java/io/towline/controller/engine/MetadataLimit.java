@@ -1,22 +1,23 @@
 package io.towline.controller.engine;
 
-import org.slf4j.LoggerFactory;
-import io.towline.network.Envelopes;
-import io.towline.metadata.MetadataView;
-import io.towline.protocol.Principal;
-import org.slf4j.Logger;
-import java.util.EnumSet;
-import java.util.Set;
 import io.towline.config.Config;
+import io.towline.metadata.MetadataView;
+import io.towline.network.Envelopes;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ApiKey;
 import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Principal;
+import java.util.EnumSet;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Refuses the requests of clients that would grow the metadata beyond the heap. Every node replays
  * what is committed, so it would otherwise run out of heap again at every start.
  */
 final class MetadataLimit {
-private static final Logger LOG = LoggerFactory.getLogger(MetadataLimit.class);
+  private static final Logger LOG = LoggerFactory.getLogger(MetadataLimit.class);
   private static final int HEAP_SHARE_DIVISOR = 5;
 
   /** Any user can create tokens, so they must not be able to use up the whole limit. */
@@ -29,7 +30,10 @@ private static final Logger LOG = LoggerFactory.getLogger(MetadataLimit.class);
   private final long limitBytes;
 
   MetadataLimit(Config config) {
-    limitBytes = config.find(EngineSettings.METADATA_MEMORY_BYTES).orElse(Runtime.getRuntime().maxMemory() / HEAP_SHARE_DIVISOR);
+    limitBytes =
+        config
+            .find(EngineSettings.METADATA_MEMORY_BYTES)
+            .orElse(Runtime.getRuntime().maxMemory() / HEAP_SHARE_DIVISOR);
   }
 
   /** Throws POLICY_VIOLATION if a request of {@code api} must not lead to {@code next}. */
@@ -38,12 +42,14 @@ private static final Logger LOG = LoggerFactory.getLogger(MetadataLimit.class);
       return;
     }
     // The reserve lets an operator move replicas, and change configs and ACLs, in a full cluster.
-    long reserveBytes = CREATION_APIS.contains(api) ? 0 : Math.min(limitBytes / 4, Long.MAX_VALUE - limitBytes);
+    long reserveBytes =
+        CREATION_APIS.contains(api) ? 0 : Math.min(limitBytes / 4, Long.MAX_VALUE - limitBytes);
     if (next.estimateSizeBytes() > previousBytes) {
       requireAtMost("The cluster's metadata", next.estimateSizeBytes(), limitBytes + reserveBytes);
     }
     if (api == ApiKey.CREATE_DELEGATION_TOKEN) {
-      requireAtMost("All delegation tokens", next.size().tokenBytes(), limitBytes / TOKEN_SHARE_DIVISOR);
+      requireAtMost(
+          "All delegation tokens", next.size().tokenBytes(), limitBytes / TOKEN_SHARE_DIVISOR);
       requireAtMost(
           "This user's delegation tokens",
           next.size().tokenBytesByRequester().getOrDefault(requester.toString(), 0L),

@@ -1,12 +1,12 @@
 package io.towline.controller.engine;
 
-import io.towline.metadata.MetadataView;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.controller.operation.ChangeSet;
 import io.towline.controller.operation.Priority;
 import io.towline.controller.operation.RequestContext;
 import io.towline.controller.operation.RequestHandler;
+import io.towline.metadata.MetadataView;
 import io.towline.network.Envelopes;
 import io.towline.node.EpochFence;
 import io.towline.protocol.Api;
@@ -97,7 +97,8 @@ public final class RequestOperation<Q extends Request<R>, R extends Response> im
 
   /** Throws {@code ApiException} if this request must not grow the metadata to {@code next}. */
   void checkGrowth(MetadataLimit limit, long previousBytes, MetadataView next) {
-    limit.checkGrowth(Api.forRequest(request).key(), context.caller().principal(), previousBytes, next);
+    limit.checkGrowth(
+        Api.forRequest(request).key(), context.caller().principal(), previousBytes, next);
   }
 
   @Override

@@ -1,40 +1,45 @@
 package io.towline.controller.admin;
 
-import io.towline.protocol.acl.AclOperation;
-import io.towline.protocol.message.topic.DeleteTopicsRequest;
-import io.towline.raft.core.model.Endpoint;
-import io.towline.protocol.acl.ResourceType;
-import org.junit.jupiter.api.Test;
-import java.util.Map;
-import io.towline.config.Config;
-import io.towline.protocol.message.admin.CreateAclsRequest;
-import java.util.concurrent.CompletableFuture;
-import io.towline.network.SecurityProtocol;
-import io.towline.network.Caller;
-import io.towline.protocol.message.topic.CreateTopicsRequestBuilder;
-import io.towline.protocol.Uuid;
-import io.towline.controller.engine.RequestOperation;
-import io.towline.protocol.message.admin.CreateDelegationTokenRequestBuilder;
-import io.towline.protocol.Principal;
-import io.towline.controller.operation.RequestContext;
-import java.util.List;
-import java.net.InetAddress;
-import io.towline.network.Authorizer;
-import io.towline.controller.ControllerFixture;
-import io.towline.protocol.acl.PermissionType;
-import io.towline.protocol.acl.PatternType;
-import io.towline.metadata.feature.MetadataVersion;
-import io.towline.protocol.message.topic.DeleteTopicsRequestBuilder;
-import io.towline.protocol.message.admin.CreateDelegationTokenResponse;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.function.IntUnaryOperator;
-import io.towline.protocol.ErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.config.Config;
+import io.towline.controller.ControllerFixture;
+import io.towline.controller.engine.RequestOperation;
+import io.towline.controller.operation.RequestContext;
+import io.towline.metadata.feature.MetadataVersion;
+import io.towline.network.Authorizer;
+import io.towline.network.Caller;
+import io.towline.network.SecurityProtocol;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Principal;
+import io.towline.protocol.Uuid;
+import io.towline.protocol.acl.AclOperation;
+import io.towline.protocol.acl.PatternType;
+import io.towline.protocol.acl.PermissionType;
+import io.towline.protocol.acl.ResourceType;
+import io.towline.protocol.message.admin.CreateAclsRequest;
+import io.towline.protocol.message.admin.CreateDelegationTokenRequestBuilder;
+import io.towline.protocol.message.admin.CreateDelegationTokenResponse;
+import io.towline.protocol.message.topic.CreateTopicsRequestBuilder;
+import io.towline.protocol.message.topic.DeleteTopicsRequest;
+import io.towline.protocol.message.topic.DeleteTopicsRequestBuilder;
+import io.towline.raft.core.model.Endpoint;
+import java.net.InetAddress;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntUnaryOperator;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
 class MetadataGrowthTest {
   private static final int MAX_REQUEST_COUNT = 2000;
 
   private final ControllerFixture controller =
-      new ControllerFixture(MetadataVersion.V4_3_IV0, Map.of("towline.controller.metadata.memory.bytes", "100000")).startBrokers(1, 2);
+      new ControllerFixture(
+              MetadataVersion.V4_3_IV0,
+              Map.of("towline.controller.metadata.memory.bytes", "100000"))
+          .startBrokers(1, 2);
 
   @BeforeEach
   void enableAuthorizer() {
@@ -48,7 +53,10 @@ class MetadataGrowthTest {
     assertThat(controller.getImage().topicCount()).isEqualTo(topicCount);
     controller.reassignPartition("topic-0", 1, 2);
     assertThat(controller.getPartition("topic-0").replicas()).containsExactly(1, 2);
-    controller.call(new DeleteTopicsRequestBuilder().setTopics(List.of(new DeleteTopicsRequest.Topic("topic-0", Uuid.ZERO))).build());
+    controller.call(
+        new DeleteTopicsRequestBuilder()
+            .setTopics(List.of(new DeleteTopicsRequest.Topic("topic-0", Uuid.ZERO)))
+            .build());
     assertThat(createTopic(0)).isZero();
     assertThat(createAcl(0)).isZero();
   }
@@ -80,28 +88,62 @@ class MetadataGrowthTest {
   }
 
   private int createTopic(int index) {
-    var topic = new CreateTopicsRequestBuilder.Topic().setName("topic-" + index).setNumPartitions(1).setReplicationFactor((short) 1).build();
-    return controller.call(new CreateTopicsRequestBuilder().setTopics(List.of(topic)).build()).topics().getFirst().errorCode();
+    var topic =
+        new CreateTopicsRequestBuilder.Topic()
+            .setName("topic-" + index)
+            .setNumPartitions(1)
+            .setReplicationFactor((short) 1)
+            .build();
+    return controller
+        .call(new CreateTopicsRequestBuilder().setTopics(List.of(topic)).build())
+        .topics()
+        .getFirst()
+        .errorCode();
   }
 
   private int createAcl(int index) {
     var creation =
         new CreateAclsRequest.Creation(
-            ResourceType.TOPIC.code(), "topic-" + index, PatternType.LITERAL.code(), "User:alice", "*", AclOperation.READ.code(), PermissionType.ALLOW.code());
+            ResourceType.TOPIC.code(),
+            "topic-" + index,
+            PatternType.LITERAL.code(),
+            "User:alice",
+            "*",
+            AclOperation.READ.code(),
+            PermissionType.ALLOW.code());
     return controller
-        .awaitResponse(controller.submit(new CreateAclsHandler(), new CreateAclsRequest(List.of(creation)), 3))
-        .results().getFirst().errorCode();
+        .awaitResponse(
+            controller.submit(new CreateAclsHandler(), new CreateAclsRequest(List.of(creation)), 3))
+        .results()
+        .getFirst()
+        .errorCode();
   }
 
   private int createToken(String userName) {
     var response = new CompletableFuture<CreateDelegationTokenResponse>();
     var context =
         new RequestContext(
-            new Caller(Principal.ofUser(userName, false), InetAddress.getLoopbackAddress(), Authorizer.DISABLED),
-            (short) 3, "client", new Endpoint("CLIENT", SecurityProtocol.SASL_SSL, "localhost", 9092), true);
-    var tokens = new DelegationTokens(new Config("test.properties", Map.of("delegation.token.secret.key", "secret")));
-    controller.core.getEngine().submit(
-        new RequestOperation<>(new CreateTokenHandler(tokens), new CreateDelegationTokenRequestBuilder().build(), context, (result, _) -> response.complete(result)), 0);
+            new Caller(
+                Principal.ofUser(userName, false),
+                InetAddress.getLoopbackAddress(),
+                Authorizer.DISABLED),
+            (short) 3,
+            "client",
+            new Endpoint("CLIENT", SecurityProtocol.SASL_SSL, "localhost", 9092),
+            true);
+    var tokens =
+        new DelegationTokens(
+            new Config("test.properties", Map.of("delegation.token.secret.key", "secret")));
+    controller
+        .core
+        .getEngine()
+        .submit(
+            new RequestOperation<>(
+                new CreateTokenHandler(tokens),
+                new CreateDelegationTokenRequestBuilder().build(),
+                context,
+                (result, _) -> response.complete(result)),
+            0);
     return controller.awaitResponse(response).errorCode();
   }
 }

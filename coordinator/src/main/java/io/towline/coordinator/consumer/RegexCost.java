@@ -1,12 +1,12 @@
 package io.towline.coordinator.consumer;
 
+import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import java.util.ArrayDeque;
-import io.towline.protocol.ApiException;
-import java.util.stream.IntStream;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * Refuses the patterns whose compilation in RE2/J would not end, or would need unbounded time or
@@ -47,16 +47,25 @@ final class RegexCost {
 
   /** Throws INVALID_REGULAR_EXPRESSION unless it is safe to compile {@code regex}. */
   static void requireBounded(String regex) {
-    require(regex.length() <= MAX_EXPANDED_SIZE && isExpansionBounded(regex), "has too many counted repetitions");
+    require(
+        regex.length() <= MAX_EXPANDED_SIZE && isExpansionBounded(regex),
+        "has too many counted repetitions");
     long wideClassCount = UNICODE_CLASS.matcher(regex).results().count();
     if (CASE_INSENSITIVE_FLAG.matcher(regex).find()) {
-      IntStream escaped = HEX_ESCAPE.matcher(regex).results().mapToInt(escape -> Integer.parseInt(escape.group(1), 16));
+      IntStream escaped =
+          HEX_ESCAPE
+              .matcher(regex)
+              .results()
+              .mapToInt(escape -> Integer.parseInt(escape.group(1), 16));
       require(
-          IntStream.concat(regex.codePoints(), escaped).allMatch(codePoint -> codePoint < FIRST_UNFOLDABLE_CODE_POINT),
+          IntStream.concat(regex.codePoints(), escaped)
+              .allMatch(codePoint -> codePoint < FIRST_UNFOLDABLE_CODE_POINT),
           "ignores case and has a character from U+%X on".formatted(FIRST_UNFOLDABLE_CODE_POINT));
       wideClassCount += WIDE_RANGE_END.matcher(regex).results().count();
     }
-    require(wideClassCount <= MAX_WIDE_CLASS_COUNT, "has more than %d Unicode classes or ranges".formatted(MAX_WIDE_CLASS_COUNT));
+    require(
+        wideClassCount <= MAX_WIDE_CLASS_COUNT,
+        "has more than %d Unicode classes or ranges".formatted(MAX_WIDE_CLASS_COUNT));
   }
 
   private static boolean isExpansionBounded(String regex) {
@@ -68,7 +77,11 @@ final class RegexCost {
     for (Matcher token = TOKEN.matcher(regex); size <= MAX_EXPANDED_SIZE && token.find(); ) {
       String quoted = token.group("quoted");
       if (token.group("minimum") != null) {
-        int count = Math.max(1, Integer.parseInt(Objects.requireNonNullElse(token.group("maximum"), token.group("minimum"))));
+        int count =
+            Math.max(
+                1,
+                Integer.parseInt(
+                    Objects.requireNonNullElse(token.group("maximum"), token.group("minimum"))));
         size += (isNestingKnown ? operandSize : size) * (count - 1);
         operandSize *= count;
       } else if (token.group("modifier") != null || "".equals(quoted)) {

@@ -24,12 +24,8 @@ public final class RegexSubscriptions {
   /** Matching reads every topic name, so it is repeated no more often than this. */
   private static final long REFRESH_INTERVAL_MS = 5_000;
 
-  
-
   /** Bounds the time of a match and the depth of its recursion. */
   private static final int MAX_PROGRAM_SIZE = 2_000;
-
-  
 
   private final ShardContext context;
   private final String groupId;

@@ -1,14 +1,16 @@
 package io.towline.coordinator.consumer;
 
-import io.towline.protocol.ErrorCode;
-import io.towline.protocol.ApiException;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.Timeout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.towline.protocol.ApiException;
+import io.towline.protocol.ErrorCode;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class RegexCostTest {
   @ParameterizedTest
@@ -26,13 +28,16 @@ class RegexCostTest {
       })
   void refusesAPatternWhoseCompilationWouldNotEnd(String regex) {
     assertThatThrownBy(() -> RegexSubscriptions.compile(regex))
-        .isInstanceOfSatisfying(ApiException.class, e -> assertThat(e.error()).isEqualTo(ErrorCode.INVALID_REGULAR_EXPRESSION));
+        .isInstanceOfSatisfying(
+            ApiException.class,
+            e -> assertThat(e.error()).isEqualTo(ErrorCode.INVALID_REGULAR_EXPRESSION));
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"\\pL", "B-\\x{1000}"})
   void refusesAClassOfManyWideParts(String part) {
-    assertThatThrownBy(() -> RegexSubscriptions.compile("(?i)[" + part.repeat(400) + "]")).isInstanceOf(ApiException.class);
+    assertThatThrownBy(() -> RegexSubscriptions.compile("(?i)[" + part.repeat(400) + "]"))
+        .isInstanceOf(ApiException.class);
   }
 
   @ParameterizedTest
@@ -54,6 +59,9 @@ class RegexCostTest {
       assertThat(pattern.matches(Character.toString(codePoint))).isTrue();
       assertThat(pattern.matches("\u1c80\u1c80")).isFalse();
     }
-    assertThat(RegexSubscriptions.compile("(?i)\\p{Cyrillic}\\W[^a][[:^alpha:]]\\PN\\p{Any}").matches("\u0416" + "\u1c80".repeat(5))).isTrue();
+    assertThat(
+            RegexSubscriptions.compile("(?i)\\p{Cyrillic}\\W[^a][[:^alpha:]]\\PN\\p{Any}")
+                .matches("\u0416" + "\u1c80".repeat(5)))
+        .isTrue();
   }
 }

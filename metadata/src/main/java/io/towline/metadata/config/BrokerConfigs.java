@@ -1,11 +1,11 @@
 package io.towline.metadata.config;
 
-import io.towline.protocol.ErrorCode;
 import io.towline.config.ConfigProviders;
 import io.towline.config.Setting;
 import io.towline.metadata.ConfigResource;
 import io.towline.metadata.MetadataView;
 import io.towline.protocol.ApiException;
+import io.towline.protocol.ErrorCode;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -230,7 +230,8 @@ public final class BrokerConfigs {
       validateResolvedValue(metadata, name, text);
     } else if (name.startsWith("towline.")) {
       throw new ApiException(
-          ErrorCode.INVALID_CONFIG, "%.200s must not have a config provider reference.".formatted(name));
+          ErrorCode.INVALID_CONFIG,
+          "%.200s must not have a config provider reference.".formatted(name));
     }
   }
 

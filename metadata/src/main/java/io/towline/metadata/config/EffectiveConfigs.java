@@ -1,10 +1,8 @@
 package io.towline.metadata.config;
 
-import io.towline.config.ConfigProviders;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
 import io.towline.config.Config;
 import io.towline.config.ConfigException;
+import io.towline.config.ConfigProviders;
 import io.towline.config.NodeSettings;
 import io.towline.config.Setting;
 import io.towline.metadata.ConfigResource;
@@ -16,7 +14,9 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -77,7 +77,9 @@ public final class EffectiveConfigs {
       return key.parse(resolveText(metadata, overrides, key));
     }
     return key.parse(
-        getInheritedValues(metadata).textsByKey().computeIfAbsent(key, _ -> resolveText(metadata, Map.of(), key)));
+        getInheritedValues(metadata)
+            .textsByKey()
+            .computeIfAbsent(key, _ -> resolveText(metadata, Map.of(), key)));
   }
 
   /** Returns the value that this node's file or the built-in default gives {@code key}. */
@@ -136,7 +138,8 @@ public final class EffectiveConfigs {
   private String readReferences(
       MetadataView metadata, ConfigEntry.Candidate candidate, Function<String, ?> parser) {
     try {
-      String text = NodeOverrides.read(config, metadata).resolveValue(candidate.name(), candidate.value());
+      String text =
+          NodeOverrides.read(config, metadata).resolveValue(candidate.name(), candidate.value());
       var _ = parser.apply(text);
       return text.strip();
     } catch (ConfigException | IllegalArgumentException e) {
@@ -161,7 +164,10 @@ public final class EffectiveConfigs {
         || current.clusterValues() != clusterValues) {
       current =
           new InheritedValues(
-              nodeValues, clusterValues, Collections.synchronizedMap(new IdentityHashMap<>()), new ConcurrentHashMap<>());
+              nodeValues,
+              clusterValues,
+              Collections.synchronizedMap(new IdentityHashMap<>()),
+              new ConcurrentHashMap<>());
       inheritedValues = current;
     }
     return current;
@@ -184,7 +190,10 @@ public final class EffectiveConfigs {
     BiConsumer<ConfigKey.Synonym, ConfigEntry.Candidate> addIfValid =
         (synonym, candidate) -> {
           try {
-            String value = synonym.convert(resolveReferences(metadata, candidate, text -> key.parse(synonym.convert(text))));
+            String value =
+                synonym.convert(
+                    resolveReferences(
+                        metadata, candidate, text -> key.parse(synonym.convert(text))));
             key.parse(value);
             values.add(value);
             candidates.add(candidate);

@@ -1,37 +1,41 @@
 package io.towline.metadata.config;
 
-import io.towline.metadata.MetadataView;
-import java.util.Map;
-import io.towline.config.Setting;
-import java.util.LinkedHashSet;
-import io.towline.config.NodeSettings;
-import org.slf4j.LoggerFactory;
-import java.util.function.Predicate;
-import java.util.Optional;
-import io.towline.metadata.ConfigResource;
-import io.towline.config.ConfigProviders;
-import java.util.HashMap;
+import static java.util.Objects.requireNonNull;
+
 import io.towline.config.Config;
 import io.towline.config.ConfigException;
-import java.util.TreeMap;
+import io.towline.config.ConfigProviders;
+import io.towline.config.NodeSettings;
+import io.towline.config.Setting;
+import io.towline.metadata.ConfigResource;
+import io.towline.metadata.MetadataView;
 import io.towline.protocol.ApiException;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
-import static java.util.Objects.requireNonNull;
+import org.slf4j.LoggerFactory;
+
 /**
  * The dynamic broker values of one node, whose config provider references it resolves. The
  * providers are those of its file and those that the dynamic values declare. Thread-safe.
  */
 public final class NodeOverrides {
-private static final Logger LOG = LoggerFactory.getLogger(NodeOverrides.class);
+  private static final Logger LOG = LoggerFactory.getLogger(NodeOverrides.class);
 
   /** Stock's system property that lists the provider classes that dynamic values may declare. */
-  private static final String ALLOWED_CLASSES_PROPERTY = "org.apache.kafka.automatic.config.providers";
+  private static final String ALLOWED_CLASSES_PROPERTY =
+      "org.apache.kafka.automatic.config.providers";
 
   private final Config file;
   private final Map<String, String> values;
 
-  public NodeOverrides(Config file, Map<String, String> clusterValues, Map<String, String> nodeValues) {
+  public NodeOverrides(
+      Config file, Map<String, String> clusterValues, Map<String, String> nodeValues) {
     this.file = file;
     values = new TreeMap<>(clusterValues);
     values.keySet().removeIf(BrokerConfigs::isPerBroker);
@@ -55,8 +59,9 @@ private static final Logger LOG = LoggerFactory.getLogger(NodeOverrides.class);
   }
 
   /**
-   * Returns the file's settings with the resolved overrides of the selected keys. It may read files.
-   * A reference that cannot be resolved is logged and stays text, which its consumer then refuses.
+   * Returns the file's settings with the resolved overrides of the selected keys. It may read
+   * files. A reference that cannot be resolved is logged and stays text, which its consumer then
+   * refuses.
    */
   public Config resolveConfig(Predicate<String> isSelected) {
     var resolved = new HashMap<>(values);
@@ -78,7 +83,8 @@ private static final Logger LOG = LoggerFactory.getLogger(NodeOverrides.class);
    */
   public Optional<String> findReferenceError(MetadataView metadata, String key) {
     try {
-      BrokerConfigs.validateResolvedValue(metadata, key, resolveValue(key, requireNonNull(values.get(key))));
+      BrokerConfigs.validateResolvedValue(
+          metadata, key, resolveValue(key, requireNonNull(values.get(key))));
       return Optional.empty();
     } catch (ConfigException e) {
       return Optional.of("%.1000s".formatted(e.getMessage()));
@@ -105,7 +111,8 @@ private static final Logger LOG = LoggerFactory.getLogger(NodeOverrides.class);
     for (String name : dynamic.get(ConfigProviders.PROVIDERS)) {
       String classKey = "%s.%s.class".formatted(ConfigProviders.PROVIDERS.name(), name);
       if (allowedClasses == null
-          || Setting.parseList(allowedClasses).contains(merged.values().getOrDefault(classKey, ""))) {
+          || Setting.parseList(allowedClasses)
+              .contains(merged.values().getOrDefault(classKey, ""))) {
         names.add(name);
       }
     }

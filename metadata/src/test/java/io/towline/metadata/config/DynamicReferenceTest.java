@@ -1,31 +1,34 @@
 package io.towline.metadata.config;
 
-import io.towline.metadata.MetadataImage;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.Map;
-import io.towline.metadata.MetadataImageBuilder;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
-import io.towline.protocol.metadata.ConfigRecord;
-import java.util.Objects;
-import io.towline.metadata.ConfigResource;
-import java.util.HashMap;
-import java.nio.file.Files;
-import io.towline.config.Config;
-import java.io.IOException;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.BeforeEach;
-import io.towline.protocol.ApiException;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.towline.config.Config;
+import io.towline.metadata.ConfigResource;
+import io.towline.metadata.MetadataImage;
+import io.towline.metadata.MetadataImageBuilder;
+import io.towline.protocol.ApiException;
+import io.towline.protocol.metadata.ConfigRecord;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
 class DynamicReferenceTest {
   private static final Config NODE = new Config("node.properties", Map.of("node.id", "1"));
   private static final Map<String, String> PROVIDER =
       Map.of(
           "config.providers", "file",
-          "config.providers.file.class", "org.apache.kafka.common.config.provider.FileConfigProvider");
+          "config.providers.file.class",
+              "org.apache.kafka.common.config.provider.FileConfigProvider");
 
   private Path valueFile;
 
@@ -52,21 +55,36 @@ class DynamicReferenceTest {
     var configs =
         new EffectiveConfigs(
             NODE.withOverrides(PROVIDER)
-                .withOverrides(Map.of("log.retention.bytes", "5", allowedPathsKey, Objects.toString(allowedPath, ""))));
+                .withOverrides(
+                    Map.of(
+                        "log.retention.bytes",
+                        "5",
+                        allowedPathsKey,
+                        Objects.toString(allowedPath, ""))));
     String reference = createReference(name);
     MetadataImage image =
         storeDefaults(
-            Map.of("log.retention.ms", reference, "log.retention.bytes", reference, "log.cleanup.policy", reference, allowedPathsKey, "/"));
+            Map.of(
+                "log.retention.ms",
+                reference,
+                "log.retention.bytes",
+                reference,
+                "log.cleanup.policy",
+                reference,
+                allowedPathsKey,
+                "/"));
 
     assertThat(configs.getTopicValue(image, "orders", TopicConfigs.RETENTION_MS)).isEqualTo(-1);
     assertThat(configs.getTopicValue(image, "orders", TopicConfigs.RETENTION_BYTES)).isEqualTo(-1);
     assertThat(configs.getTopicValue(image, "orders", TopicConfigs.CLEANUP_POLICY)).isEmpty();
-    assertThat(configs.describe(image, TopicConfigs.KEYS, Map.of()).toString()).doesNotContain("secret");
+    assertThat(configs.describe(image, TopicConfigs.KEYS, Map.of()).toString())
+        .doesNotContain("secret");
   }
 
   @Test
   void refusesTextThatOnlyResemblesAReference() {
-    assertThatThrownBy(() -> BrokerConfigs.validateValue(MetadataImage.EMPTY, "log.retention.ms", "${RETENTION}"))
+    assertThatThrownBy(() ->
+            BrokerConfigs.validateValue(MetadataImage.EMPTY, "log.retention.ms", "${RETENTION}"))
         .isInstanceOf(ApiException.class);
   }
 
@@ -76,7 +94,8 @@ class DynamicReferenceTest {
 
   private static MetadataImage storeDefaults(Map<String, String> values) {
     MetadataImageBuilder builder = MetadataImage.EMPTY.toBuilder();
-    values.forEach((key, value) -> builder.replay(new ConfigRecord(ConfigResource.BROKER, "", key, value)));
+    values.forEach(
+        (key, value) -> builder.replay(new ConfigRecord(ConfigResource.BROKER, "", key, value)));
     return builder.build();
   }
 }

@@ -97,7 +97,8 @@ final class ScramServer implements SaslServerExchange {
         credentials
             .findScramKeys(userName, mechanism)
             .orElseThrow(() ->
-                new SaslFailure("unknown %s user '%.200s'".formatted(mechanism.saslName(), userName)));
+                new SaslFailure(
+                    "unknown %s user '%.200s'".formatted(mechanism.saslName(), userName)));
     return new Login(Principal.ofUser(userName, false), keys, Long.MAX_VALUE);
   }
 

@@ -108,7 +108,8 @@ final class ConnectionIdentity {
     if (isAuthenticated && sasl == null && !isExpired) {
       boolean canAuthorize = listener.authorizer().canDecide(caller.principal());
       if (!canAuthorize) {
-        closeUntilLoaded("the ACLs for %s, which is not in super.users".formatted(caller.principal()));
+        closeUntilLoaded(
+            "the ACLs for %s, which is not in super.users".formatted(caller.principal()));
       }
       return canAuthorize;
     }

@@ -1,9 +1,5 @@
 package io.towline.network.transport;
 
-import org.slf4j.LoggerFactory;
-import java.util.Set;
-import org.slf4j.Logger;
-import java.util.HashSet;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.config.Config;
 import io.towline.network.Endpoint;
@@ -13,13 +9,17 @@ import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Counts a server's connections, in total, by listener and by address. Thread-safe. */
 final class ConnectionLimits {
-private static final Logger LOG = LoggerFactory.getLogger(ConnectionLimits.class);
+  private static final Logger LOG = LoggerFactory.getLogger(ConnectionLimits.class);
 
   private final String exemptListenerName;
   private final List<Endpoint> endpoints;
@@ -49,7 +49,9 @@ private static final Logger LOG = LoggerFactory.getLogger(ConnectionLimits.class
   ConnectionLimits(Config config, List<Endpoint> endpoints, String exemptListenerName) {
     this.endpoints = endpoints;
     this.exemptListenerName = exemptListenerName;
-    fileLimits = readLimits(config, endpoints); limits = fileLimits; }
+    fileLimits = readLimits(config, endpoints);
+    limits = fileLimits;
+  }
 
   /** Throws {@code ConfigException} if a limit is invalid. It may resolve host names. */
   static void validate(Config config) {
@@ -105,7 +107,8 @@ private static final Logger LOG = LoggerFactory.getLogger(ConnectionLimits.class
   }
 
   @GuardedBy("this")
-  private Optional<String> findExceededLimit(Limits checked, String listenerName, InetAddress address) {
+  private Optional<String> findExceededLimit(
+      Limits checked, String listenerName, InetAddress address) {
     if ((totalCount >= checked.total() && !isExempt(listenerName))
         || countsByListener.getOrDefault(listenerName, 0)
             >= checked.byListener().getOrDefault(listenerName, Integer.MAX_VALUE)) {
@@ -120,7 +123,7 @@ private static final Logger LOG = LoggerFactory.getLogger(ConnectionLimits.class
 
   private static Limits readLimits(Config config, List<Endpoint> endpoints) {
     NetworkSettings.requireAdmittedAddress(config);
-var byListener = new HashMap<String, Integer>();
+    var byListener = new HashMap<String, Integer>();
     for (Endpoint endpoint : endpoints) {
       byListener.put(
           endpoint.listenerName(),

@@ -56,7 +56,10 @@ final class DirectExchange<Q extends Request<R>, R extends Response> extends Rec
     connection
         .getLoops()
         .runBulkTask(() -> {
-          if (OneWayRequests.isOneWay(request()) ? connection.isChannelOpen() : connection.isOpen()) { runHandler(task);
+          if (OneWayRequests.isOneWay(request())
+              ? connection.isChannelOpen()
+              : connection.isOpen()) {
+            runHandler(task);
           } else {
             sendNoResponse();
           }
@@ -111,7 +114,9 @@ final class DirectExchange<Q extends Request<R>, R extends Response> extends Rec
   @Override
   public void closeConnection() {
     // A client that has closed would learn nothing, and its later requests may succeed.
-    if (connection.isOpen()) { connection.close(); }
+    if (connection.isOpen()) {
+      connection.close();
+    }
     sendNoResponse();
   }
 
@@ -200,7 +205,7 @@ final class DirectExchange<Q extends Request<R>, R extends Response> extends Rec
     response = result;
     encodedResponse = encodedResult;
     if (connection.isChannelOpen()) {
- // A response that waits for its turn or for a bulk loop is freed by closing the connection.
+      // A response that waits for its turn or for a bulk loop is freed by closing the connection.
       memory.setCancellation(() -> {});
       connection.writeCompleted();
     } else {

@@ -1,6 +1,5 @@
 package io.towline.network.transport;
 
-import java.util.Set;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -27,6 +26,7 @@ import io.towline.network.sasl.SaslClientConfig;
 import io.towline.network.tls.TlsContext;
 import io.towline.network.tls.TlsSettings;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
@@ -59,7 +59,7 @@ public final class NettyNetwork implements Network {
   private final ExecutorService blockingExecutor = Executors.newVirtualThreadPerTaskExecutor();
 
   private volatile Config latestConfig;
-private volatile Set<String> controllerHosts = Set.of();
+  private volatile Set<String> controllerHosts = Set.of();
 
   /** Creates a network on which no SCRAM user or delegation token exists. */
   public NettyNetwork(Config config) {

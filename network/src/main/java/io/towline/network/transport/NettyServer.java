@@ -1,6 +1,5 @@
 package io.towline.network.transport;
 
-import java.util.Set;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
@@ -36,10 +35,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,7 +47,8 @@ import org.slf4j.LoggerFactory;
 final class NettyServer implements Server {
   private static final Logger LOG = LoggerFactory.getLogger(NettyServer.class);
 
-  private final Config config; private final Role role;
+  private final Config config;
+  private final Role role;
   private final EventLoopGroup eventLoops;
   private final Executor blockingExecutor;
   private final NetworkCounters counters;
@@ -61,7 +61,8 @@ final class NettyServer implements Server {
   private volatile ConnectionThrottle connectionThrottle = (_, _) -> 0;
 
   NettyServer(NettyNetwork network, Config config, Role role, Authorizer authorizer) {
-    this.config = config; this.role = role;
+    this.config = config;
+    this.role = role;
     eventLoops = network.eventLoops();
     blockingExecutor = network.blockingExecutor();
     counters = network.getCounters();
@@ -140,7 +141,8 @@ final class NettyServer implements Server {
     channels.close().awaitUninterruptibly();
   }
 
-  void reconfigure(Config next, Set<String> controllerHosts) { limits.reconfigure(next, role == Role.CONTROLLER ? controllerHosts : Set.of());
+  void reconfigure(Config next, Set<String> controllerHosts) {
+    limits.reconfigure(next, role == Role.CONTROLLER ? controllerHosts : Set.of());
   }
 
   private @Nullable Route<?, ?> findRoute(int apiKey) {

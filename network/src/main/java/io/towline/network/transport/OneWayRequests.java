@@ -1,17 +1,19 @@
 package io.towline.network.transport;
 
-import io.towline.protocol.Codec;
-import io.towline.protocol.RequestHeader;
 import io.towline.protocol.Api;
-import java.nio.ByteBuffer;
-import io.towline.protocol.MalformedInputException;
-import io.towline.protocol.message.data.ProduceRequest;
-import io.towline.protocol.Request;
-import io.towline.protocol.WireReader;
 import io.towline.protocol.ApiKey;
+import io.towline.protocol.Codec;
+import io.towline.protocol.MalformedInputException;
+import io.towline.protocol.Request;
+import io.towline.protocol.RequestHeader;
+import io.towline.protocol.WireReader;
+import io.towline.protocol.message.data.ProduceRequest;
+import java.nio.ByteBuffer;
+
 /** Recognizes Produce with {@code acks=0}, the only request without a response. */
 final class OneWayRequests {
-  private static final Codec<ProduceRequest> CODEC = Api.forRequestType(ProduceRequest.class).requestCodec();
+  private static final Codec<ProduceRequest> CODEC =
+      Api.forRequestType(ProduceRequest.class).requestCodec();
 
   private OneWayRequests() {}
 

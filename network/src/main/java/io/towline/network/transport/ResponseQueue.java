@@ -22,7 +22,7 @@ final class ResponseQueue {
   private long unansweredBytes;
   private long unflushedBytes;
   private boolean needsFlush;
-private boolean discardsOutput;
+  private boolean discardsOutput;
 
   ResponseQueue(Channel channel, boolean usesTls, ConnectionMemory memory) {
     this.channel = channel;
@@ -74,8 +74,10 @@ private boolean discardsOutput;
   void writeCompleted() {
     while (!unanswered.isEmpty() && unanswered.getFirst().isComplete()) {
       DirectExchange<?, ?> exchange = unanswered.getFirst();
-      if (discardsOutput) { exchange.discard(); }
-long queuedBytes = exchange.writeTo(output);
+      if (discardsOutput) {
+        exchange.discard();
+      }
+      long queuedBytes = exchange.writeTo(output);
       if (!channel.isOpen()) {
         return;
       }

@@ -1,6 +1,5 @@
 package io.towline.network.transport;
 
-import java.util.function.Predicate;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -11,10 +10,10 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.handler.codec.DecoderException;
-import io.netty.handler.ssl.SslHandler;
-import io.netty.handler.ssl.SslCloseCompletionEvent;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.SslCloseCompletionEvent;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.AttributeMap;
 import io.netty.util.concurrent.ScheduledFuture;
@@ -39,6 +38,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,8 +50,9 @@ import org.slf4j.LoggerFactory;
  * <p>Reading stops while a received frame cannot be handled yet, so a connection holds at most one
  * read's worth of waiting frames, plus its unanswered requests.
  *
- * <p>The client's close ends the connection, but only after its Produce requests with {@code acks=0}
- * are handled, since it counts those as sent. It may have retried any other request elsewhere.
+ * <p>The client's close ends the connection, but only after its Produce requests with {@code
+ * acks=0} are handled, since it counts those as sent. It may have retried any other request
+ * elsewhere.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Failures close the channel, which is observed.
 final class ServerConnection extends ChannelInboundHandlerAdapter implements Connection {
@@ -81,7 +82,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
   private boolean isReading;
   private boolean isDispatching;
   private boolean isFlushScheduled;
-private volatile boolean isInputClosed;
+  private volatile boolean isInputClosed;
   private int turnRequestCount;
   private long turnStartNanos;
 
@@ -93,7 +94,7 @@ private volatile boolean isInputClosed;
   ServerConnection(EpollSocketChannel channel, Listener listener) {
     this.channel = channel;
     this.listener = listener;
-channel.config().setAllowHalfClosure(true);
+    channel.config().setAllowHalfClosure(true);
     Traffic traffic = listener.traffic();
     memory = new ConnectionMemory(traffic.clientMemory(), reason -> execute(() -> fail(reason)));
     slot =
@@ -146,7 +147,8 @@ channel.config().setAllowHalfClosure(true);
     if (event instanceof SslHandshakeCompletionEvent completion) {
       identity.completeTlsHandshake(
           completion, context.pipeline().get(SslHandler.class).engine().getSession());
-    } else if (event instanceof ChannelInputShutdownEvent || event instanceof SslCloseCompletionEvent) {
+    } else if (event instanceof ChannelInputShutdownEvent
+        || event instanceof SslCloseCompletionEvent) {
       handleEndOfInput();
     }
   }
@@ -212,7 +214,9 @@ channel.config().setAllowHalfClosure(true);
   }
 
   @Override
-  public boolean isOpen() { return !isInputClosed && channel.isOpen(); }
+  public boolean isOpen() {
+    return !isInputClosed && channel.isOpen();
+  }
 
   /** Unlike {@link #isOpen}, it is true while the last requests of a closed client are handled. */
   boolean isChannelOpen() {
@@ -353,7 +357,8 @@ channel.config().setAllowHalfClosure(true);
 
   private boolean hasOneWayRequests() {
     return identity.isAuthenticated()
-        && (responses.hasOneWayRequests() || waitingFrames.stream().anyMatch(OneWayRequests::isOneWayFrame));
+        && (responses.hasOneWayRequests()
+            || waitingFrames.stream().anyMatch(OneWayRequests::isOneWayFrame));
   }
 
   private void dropWaitingFrames(Predicate<ByteBuffer> isDropped) {

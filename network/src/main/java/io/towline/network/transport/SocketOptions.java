@@ -57,7 +57,9 @@ record SocketOptions(
           .sslCloseFuture()
           .addListener(_ -> {
             // With half closure, the connection's handler decides when to close.
-            if (!channel.config().isAllowHalfClosure()) { var _ = channel.close(); }
+            if (!channel.config().isAllowHalfClosure()) {
+              var _ = channel.close();
+            }
           });
       ChannelPipeline pipeline = channel.pipeline().addLast(tlsHandler);
       pipeline.addLast(new TlsEncryptor(pipeline.context(tlsHandler)), new ChunkedWriteHandler());

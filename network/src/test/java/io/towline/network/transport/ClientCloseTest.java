@@ -1,27 +1,31 @@
 package io.towline.network.transport;
 
-import io.towline.protocol.message.client.DescribeClusterRequestBuilder;
-import java.util.ArrayList;
-import io.towline.protocol.message.data.ProduceRequest;
-import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
-import io.towline.protocol.message.data.ProduceRequestBuilder;
-import javax.net.SocketFactory;
-import org.junit.jupiter.api.Timeout;
-import io.towline.protocol.ApiKey;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.concurrent.CountDownLatch;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.protocol.ApiKey;
+import io.towline.protocol.message.client.DescribeClusterRequestBuilder;
+import io.towline.protocol.message.data.ProduceRequest;
+import io.towline.protocol.message.data.ProduceRequestBuilder;
+import java.util.ArrayList;
+import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import javax.net.SocketFactory;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 @Timeout(60)
 final class ClientCloseTest {
   private static final int REQUEST_COUNT = 200;
-  private static final ProduceRequest ONE_WAY = new ProduceRequestBuilder().setAcks((short) 0).build();
+  private static final ProduceRequest ONE_WAY =
+      new ProduceRequestBuilder().setAcks((short) 0).build();
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void handlesOnlyTheProducesWithoutAcknowledgmentOfAClosedClient(boolean isReset) throws Exception {
+  void handlesOnlyTheProducesWithoutAcknowledgmentOfAClosedClient(boolean isReset)
+      throws Exception {
     try (var node = new TestNode(Map.of())) {
       checkRequestsAfterClose(node, SocketFactory.getDefault(), isReset);
     }
@@ -33,7 +37,8 @@ final class ClientCloseTest {
       var produces = node.collectExchanges(ProduceRequest.class);
       var closed = new CountDownLatch(1);
       try (var client = new RawClient(node.start().port)) {
-        client.write(RawClient.encode(new ProduceRequestBuilder().setAcks((short) 1).build(), 9, 0));
+        client.write(
+            RawClient.encode(new ProduceRequestBuilder().setAcks((short) 1).build(), 9, 0));
         produces.take().connection().addCloseListener(closed::countDown);
       }
 
@@ -42,7 +47,8 @@ final class ClientCloseTest {
   }
 
   /** Starts {@code node}, and closes a client while most of its requests wait for the first. */
-  static void checkRequestsAfterClose(TestNode node, SocketFactory sockets, boolean isReset) throws Exception {
+  static void checkRequestsAfterClose(TestNode node, SocketFactory sockets, boolean isReset)
+      throws Exception {
     var produces = node.collectExchanges(ProduceRequest.class);
     var client = new RawClient(node.start().port, sockets);
     client.write(RawClient.encode(ONE_WAY, 9, 0));
@@ -53,8 +59,11 @@ final class ClientCloseTest {
     for (int id = 1; id <= REQUEST_COUNT; id++) {
       frames.add(RawClient.encode(ONE_WAY, id % 2 == 0 ? 7 : 9, id));
     }
-    frames.add(REQUEST_COUNT - 1, RawClient.encode(new DescribeClusterRequestBuilder().build(), 0, -1));
-    frames.add(REQUEST_COUNT - 1, RawClient.encode(new ProduceRequestBuilder().setAcks((short) -1).build(), 9, -1));
+    frames.add(
+        REQUEST_COUNT - 1, RawClient.encode(new DescribeClusterRequestBuilder().build(), 0, -1));
+    frames.add(
+        REQUEST_COUNT - 1,
+        RawClient.encode(new ProduceRequestBuilder().setAcks((short) -1).build(), 9, -1));
     client.write(frames.toArray(byte[][]::new));
     if (isReset) {
       client.reset();
@@ -80,6 +89,7 @@ final class ClientCloseTest {
     }
     assertThat(closed.await(TestNode.TIMEOUT_MS, MILLISECONDS)).isTrue();
     assertThat(produces).isEmpty();
-    assertThat(node.network.getStatus().countRequestsByApi()).containsEntry(ApiKey.DESCRIBE_CLUSTER, 0L);
+    assertThat(node.network.getStatus().countRequestsByApi())
+        .containsEntry(ApiKey.DESCRIBE_CLUSTER, 0L);
   }
 }

@@ -1,27 +1,31 @@
 package io.towline.network.transport;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.Test;
-import java.util.Map;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.towline.config.Config;
 import io.towline.config.ConfigException;
 import java.net.InetAddress;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import io.towline.config.Config;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 final class ConnectionLimitsTest {
   private static final String LISTENER = "CONTROLLER";
   private static final InetAddress CONTROLLER_ADDRESS = InetAddress.ofLiteral("127.0.0.2");
   private static final InetAddress CLIENT_ADDRESS = InetAddress.ofLiteral("127.0.0.3");
-  private static final Config FILE = new Config("node.properties", Map.of("max.connections.per.ip", "1"));
+  private static final Config FILE =
+      new Config("node.properties", Map.of("max.connections.per.ip", "1"));
 
   private final ConnectionLimits limits = new ConnectionLimits(FILE, List.of(), LISTENER);
 
   @Test
   void keepsItsLimitsIfTheStoredOnesAdmitNoAddress() {
-    assertThatThrownBy(() -> limits.reconfigure(FILE.withOverrides(Map.of("max.connections.per.ip", "0")), Set.of()))
+    assertThatThrownBy(() ->
+            limits.reconfigure(FILE.withOverrides(Map.of("max.connections.per.ip", "0")), Set.of()))
         .isInstanceOf(ConfigException.class);
 
     assertThat(limits.acquire(LISTENER, CLIENT_ADDRESS)).isEmpty();

@@ -1,20 +1,22 @@
 package io.towline.network.transport;
 
-import io.towline.protocol.message.common.SaslHandshakeRequest;
-import io.towline.protocol.message.client.DescribeClusterRequestBuilder;
-import io.towline.protocol.acl.ResourceType;
-import org.junit.jupiter.api.Test;
-import java.util.Optional;
-import io.towline.network.sasl.CredentialStore;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.towline.network.Authorizer;
+import io.towline.network.sasl.CredentialStore;
 import io.towline.network.sasl.SaslMechanism;
+import io.towline.protocol.Principal;
+import io.towline.protocol.acl.AclOperation;
+import io.towline.protocol.acl.ResourceType;
+import io.towline.protocol.message.client.DescribeClusterRequestBuilder;
+import io.towline.protocol.message.common.ApiVersionsRequest;
+import io.towline.protocol.message.common.SaslHandshakeRequest;
 import java.net.InetAddress;
 import java.util.Map;
-import io.towline.protocol.message.common.ApiVersionsRequest;
-import io.towline.protocol.Principal;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import io.towline.protocol.acl.AclOperation;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** A node whose ACLs and credentials are still loading gives no verdict on them. */
 @Timeout(60)
 final class LoadingSecurityTest {
@@ -25,7 +27,12 @@ final class LoadingSecurityTest {
     }
 
     @Override
-    public boolean isAllowed(Principal principal, InetAddress address, AclOperation operation, ResourceType type, String name) {
+    public boolean isAllowed(
+        Principal principal,
+        InetAddress address,
+        AclOperation operation,
+        ResourceType type,
+        String name) {
       return canDecide(principal);
     }
   }
@@ -34,7 +41,8 @@ final class LoadingSecurityTest {
 
   @Test
   void closesTheConnectionInsteadOfCallingAHandler() throws Exception {
-    try (var node = new TestNode(Map.of(), CredentialStore.EMPTY, new LoadingAuthorizer(ALICE)).start();
+    try (var node =
+            new TestNode(Map.of(), CredentialStore.EMPTY, new LoadingAuthorizer(ALICE)).start();
         var client = new RawClient(node.port)) {
       assertThat(client.send(ApiVersionsRequest.DEFAULT, 0).errorCode()).isZero();
 
@@ -65,9 +73,12 @@ final class LoadingSecurityTest {
         };
     Map<String, String> settings =
         Map.of(
-            "listener.security.protocol.map", "CONTROLLER:SASL_PLAINTEXT",
-            "sasl.enabled.mechanisms", "PLAIN,SCRAM-SHA-256",
-            "sasl.mechanism.controller.protocol", "PLAIN",
+            "listener.security.protocol.map",
+            "CONTROLLER:SASL_PLAINTEXT",
+            "sasl.enabled.mechanisms",
+            "PLAIN,SCRAM-SHA-256",
+            "sasl.mechanism.controller.protocol",
+            "PLAIN",
             "listener.name.controller.plain.sasl.jaas.config",
             "org.apache.kafka.common.security.plain.PlainLoginModule required username=node password=secret user_node=secret;");
     try (var node = new TestNode(settings, credentials, Authorizer.DISABLED).start();

@@ -23,7 +23,7 @@ public final class ClusterSecurity implements MetadataListener, CredentialStore 
   private final @Nullable StandardAuthorizer authorizer;
   private final Optional<TokenSigner> tokenSigner;
   private volatile Credentials credentials = MetadataImage.EMPTY.credentials();
-private volatile boolean isLoaded;
+  private volatile boolean isLoaded;
 
   /** Throws {@code ConfigException} if {@code config} names an authorizer that is not built in. */
   public ClusterSecurity(Config config) {

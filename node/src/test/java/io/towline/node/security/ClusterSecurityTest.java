@@ -1,27 +1,34 @@
 package io.towline.node.security;
 
-import io.towline.protocol.metadata.UserScramCredentialRecordBuilder;
-import io.towline.network.sasl.SaslMechanism;
-import java.util.Map;
-import io.towline.metadata.MetadataImageBuilder;
-import org.junit.jupiter.api.Test;
-import io.towline.metadata.MetadataImage;
-import io.towline.protocol.Principal;
-import io.towline.config.Config;
-import io.towline.network.Authorizer;
-import io.towline.node.follower.MetadataUpdate;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.config.Config;
+import io.towline.metadata.MetadataImage;
+import io.towline.metadata.MetadataImageBuilder;
+import io.towline.network.Authorizer;
+import io.towline.network.sasl.SaslMechanism;
+import io.towline.node.follower.MetadataUpdate;
+import io.towline.protocol.Principal;
+import io.towline.protocol.metadata.UserScramCredentialRecordBuilder;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
 class ClusterSecurityTest {
   private final ClusterSecurity security =
       new ClusterSecurity(
           new Config(
               "node.properties",
-              Map.of("authorizer.class.name", "org.apache.kafka.metadata.authorizer.StandardAuthorizer", "super.users", "User:node")));
+              Map.of(
+                  "authorizer.class.name",
+                  "org.apache.kafka.metadata.authorizer.StandardAuthorizer",
+                  "super.users",
+                  "User:node")));
 
   @Test
   void usesNoCredentialBeforeItHasCaughtUp() {
     MetadataImageBuilder builder = MetadataImage.EMPTY.toBuilder();
-    builder.replay(new UserScramCredentialRecordBuilder().setName("admin").setMechanism((byte) 1).build());
+    builder.replay(
+        new UserScramCredentialRecordBuilder().setName("admin").setMechanism((byte) 1).build());
 
     security.handleUpdate(new MetadataUpdate(builder.build(), 0, /* isCaughtUp= */ false));
     assertThat(security.findScramKeys("admin", SaslMechanism.SCRAM_SHA_256)).isEmpty();

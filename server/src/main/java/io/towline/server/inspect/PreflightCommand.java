@@ -1,12 +1,12 @@
 package io.towline.server.inspect;
 
-import io.towline.metadata.config.NodeOverrides;
 import io.towline.broker.lifecycle.StockFeatureCheck;
 import io.towline.config.Config;
 import io.towline.config.ConfigFile;
 import io.towline.config.NodeSettings;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.config.EffectiveConfigs;
+import io.towline.metadata.config.NodeOverrides;
 import io.towline.metadata.feature.Feature;
 import io.towline.network.Listeners;
 import io.towline.network.transport.NettyNetwork;

@@ -1,12 +1,12 @@
 package io.towline.server.logging;
 
+import ch.qos.logback.classic.AsyncAppender;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.classic.spi.LoggingEvent;
-import ch.qos.logback.classic.AsyncAppender;
 
 /**
- * Queues the text of each event for a background writer, so that a full pipe or a stalled disk blocks
- * no caller. A text can quote a client, so its length is bounded as well as their number.
+ * Queues the text of each event for a background writer, so that a full pipe or a stalled disk
+ * blocks no caller. A text can quote a client, so its length is bounded as well as their number.
  */
 final class BoundedLogQueue extends AsyncAppender {
   private static final int QUEUE_SIZE = 8192;
@@ -28,7 +28,8 @@ final class BoundedLogQueue extends AsyncAppender {
     var finished = new LoggingEvent();
     finished.setLevel(event.getLevel());
     finished.setMessage(
-        LineLayout.formatEvent(event, getNumberOfElementsInQueue() < BACKLOG_SIZE ? MAX_LENGTH : MAX_BACKLOG_LENGTH));
+        LineLayout.formatEvent(
+            event, getNumberOfElementsInQueue() < BACKLOG_SIZE ? MAX_LENGTH : MAX_BACKLOG_LENGTH));
     super.append(finished);
   }
 

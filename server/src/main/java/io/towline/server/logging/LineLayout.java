@@ -1,12 +1,10 @@
 package io.towline.server.logging;
 
-import java.util.HexFormat;
-import java.util.stream.Collectors;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.classic.spi.ThrowableProxyUtil;
-import ch.qos.logback.core.LayoutBase;
 import java.time.Instant;
-import java.util.regex.Pattern;
+import java.util.HexFormat;
+import java.util.stream.Collectors;
 
 /**
  * One line per event. Control characters are escaped, so that a client's text cannot forge a line.
@@ -27,7 +25,11 @@ final class LineLayout {
             .append(' ')
             .append(loggerName, loggerName.lastIndexOf('.') + 1, loggerName.length())
             .append(": ")
-            .append(abbreviate(escapeControlCharacters(abbreviate(String.valueOf(event.getFormattedMessage()), maxLength)), maxLength))
+            .append(
+                abbreviate(
+                    escapeControlCharacters(
+                        abbreviate(String.valueOf(event.getFormattedMessage()), maxLength)),
+                    maxLength))
             .append('\n');
     if (event.getThrowableProxy() != null) {
       String trace =

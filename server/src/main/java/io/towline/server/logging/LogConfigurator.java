@@ -1,6 +1,5 @@
 package io.towline.server.logging;
 
-import ch.qos.logback.classic.AsyncAppender;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.spi.Configurator;
@@ -17,17 +16,17 @@ import org.slf4j.LoggerFactory;
  * start-up time.
  */
 public final class LogConfigurator extends ContextAwareBase implements Configurator {
-  
 
   @Override
   public ExecutionStatus configure(LoggerContext context) {
     var encoder = new LayoutWrappingEncoder<ILoggingEvent>();
-    encoder.setLayout(new LayoutBase<>() {
-      @Override
-      public String doLayout(ILoggingEvent finished) {
-        return finished.getMessage();
-      }
-    });
+    encoder.setLayout(
+        new LayoutBase<>() {
+          @Override
+          public String doLayout(ILoggingEvent finished) {
+            return finished.getMessage();
+          }
+        });
     var console = new ConsoleAppender<ILoggingEvent>();
     console.setContext(context);
     console.setTarget("System.err");
