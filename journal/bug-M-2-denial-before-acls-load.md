@@ -10,7 +10,7 @@ broker that an ACL permits, and not `super.users`, halted.
 **Fix:** `Authorizer.canDecide` tells them apart. The connection checks it before any handler, and closes, which every client retries. A
 forwarded request of such a user gets NOT_CONTROLLER.
 
-**Test:** `LoadingSecurityTest`, `ClusterSecurityTest`, `EnvelopeTest`.
+**Test:** `LoadingSecurityTest`, `ClusterSecurityTest`.
 
 **Cost:** None.
 

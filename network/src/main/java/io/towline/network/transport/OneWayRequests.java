@@ -29,7 +29,10 @@ final class OneWayRequests {
       if (header.apiKey() != ApiKey.PRODUCE.id() || !CODEC.supportsVersion(header.apiVersion())) {
         return false;
       }
-      var _ = reader.readNullableString(CODEC.isFlexible(header.apiVersion())); // transactionalId
+      boolean isCompact = CODEC.isFlexible(header.apiVersion());
+      if (!reader.skipNullString(isCompact)) {
+        var _ = reader.readString(isCompact); // transactionalId
+      }
       return reader.readShort() == 0;
     } catch (MalformedInputException _) {
       return false;

@@ -1,5 +1,14 @@
 package io.towline.network.transport;
 
+import java.util.List;
+import io.towline.protocol.message.topic.CreateTopicsResponse;
+import io.towline.protocol.message.topic.CreateTopicsRequestBuilder;
+import io.towline.protocol.ErrorCode;
+import io.towline.network.Envelopes;
+import io.towline.protocol.message.common.EnvelopeRequest;
+import io.towline.network.Caller;
+import java.nio.ByteBuffer;
+import io.towline.protocol.message.topic.CreateTopicsRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.network.Authorizer;
@@ -49,6 +58,19 @@ final class LoadingSecurityTest {
       client.write(RawClient.encode(new DescribeClusterRequestBuilder().build(), 0, 0));
 
       assertThat(client.isClosedByServer()).isTrue();
+    }
+  }
+
+  @Test
+  void asksABrokerToRetryAForwardedRequest() {
+    try (var node = new TestNode(Map.of(), CredentialStore.EMPTY, new LoadingAuthorizer(Principal.ANONYMOUS))) {
+      node.server.register(CreateTopicsRequest.class, exchange -> exchange.sendResponse(new CreateTopicsResponse(0, List.of())));
+      node.server.serveEnvelopes();
+      byte[] frame = RawClient.encode(new CreateTopicsRequestBuilder().build(), 7, 0);
+      EnvelopeRequest envelope =
+          Envelopes.wrap(ByteBuffer.wrap(frame).position(Integer.BYTES), new Caller(ALICE, InetAddress.getLoopbackAddress(), Authorizer.DISABLED));
+
+      assertThat(node.start().createSender().send(envelope, TestNode.TIMEOUT_MS).join().errorCode()).isEqualTo(ErrorCode.NOT_CONTROLLER.code());
     }
   }
 

@@ -348,6 +348,18 @@ final class TlsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"TLSv1.2", "TLSv1.3"})
+  void handlesProducesWithoutAcknowledgmentAfterCloseNotify(String protocol) throws Exception {
+    Map<String, String> config = createConfig("PEM", issueCertificate("node", TestNode.HOST));
+    config.put("ssl.client.auth", "none");
+    SSLContext context = SSLContext.getInstance(protocol);
+    context.init(null, new TrustManager[] {authority.toTrustManager()}, null);
+    try (var node = new TestNode(config)) {
+      ClientCloseTest.checkRequestsAfterClose(node, context.getSocketFactory(), /* isReset= */ false);
+    }
+  }
+
   private X509Bundle createAuthority() {
     try {
       return new CertificateBuilder()
