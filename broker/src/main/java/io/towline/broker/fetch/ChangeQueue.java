@@ -15,7 +15,7 @@ final class ChangeQueue {
   private final Runnable wakeTask;
 
   @GuardedBy("this")
-  private final List<SessionEntry> entries = new ArrayList<>();
+  private final ArrayList<SessionEntry> entries = new ArrayList<>();
 
   @GuardedBy("this")
   private boolean hasUrgentChange;
@@ -54,7 +54,9 @@ final class ChangeQueue {
     parkedExecutor = null;
   }
 
-  /** Runs the wake task on {@code executor} at the first urgent change since the last drain. */
+  synchronized void trimToSize() { entries.trimToSize(); }
+
+/** Runs the wake task on {@code executor} at the first urgent change since the last drain. */
   synchronized void park(Executor executor) {
     if (hasUrgentChange) {
       executor.execute(wakeTask);

@@ -1,5 +1,9 @@
 package io.towline.broker.fetch;
 
+import io.towline.network.RequestMemory;
+import io.towline.network.MemoryLimitException;
+import org.jspecify.annotations.Nullable;
+import io.towline.broker.partition.DeadlineTimer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
@@ -29,6 +33,8 @@ public final class ConsumerConfirmations {
   /** A request after a longer time without one may start another read of the same partitions. */
   public static final int MAX_IDLE_MS = 250;
 
+private static final long ID_BYTES = 48;
+
   /** The partitions that every response has listed since their end was confirmed. */
   @GuardedBy("this")
   private Set<PartitionId> confirmedIds = new HashSet<>();
@@ -36,9 +42,52 @@ public final class ConsumerConfirmations {
   @GuardedBy("this")
   private long lastResponseMs;
 
-  synchronized void recordRequest(long nowMs) {
+  @GuardedBy("this")
+  private boolean hasWaitingRequest;
+
+  private final DeadlineTimer idleTimer = new DeadlineTimer(this::handleTimer);
+
+  @GuardedBy("this")
+  private @Nullable Scheduler timerScheduler;
+
+  /** Counts the confirmed partitions in {@code memory} while the request waits. */
+  synchronized void recordRequest(long nowMs, RequestMemory memory) {
+    forgetIfIdle(nowMs);
+    hasWaitingRequest = true;
+    try {
+      memory.reserve(confirmedIds.size() * ID_BYTES);
+    } catch (MemoryLimitException _) {
+      confirmedIds = new HashSet<>();
+    }
+  }
+
+  /** Call it when a request ends, with or without plans. */
+  synchronized void recordResponse(Scheduler scheduler) {
+    lastResponseMs = scheduler.getNowMs();
+    hasWaitingRequest = false;
+    timerScheduler = scheduler;
+    armTimer(scheduler);
+  }
+
+  private synchronized void handleTimer() {
+    Scheduler scheduler = requireNonNull(timerScheduler);
+    if (!hasWaitingRequest) {
+      forgetIfIdle(scheduler.getNowMs());
+      armTimer(scheduler);
+    }
+  }
+
+  @GuardedBy("this")
+  private void armTimer(Scheduler scheduler) {
+    if (!confirmedIds.isEmpty()) {
+      idleTimer.arm(scheduler, lastResponseMs + MAX_IDLE_MS + 1);
+    }
+  }
+
+  @GuardedBy("this")
+  private void forgetIfIdle(long nowMs) {
     if (nowMs - lastResponseMs > MAX_IDLE_MS) {
-      confirmedIds.clear();
+      confirmedIds = new HashSet<>();
     }
   }
 
@@ -47,7 +96,7 @@ public final class ConsumerConfirmations {
    */
   void confirmPlans(
       Replicas replicas, List<ReadPlan> plans, Scheduler scheduler, Consumer<List<ReadPlan>> next) {
-    Set<PartitionReplica> unconfirmed = startResponse(plans, scheduler.getNowMs());
+    Set<PartitionReplica> unconfirmed = startResponse(plans, scheduler);
     if (unconfirmed.isEmpty()) {
       next.accept(plans);
       return;
@@ -57,12 +106,11 @@ public final class ConsumerConfirmations {
         .confirm(
             unconfirmed,
             scheduler,
-            confirmed -> next.accept(replaceUnconfirmed(plans, confirmed, scheduler.getNowMs())));
+            confirmed -> next.accept(replaceUnconfirmed(plans, confirmed, scheduler)));
   }
 
   /** Returns the replicas whose plans need a proof. */
-  private synchronized Set<PartitionReplica> startResponse(List<ReadPlan> plans, long nowMs) {
-    lastResponseMs = nowMs;
+  private synchronized Set<PartitionReplica> startResponse(List<ReadPlan> plans, Scheduler scheduler) {
     var unconfirmed = new LinkedHashSet<PartitionReplica>();
     var listedIds = new HashSet<PartitionId>();
     for (ReadPlan plan : plans) {
@@ -74,17 +122,16 @@ public final class ConsumerConfirmations {
       }
     }
     confirmedIds = listedIds;
-    return unconfirmed;
+    recordResponse(scheduler); return unconfirmed;
   }
 
   private synchronized List<ReadPlan> replaceUnconfirmed(
-      List<ReadPlan> plans, ConfirmedLeaders confirmed, long nowMs) {
-    lastResponseMs = nowMs;
+      List<ReadPlan> plans, ConfirmedLeaders confirmed, Scheduler scheduler) {
     var checked = new ArrayList<ReadPlan>(plans.size());
     for (ReadPlan plan : plans) {
       checked.add(needsProof(plan) ? applyProof(plan, confirmed) : plan);
     }
-    return checked;
+    recordResponse(scheduler); return checked;
   }
 
   @GuardedBy("this")

@@ -41,7 +41,10 @@ final class FetchSession implements FollowerSession {
    */
   private static final long OUTSIDE_ISR_REVIEW_INTERVAL_MS = 200;
 
-  private record Poll(FetchRequest request, FetchOrigin fetcher, long deadlineMs) {}
+  /** Smaller tables are not worth replacing. */
+private static final int MAX_UNUSED_ENTRY_COUNT = 8;
+
+private record Poll(FetchRequest request, FetchOrigin fetcher, long deadlineMs) {}
 
   private final int id;
   private final int followerId;
@@ -54,21 +57,25 @@ final class FetchSession implements FollowerSession {
   private final MemoryPool memory;
 
   @GuardedBy("this")
-  private final Map<SessionEntry.Key, SessionEntry> entries = new HashMap<>();
+  private Map<SessionEntry.Key, SessionEntry> entries = new HashMap<>();
+
+  /** The most entries since the collections were allocated, whose tables never shrink. */
+  @GuardedBy("this")
+  private int peakEntryCount;
 
   /**
    * The entries that may have records, offsets or an error to report, least recently served first.
    */
   @GuardedBy("this")
-  private final Set<SessionEntry> candidates = new LinkedHashSet<>();
+  private Set<SessionEntry> candidates = new LinkedHashSet<>();
 
   /** A follower's entries that the next request reports to their leaders although it omits them. */
   @GuardedBy("this")
-  private final Set<SessionEntry> joining = new LinkedHashSet<>();
+  private Set<SessionEntry> joining = new LinkedHashSet<>();
 
   /** A follower's entries that wait outside their ISR, whose leaders review them periodically. */
   @GuardedBy("this")
-  private final Set<SessionEntry> outsideIsr = new LinkedHashSet<>();
+  private Set<SessionEntry> outsideIsr = new LinkedHashSet<>();
 
   private final ChangeQueue changes = new ChangeQueue(this::resumePoll);
   private final DeadlineTimer timer = new DeadlineTimer(this::resumePoll);
@@ -218,12 +225,11 @@ final class FetchSession implements FollowerSession {
     sizeBytes = 0;
     candidates.clear();
     joining.clear();
-    outsideIsr.clear();
-    updateSize();
+    outsideIsr.clear(); changes.drainTo(candidates); updateSize();
     roundTrip.finish();
     if (poll != null) {
       FetchOrigin fetcher = poll.fetcher;
-      poll = null;
+      poll = null; fetcher.confirmations().recordResponse(fetcher.scheduler());
       fetcher
           .scheduler()
           .execute(() -> FetchHandler.sendError(fetcher, ErrorCode.FETCH_SESSION_ID_NOT_FOUND));
@@ -262,7 +268,7 @@ final class FetchSession implements FollowerSession {
         Math.min(request.maxWaitMs(), nowMs < shortPollsUntilMs ? SHORT_POLL_MS : MAX_POLL_MS);
     poll = new Poll(request, fetcher, entries.isEmpty() ? nowMs : nowMs + maxWaitMs);
     lastUseMs = nowMs;
-    fetcher.confirmations().recordRequest(nowMs);
+    fetcher.confirmations().recordRequest(nowMs, fetcher.memory());
     fetcher.memory().setCancellation(cancellation);
   }
 
@@ -308,7 +314,7 @@ final class FetchSession implements FollowerSession {
     SessionEntry entry = entries.get(key);
     if (entry == null) {
       entry = new SessionEntry(key, position, changes, followerId);
-      entries.put(key, entry);
+      entries.put(key, entry); peakEntryCount = Math.max(peakEntryCount, entries.size());
       sizeBytes += SessionEntry.estimateBytes(key.topic());
     }
     return entry;
@@ -316,6 +322,15 @@ final class FetchSession implements FollowerSession {
 
   @GuardedBy("this")
   private void updateSize() {
+    // Only the remaining entries are counted, so the tables must not be much larger.
+    if (entries.size() < peakEntryCount / 2 - MAX_UNUSED_ENTRY_COUNT) {
+      peakEntryCount = entries.size();
+      entries = new HashMap<>(entries);
+      candidates = new LinkedHashSet<>(candidates);
+      joining = new LinkedHashSet<>(joining);
+      outsideIsr = new LinkedHashSet<>(outsideIsr);
+      changes.trimToSize();
+    }
     if (reservedBytes != sizeBytes && id != NO_SESSION_ID) {
       memory.forceReserve(sizeBytes - reservedBytes);
       reservedBytes = sizeBytes;
