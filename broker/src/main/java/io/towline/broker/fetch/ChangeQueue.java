@@ -2,7 +2,6 @@ package io.towline.broker.fetch;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -54,9 +53,11 @@ final class ChangeQueue {
     parkedExecutor = null;
   }
 
-  synchronized void trimToSize() { entries.trimToSize(); }
+  synchronized void trimToSize() {
+    entries.trimToSize();
+  }
 
-/** Runs the wake task on {@code executor} at the first urgent change since the last drain. */
+  /** Runs the wake task on {@code executor} at the first urgent change since the last drain. */
   synchronized void park(Executor executor) {
     if (hasUrgentChange) {
       executor.execute(wakeTask);

@@ -1,18 +1,17 @@
 package io.towline.broker.fetch;
 
-import io.towline.network.RequestMemory;
-import io.towline.network.MemoryLimitException;
-import org.jspecify.annotations.Nullable;
-import io.towline.broker.partition.DeadlineTimer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.broker.partition.ConfirmedLeaders;
+import io.towline.broker.partition.DeadlineTimer;
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.ReadBounds;
 import io.towline.broker.partition.Replicas;
 import io.towline.broker.partition.Scheduler;
+import io.towline.network.MemoryLimitException;
+import io.towline.network.RequestMemory;
 import io.towline.protocol.ErrorCode;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -20,6 +19,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Delays the responses on which the consumer of one connection acts irreversibly, until the
@@ -33,7 +33,7 @@ public final class ConsumerConfirmations {
   /** A request after a longer time without one may start another read of the same partitions. */
   public static final int MAX_IDLE_MS = 250;
 
-private static final long ID_BYTES = 48;
+  private static final long ID_BYTES = 48;
 
   /** The partitions that every response has listed since their end was confirmed. */
   @GuardedBy("this")
@@ -110,7 +110,8 @@ private static final long ID_BYTES = 48;
   }
 
   /** Returns the replicas whose plans need a proof. */
-  private synchronized Set<PartitionReplica> startResponse(List<ReadPlan> plans, Scheduler scheduler) {
+  private synchronized Set<PartitionReplica> startResponse(
+      List<ReadPlan> plans, Scheduler scheduler) {
     var unconfirmed = new LinkedHashSet<PartitionReplica>();
     var listedIds = new HashSet<PartitionId>();
     for (ReadPlan plan : plans) {
@@ -122,7 +123,8 @@ private static final long ID_BYTES = 48;
       }
     }
     confirmedIds = listedIds;
-    recordResponse(scheduler); return unconfirmed;
+    recordResponse(scheduler);
+    return unconfirmed;
   }
 
   private synchronized List<ReadPlan> replaceUnconfirmed(
@@ -131,7 +133,8 @@ private static final long ID_BYTES = 48;
     for (ReadPlan plan : plans) {
       checked.add(needsProof(plan) ? applyProof(plan, confirmed) : plan);
     }
-    recordResponse(scheduler); return checked;
+    recordResponse(scheduler);
+    return checked;
   }
 
   @GuardedBy("this")

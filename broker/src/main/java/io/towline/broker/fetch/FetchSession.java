@@ -42,9 +42,9 @@ final class FetchSession implements FollowerSession {
   private static final long OUTSIDE_ISR_REVIEW_INTERVAL_MS = 200;
 
   /** Smaller tables are not worth replacing. */
-private static final int MAX_UNUSED_ENTRY_COUNT = 8;
+  private static final int MAX_UNUSED_ENTRY_COUNT = 8;
 
-private record Poll(FetchRequest request, FetchOrigin fetcher, long deadlineMs) {}
+  private record Poll(FetchRequest request, FetchOrigin fetcher, long deadlineMs) {}
 
   private final int id;
   private final int followerId;
@@ -225,11 +225,14 @@ private record Poll(FetchRequest request, FetchOrigin fetcher, long deadlineMs) 
     sizeBytes = 0;
     candidates.clear();
     joining.clear();
-    outsideIsr.clear(); changes.drainTo(candidates); updateSize();
+    outsideIsr.clear();
+    changes.drainTo(candidates);
+    updateSize();
     roundTrip.finish();
     if (poll != null) {
       FetchOrigin fetcher = poll.fetcher;
-      poll = null; fetcher.confirmations().recordResponse(fetcher.scheduler());
+      poll = null;
+      fetcher.confirmations().recordResponse(fetcher.scheduler());
       fetcher
           .scheduler()
           .execute(() -> FetchHandler.sendError(fetcher, ErrorCode.FETCH_SESSION_ID_NOT_FOUND));
@@ -314,7 +317,8 @@ private record Poll(FetchRequest request, FetchOrigin fetcher, long deadlineMs) 
     SessionEntry entry = entries.get(key);
     if (entry == null) {
       entry = new SessionEntry(key, position, changes, followerId);
-      entries.put(key, entry); peakEntryCount = Math.max(peakEntryCount, entries.size());
+      entries.put(key, entry);
+      peakEntryCount = Math.max(peakEntryCount, entries.size());
       sizeBytes += SessionEntry.estimateBytes(key.topic());
     }
     return entry;

@@ -73,7 +73,7 @@ class QuotaEnforcementTest {
 
   /** Returns whether ApiVersions gets a response on a new connection. */
   private static boolean isServed(int port) throws IOException {
-    try (var socket = new Socket(HOST, port)) {
+    try (var socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
       socket.getOutputStream().write(HexFormat.of().parseHex("0000000a0012000000000007ffff"));
       return socket.getInputStream().read() >= 0;
     }

@@ -23,7 +23,7 @@ import io.towline.protocol.message.admin.CreateDelegationTokenResponse;
 import io.towline.protocol.message.topic.CreateTopicsRequestBuilder;
 import io.towline.protocol.message.topic.DeleteTopicsRequest;
 import io.towline.protocol.message.topic.DeleteTopicsRequestBuilder;
-import io.towline.raft.core.model.Endpoint;
+import io.towline.network.Endpoint;
 import java.net.InetAddress;
 import java.util.List;
 import java.util.Map;

@@ -85,7 +85,7 @@ final class ClientCloseTest {
         handled.countDown();
         exchange.sendNoResponse();
       });
-      assertThat(handled.await(TestNode.TIMEOUT_MS, MILLISECONDS)).isTrue();
+      assertThat(handled.await(TestNode.TIMEOUT_MS, MILLISECONDS)).as("request %d", id).isTrue();
     }
     assertThat(closed.await(TestNode.TIMEOUT_MS, MILLISECONDS)).isTrue();
     assertThat(produces).isEmpty();

@@ -1,26 +1,26 @@
 package io.towline.network.transport;
 
-import java.util.List;
-import io.towline.protocol.message.topic.CreateTopicsResponse;
-import io.towline.protocol.message.topic.CreateTopicsRequestBuilder;
-import io.towline.protocol.ErrorCode;
-import io.towline.network.Envelopes;
-import io.towline.protocol.message.common.EnvelopeRequest;
-import io.towline.network.Caller;
-import java.nio.ByteBuffer;
-import io.towline.protocol.message.topic.CreateTopicsRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.network.Authorizer;
+import io.towline.network.Caller;
+import io.towline.network.Envelopes;
 import io.towline.network.sasl.CredentialStore;
 import io.towline.network.sasl.SaslMechanism;
+import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Principal;
 import io.towline.protocol.acl.AclOperation;
 import io.towline.protocol.acl.ResourceType;
 import io.towline.protocol.message.client.DescribeClusterRequestBuilder;
 import io.towline.protocol.message.common.ApiVersionsRequest;
+import io.towline.protocol.message.common.EnvelopeRequest;
 import io.towline.protocol.message.common.SaslHandshakeRequest;
+import io.towline.protocol.message.topic.CreateTopicsRequest;
+import io.towline.protocol.message.topic.CreateTopicsRequestBuilder;
+import io.towline.protocol.message.topic.CreateTopicsResponse;
 import java.net.InetAddress;
+import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -63,14 +63,20 @@ final class LoadingSecurityTest {
 
   @Test
   void asksABrokerToRetryAForwardedRequest() {
-    try (var node = new TestNode(Map.of(), CredentialStore.EMPTY, new LoadingAuthorizer(Principal.ANONYMOUS))) {
-      node.server.register(CreateTopicsRequest.class, exchange -> exchange.sendResponse(new CreateTopicsResponse(0, List.of())));
+    try (var node =
+        new TestNode(Map.of(), CredentialStore.EMPTY, new LoadingAuthorizer(Principal.ANONYMOUS))) {
+      node.server.register(
+          CreateTopicsRequest.class,
+          exchange -> exchange.sendResponse(new CreateTopicsResponse(0, List.of())));
       node.server.serveEnvelopes();
       byte[] frame = RawClient.encode(new CreateTopicsRequestBuilder().build(), 7, 0);
       EnvelopeRequest envelope =
-          Envelopes.wrap(ByteBuffer.wrap(frame).position(Integer.BYTES), new Caller(ALICE, InetAddress.getLoopbackAddress(), Authorizer.DISABLED));
+          Envelopes.wrap(
+              ByteBuffer.wrap(frame).position(Integer.BYTES),
+              new Caller(ALICE, InetAddress.getLoopbackAddress(), Authorizer.DISABLED));
 
-      assertThat(node.start().createSender().send(envelope, TestNode.TIMEOUT_MS).join().errorCode()).isEqualTo(ErrorCode.NOT_CONTROLLER.code());
+      assertThat(node.start().createSender().send(envelope, TestNode.TIMEOUT_MS).join().errorCode())
+          .isEqualTo(ErrorCode.NOT_CONTROLLER.code());
     }
   }
 

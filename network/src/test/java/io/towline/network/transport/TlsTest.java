@@ -356,7 +356,8 @@ final class TlsTest {
     SSLContext context = SSLContext.getInstance(protocol);
     context.init(null, new TrustManager[] {authority.toTrustManager()}, null);
     try (var node = new TestNode(config)) {
-      ClientCloseTest.checkRequestsAfterClose(node, context.getSocketFactory(), /* isReset= */ false);
+      ClientCloseTest.checkRequestsAfterClose(
+          node, context.getSocketFactory(), /* isReset= */ false);
     }
   }
 

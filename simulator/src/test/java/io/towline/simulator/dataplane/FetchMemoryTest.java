@@ -1,20 +1,21 @@
 package io.towline.simulator.dataplane;
 
-import java.io.IOException;
-import java.util.stream.IntStream;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.towline.broker.fetch.ConsumerConfirmations;
-import org.junit.jupiter.api.Test;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchRequestBuilder;
-import java.util.Set;
 import io.towline.protocol.message.fetch.FetchResponse;
-import java.util.List;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import static org.assertj.core.api.Assertions.assertThat;
 import java.lang.ref.Reference;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 
 /** Each test would retain over 40 MiB if the broker kept what it no longer counts. */
 class FetchMemoryTest {
@@ -25,14 +26,22 @@ class FetchMemoryTest {
     ScriptedCluster cluster = ScriptedCluster.createWithTopic(1);
     ScriptedBroker broker = cluster.getBroker(1);
     FetchRequest creation = buildFetch(cluster, 25_000).setSessionEpoch(0).build();
-    var forgotten = new FetchRequest.ForgottenTopic("", cluster.getTopicId(), IntStream.range(1, 25_000).toArray());
+    var forgotten =
+        new FetchRequest.ForgottenTopic(
+            "", cluster.getTopicId(), IntStream.range(1, 25_000).toArray());
     long startBytes = measureLiveBytes();
 
     for (int index = 0; index < 100; index++) {
-      int sessionId = cluster.awaitResponse(broker.fetch(creation, ScriptedBroker.CALLER)).sessionId();
+      int sessionId =
+          cluster.awaitResponse(broker.fetch(creation, ScriptedBroker.CALLER)).sessionId();
       FetchRequest removal =
-          new FetchRequestBuilder().setSessionId(sessionId).setSessionEpoch(1).setForgottenTopicsData(List.of(forgotten)).build();
-      assertThat(cluster.awaitResponse(broker.fetch(removal, ScriptedBroker.CALLER)).errorCode()).isZero();
+          new FetchRequestBuilder()
+              .setSessionId(sessionId)
+              .setSessionEpoch(1)
+              .setForgottenTopicsData(List.of(forgotten))
+              .build();
+      assertThat(cluster.awaitResponse(broker.fetch(removal, ScriptedBroker.CALLER)).errorCode())
+          .isZero();
     }
 
     assertThat(measureLiveBytes() - startBytes).isLessThan(MAX_RETAINED_BYTES);
@@ -43,7 +52,8 @@ class FetchMemoryTest {
   void freesTheConfirmationsOfAnIdleConnection() throws IOException {
     ScriptedCluster cluster = ScriptedCluster.createWithTopic(200);
     FetchRequest request = buildFetch(cluster, 200).build();
-    List<ConsumerConfirmations> connections = Stream.generate(ConsumerConfirmations::new).limit(5000).toList();
+    List<ConsumerConfirmations> connections =
+        Stream.generate(ConsumerConfirmations::new).limit(5000).toList();
     long startBytes = measureLiveBytes();
 
     assertThat(fetchOnEach(cluster, request, connections)).containsExactly(ErrorCode.NONE.code());
@@ -55,10 +65,16 @@ class FetchMemoryTest {
   }
 
   /** Returns the distinct error codes of the partitions. */
-  private static Set<Short> fetchOnEach(ScriptedCluster cluster, FetchRequest request, List<ConsumerConfirmations> connections) {
-    var responses = connections.stream().map(connection -> cluster.getBroker(1).fetch(request, ScriptedBroker.CALLER, connection)).toList();
+  private static Set<Short> fetchOnEach(
+      ScriptedCluster cluster, FetchRequest request, List<ConsumerConfirmations> connections) {
+    var responses =
+        connections.stream()
+            .map(connection ->
+                cluster.getBroker(1).fetch(request, ScriptedBroker.CALLER, connection))
+            .toList();
     return responses.stream()
-        .flatMap(response -> cluster.awaitResponse(response).responses().getFirst().partitions().stream())
+        .flatMap(response ->
+            cluster.awaitResponse(response).responses().getFirst().partitions().stream())
         .map(FetchResponse.Partition::errorCode)
         .collect(Collectors.toSet());
   }
@@ -66,7 +82,9 @@ class FetchMemoryTest {
   private static FetchRequestBuilder buildFetch(ScriptedCluster cluster, int partitionCount) {
     return Batches.buildFetch(
         cluster.getTopicId(),
-        IntStream.range(0, partitionCount).mapToObj(index -> Batches.createPosition(index, 0)).toArray(FetchRequest.Partition[]::new));
+        IntStream.range(0, partitionCount)
+            .mapToObj(index -> Batches.createPosition(index, 0))
+            .toArray(FetchRequest.Partition[]::new));
   }
 
   private static long measureLiveBytes() {
