@@ -388,10 +388,12 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
       turnRequestCount = isReading ? turnRequestCount : 0;
     }
 
+    // Netty closes a channel that resumes reading after the end of its input.
+    boolean shouldRead = waitingFrames.isEmpty() && !isInputClosed;
     if (isInputClosed && !hasOneWayRequests()) {
       close();
-    } else if (channel.config().isAutoRead() != waitingFrames.isEmpty()) {
-      channel.config().setAutoRead(waitingFrames.isEmpty());
+    } else if (channel.config().isAutoRead() != shouldRead) {
+      channel.config().setAutoRead(shouldRead);
     }
   }
 
