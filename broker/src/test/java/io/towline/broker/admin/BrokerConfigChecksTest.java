@@ -24,13 +24,20 @@ class BrokerConfigChecksTest {
       new Config(
           "node.properties",
           Map.of(
-              "node.id", "1",
-              "process.roles", "broker",
-              "listeners", "PLAINTEXT://127.0.0.1:9092",
-              "controller.listener.names", "CONTROLLER",
-              "config.providers", "file",
+              "node.id",
+              "1",
+              "log.dirs",
+              "/data",
+              "process.roles",
+              "broker",
+              "listeners",
+              "PLAINTEXT://127.0.0.1:9092",
+              "controller.listener.names",
+              "CONTROLLER",
+              "config.providers",
+              "file",
               "config.providers.file.class",
-                  "org.apache.kafka.common.config.provider.FileConfigProvider"));
+              "org.apache.kafka.common.config.provider.FileConfigProvider"));
 
   private final Network network = new NettyNetwork(CONFIG);
   private final BrokerConfigChecks checks = new BrokerConfigChecks(CONFIG, network, List.of());

@@ -29,7 +29,8 @@ import org.junit.jupiter.api.Timeout;
 /** The quotas of a broker's listeners, on real sockets. */
 @Timeout(60)
 class QuotaEnforcementTest {
-  private static final String HOST = "127.0.0.1";
+  /** No outbound connection has this source address, so none takes a port that was found free. */
+  private static final String HOST = "127.0.0.2";
 
   private int saslPort;
   private int clientPort;
@@ -37,7 +38,7 @@ class QuotaEnforcementTest {
 
   @BeforeEach
   void findFreePorts() throws IOException {
-    InetAddress address = InetAddress.getLoopbackAddress();
+    InetAddress address = InetAddress.ofLiteral(HOST);
     try (var first = new ServerSocket(0, 1, address);
         var second = new ServerSocket(0, 1, address);
         var third = new ServerSocket(0, 1, address)) {
@@ -73,7 +74,7 @@ class QuotaEnforcementTest {
 
   /** Returns whether ApiVersions gets a response on a new connection. */
   private static boolean isServed(int port) throws IOException {
-    try (var socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+    try (var socket = new Socket(InetAddress.ofLiteral(HOST), port)) {
       socket.getOutputStream().write(HexFormat.of().parseHex("0000000a0012000000000007ffff"));
       return socket.getInputStream().read() >= 0;
     }

@@ -9,6 +9,7 @@ import io.towline.controller.operation.RequestContext;
 import io.towline.metadata.feature.MetadataVersion;
 import io.towline.network.Authorizer;
 import io.towline.network.Caller;
+import io.towline.network.Endpoint;
 import io.towline.network.SecurityProtocol;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Principal;
@@ -23,7 +24,6 @@ import io.towline.protocol.message.admin.CreateDelegationTokenResponse;
 import io.towline.protocol.message.topic.CreateTopicsRequestBuilder;
 import io.towline.protocol.message.topic.DeleteTopicsRequest;
 import io.towline.protocol.message.topic.DeleteTopicsRequestBuilder;
-import io.towline.network.Endpoint;
 import java.net.InetAddress;
 import java.util.List;
 import java.util.Map;
@@ -129,7 +129,7 @@ class MetadataGrowthTest {
                 Authorizer.DISABLED),
             (short) 3,
             "client",
-            new Endpoint("CLIENT", SecurityProtocol.SASL_SSL, "localhost", 9092),
+            new Endpoint("CLIENT", "localhost", 9092, SecurityProtocol.SASL_SSL),
             true);
     var tokens =
         new DelegationTokens(

@@ -8,6 +8,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
@@ -69,6 +70,10 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
 
   private final EpollSocketChannel channel;
   private final Listener listener;
+
+  /** Completes when {@link #isOpen} becomes false. */
+  private final ChannelPromise closure;
+
   private final FrameReader input;
   private final ResponseQueue responses;
   private final ConnectionMemory memory;
@@ -94,6 +99,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
   ServerConnection(EpollSocketChannel channel, Listener listener) {
     this.channel = channel;
     this.listener = listener;
+    closure = channel.newPromise();
     channel.config().setAllowHalfClosure(true);
     Traffic traffic = listener.traffic();
     memory = new ConnectionMemory(traffic.clientMemory(), reason -> execute(() -> fail(reason)));
@@ -134,7 +140,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
-    addCloseListener(this::release);
+    channel.closeFuture().addListener(_ -> release());
   }
 
   @Override
@@ -225,7 +231,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
 
   @Override
   public void addCloseListener(Runnable closeListener) {
-    channel.closeFuture().addListener(_ -> closeListener.run());
+    closure.addListener(_ -> closeListener.run());
   }
 
   @Override
@@ -351,6 +357,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
       isInputClosed = true;
       dropWaitingFrames(frame -> !OneWayRequests.isOneWayFrame(frame));
       responses.discardOutput();
+      closure.trySuccess();
       execute(this::dispatchWaiting);
     }
   }
@@ -566,5 +573,6 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
     if (memory.isCharged() && !abandoned.isEmpty() && !eventLoop().isShuttingDown()) {
       schedule(() -> abandoned.forEach(held -> held.close(0)), ABANDONED_REQUEST_TIMEOUT_MS);
     }
+    closure.trySuccess();
   }
 }

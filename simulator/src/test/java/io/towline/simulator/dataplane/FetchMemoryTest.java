@@ -9,7 +9,6 @@ import io.towline.protocol.message.fetch.FetchRequestBuilder;
 import io.towline.protocol.message.fetch.FetchResponse;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.lang.ref.Reference;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -60,8 +59,9 @@ class FetchMemoryTest {
     cluster.runFor(2 * ConsumerConfirmations.MAX_IDLE_MS);
 
     assertThat(measureLiveBytes() - startBytes).isLessThan(MAX_RETAINED_BYTES);
-    Reference.reachabilityFence(connections);
-    Reference.reachabilityFence(cluster);
+    // This also keeps the connections reachable during the measurement.
+    assertThat(fetchOnEach(cluster, request, connections.subList(0, 1)))
+        .containsExactly(ErrorCode.NONE.code());
   }
 
   /** Returns the distinct error codes of the partitions. */
