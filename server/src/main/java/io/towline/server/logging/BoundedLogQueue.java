@@ -3,6 +3,7 @@ package io.towline.server.logging;
 import ch.qos.logback.classic.AsyncAppender;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.classic.spi.LoggingEvent;
+import java.util.Map;
 
 /**
  * Queues the text of each event for a background writer, so that a full pipe or a stalled disk
@@ -27,12 +28,10 @@ final class BoundedLogQueue extends AsyncAppender {
   protected void append(ILoggingEvent event) {
     var finished = new LoggingEvent();
     finished.setLevel(event.getLevel());
+    finished.setMDCPropertyMap(Map.of());
     finished.setMessage(
         LineLayout.formatEvent(
             event, getNumberOfElementsInQueue() < BACKLOG_SIZE ? MAX_LENGTH : MAX_BACKLOG_LENGTH));
     super.append(finished);
   }
-
-  @Override
-  protected void preprocess(ILoggingEvent event) {}
 }
