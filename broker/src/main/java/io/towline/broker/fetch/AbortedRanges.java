@@ -6,8 +6,8 @@ import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.batch.AbortedTransactions;
 import io.towline.storage.batch.Batches;
 import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.TreeMap;
 
 /**
  * Lists the aborted transactions of a fetch response from its batches. A consumer discards a listed
@@ -17,16 +17,19 @@ import java.util.TreeMap;
 final class AbortedRanges {
   private AbortedRanges() {}
 
-  /** Returns those of {@code aborted} that have a batch in {@code records}, by first offset. */
+  /**
+   * Returns those of {@code aborted} that have a record or marker in {@code records}, in the order
+   * of their first ones there. kafkajs needs that order: it takes one range for each record.
+   */
   static List<AbortedTransaction> findRanges(AbortedTransactions aborted, Records records) {
     if (aborted.isEmpty()) {
       return List.of();
     }
-    var ranges = new TreeMap<Long, AbortedTransaction>();
+    var ranges = new LinkedHashMap<Long, AbortedTransaction>();
     for (ByteBuffer bytes : Batches.listBuffers(records)) {
       for (RecordBatch batch : RecordBatch.split(bytes)) {
         long firstOffset = aborted.findFirstOffset(batch);
-        if (firstOffset != AbortedTransactions.NOT_ABORTED) {
+        if (firstOffset != AbortedTransactions.NOT_ABORTED && batch.recordCount() > 0) {
           ranges.put(firstOffset, new AbortedTransaction(batch.producerId(), firstOffset));
         }
       }

@@ -26,6 +26,7 @@ public final class LeaderRole {
   private final LocalBroker broker;
   private final ReplicaWaiters waiters;
   private final int leaderEpoch;
+  private final long electionTimeMs;
   private final Leadership leadership;
 
   LeaderRole(PartitionReplica replica, LocalBroker broker, ReplicaWaiters waiters) {
@@ -33,6 +34,7 @@ public final class LeaderRole {
     this.broker = broker;
     this.waiters = waiters;
     leaderEpoch = replica.getLeaderEpoch();
+    electionTimeMs = leaderEpoch == 0 ? Long.MIN_VALUE : broker.getScheduler().getNowMs();
     leadership = new Leadership(broker, leaderEpoch, getLog().getEndOffset());
   }
 
@@ -87,7 +89,10 @@ public final class LeaderRole {
     if (result == null) {
       validateTransaction(batch, guard);
       if (producers.lacksPredecessor(batch)) {
-        broker.getDeferredBatches().requireRetry(replica.getId(), batch);
+        broker
+            .getDeferredBatches()
+            .requireResolvedPredecessors(
+                replica.getId(), batch, electionTimeMs, request.timeoutMs(), nowMs);
       }
       result = writeBatch(batch, nowMs);
     }

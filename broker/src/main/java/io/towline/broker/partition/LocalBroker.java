@@ -135,7 +135,7 @@ public final class LocalBroker {
     electionCount.incrementAndGet();
   }
 
-  DeferredBatches getDeferredBatches() {
+  public DeferredBatches getDeferredBatches() {
     return deferredBatches;
   }
 

@@ -7,7 +7,9 @@ import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.batch.EmptyBatches;
 import io.towline.storage.batch.SequenceRun;
 import io.towline.storage.stock.StockProducers;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,13 +32,18 @@ final class ProducerEntry {
   private static final int TIMESTAMP = 2;
 
   /** The object, the header of its array, and its share of a hash table that may be half empty. */
-  private static final int FIXED_BYTES = 136;
+  private static final int FIXED_BYTES = 144;
+
+  static final int NO_FINGERPRINT = 0;
 
   private final short epoch;
   private int nextSequence;
 
   /** How many sequences directly before {@code nextSequence} are known to have been written. */
   private int writtenCount;
+
+  /** Identifies the batch with sequence 0, which is where a client restarts its sequences. */
+  private int firstBatchFingerprint = NO_FINGERPRINT;
 
   private long updateTimeMs;
   private long maxTimestamp = Long.MIN_VALUE;
@@ -54,8 +61,9 @@ final class ProducerEntry {
     this.epoch = epoch;
   }
 
-  static ProducerEntry read(WireReader reader, long maxTimestamp) {
+  static ProducerEntry read(WireReader reader, long maxTimestamp, int firstBatchFingerprint) {
     var entry = new ProducerEntry(reader.readShort());
+    entry.firstBatchFingerprint = firstBatchFingerprint;
     entry.nextSequence = reader.readInt();
     entry.writtenCount = reader.readInt();
     entry.updateTimeMs = reader.readLong();
@@ -144,6 +152,10 @@ final class ProducerEntry {
     return maxTimestamp;
   }
 
+  int getFirstBatchFingerprint() {
+    return firstBatchFingerprint;
+  }
+
   long findMaxCachedTimestamp() {
     long timestamp = Long.MIN_VALUE;
     for (int index = TIMESTAMP; index < batches.length; index += STRIDE) {
@@ -168,6 +180,7 @@ final class ProducerEntry {
     copy.writtenCount = writtenCount;
     copy.updateTimeMs = updateTimeMs;
     copy.maxTimestamp = maxTimestamp;
+    copy.firstBatchFingerprint = firstBatchFingerprint;
     copy.batches = batches.clone();
     copy.truncate(endOffset);
     return copy;
@@ -195,6 +208,7 @@ final class ProducerEntry {
     int distance = countSequencesSince(batch.baseSequence());
     return distance <= writtenCount
             && distance - batch.lastOffsetDelta() > countSequencesSince(oldestCached)
+            && !hasNewRecords(batch)
         ? AppendResult.FORGOTTEN
         : null;
   }
@@ -213,6 +227,10 @@ final class ProducerEntry {
     long distance = countSequencesSince(earlier.nextSequence);
     if (earlier.epoch == epoch && distance <= writtenCount) {
       writtenCount = Math.clamp(distance + earlier.writtenCount, writtenCount, MAX_WRITTEN_COUNT);
+      maxTimestamp = Math.max(maxTimestamp, earlier.maxTimestamp);
+      if (firstBatchFingerprint == NO_FINGERPRINT) {
+        firstBatchFingerprint = earlier.firstBatchFingerprint;
+      }
     }
   }
 
@@ -227,6 +245,13 @@ final class ProducerEntry {
   }
 
   void add(RecordBatch batch, long highWatermark, long wallClockMs) {
+    if (batches.length > 0 && batches[batches.length - STRIDE + OFFSET] == batch.baseOffset()) {
+      // The state at a start offset inside a batch includes that batch, and so does the log.
+      return;
+    }
+    if (batch.baseSequence() == 0) {
+      firstBatchFingerprint = computeFingerprint(batch);
+    }
     if (batch.baseSequence() != nextSequence) {
       // findDuplicate relies on the cached batches' being consecutive.
       batches = EmptyArrays.LONGS;
@@ -273,6 +298,27 @@ final class ProducerEntry {
       batches = Arrays.copyOf(batches, length);
     }
     return length > 0 || writtenCount == 0;
+  }
+
+  /** Whether {@code batch} cannot be one that was written, whatever its sequences are. */
+  private boolean hasNewRecords(RecordBatch batch) {
+    long clientTimestamp = batch.isLogAppendTime() ? batch.baseTimestamp() : batch.maxTimestamp();
+    return clientTimestamp > maxTimestamp
+        || (batch.baseSequence() == 0
+            && firstBatchFingerprint != NO_FINGERPRINT
+            && firstBatchFingerprint != computeFingerprint(batch));
+  }
+
+  /** Covers the records and the client's timestamp, unless compaction has changed them. */
+  private static int computeFingerprint(RecordBatch batch) {
+    if (batch.hasDeleteHorizon() || batch.recordCount() != batch.lastOffsetDelta() + 1) {
+      return NO_FINGERPRINT;
+    }
+    ByteBuffer bytes = batch.toBuffer();
+    var checksum = new CRC32C();
+    checksum.update(bytes.slice(RecordBatch.BASE_TIMESTAMP_INDEX, Long.BYTES));
+    checksum.update(bytes.position(RecordBatch.HEADER_BYTES));
+    return (int) checksum.getValue();
   }
 
   private static long packSequences(RecordBatch batch) {

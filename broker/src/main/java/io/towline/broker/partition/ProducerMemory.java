@@ -2,12 +2,14 @@ package io.towline.broker.partition;
 
 import io.towline.config.resource.MemoryPool;
 import java.util.Arrays;
+import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a quarter of the producer state's memory free, at the cost of the partitions that hold the
- * most. If the pool fills between two reviews, the partition that grows evicts its own entries.
+ * Keeps a quarter of the producer state's memory free, at the cost of expired producers, and then
+ * of the partitions that hold the most. If the pool fills between two reviews, the partition that
+ * grows evicts its own entries.
  *
  * <p>Open and aborted transactions cannot be evicted. Once they take half of the pool, the
  * partitions that hold the most refuse new transactions.
@@ -27,12 +29,7 @@ public final class ProducerMemory {
 
   /** Releases the memory of deleted logs, and evicts entries if necessary. */
   public void reviewUsage() {
-
-    long[] sizes =
-        replicas.getAll().stream()
-            .mapToLong(replica -> replica.accessProducers(ProducerStates::getSizeBytes))
-            .toArray();
-    long usedBytes = Arrays.stream(sizes).sum();
+    long usedBytes = Arrays.stream(mapProducers(ProducerStates::getSizeBytes)).sum();
     long[] transactionSizes =
         replicas.getAll().stream().mapToLong(ProducerMemory::countTransactionBytes).toArray();
     long transactionBytes = Arrays.stream(transactionSizes).sum();
@@ -49,10 +46,15 @@ public final class ProducerMemory {
     if (usedBytes <= targetBytes) {
       return;
     }
-    long maxBytes = computePartitionLimit(sizes, targetBytes);
-    replicas
-        .getAll()
-        .forEach(replica -> replica.accessProducers(producers -> producers.evictDownTo(maxBytes)));
+    long[] expiredSizes = mapProducers(ProducerStates::getExpiredBytes);
+    long allowedExpiredBytes = Arrays.stream(expiredSizes).sum() - (usedBytes - targetBytes);
+    long maxExpiredBytes = computePartitionLimit(expiredSizes, Math.max(0, allowedExpiredBytes));
+    mapProducers(producers -> producers.evictExpiredDownTo(maxExpiredBytes));
+    if (allowedExpiredBytes >= 0) {
+      return;
+    }
+    long maxBytes = computePartitionLimit(mapProducers(ProducerStates::getSizeBytes), targetBytes);
+    mapProducers(producers -> producers.evictDownTo(maxBytes));
     long nowMs = replicas.getBroker().getScheduler().getNowMs();
     if (nowMs >= nextWarningMs) {
       nextWarningMs = nowMs + WARNING_INTERVAL_MS;
@@ -62,6 +64,12 @@ public final class ProducerMemory {
           pool.getLimitBytes(),
           maxBytes);
     }
+  }
+
+  private long[] mapProducers(ToLongFunction<ProducerStates> action) {
+    return replicas.getAll().stream()
+        .mapToLong(replica -> replica.accessProducers(action))
+        .toArray();
   }
 
   private static long countTransactionBytes(PartitionReplica replica) {
@@ -79,9 +87,9 @@ public final class ProducerMemory {
     Arrays.sort(sizes);
     long remainingBytes = totalBytes;
     int index = 0;
-    while (sizes[index] <= remainingBytes / (sizes.length - index)) {
+    while (index < sizes.length && sizes[index] <= remainingBytes / (sizes.length - index)) {
       remainingBytes -= sizes[index++];
     }
-    return remainingBytes / (sizes.length - index);
+    return index == sizes.length ? totalBytes : remainingBytes / (sizes.length - index);
   }
 }

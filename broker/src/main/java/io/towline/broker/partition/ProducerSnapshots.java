@@ -16,7 +16,7 @@ final class ProducerSnapshots {
   /** The row of the {@link EvictedProducers}. */
   private static final long EVICTED_ROW_ID = -2;
 
-  /** A row with the largest timestamp of the next entry, if its cached batches do not show that. */
+  /** A row with the first batch's fingerprint and the largest timestamp of the next entry. */
   private static final long TIMESTAMP_ROW_ID = -3;
 
   /**
@@ -28,6 +28,9 @@ final class ProducerSnapshots {
 
   /** A row with the end offset of a {@link SequenceScan} that has not run. */
   private static final long SCAN_ROW_ID = -5;
+
+  /** The row of the {@link ExpiredProducers}. */
+  private static final long EXPIRED_ROW_ID = -6;
 
   /** Release 0.1.0 reads a row's values in groups of this size. */
   private static final int VALUE_GROUP_SIZE = 3;
@@ -44,10 +47,12 @@ final class ProducerSnapshots {
   static boolean decode(ByteBuffer bytes, long endOffset, ProducerStates states) {
     LongIterator markers = null;
     long maxTimestamp = Long.MIN_VALUE;
+    int fingerprint = ProducerEntry.NO_FINGERPRINT;
     for (var reader = new WireReader(bytes); reader.remaining() > 0; ) {
       long id = reader.readLong();
       if (id >= 0) {
-        states.putEntry(id, ProducerEntry.read(reader, maxTimestamp));
+        states.putEntry(id, ProducerEntry.read(reader, maxTimestamp, fingerprint));
+        fingerprint = ProducerEntry.NO_FINGERPRINT;
         maxTimestamp = Long.MIN_VALUE;
         continue;
       }
@@ -57,7 +62,10 @@ final class ProducerSnapshots {
       if (id == EVICTED_ROW_ID) {
         states.addEvicted(new EvictedProducers(values[0], values[1], values[2], updateTimeMs));
       } else if (id == TIMESTAMP_ROW_ID) {
+        fingerprint = (int) values[0];
         maxTimestamp = values[2];
+      } else if (id == EXPIRED_ROW_ID) {
+        states.addExpired(values);
       } else if (id == SCAN_ROW_ID) {
         states.markIncompleteBelow(values[2]);
       } else if (id == TRANSACTIONS_ROW_ID && values[0] == endOffset) {
@@ -124,12 +132,17 @@ final class ProducerSnapshots {
           evicted.maxTimestamp());
     }
     states.forEachEntry((entry, producerId) -> {
-      if (entry.getMaxTimestamp() > entry.findMaxCachedTimestamp()) {
-        writeRow(writer, TIMESTAMP_ROW_ID, 0, 0, 0, entry.getMaxTimestamp());
+      int fingerprint = entry.getFirstBatchFingerprint();
+      if (fingerprint != ProducerEntry.NO_FINGERPRINT
+          || entry.getMaxTimestamp() > entry.findMaxCachedTimestamp()) {
+        writeRow(writer, TIMESTAMP_ROW_ID, 0, fingerprint, 0, entry.getMaxTimestamp());
       }
       writer.writeLong(producerId);
       entry.write(writer);
     });
+    if (states.getExpiredBytes() > 0) {
+      writeRow(writer, EXPIRED_ROW_ID, 0, states.encodeExpired());
+    }
 
     var bytes = new byte[writer.sizeBytes()];
     writer.toBuffer().get(bytes);

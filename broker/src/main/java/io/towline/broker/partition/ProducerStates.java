@@ -29,6 +29,7 @@ final class ProducerStates {
       new Long2ObjectLinkedOpenHashMap<>(0);
 
   private final MemoryPool pool;
+  private final ExpiredProducers expired = new ExpiredProducers();
   private EvictedProducers evicted = EvictedProducers.NONE;
   private PartitionTransactions transactions = new PartitionTransactions();
 
@@ -58,6 +59,7 @@ final class ProducerStates {
         copy.putEntry(producerId, earlier);
       }
     });
+    copy.addExpired(encodeExpired());
     return copy;
   }
 
@@ -122,6 +124,30 @@ final class ProducerStates {
     evicted = evicted.merge(added);
   }
 
+  /** Returns the part of {@link #getSizeBytes} that the expired producers take. */
+  long getExpiredBytes() {
+    return expired.estimateBytes();
+  }
+
+  long[] encodeExpired() {
+    return expired.encodeValues();
+  }
+
+  void addExpired(long[] values) {
+    long previousBytes = getExpiredBytes();
+    expired.addValues(values);
+    reserveBytes(getExpiredBytes() - previousBytes);
+  }
+
+  /** Keeps at most {@code maxBytes} of the latest expired producers, and returns their size. */
+  long evictExpiredDownTo(long maxBytes) {
+    long previousBytes = getExpiredBytes();
+    expired.evictDownTo(maxBytes);
+    sizeBytes -= previousBytes - getExpiredBytes();
+    pool.release(previousBytes - getExpiredBytes());
+    return getExpiredBytes();
+  }
+
   void forEachEntry(ObjLongConsumer<ProducerEntry> action) {
     entries
         .long2ObjectEntrySet()
@@ -135,10 +161,11 @@ final class ProducerStates {
   }
 
   /**
-   * Evicts the least recent producers without an open transaction, until the others take at most
-   * {@code maxBytes}. Returns their size.
+   * Evicts expired producers, and then the least recent ones without an open transaction, until the
+   * others take at most {@code maxBytes}. Returns their size.
    */
   long evictDownTo(long maxBytes) {
+    evictExpiredDownTo(getExpiredBytes() - (sizeBytes - maxBytes));
     var iterator = entries.long2ObjectEntrySet().iterator();
     for (int count = entries.size(); count > 1 && sizeBytes > maxBytes; count--) {
       var candidate = iterator.next();
@@ -177,7 +204,9 @@ final class ProducerStates {
       return null;
     }
     if (entry == null) {
-      evicted.requireNewBatch(batch);
+      if (!expired.isNextBatch(batch)) {
+        evicted.requireNewBatch(batch);
+      }
       return null;
     }
     int expectedSequence;
@@ -239,11 +268,12 @@ final class ProducerStates {
     }
   }
 
-  /** Whether {@code batch} continues the sequence of a producer that has no entry. */
+  /** Whether {@code batch} continues a sequence of which this partition has no trace. */
   boolean lacksPredecessor(RecordBatch batch) {
     return batch.producerId() >= 0
         && batch.baseSequence() > 0
-        && !entries.containsKey(batch.producerId());
+        && !entries.containsKey(batch.producerId())
+        && !expired.isNextBatch(batch);
   }
 
   /** Records a batch that has its offset. */
@@ -260,7 +290,8 @@ final class ProducerStates {
       recountTransactionBytes();
     }
     ProducerEntry entry = entries.getAndMoveToLast(batch.producerId());
-    int previousBytes = entry == null ? 0 : entry.estimateBytes();
+    long previousBytes = getExpiredBytes() + (entry == null ? 0 : entry.estimateBytes());
+    expired.removeProducer(batch.producerId());
     if (entry == null || entry.getEpoch() != batch.producerEpoch()) {
       entry =
           entry == null
@@ -273,7 +304,7 @@ final class ProducerStates {
     } else {
       entry.setMarker(marker.coordinatorEpoch(), batch.baseOffset(), wallClockMs);
     }
-    reserveBytes(entry.estimateBytes() - previousBytes);
+    reserveBytes(getExpiredBytes() + entry.estimateBytes() - previousBytes);
   }
 
   void truncate(long endOffset) {
@@ -284,15 +315,20 @@ final class ProducerStates {
   }
 
   /**
-   * Forgets the producers without an open transaction whose last write was before {@code
-   * wallClockMs}.
+   * Keeps only the next sequence of the producers without an open transaction whose last write was
+   * before {@code wallClockMs}.
    */
   void expireBefore(long wallClockMs) {
-    if (entries
-        .long2ObjectEntrySet()
-        .removeIf(entry ->
-            entry.getValue().getUpdateTimeMs() < wallClockMs
-                && prepareRemoval(entry.getLongKey(), entry.getValue()))) {
+    int previousCount = entries.size();
+    for (var iterator = entries.long2ObjectEntrySet().iterator(); iterator.hasNext(); ) {
+      var entry = iterator.next();
+      if (entry.getValue().getUpdateTimeMs() < wallClockMs
+          && prepareRemoval(entry.getLongKey(), entry.getValue())) {
+        expired.addProducer(entry.getLongKey(), entry.getValue());
+        iterator.remove();
+      }
+    }
+    if (entries.size() < previousCount) {
       entries.trim();
       recountBytes();
     }
@@ -350,7 +386,9 @@ final class ProducerStates {
 
   private void recountBytes() {
     reserveBytes(
-        entries.values().stream().mapToLong(ProducerEntry::estimateBytes).sum() - sizeBytes);
+        entries.values().stream().mapToLong(ProducerEntry::estimateBytes).sum()
+            + getExpiredBytes()
+            - sizeBytes);
   }
 
   /** A follower and a recovery cannot refuse a batch, so a full pool causes an eviction instead. */

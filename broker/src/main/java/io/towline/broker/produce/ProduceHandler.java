@@ -23,13 +23,10 @@ import io.towline.protocol.acl.ResourceType;
 import io.towline.protocol.message.data.ProduceRequest;
 import io.towline.protocol.message.data.ProduceResponse;
 import io.towline.protocol.record.RecordBatch;
-import io.towline.storage.store.LogStore;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -43,14 +40,11 @@ public final class ProduceHandler {
   private static final int FIRST_STORAGE_ERROR_VERSION = 4;
   private static final int FIRST_LEADER_HINT_VERSION = 10;
 
-  /** How long a disk's backlog only slows producers down, before their batches are refused. */
-  private static final long MAX_OVERLOAD_MS = 1_000;
-
   private final Replicas replicas;
   private final Scheduler clock;
   private final TransactionalAppends transactionalAppends;
 
-  private final Map<LogStore, Long> overloadStartsMs = new ConcurrentHashMap<>();
+  private final DiskBacklogs backlogs = new DiskBacklogs();
   private final TrafficCounters traffic;
 
   public ProduceHandler(Replicas replicas) {
@@ -83,20 +77,6 @@ public final class ProduceHandler {
 
   public void handle(ProduceRequest request, ProduceOrigin producer) {
     new Operation(request, producer).start();
-  }
-
-  private void checkBacklog(LogStore store, ProduceOrigin producer) {
-    if (!store.isOverloaded()) {
-      overloadStartsMs.remove(store);
-      return;
-    }
-    producer.backpressure().run();
-    if (clock.getNowMs() - overloadStartsMs.computeIfAbsent(store, _ -> clock.getNowMs())
-        > MAX_OVERLOAD_MS) {
-      throw new ApiException(
-          ErrorCode.REQUEST_TIMED_OUT,
-          "The batch was not appended: the broker's disk is overloaded");
-    }
   }
 
   /**
@@ -152,8 +132,35 @@ public final class ProduceHandler {
           return;
         }
       }
+      checkBacklogs();
       appends.forEach(Append::start);
       countDown();
+    }
+
+    /** Refuses all batches or none: after an error, kafkajs reuses the sequences of all. */
+    private void checkBacklogs() {
+      long nowMs = clock.getNowMs();
+      for (Append append : appends) {
+        if (append.target == null || append.validBatch == null) {
+          continue;
+        }
+        DiskBacklogs.Verdict verdict =
+            backlogs.admitBatch(
+                append.target.getStore(), append.validBatch.sizeBytes(), producer, nowMs);
+        if (verdict != DiskBacklogs.Verdict.ACCEPT) {
+          producer.backpressure().run();
+        }
+        if (verdict == DiskBacklogs.Verdict.REFUSE) {
+          var refusal =
+              new ApiException(
+                  ErrorCode.REQUEST_TIMED_OUT,
+                  "The batch was not appended: the broker's disk is overloaded");
+          appends.stream()
+              .filter(other -> other.validationFailure == null)
+              .forEach(other -> other.validationFailure = refusal);
+          return;
+        }
+      }
     }
 
     private ErrorCode checkTopic(ProduceRequest.Topic data, @Nullable Topic topic) {
@@ -196,6 +203,7 @@ public final class ProduceHandler {
       private long logStartOffset = -1;
       private @Nullable PartitionReplica target;
       private int targetEpoch = -1;
+      private @Nullable RecordBatch received;
       private @Nullable RecordBatch validBatch;
       private @Nullable ApiException validationFailure;
       private boolean usesLogAppendTime;
@@ -216,7 +224,7 @@ public final class ProduceHandler {
 
       void validate() {
         try {
-          RecordBatch received = BatchValidator.parse(records, producer.version());
+          received = BatchValidator.parse(records, producer.version());
           if (received.isTransactional() && !isTransactionAuthorized()) {
             throw new ApiException(ErrorCode.TRANSACTIONAL_ID_AUTHORIZATION_FAILED);
           }
@@ -241,7 +249,6 @@ public final class ProduceHandler {
           }
           PartitionReplica replica = requireNonNull(target);
           RecordBatch batch = requireNonNull(validBatch);
-          checkBacklog(replica.getStore(), producer);
           if (batch.isTransactional()) {
             transactionalAppends.submit(
                 new TransactionalAppends.Submission(
@@ -261,6 +268,12 @@ public final class ProduceHandler {
       }
 
       private void refuse(ApiException refusal) {
+        if (received != null && received.producerId() >= 0) {
+          replicas
+              .getBroker()
+              .getDeferredBatches()
+              .recordRefusal(index, received, clock.getNowMs());
+        }
         if (target == null || refusal.error().isRetriable()) {
           fail(refusal);
         } else {

@@ -74,6 +74,7 @@ class ProduceTest {
 
   @Test
   void recognizesARetryThatFiveLaterBatchesHaveOvertaken() throws IOException {
+    cluster.electLeader(1, 1, 2, 3);
     assertDeferred(createIdempotentBatch(0, 2, "v2"));
     for (int sequence = 2; sequence < 12; sequence++) {
       cluster.writeAndCommit(createIdempotentBatch(0, sequence, "v" + sequence));
@@ -122,6 +123,7 @@ class ProduceTest {
   void takesNoSequenceInAGapForWrittenUnlessCompactionSaysSo() {
     cluster.writeAndCommit(createKeyedBatch(0));
     cluster.getBroker(1).getReplica(0).expireProducers(Long.MAX_VALUE);
+    cluster.electLeader(1, 1, 2, 3);
     assertDeferred(createKeyedBatch(2));
     cluster.writeAndCommit(createKeyedBatch(2));
     cluster.electLeader(2, 1, 2, 3);
@@ -166,6 +168,7 @@ class ProduceTest {
 
   @Test
   void refusesGapsAndOldEpochsAndWrapsSequences() {
+    cluster.electLeader(1, 1, 2, 3);
     assertDeferred(createIdempotentBatch(1, Integer.MAX_VALUE, "a", "b"));
     cluster.writeAndCommit(createIdempotentBatch(1, Integer.MAX_VALUE, "a", "b"));
     assertThat(produce(createIdempotentBatch(1, 2, "gap")))
@@ -214,7 +217,6 @@ class ProduceTest {
     assertThat(produce(createIdempotentBatch(0, 0, "a"))).isEqualTo(ErrorCode.NOT_ENOUGH_REPLICAS);
     cluster.writeAndCommit(createIdempotentBatch(0, 0, "a"));
     first.getReplica(0).expireProducers(Long.MAX_VALUE);
-    assertDeferred(createIdempotentBatch(0, 1, "b"));
     assertThat(cluster.writeAndCommit(createIdempotentBatch(0, 1, "b"))).isOne();
   }
 

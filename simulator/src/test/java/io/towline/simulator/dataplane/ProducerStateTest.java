@@ -121,6 +121,17 @@ class ProducerStateTest {
     assertThat(cluster.writeAndCommit(createBatch(1, 1, 0))).isEqualTo(3);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"replay", "new replica"})
+  void recognizesARetryAfterADeletionInsideALaterBatch(String stateSource) throws IOException {
+    for (int sequence = 0; sequence < 6; sequence += 2) {
+      cluster.writeAndCommit(Batches.createIdempotentBatch(0, sequence, "a", "b"));
+    }
+    deleteRecords(5);
+    electFrom(stateSource);
+    assertThat(cluster.writeAndCommit(Batches.createIdempotentBatch(0, 2, "a", "b"))).isEqualTo(2);
+  }
+
   private void writeWithManyProducers() {
     ScriptedBroker leader = cluster.getBroker(cluster.getPartition().leader());
     var results =

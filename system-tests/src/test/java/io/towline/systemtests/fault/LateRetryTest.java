@@ -17,6 +17,7 @@ import io.towline.testkit.WireConnection;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -40,6 +41,9 @@ import org.junit.jupiter.api.io.TempDir;
 class LateRetryTest {
   private static final TopicPartition PARTITION = new TopicPartition("events", 0);
   private static final int BATCH_COUNT = 20;
+
+  /** A retry repeats its timestamp. With a later one, it is a new record that reuses a sequence. */
+  private final Map<Integer, Long> timestampsBySequence = new HashMap<>();
 
   @Test
   void confirmsRetryOfOldBatchWithoutStoringItAgain(@TempDir Path directory) throws Exception {
@@ -168,11 +172,14 @@ class LateRetryTest {
   }
 
   /** Sends one record until the broker leads the partition, and returns the answer. */
-  private static ErrorCode produce(Node broker, int sequence) {
+  private ErrorCode produce(Node broker, int sequence) {
     ByteBuffer batch =
         new RecordBatchBuilder()
             .setProducer(7, (short) 0, sequence)
-            .append(System.currentTimeMillis(), ByteBuffer.allocate(1), ByteBuffer.allocate(1))
+            .append(
+                timestampsBySequence.computeIfAbsent(sequence, _ -> System.currentTimeMillis()),
+                ByteBuffer.allocate(1),
+                ByteBuffer.allocate(1))
             .build(0, -1);
     var partition = new ProduceRequest.Partition(0, new Records.Memory(batch));
     var topic = new ProduceRequest.Topic(PARTITION.topic(), Uuid.ZERO, List.of(partition));

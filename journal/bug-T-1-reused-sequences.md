@@ -1,0 +1,14 @@
+# T-1: new records with reused sequences were confirmed and dropped
+
+- **Found by** an independent test of clients. After `PurgeTopicsFromProducing`, franz-go restarts its sequences at 0 in the same epoch.
+  It got 100 successes, and no record was stored.
+- **Cause.** Any batch inside the producer's written sequences, but older than the cached batches, counted as a late retry and got
+  DUPLICATE_SEQUENCE_NUMBER.
+- **Fix.** Such a batch gets OUT_OF_ORDER_SEQUENCE_NUMBER, as on stock, if it has a later timestamp than all that its producer wrote. That
+  misses records with old event times. A restart begins at sequence 0, so the entry also keeps a checksum of that batch's records and base
+  timestamp, and a batch at 0 must match it. Removing the late retry altogether would store records twice after an election.
+- **Test.** `RestartedSequenceTest`. `LateRetryTest` gave its retries new timestamps, which made them the new records of this bug; they now repeat theirs.
+- **Cost.** 8 bytes of heap and 51 bytes of snapshot for each producer and partition, and one checksum for each producer epoch. The checksum
+  is the first value of row -3 of the producer state, which earlier releases ignore.
+- **Of its kind.** State from 0.2.0, from stock, or from a log whose first batch was compacted has no checksum, so only timestamps decide.
+  New records that have exactly the sequences of one of the last five batches still count as a retry: that is how the protocol defines one.

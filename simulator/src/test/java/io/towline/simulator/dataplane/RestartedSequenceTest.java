@@ -1,0 +1,70 @@
+package io.towline.simulator.dataplane;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.record.RecordBatchBuilder;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A producer reuses sequences of its epoch for new records, as franz-go does after a purge. */
+class RestartedSequenceTest {
+  private static final int BATCH_COUNT = 10;
+
+  private final ScriptedCluster cluster = ScriptedCluster.createWithTopic(1);
+
+  RestartedSequenceTest() throws IOException {}
+
+  @Test
+  void refusesAnOldSequenceWithALaterTimestamp() {
+    writeBatches();
+    assertThat(produce(createBatch(1, 1, "new"))).isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    assertThat(produce(createBatch(1, 0, "old"))).isEqualTo(ErrorCode.DUPLICATE_SEQUENCE_NUMBER);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "CreateTime, false",
+    "CreateTime, true",
+    "LogAppendTime, false",
+    "LogAppendTime, true"
+  })
+  void refusesAnotherFirstBatchWithTheSameTimestamp(String timestampType, boolean isStateCopied)
+      throws IOException {
+    cluster.setTopicConfig("message.timestamp.type", timestampType);
+    writeBatches();
+    if (isStateCopied) {
+      cluster.getBroker(1).getReplica(0).deleteRecords(BATCH_COUNT);
+      cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+      cluster.getBroker(2).losePower();
+      cluster.restartSecondBroker(/* erasesDisk= */ true);
+      cluster.runFor(ScriptedCluster.FETCH_TIMEOUT_MS);
+      cluster.electLeader(2, 1, 2, 3);
+    }
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    assertThat(produce(createBatch(0, 0, "new"))).isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    assertThat(produce(createBatch(0, 0, "old"))).isEqualTo(ErrorCode.DUPLICATE_SEQUENCE_NUMBER);
+  }
+
+  private void writeBatches() {
+    for (int sequence = 0; sequence < BATCH_COUNT; sequence++) {
+      cluster.writeAndCommit(createBatch(sequence, 0, "old"));
+    }
+  }
+
+  private ErrorCode produce(ByteBuffer batch) {
+    return cluster.awaitError(
+        cluster.getBroker(cluster.getPartition().leader()).produce(-1, batch));
+  }
+
+  private static ByteBuffer createBatch(int sequence, long timestampOffsetMs, String value) {
+    return new RecordBatchBuilder()
+        .setProducer(7, (short) 0, sequence)
+        .append(Batches.TIMESTAMP + timestampOffsetMs, null, UTF_8.encode(value))
+        .build(0, -1);
+  }
+}
