@@ -152,7 +152,7 @@ final class ConfigProbes {
   private void recordValue(int brokerId, int topicIndex, long previousValue, long value) {
     if (value < previousValue) {
       // After a partition, stock applies changes that had timed out and were since superseded.
-      if (!target.workload.getList("fault.broker.ids").isEmpty()) {
+      if (target.workload.getBoolean("allow.reverted.configs")) {
         revertedPollCount.incrementAndGet();
         return;
       }

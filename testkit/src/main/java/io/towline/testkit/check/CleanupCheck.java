@@ -25,6 +25,7 @@ final class CleanupCheck {
   private final NavigableMap<Long, LogStart> logStartsByOffset = new TreeMap<>();
   private final Map<String, Consumed> lastFinalRecordsByKey = new HashMap<>();
   private final Map<String, List<RecordId>> expirableTombstonesByKey = new HashMap<>();
+  private final Map<RecordId, Long> maxOffsetsByTombstone = new HashMap<>();
 
   /**
    * Indexes the partition's events.
@@ -65,11 +66,25 @@ final class CleanupCheck {
     if (last != null && last.offset() > offset) {
       return Optional.of("compaction");
     }
-    // A tombstone without a known offset may have been written after any record.
     return expirableTombstonesByKey.getOrDefault(key, List.of()).stream()
-        .filter(tombstone -> offsetsByRecord.getOrDefault(tombstone, Long.MAX_VALUE) >= offset)
+        .filter(tombstone ->
+            maxOffsetsByTombstone.computeIfAbsent(tombstone, this::findMaxOffset) >= offset)
         .findAny()
         .map(_ -> "an expired tombstone");
+  }
+
+  /** A tombstone without a known offset precedes its producer's later records. */
+  private long findMaxOffset(RecordId tombstone) {
+    Long offset = offsetsByRecord.get(tombstone);
+    return offset != null
+        ? offset
+        : offsetsByRecord.entrySet().stream()
+            .filter(entry ->
+                entry.getKey().producerId() == tombstone.producerId()
+                    && entry.getKey().sequence() > tombstone.sequence())
+            .mapToLong(entry -> entry.getValue() - 1)
+            .min()
+            .orElse(Long.MAX_VALUE);
   }
 
   /** Checks that no record was deleted early, and that no deleted value has returned. */

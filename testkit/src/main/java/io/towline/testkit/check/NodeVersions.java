@@ -1,5 +1,6 @@
 package io.towline.testkit.check;
 
+import io.towline.testkit.history.Event.Exit;
 import io.towline.testkit.history.Event.QuorumFetch;
 import io.towline.testkit.history.Event.Setup;
 import io.towline.testkit.history.Event.Upgrade;
@@ -31,7 +32,8 @@ final class NodeVersions {
     List<QuorumFetch> fetches = history.selectEvents(QuorumFetch.class);
     for (QuorumFetch fetch : fetches) {
       if (isStock(fetch.leaderId())) {
-        stockLeadershipsByEpoch.computeIfAbsent(fetch.epoch(), _ -> findLeadership(fetch, fetches));
+        stockLeadershipsByEpoch.computeIfAbsent(
+            fetch.epoch(), _ -> findLeadership(fetch, fetches, history.selectEvents(Exit.class)));
       }
     }
   }
@@ -60,14 +62,24 @@ final class NodeVersions {
         .anyMatch(id -> !setup.brokerIds().contains(id) && isEarlierRelease(id, timeMicros));
   }
 
-  /** A leadership ends when the leader that {@code claim} names reports a later epoch itself. */
-  private static Leadership findLeadership(QuorumFetch claim, List<QuorumFetch> fetches) {
+  /**
+   * A leadership ends when the leader that {@code claim} names exits, or reports a later epoch
+   * itself.
+   */
+  private static Leadership findLeadership(
+      QuorumFetch claim, List<QuorumFetch> fetches, List<Exit> exits) {
+    long exitMicros =
+        exits.stream()
+            .filter(exit ->
+                exit.nodeId() == claim.leaderId() && exit.timeMicros() >= claim.timeMicros())
+            .mapToLong(Exit::timeMicros)
+            .min()
+            .orElse(Long.MAX_VALUE);
     return new Leadership(
         claim.timeMicros() - MAX_OBSERVER_DELAY_MICROS,
         fetches.stream()
             .filter(fetch -> fetch.nodeId() == claim.leaderId() && fetch.epoch() > claim.epoch())
             .mapToLong(QuorumFetch::timeMicros)
-            .findFirst()
-            .orElse(Long.MAX_VALUE));
+            .reduce(exitMicros, Math::min));
   }
 }

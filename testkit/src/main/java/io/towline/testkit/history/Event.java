@@ -24,6 +24,9 @@ public sealed interface Event {
   record Fault(String kind, List<Integer> nodeIds, long startMicros, long endMicros)
       implements Event {}
 
+  /** The process of node {@code nodeId} had ended by {@code timeMicros}. */
+  record Exit(int nodeId, long timeMicros) implements Event {}
+
   /** Something that a client did, which the report counts under {@code countName}. */
   record Action(String countName, long timeMicros) implements Event {}
 

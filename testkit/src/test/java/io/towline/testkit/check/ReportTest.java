@@ -308,6 +308,9 @@ class ReportTest {
         .containsExactly(rules);
     assertThat(findViolations(events, stockElection, createLeaderClaim(1, 1, 3, 6 * SECOND)))
         .isEmpty();
+    assertThat(findViolations(events, stockElection, new Event.Exit(5, 6 * SECOND)))
+        .containsExactly(rules);
+    assertThat(findViolations(events, stockElection, new Event.Exit(5, 4 * SECOND))).isEmpty();
     assertThat(findViolations(events, stockElection, createLeaderClaim(5, 1, 3, 6 * SECOND)))
         .containsExactly(rules);
   }
@@ -444,6 +447,13 @@ class ReportTest {
     assertViolation("acknowledged record survives", value, createTombstone(1, 50 * SECOND));
     assertViolation(
         "acknowledged record survives", createTombstone(1, 0), createProduced(COMPACTED, 2, 2));
+  }
+
+  @Test
+  void takesNoUnacknowledgedTombstoneForTheCauseOfALaterRecordsLoss() {
+    var tombstone = new Produced(COMPACTED, 0, 1, "key", true, false, -1, 0, 0);
+    assertValid(createProduced(COMPACTED, 0, 0), tombstone);
+    assertViolation("acknowledged record survives", tombstone, createProduced(COMPACTED, 2, 1));
   }
 
   @Test
