@@ -8,6 +8,7 @@ import io.towline.protocol.control.VotersRecord;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.raft.LogPosition;
 import io.towline.raft.core.io.StoredState;
+import io.towline.raft.core.io.WitnessCheck;
 import io.towline.raft.core.log.VoterRecords;
 import io.towline.raft.core.model.LogTail;
 import io.towline.raft.core.model.LogView;
@@ -61,8 +62,11 @@ final class DirectoryLoader {
     disk.syncDirectory(partitionDirectory);
     disk.syncDirectory(config.metadataDirectory());
     QuorumStateFile.Content quorumState = QuorumStateFile.read(disk, partitionDirectory);
-    Witness storedWitness = witnesses == null ? null : witnesses.read();
-    Witness witness = quorumState.isWrittenByStock() ? null : storedWitness;
+    Witness witness = witnesses == null ? null : witnesses.read();
+    // A run that the witness has missed may have replaced the records below witness.logEnd().
+    boolean isWitnessOutdated =
+        witnesses == null || !witnesses.isTrusted() || quorumState.isWrittenByStock();
+    Witness exactWitness = isWitnessOutdated ? null : witness;
     var snapshots = openSnapshots();
     Log log =
         Log.open(
@@ -70,11 +74,11 @@ final class DirectoryLoader {
             partitionDirectory,
             Uuid.METADATA_TOPIC_ID,
             config.logConfig(),
-            witness == null ? 0 : witness.logEnd().endOffset());
+            exactWitness == null ? 0 : exactWitness.logEnd().endOffset());
     List<SnapshotStore.Entry> entries = snapshots.getEntries();
     LogPosition snapshotId =
         entries.isEmpty() ? MetadataPaths.BOOTSTRAP_ID : entries.getLast().id();
-    cutUnreliableBatches(log, entries, witness, quorumState.election().epoch());
+    cutUnreliableBatches(log, entries, exactWitness, quorumState.election().epoch());
     alignLog(log, snapshotId);
 
     List<ByteBuffer> snapshotControlBatches =
@@ -85,6 +89,8 @@ final class DirectoryLoader {
     if (!damage.isEmpty()) {
       reportDamage(Stream.concat(snapshotControlBatches.stream(), logControlBatches.stream()));
       witness = witnesses == null ? null : Witness.INCOMPLETE;
+    } else if (witness != null && isWitnessOutdated) {
+      witness = renewWitness(witness, quorumState, describeLog(log, List.of(), snapshotId).end());
     }
 
     if (witnesses != null) {
@@ -107,6 +113,21 @@ final class DirectoryLoader {
             config.witnessLocation() instanceof WitnessLocation.Memory);
     advanceWitness(witness, stored.log().end());
     return new MetadataDirectory(disk, config, log, snapshots, witnesses, stored);
+  }
+
+  /**
+   * Returns the witness that replaces {@code outdated}, which is only a lower bound of the
+   * directory. It keeps any proof of a loss, and its {@code logEnd} bounds the log's epochs at the
+   * next start.
+   */
+  private static @Nullable Witness renewWitness(
+      Witness outdated, QuorumStateFile.Content quorumState, LogPosition logEnd) {
+    Witness renewed =
+        outdated.logEnd().compareTo(logEnd) < 0 ? outdated.withLogEnd(logEnd) : outdated;
+    if (WitnessCheck.findRollback(renewed, quorumState.election(), logEnd) != null) {
+      return renewed.withStatus(Witness.Status.INCOMPLETE);
+    }
+    return quorumState.isWrittenByStock() ? null : renewed;
   }
 
   /**

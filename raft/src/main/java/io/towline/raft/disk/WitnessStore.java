@@ -40,6 +40,11 @@ final class WitnessStore implements Closeable {
         : witness.withStatus(Witness.Status.UNVERIFIED);
   }
 
+  /** Returns whether the witness has seen every run of the directory. */
+  boolean isTrusted() {
+    return binding.isTrusted();
+  }
+
   /** Stores the witness with which this run begins, or none, and makes later starts trust that. */
   void beginRun(@Nullable Witness witness) throws IOException {
     if (witness == null) {

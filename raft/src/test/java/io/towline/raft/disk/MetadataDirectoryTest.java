@@ -10,6 +10,7 @@ import io.towline.protocol.Uuid;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.raft.LogPosition;
 import io.towline.raft.core.io.StoredState;
+import io.towline.raft.core.io.WitnessCheck;
 import io.towline.raft.core.model.ElectionState;
 import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.LogView;
@@ -107,6 +108,20 @@ class MetadataDirectoryTest {
         Files.readString(getPartitionFile("quorum-state")).strip());
     assertThat(loadState().witness()).isNull();
     assertThat(loadState().witness()).isNull();
+  }
+
+  @Test
+  void detectsRollbackToDirectoryThatStockWrote() throws IOException {
+    writeLogWithSnapshots();
+    try (MetadataDirectory directory = openDirectory()) {
+      directory.writeWitness(WITNESS.withLogEnd(new LogPosition(31, 1)));
+    }
+
+    Files.writeString(
+        getPartitionFile("quorum-state"),
+        Files.readString(getPartitionFile("quorum-state")).strip());
+
+    assertThat(WitnessCheck.getRecoveryStatus(loadState())).isEqualTo(Witness.Status.INCOMPLETE);
   }
 
   @Test // KAFKA-14238

@@ -30,10 +30,7 @@ class RecoverySearchTest {
           new PlantedBug(
               "ignore the log end of the witness",
               "Log floor",
-              new Mutation(
-                  WitnessCheck.class,
-                  "witness.logEnd().compareTo(stored.log().end()) > 0",
-                  "false")),
+              new Mutation(WitnessCheck.class, "witness.logEnd().compareTo(logEnd) > 0", "false")),
           new PlantedBug(
               "acknowledge during the survey",
               "Epoch floor",

@@ -3,6 +3,7 @@ package io.towline.simulator.quorum;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.protocol.record.RecordBatch;
+import io.towline.raft.LogPosition;
 import io.towline.raft.disk.MetadataPaths;
 import io.towline.simulator.disk.MemoryDisk;
 import io.towline.storage.disk.DiskFile;
@@ -90,6 +91,34 @@ class OutdatedWitnessTest {
     wiped.start();
 
     assertThat(wiped.getView().recoveryPhase().isRecovering()).isFalse();
+  }
+
+  @Test
+  void witnessOfFormerHostDoesNotTruncateTheLog() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(3));
+    QuorumNode moved = quorum.getLeader();
+    quorum.waitForConvergence();
+    quorum.isolate(moved);
+    quorum.appendRecord(moved);
+    quorum.runFor(100);
+    moved.kill();
+    MemoryDisk.Backup formerWitness = moved.createBackup(QuorumNode.WITNESS_DIRECTORY);
+    quorum.network.heal();
+    quorum.commitRecord();
+    moved.deleteWitness();
+    moved.start();
+    quorum.waitForConvergence();
+    LogPosition expectedEnd = moved.getView().log().end();
+
+    moved.restore(formerWitness);
+    quorum.isolate(moved);
+
+    for (int startCount = 0; startCount < 2; startCount++) {
+      moved.start();
+      assertThat(moved.getView().log().end()).isEqualTo(expectedEnd);
+      assertThat(moved.getView().recoveryPhase().isRecovering()).isTrue();
+      moved.kill();
+    }
   }
 
   private static void commitAndLoseRecord(ScriptedQuorum quorum, QuorumNode node, Loss loss) {

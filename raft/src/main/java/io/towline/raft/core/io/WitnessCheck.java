@@ -1,5 +1,6 @@
 package io.towline.raft.core.io;
 
+import io.towline.raft.LogPosition;
 import io.towline.raft.core.model.ElectionState;
 import io.towline.raft.core.model.Witness;
 import org.jspecify.annotations.Nullable;
@@ -30,10 +31,14 @@ public final class WitnessCheck {
     if (witness == null) {
       return null;
     }
-    if (witness.status() == Witness.Status.INCOMPLETE) {
-      return "the log is incomplete";
-    }
-    ElectionState election = stored.election();
+    return witness.status() == Witness.Status.INCOMPLETE
+        ? "the log is incomplete"
+        : findRollback(witness, stored.election(), stored.log().end());
+  }
+
+  /** Returns how {@code election} or {@code logEnd} is behind {@code witness}, or null. */
+  public static @Nullable String findRollback(
+      Witness witness, ElectionState election, LogPosition logEnd) {
     // A known leader rules out a second vote as well as the stored vote would.
     boolean isVoteLost =
         witness.epoch() == election.epoch()
@@ -43,8 +48,8 @@ public final class WitnessCheck {
     if (witness.epoch() > election.epoch() || isVoteLost) {
       return "%s is behind %s".formatted(election, witness);
     }
-    if (witness.logEnd().compareTo(stored.log().end()) > 0) {
-      return "the log ends at %s, behind %s".formatted(stored.log().end(), witness);
+    if (witness.logEnd().compareTo(logEnd) > 0) {
+      return "the log ends at %s, behind %s".formatted(logEnd, witness);
     }
     return null;
   }
