@@ -7,6 +7,7 @@ import io.towline.network.VersionRange;
 import io.towline.protocol.Request;
 import io.towline.protocol.message.quorum.AddRaftVoterRequest;
 import io.towline.protocol.message.quorum.VoteRequest;
+import io.towline.raft.MonotonicClock;
 import io.towline.raft.core.io.OutboundRequest;
 import io.towline.raft.core.model.Endpoint;
 import java.util.HashMap;
@@ -17,9 +18,21 @@ final class PeerConnections {
   private static final int PRE_VOTE_MIN_VERSION = 2;
   private static final int AUTO_JOIN_MIN_VERSION = 1;
 
-  private record Key(int nodeId, OutboundRequest.Lane lane) {}
+  /**
+   * Much longer than a request, and than the pause between the requests of a lane that is in use.
+   */
+  private static final long IDLE_TIMEOUT_MS = 600_000;
 
-  private record Peer(Endpoint endpoint, RequestSender sender) {}
+  private record Key(int nodeId, Endpoint endpoint, OutboundRequest.Lane lane) {}
+
+  private static final class Peer {
+    final RequestSender sender;
+    long expiryMs;
+
+    Peer(RequestSender sender) {
+      this.sender = sender;
+    }
+  }
 
   private final Client client;
   private final RaftThread raftThread;
@@ -49,22 +62,37 @@ final class PeerConnections {
   }
 
   private RequestSender getSender(OutboundRequest outbound) {
-    var key = new Key(outbound.nodeId(), outbound.lane());
     Endpoint endpoint = outbound.endpoint();
+    var key = new Key(outbound.nodeId(), endpoint, outbound.lane());
+    long nowMs = MonotonicClock.getMs();
     Peer peer = peers.get(key);
-    if (peer == null || !peer.endpoint.equals(endpoint)) {
-      if (peer != null) {
-        peer.sender.close();
-      }
+    if (peer == null) {
+      closeReplacedPeers(key, nowMs);
       // A follower always has a Fetch in flight or about to leave, so its failure is signal enough.
       peer =
           new Peer(
-              endpoint,
               client.createSender(
                   endpoint.host(), endpoint.port(), raftThread.eventLoop(), _ -> {}));
       peers.put(key, peer);
     }
+    peer.expiryMs = nowMs + outbound.timeoutMs() + IDLE_TIMEOUT_MS;
     return peer.sender;
+  }
+
+  /** Closes the idle connections to other endpoints of the node and lane of {@code key}. */
+  private void closeReplacedPeers(Key key, long nowMs) {
+    peers
+        .entrySet()
+        .removeIf(entry -> {
+          boolean isReplaced =
+              entry.getKey().nodeId == key.nodeId
+                  && entry.getKey().lane == key.lane
+                  && entry.getValue().expiryMs < nowMs;
+          if (isReplaced) {
+            entry.getValue().sender.close();
+          }
+          return isReplaced;
+        });
   }
 
   /** Excludes the versions that would silently drop a field that changes the request's meaning. */
