@@ -293,6 +293,32 @@ class ElectionTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void leaderWithStalledDiskHandsOverAlthoughAFollowerLags(boolean isLinkCut) {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(3));
+    QuorumNode lagging = quorum.cluster.getNode(3);
+    quorum.waitForConvergence();
+    lagging.kill();
+    quorum.commitRecord();
+    // A restart empties the tail in memory, so the lagging voter needs a read from the disk.
+    quorum.cluster.getNodes().forEach(QuorumNode::kill);
+    quorum.cluster.getNodes().subList(0, 2).forEach(QuorumNode::start);
+    QuorumNode stalled = quorum.getLeader();
+    if (isLinkCut) {
+      quorum.network.block(message ->
+          message.sourceId() == lagging.getId() && message.destinationId() == stalled.getId());
+    }
+
+    stalled.getMachine().stallDisk(3_600_000);
+    quorum.appendRecord(stalled);
+    lagging.start();
+    quorum.runFor(4000);
+
+    assertThat(quorum.cluster.findLeader()).isNotNull().isNotEqualTo(stalled);
+    quorum.commitRecord();
+  }
+
+  @ParameterizedTest
   @ValueSource(longs = {-3_600_000, 3_600_000})
   void wallClockJumpCausesNoElection(long deltaMs) {
     var quorum = new ScriptedQuorum(ClusterSpec.create(3));

@@ -109,9 +109,14 @@ final class SuccessorChoice {
    */
   private Optional<Decision> checkDisk() {
     long stallMs = context.disk().getStallMs();
+    long timeoutMs = context.config().timeouts().diskStallMs();
     // A high watermark above the local durable offset shows that a majority's disks work.
-    return stallMs >= context.config().timeouts().diskStallMs()
-            && leader.getHighWatermark() > context.log().getDurableOffset()
+    boolean commitsOnFollowers = leader.getHighWatermark() > context.log().getDurableOffset();
+    // Otherwise a follower may be waiting for a read from this disk, or lack only its link to this
+    // node.
+    boolean canFollowersElect =
+        leader.getOtherVoters().size() >= context.getVoterSet().getMajoritySize();
+    return canFollowersElect && stallMs >= (commitsOnFollowers ? timeoutMs : timeoutMs * 3 / 2)
         ? Optional.of(
             new Decision(Handovers.Cause.DISK_STALL, -1, "disk stalled for " + stallMs + " ms"))
         : Optional.empty();
