@@ -41,8 +41,9 @@ public interface RaftNode extends ReplicatedLog, AutoCloseable {
   ByteBuffer getBootstrapBatches();
 
   /**
-   * Raises {@code kraft.version} as the leader of {@code epoch}. The future fails with {@link
-   * IllegalArgumentException}, whose message is meant for the client, if the upgrade is refused.
+   * Raises {@code kraft.version} as the leader of {@code epoch}. The future completes once the
+   * level has committed. It fails with {@link IllegalArgumentException}, whose message is meant for
+   * the client, if the upgrade is refused, and with another exception if the leadership ends first.
    */
   CompletableFuture<Void> upgradeKraftVersion(int epoch, short version, boolean validateOnly);
 

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param votedId -1 if the node has not voted in {@code epoch}
  * @param highWatermark -1 if unknown
  * @param latestSnapshot (0, 0) if there is none
+ * @param kraftVersion the latest level that is known to be committed
  * @param voters the listeners of each voter, by node id
  * @param isCaughtUp whether the node leads, or has the log up to its leader's high watermark
  * @param recoveryReason what a recovering voter is waiting for, or null

@@ -40,6 +40,7 @@ import io.towline.raft.core.voters.QuorumDescriber;
 import io.towline.raft.core.voters.VoterChanges;
 import io.towline.raft.core.voters.VoterUpdates;
 import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -133,6 +134,7 @@ public final class RaftCore extends AbstractReplica {
       publishedView = view;
       effects.publishView(view);
     }
+    voterUpdates.poll();
     delivery.poll();
     delivery.reportLeader(getReportedLeaderId(), replica.getEpoch());
     // After delivery, so that a client's response does not wait for a write to every voter.
@@ -183,7 +185,7 @@ public final class RaftCore extends AbstractReplica {
   }
 
   @Override
-  public @Nullable String upgradeKraftVersion(int epoch, boolean isValidateOnly) {
+  public CompletableFuture<Void> upgradeKraftVersion(int epoch, boolean isValidateOnly) {
     return voterUpdates.upgradeKraftVersion(epoch, isValidateOnly);
   }
 

@@ -56,6 +56,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -72,6 +73,10 @@ public final class RaftDriver implements RaftNode {
   private final PeerConnections peers;
   private final @Nullable FanOut fanOut;
   private volatile QuorumView view;
+
+  /** Unlike the high watermark of {@link #view}, it does not fall when this node becomes leader. */
+  private final AtomicLong maxHighWatermark = new AtomicLong();
+
   private final AtomicReference<Handovers> handovers = new AtomicReference<>(Handovers.NONE);
   private volatile @Nullable RaftListener stateMachine;
 
@@ -226,6 +231,8 @@ public final class RaftDriver implements RaftNode {
 
   @Override
   public RaftStatus getStatus() {
+    // Read before the view, so that it covers no record that the view has and a later one lacks.
+    long maxHighWatermark = this.maxHighWatermark.get();
     QuorumView current = view;
     SnapshotFile snapshot = current.log().findLatestSnapshot();
     boolean isObserver =
@@ -244,7 +251,11 @@ public final class RaftDriver implements RaftNode {
         current.log().startOffset(),
         current.log().end(),
         snapshot == null ? MetadataPaths.BOOTSTRAP_ID : snapshot.id(),
-        current.voterHistory().kraftVersion(),
+        current
+            .voterHistory()
+            .truncateTo(
+                Math.max(maxHighWatermark, snapshot == null ? 0 : snapshot.id().endOffset()))
+            .kraftVersion(),
         voters,
         current.isCaughtUp(),
         current.recoveryStatus(),
@@ -289,12 +300,11 @@ public final class RaftDriver implements RaftNode {
     }
     var result = new CompletableFuture<Void>();
     raftThread.submit(replica -> {
-      String refusal = replica.upgradeKraftVersion(epoch, validateOnly);
-      if (refusal == null) {
-        result.complete(null);
-      } else {
-        result.completeExceptionally(new IllegalArgumentException(refusal));
-      }
+      var _ =
+          replica
+              .upgradeKraftVersion(epoch, validateOnly)
+              .handle((_, failure) ->
+                  failure == null ? result.complete(null) : result.completeExceptionally(failure));
     });
     return result;
   }
@@ -352,6 +362,7 @@ public final class RaftDriver implements RaftNode {
     public void publishView(QuorumView newView) {
       QuorumView previous = view;
       view = newView;
+      maxHighWatermark.accumulateAndGet(newView.highWatermark(), Math::max);
       if (fanOut != null) {
         fanOut.publishView(newView);
       }

@@ -69,7 +69,7 @@ final class AdminActions {
   }
 
   private void upgradeKraftVersion(QuorumReplica replica, int epoch) {
-    if (replica.upgradeKraftVersion(epoch, false) == null) {
+    if (!replica.upgradeKraftVersion(epoch, false).isCompletedExceptionally()) {
       cluster.getScheduler().countEvent("kraft.version upgraded");
     }
   }

@@ -20,6 +20,7 @@ import io.towline.raft.core.runtime.Outbox;
 import io.towline.raft.core.runtime.ReplicaClock;
 import io.towline.raft.core.state.ReplicaContext;
 import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * A stock voter of a static quorum, or a stock observer of any quorum. It shares Towline's log and
@@ -121,8 +122,9 @@ public final class StockReplica extends AbstractReplica {
   }
 
   @Override
-  public String upgradeKraftVersion(int epoch, boolean isValidateOnly) {
-    return "The model of stock leads static quorums only";
+  public CompletableFuture<Void> upgradeKraftVersion(int epoch, boolean isValidateOnly) {
+    return CompletableFuture.failedFuture(
+        new IllegalArgumentException("The model of stock leads static quorums only"));
   }
 
   @Override

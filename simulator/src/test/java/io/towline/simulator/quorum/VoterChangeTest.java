@@ -15,6 +15,8 @@ import io.towline.raft.core.model.RoleName;
 import io.towline.raft.core.model.Voter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -256,8 +258,30 @@ class VoterChangeTest {
     assertThat(upgrade(quorum)).contains("Voter 3", "directory id");
   }
 
+  @Test
+  void acknowledgesNoUpgradeThatHasNotCommitted() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(3));
+    quorum.runFor(500);
+    quorum.isolate(quorum.getLeader());
+
+    CompletableFuture<Void> first = beginUpgrade(quorum);
+    CompletableFuture<Void> repeated = beginUpgrade(quorum);
+    quorum.waitUntil(repeated::isDone);
+
+    assertThat(List.of(first, repeated))
+        .allSatisfy(
+            future -> assertThat(future.exceptionNow()).isInstanceOf(TimeoutException.class));
+  }
+
+  /** Returns the message of the upgrade's failure, or null. */
   private static String upgrade(ScriptedQuorum quorum) {
-    var results = new ArrayList<String>();
+    CompletableFuture<Void> future = beginUpgrade(quorum);
+    quorum.waitUntil(future::isDone);
+    return future.isCompletedExceptionally() ? future.exceptionNow().getMessage() : null;
+  }
+
+  private static CompletableFuture<Void> beginUpgrade(ScriptedQuorum quorum) {
+    var results = new ArrayList<CompletableFuture<Void>>();
     int epoch = quorum.getEpoch();
     quorum
         .getLeader()

@@ -4,7 +4,7 @@ import io.towline.protocol.Response;
 import io.towline.raft.ReplicatedLog;
 import io.towline.raft.core.model.SnapshotFile;
 import java.nio.ByteBuffer;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * The inputs of a replica. One thread repeats: {@link #setTime}, every queued input, {@link #poll}.
@@ -45,9 +45,9 @@ public interface QuorumReplica {
   /**
    * Raises {@code kraft.version} to 1 in {@code epoch}, or only checks that this is possible.
    *
-   * @return null on success, otherwise the reason for the refusal
+   * @return a future as {@link io.towline.raft.RaftNode#upgradeKraftVersion} specifies
    */
-  @Nullable String upgradeKraftVersion(int epoch, boolean isValidateOnly);
+  CompletableFuture<Void> upgradeKraftVersion(int epoch, boolean isValidateOnly);
 
   /** Hands over any leadership and stops campaigning. */
   void beginShutdown();

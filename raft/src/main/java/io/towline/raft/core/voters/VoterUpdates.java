@@ -21,6 +21,8 @@ import io.towline.raft.core.wire.Listeners;
 import io.towline.raft.core.wire.RequestChecks;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,10 +31,17 @@ import org.slf4j.LoggerFactory;
 public final class VoterUpdates {
   private static final Logger LOG = LoggerFactory.getLogger(VoterUpdates.class);
 
+  /**
+   * An appended upgrade, which commits once the high watermark of {@code leader} passes {@code
+   * offset}.
+   */
+  private record PendingUpgrade(Leader leader, long offset, CompletableFuture<Void> future) {}
+
   private final ReplicaContext context;
   private final RaftConfig config;
   private final Replica replica;
   private final VoterChanges changes;
+  private @Nullable PendingUpgrade pendingUpgrade;
 
   public VoterUpdates(ReplicaContext context, Replica replica, VoterChanges changes) {
     this.context = context;
@@ -69,13 +78,47 @@ public final class VoterUpdates {
   }
 
   /** Implements {@link QuorumReplica#upgradeKraftVersion}. */
-  public @Nullable String upgradeKraftVersion(int epoch, boolean isValidateOnly) {
+  public CompletableFuture<Void> upgradeKraftVersion(int epoch, boolean isValidateOnly) {
     if (!(replica.getRole() instanceof Leader leader) || epoch != replica.getEpoch()) {
-      return "This node is not the leader of epoch " + epoch;
+      return CompletableFuture.failedFuture(
+          new TimeoutException("This node is not the leader of epoch " + epoch));
     }
-    if (context.log().getVoterHistory().kraftVersion() > 0) {
-      return null;
+    String refusal =
+        context.log().getVoterHistory().kraftVersion() > 0
+            ? null
+            : appendUpgrade(leader, isValidateOnly);
+    if (refusal != null) {
+      return CompletableFuture.failedFuture(new IllegalArgumentException(refusal));
     }
+    if (isValidateOnly) {
+      return CompletableFuture.completedFuture(null);
+    }
+    if (pendingUpgrade == null) {
+      pendingUpgrade =
+          new PendingUpgrade(
+              leader, context.log().getVoterHistory().offset(), new CompletableFuture<>());
+    }
+    return pendingUpgrade.future;
+  }
+
+  /** Completes the pending upgrade once it has committed or lost its leader. */
+  public void poll() {
+    PendingUpgrade upgrade = pendingUpgrade;
+    if (upgrade != null && upgrade.leader.getHighWatermark() > upgrade.offset) {
+      pendingUpgrade = null;
+      upgrade.future.complete(null);
+    } else if (upgrade != null && !upgrade.leader.equals(replica.getRole())) {
+      pendingUpgrade = null;
+      upgrade.future.completeExceptionally(
+          new TimeoutException(
+              "The leader resigned before kraft.version=1 committed. It may still commit."));
+    }
+  }
+
+  /**
+   * Appends the upgrade unless {@code isValidateOnly}. Returns the reason for a refusal, or null.
+   */
+  private @Nullable String appendUpgrade(Leader leader, boolean isValidateOnly) {
     var voters = new ArrayList<Voter>();
     for (Voter listed : context.getVoterSet().voters()) {
       Voter reported =
