@@ -55,14 +55,9 @@ so that the run up to there is the same, the node is current after 20.3 s. `Rebo
 The fault harness stopped all five voters while only two had the record that removed a third. Those two recovered. The others refused to vote for a log that
 names other voters, so the quorum waited for an operator although every disk was intact.
 
-The refusal guards against a voter set whose commits no surveyed voter remembers. After one removal from four or more, or one addition to an even number, every
-commit of that set and of the next still needs half of the surveyed voters that remain. That is the assumption that `Coverage` already makes. A voter now supports
-such a log if all voters have answered with intact logs. The hash of the ids became a sum, so that an added id can be recognized. After an addition to three voters,
-two new voters and one restored one could have committed alone, so that case still waits. `RebootTest` has seven cases, all of which stalled before.
-
-The first version (7e6e8984) could lose a commit: remove voter 5, add voter 6, commit on 1, 2 and 6, and restore 1 and 2 to before the removal while 6 is absent.
-The rule now applies only if no voter was current at its first answer. Two cases remain, and each needs two silent rollbacks and an absent voter: that history
-with a power loss of all voters, and copies from between the removal and the addition, which lost the commit before this change too.
+The refusal guards against a voter set whose commits no surveyed voter remembers. Release 0.2.0 accepted some such sets unsurveyed, and could lose a
+commit. A voter now learns the ids and addresses of the latest log's voters from the answer to a probe, and surveys them too
+([bug-Q-6-restored-before-voter-change.md](bug-Q-6-restored-before-voter-change.md)).
 
 ## The search
 
@@ -97,8 +92,9 @@ A log is *intact* if it has records and no sign of a loss, although it may be an
 when the recovery began, is marked *incomplete* in its directory until the recovery ends. *Enough voters* are:
 
 - all of them, if every majority has an intact log;
-- after 4 s, for epochs only: so many that every majority has a current voter, such as 3 of the 4 others among five;
-- after 4 s, with the witness in memory, if no voter was current at its first answer (a stock voter always is): so many that every majority has two intact logs, such as 4 of 5.
+- after 4 s: so many that every majority has a current voter, such as 3 of the 4 others among five. A stock voter counts as current.
+
+In a dynamic quorum this must hold for the local voter set and for that of the latest reported log.
 
 The 4 s only avoid a needless election. An absent voter can be a candidate one epoch above the others, so a survey without it puts
 the epoch floor there, which costs one election. If a majority has no leader 250 ms after the survey, the recovering voter
@@ -112,4 +108,4 @@ A new cluster takes the same steps, in a few milliseconds once all of its voters
 an authorizer each controller's principal needs `DESCRIBE` on the cluster.
 
 A dynamic quorum of one or two can have grown unknown to its other member. Its voter therefore waits 4 s for a leader after a reboot and, if
-`controller.quorum.bootstrap.servers` lists more controllers, for all of them.
+`controller.quorum.bootstrap.servers` lists more controllers, until fewer of them are absent than it has voters.

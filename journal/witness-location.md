@@ -45,7 +45,8 @@ Time from the start of the voters to the first commit, in `RebootTest` (simulate
 With the witness on another device, 3 of 5 resume after a power loss (`LostDiskTest`), and each commit has a second sync:
 0.5 ms at the median in [witness-sync.md](witness-sync.md). We did not measure that again.
 
-**4 of 5 is an assumption.** A commit is on three voters, so on two of the four. It is lost if both of those were silently rolled back,
+**4 of 5 was an assumption,** which [bug-Q-7-four-of-five.md](bug-Q-7-four-of-five.md) has since removed.
+ A commit is on three voters, so on two of the four. It is lost if both of those were silently rolled back,
 the other two lag and the third holder is the absent one. Requiring 5 of 5 would cover that, but then one machine that does not boot after a power
 failure needs an operator, which is far more likely. A survey still waits 4 s for all five. A voter with a witness on a device never
 makes the assumption, since for it a missing witness is already a fault.

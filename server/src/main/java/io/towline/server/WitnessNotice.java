@@ -17,7 +17,7 @@ import java.util.List;
  */
 public record WitnessNotice(String text, boolean isWarning) {
   private static final String VOTER_COST =
-      "After a reboot this controller votes only once enough voters run, itself included: 3 of 3 or 4 of 5.";
+      "After a reboot this controller votes only once all voters run, or enough that have not rebooted.";
   private static final String BROKER_COST =
       "After a reboot this broker leads a partition only once its log is verified against other replicas.";
 

@@ -153,7 +153,10 @@ public final class RaftCore extends AbstractReplica {
     String listenerName = inbound.listenerName();
     Outbox outbox = context.outbox();
     switch (inbound.request()) {
-      case FetchRequest request -> fetchServer.handleFetch(inbound, request);
+      case FetchRequest request -> {
+        recovery.recordSenderAddress(request);
+        fetchServer.handleFetch(inbound, request);
+      }
       case FetchSnapshotRequest request -> fetchServer.handleFetchSnapshot(inbound, request);
       case VoteRequest request ->
           outbox.respond(

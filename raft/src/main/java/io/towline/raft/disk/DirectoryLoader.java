@@ -19,7 +19,6 @@ import io.towline.raft.core.model.Witness;
 import io.towline.storage.EpochCache;
 import io.towline.storage.disk.Disk;
 import io.towline.storage.log.Log;
-import io.towline.storage.witness.WitnessLocation;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -109,8 +108,8 @@ final class DirectoryLoader {
                 snapshotId),
             snapshotControlBatches,
             logControlBatches,
-            witness,
-            config.witnessLocation() instanceof WitnessLocation.Memory);
+            CommitPointFile.readOffset(disk, partitionDirectory, log),
+            witness);
     advanceWitness(witness, stored.log().end());
     return new MetadataDirectory(disk, config, log, snapshots, witnesses, stored);
   }

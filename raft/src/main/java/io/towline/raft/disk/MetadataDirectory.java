@@ -202,6 +202,11 @@ public final class MetadataDirectory implements RaftStore, Closeable {
   }
 
   @Override
+  public void writeCommitPoint(LogPosition position) throws IOException {
+    CommitPointFile.write(disk, config.getPartitionDirectory(), position);
+  }
+
+  @Override
   public void writeWitness(Witness witness) throws IOException {
     Objects.requireNonNull(witnesses, "an observer has no witness").write(witness);
   }

@@ -104,6 +104,7 @@ public final class RaftDriver implements RaftNode {
             RecoveryPhase.VERIFYING,
             /* recoveryStatus= */ null,
             /* canReportLog= */ false,
+            /* isEpochDurable= */ false,
             /* isElectionStalled= */ false);
     diskThread =
         new DiskThread(

@@ -167,7 +167,8 @@ public final class FanOut {
         FetchCall.parse(exchange.request(), exchange.version(), exchange.listenerName());
     QuorumView current = view;
     if (FetchPolicy.isVoter(current, call.replicaKey())
-        || fetchPolicy.isObserverInLaterEpoch(current, call)) {
+        || fetchPolicy.isObserverInLaterEpoch(current, call)
+        || (call.isProbe() && !exchange.request().rackId().isEmpty())) {
       handOverToVoterPath(exchange);
       return;
     }

@@ -63,6 +63,7 @@ class EarlySnapshotTest {
             RecoveryPhase.CURRENT,
             null,
             /* canReportLog= */ true,
+            /* isEpochDurable= */ true,
             /* isElectionStalled= */ false);
     var call =
         new FetchCall(

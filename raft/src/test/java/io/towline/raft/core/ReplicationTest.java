@@ -251,6 +251,17 @@ class ReplicationTest {
     assertThat(follower.getView().log().endOffset()).isEqualTo(2);
   }
 
+  @Test
+  void haltsInsteadOfLoadingSnapshotBelowCommittedRecords() {
+    ScriptedReplica follower = startFollower();
+    follower.answerFetch(partition -> partition.setHighWatermark(2));
+
+    assertThatThrownBy(() ->
+            follower.answerFetch(
+                partition -> partition.setSnapshotId(new FetchResponse.SnapshotId(1, 2))))
+        .hasMessageContaining("truncationOffset=1 < committedOffset=2");
+  }
+
   /** bitnami/charts#20403. */
   @Test
   void leaderIgnoresElectionOfNodeOutsideStaticVoterSet() {

@@ -89,8 +89,8 @@ public final class ScriptedReplica implements RaftEffects, RaftListener {
             new LogView(startOffset, end, epochs.truncateFromStart(startOffset), snapshots, tail),
             bootstrapBatches,
             controlBatches,
-            new Witness(0, -1, LogPosition.ORIGIN, Witness.Status.CURRENT),
-            false);
+            /* committedOffset= */ 0,
+            new Witness(0, -1, LogPosition.ORIGIN, Witness.Status.CURRENT));
     core = new RaftCore(config, stored, this, this, new ObserverRegistry(), 0, 0, 0);
     // The snapshots are descriptions without content, so they must not be loaded.
     core.setDeliveryPaused(!snapshots.isEmpty());

@@ -12,6 +12,7 @@ import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchRequestBuilder;
 import io.towline.protocol.message.quorum.DescribeQuorumResponse;
 import io.towline.protocol.message.quorum.EndQuorumEpochRequest;
+import io.towline.raft.LogPosition;
 import io.towline.raft.RaftStatus;
 import io.towline.raft.TestBatches;
 import io.towline.raft.core.RaftCore;
@@ -25,6 +26,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -140,6 +142,27 @@ class DriverFaultTest {
     waitUntil(
         "all nodes agree",
         () -> quorum.nodes.values().stream().allMatch(node -> node.getValues().equals(values)));
+  }
+
+  @Test
+  void keepsCommittedRecordsThatItsLeaderLacksAcrossRestarts() throws IOException {
+    TestNode broker = quorum.start(10);
+    quorum.commitValues(IntStream.range(0, 100).mapToObj(Integer::toString).toArray(String[]::new));
+    quorum.waitUntilAllHaveCommittedValues();
+    LogPosition expectedEnd = broker.driver.getStatus().logEnd();
+    IntStream.rangeClosed(1, TestQuorum.CONTROLLER_COUNT).forEach(quorum::stop);
+    quorum.replaceHistory();
+
+    quorum.startControllers();
+    waitUntil("the broker halts", () -> fatalErrors.size() == 1);
+    quorum.stop(10);
+    TestNode restarted = quorum.start(10);
+    waitUntil("the broker halts again", () -> fatalErrors.size() == 2);
+
+    assertThat(fatalErrors)
+        .allSatisfy(
+            error -> assertThat(error).hasMessageContaining("Cannot truncate committed records"));
+    assertThat(restarted.driver.getStatus().logEnd()).isGreaterThanOrEqualTo(expectedEnd);
   }
 
   @Test // KAFKA-14644

@@ -221,7 +221,10 @@ class RaftDriverTest {
   @Test
   void dynamicQuorumGrowsFromOneVoterByAutoJoin() throws IOException {
     quorum.overrides.put("controller.quorum.voters", "");
-    quorum.overrides.put("controller.quorum.bootstrap.servers", "127.0.0.1:" + quorum.getPort(1));
+    quorum.overrides.put(
+        "controller.quorum.bootstrap.servers",
+        "127.0.0.1:%d,127.0.0.1:%d,127.0.0.1:%d"
+            .formatted(quorum.getPort(1), quorum.getPort(2), quorum.getPort(3)));
     quorum.overrides.put("controller.quorum.auto.join.enable", "true");
     var firstVoter =
         new VotersRecord.Voter(

@@ -5,10 +5,14 @@ import static java.util.Objects.requireNonNull;
 
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
+import io.towline.network.Listeners;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.protocol.Uuid;
 import io.towline.raft.MonotonicClock;
+import io.towline.raft.disk.DirectoryConfig;
+import io.towline.raft.disk.ForcedRecovery;
+import io.towline.raft.disk.MetadataPaths;
 import io.towline.storage.MetaProperties;
 import io.towline.storage.disk.Disk;
 import io.towline.storage.disk.LocalDisk;
@@ -84,6 +88,32 @@ final class TestQuorum implements AutoCloseable {
   }
 
   TestNode start(int id, Disk disk) throws IOException {
+    var node = new TestNode(createConfig(id), createIdentity(id), disk);
+    nodes.put(id, node);
+    return node;
+  }
+
+  /** Empties the logs of the stopped controllers, and forces the recovery of the first. */
+  void replaceHistory() throws IOException {
+    for (int id : ports.keySet()) {
+      LocalDisk.INSTANCE.deleteDirectory(MetadataPaths.getPartitionDirectory(getDirectory(id)));
+    }
+    Config config = createConfig(1);
+    ForcedRecovery.apply(
+        LocalDisk.INSTANCE,
+        DirectoryConfig.create(config),
+        RaftConfigs.create(config, createIdentity(1), new Listeners(config)),
+        2001,
+        null,
+        List.of(),
+        0);
+  }
+
+  private static MetaProperties createIdentity(int id) {
+    return new MetaProperties(CLUSTER_ID, id, getDirectoryId(id));
+  }
+
+  private Config createConfig(int id) {
     boolean isController = ports.containsKey(id);
     var values = new HashMap<String, String>();
     values.put("process.roles", isController ? "controller" : "broker");
@@ -102,13 +132,7 @@ final class TestQuorum implements AutoCloseable {
     values.put("towline.network.threads", "1");
     values.put("towline.quorum.fan.out.threads", "2");
     values.putAll(overrides);
-    var node =
-        new TestNode(
-            new Config("test", values),
-            new MetaProperties(CLUSTER_ID, id, getDirectoryId(id)),
-            disk);
-    nodes.put(id, node);
-    return node;
+    return new Config("test", values);
   }
 
   void stop(int id) {

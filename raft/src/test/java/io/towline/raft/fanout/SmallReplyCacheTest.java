@@ -114,6 +114,7 @@ class SmallReplyCacheTest {
         RecoveryPhase.CURRENT,
         null,
         /* canReportLog= */ true,
+        /* isEpochDurable= */ true,
         /* isElectionStalled= */ false);
   }
 }

@@ -91,6 +91,11 @@ public final class AuditedStore implements RaftStore {
   }
 
   @Override
+  public void writeCommitPoint(LogPosition position) throws IOException {
+    store.writeCommitPoint(position);
+  }
+
+  @Override
   public void writeWitness(Witness witness) throws IOException {
     store.writeWitness(witness);
   }

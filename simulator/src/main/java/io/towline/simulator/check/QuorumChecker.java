@@ -103,8 +103,8 @@ public final class QuorumChecker {
         stored.log(),
         stored.snapshotControlBatches(),
         stored.logControlBatches(),
-        witness == null ? null : witness.withStatus(Witness.Status.UNVERIFIED),
-        stored.isWitnessInMemory());
+        stored.committedOffset(),
+        witness == null ? null : witness.withStatus(Witness.Status.UNVERIFIED));
   }
 
   public boolean hasHadDiskFault(int nodeId) {

@@ -54,6 +54,11 @@ public final class SimulatedNetwork {
     return machine;
   }
 
+  /** Makes {@code hostName} resolve to {@code machine} for the processes that start from now on. */
+  public void assignHostName(String hostName, Machine machine) {
+    machines.put(hostName, machine);
+  }
+
   public Connection connect(SimulatedProcess client, String hostName) {
     return new Connection(this, client, requireNonNull(machines.get(hostName), hostName));
   }

@@ -12,6 +12,7 @@ import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.model.VoterSet;
 import io.towline.raft.disk.DirectoryConfig;
 import io.towline.simulator.check.QuorumChecker;
+import io.towline.simulator.engine.Machine;
 import io.towline.simulator.engine.Scheduler;
 import io.towline.simulator.engine.SimulatedNetwork;
 import io.towline.simulator.engine.SimulatedProcess;
@@ -153,6 +154,10 @@ public final class QuorumCluster {
 
   public VoterSet getInitialVoters() {
     return initialVoters;
+  }
+
+  Machine getClientMachine() {
+    return client.getMachine();
   }
 
   void handleExit(QuorumNode node) {

@@ -44,12 +44,14 @@ public final class QuorumNode {
   private Uuid directoryId;
   private RaftConfig.Timeouts timeouts = RaftConfig.Timeouts.DEFAULTS;
   private boolean hasBootstrapServers = true;
+  private String hostName;
   private @Nullable ReplicaHost host;
 
   QuorumNode(QuorumCluster cluster, Machine machine, Implementation implementation) {
     this.cluster = cluster;
     this.machine = machine;
     this.implementation = implementation;
+    hostName = machine.getHostName();
     directoryId = Uuid.generate(machine.getScheduler().getRandom());
   }
 
@@ -62,7 +64,14 @@ public final class QuorumNode {
   }
 
   public Endpoint getEndpoint() {
-    return new Endpoint(QuorumCluster.LISTENER_NAME, machine.getHostName(), 9093);
+    return new Endpoint(QuorumCluster.LISTENER_NAME, hostName, 9093);
+  }
+
+  /** Gives this stopped node another address. Its former one refuses connections. */
+  public void changeAddress() {
+    cluster.getNetwork().assignHostName(hostName, cluster.getClientMachine());
+    hostName = "moved-" + hostName;
+    cluster.getNetwork().assignHostName(hostName, machine);
   }
 
   public Machine getMachine() {
@@ -170,16 +179,26 @@ public final class QuorumNode {
    * the command instructs, the node runs Towline from then on.
    */
   public void forceRecovery(int highestEpoch, boolean isDynamic) {
+    forceRecovery(highestEpoch, isDynamic ? List.of(this) : List.of());
+  }
+
+  /** The same with {@code --voters}, unless {@code voters} is empty. */
+  public void forceRecovery(int highestEpoch, List<QuorumNode> voters) {
     trace("forced recovery");
     implementation = Implementation.TOWLINE;
-    var self = new Voter(getKey(), List.of(getEndpoint()), (short) 0, (short) 1);
+    var voterSet =
+        new VoterSet(
+            voters.stream()
+                .map(node ->
+                    new Voter(node.getKey(), List.of(node.getEndpoint()), (short) 0, (short) 1))
+                .toList());
     try {
       ForcedRecovery.apply(
           machine.getDisk(),
           cluster.createDirectoryConfig(),
           cluster.createRaftConfig(this),
           ForcedRecovery.chooseEpoch(highestEpoch, getId()),
-          isDynamic ? new VoterSet(List.of(self)) : null,
+          voters.isEmpty() ? null : voterSet,
           List.of(),
           machine.getWallClockMs());
     } catch (IOException e) {

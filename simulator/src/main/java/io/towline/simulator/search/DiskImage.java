@@ -40,7 +40,7 @@ record DiskImage(ElectionState election, List<ByteBuffer> batches, @Nullable Wit
         new LogView(0, end, epochs, List.of(), LogTail.EMPTY),
         List.of(),
         batches.stream().filter(batch -> RecordBatch.wrap(batch).isControl()).toList(),
-        witness,
-        /* isWitnessInMemory= */ true);
+        /* committedOffset= */ 0,
+        witness);
   }
 }

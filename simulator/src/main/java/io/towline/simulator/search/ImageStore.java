@@ -6,6 +6,7 @@ import io.towline.raft.core.io.RaftStore;
 import io.towline.raft.core.model.ElectionState;
 import io.towline.raft.core.model.VoterSet;
 import io.towline.raft.core.model.Witness;
+import io.towline.simulator.check.SafetyViolation;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -80,6 +81,12 @@ final class ImageStore implements RaftStore {
   @Override
   public long applyRetention(long wallClockMs) {
     return 0;
+  }
+
+  @Override
+  public void writeCommitPoint(LogPosition position) {
+    // A static voter writes it only before it halts.
+    throw new SafetyViolation("Durable: a leader lacks the committed " + position);
   }
 
   @Override

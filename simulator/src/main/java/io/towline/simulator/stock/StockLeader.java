@@ -26,6 +26,7 @@ import io.towline.raft.core.model.VoterSet;
 import io.towline.raft.core.state.ReplicaContext;
 import io.towline.raft.core.wire.LeaderHint;
 import io.towline.raft.core.wire.MetadataPartition;
+import io.towline.raft.core.wire.RequestChecks;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -170,7 +171,8 @@ final class StockLeader {
         reader.serveRecords(view, fetch.inbound, call, toOffset);
         return true;
       }
-      case FetchDecision.Reply reply -> response = reply.response();
+      case FetchDecision.Reply reply ->
+          response = call.isProbe() ? rejectProbe(view, call) : reply.response();
       case FetchDecision.Park _ -> {
         if (!state.clock.hasExpired(fetch.deadlineMs)) {
           return false;
@@ -180,6 +182,12 @@ final class StockLeader {
     }
     context.outbox().respond(fetch.inbound, response);
     return true;
+  }
+
+  /** Stock answers a probe like any other Fetch of an old epoch, and does not describe itself. */
+  private static FetchResponse rejectProbe(QuorumView view, FetchCall call) {
+    return FetchPolicy.rejectPartition(view, call, RequestChecks.checkLeader(view, call.epoch()))
+        .response();
   }
 
   private void recordContact(int voterId) {

@@ -181,6 +181,7 @@ final class StockState {
         RecoveryPhase.CURRENT,
         /* recoveryStatus= */ null,
         /* canReportLog= */ true,
+        /* isEpochDurable= */ true,
         /* isElectionStalled= */ false);
   }
 }

@@ -34,8 +34,8 @@ class PlantedBugTest {
               "Durable: .* voters have synced",
               new Mutation(
                   Leadership.class,
-                  "updateHighWatermark(log.getDurableOffset())",
-                  "updateHighWatermark(log.getEnd().endOffset())")),
+                  "updateHighWatermark(log.getDurableOffset(),",
+                  "updateHighWatermark(log.getEnd().endOffset(),")),
           new PlantedBug(
               "commit an old epoch",
               "Durable: .* committed",
@@ -119,7 +119,7 @@ class PlantedBugTest {
               "Durable: .* lacks the committed",
               new Mutation(
                   "io.towline.raft.core.recovery.Coverage",
-                  "return hasIntactVoterInEveryMajority(answers);",
+                  "return isLossInMinority(answers, voterSet);",
                   "return true;")),
           new PlantedBug(
               "trust a log end from the epoch floor",

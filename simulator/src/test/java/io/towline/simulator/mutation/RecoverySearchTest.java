@@ -43,8 +43,8 @@ class RecoverySearchTest {
               "Log floor|Epoch floor",
               new Mutation(
                   PACKAGE + "Coverage",
-                  "listIdsBelow(answers, Evidence.NO_HISTORY).isEmpty()",
-                  "listIdsBelow(answers, Evidence.NO_HISTORY).size() <= 1")),
+                  "listIdsBelow(answers, Evidence.NO_HISTORY, voterSet).isEmpty()",
+                  "listIdsBelow(answers, Evidence.NO_HISTORY, voterSet).size() <= 1")),
           new PlantedBug(
               "catch up to the high watermark only",
               "Log floor",

@@ -141,6 +141,10 @@ class LostMajorityTest {
     MemoryDisk.Backup backup = restored.createBackup(QuorumNode.METADATA_DIRECTORY);
     lagging.kill();
     quorum.call(restored, AdminRequests.buildAddition(added), AddRaftVoterResponse.class);
+    // The addition commits only once both former voters have it.
+    lagging.start();
+    quorum.commitRecord();
+    lagging.kill();
     quorum.commitRecord();
 
     added.kill();

@@ -32,8 +32,7 @@ class RebootTest {
     "3, 3, true, false",
     "3, 3, true, true",
     "5, 5, true, false",
-    "5, 4, true, false",
-    "5, 4, true, true"
+    "5, 5, true, true"
   })
   void resumesAfterEveryVoterStopped(
       int voterCount, int startedCount, boolean isPowerLoss, boolean isDynamic) {
@@ -54,11 +53,12 @@ class RebootTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"3, false", "3, true", "5, false"})
-  void bareMajorityWaitsAfterPowerLossUntilItIsTrusted(int voterCount, boolean isDynamic) {
+  @CsvSource({"3, 2, false", "3, 2, true", "5, 3, false", "5, 4, false", "5, 4, true"})
+  void bareMajorityWaitsAfterPowerLossUntilItIsTrusted(
+      int voterCount, int startedCount, boolean isDynamic) {
     ScriptedQuorum quorum = startQuorum(voterCount, isDynamic);
     quorum.cluster.getNodes().forEach(QuorumNode::losePower);
-    List<QuorumNode> started = quorum.cluster.getNodes().subList(0, voterCount / 2 + 1);
+    List<QuorumNode> started = quorum.cluster.getNodes().subList(0, startedCount);
     started.forEach(QuorumNode::start);
     quorum.runFor(ABSTENTION_MS);
     assertThat(quorum.cluster.findLeader()).isNull();
@@ -97,8 +97,7 @@ class RebootTest {
     followers.forEach(QuorumNode::start);
     quorum.runFor(ABSTENTION_MS);
 
-    // Among five, a second holder of the record runs.
-    assertThat(quorum.cluster.findLeader() != null).isEqualTo(voterCount == 5);
+    assertThat(quorum.cluster.findLeader()).isNull();
     leader.start();
     quorum.waitForConvergence();
   }
@@ -123,6 +122,26 @@ class RebootTest {
     quorum.runFor(isLeaderAbsent ? ABSTENTION_MS : 1000);
 
     leader.start();
+    quorum.waitForConvergence();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void twoRestoredVolumesLoseNoCommitAfterPowerLossOfAll(boolean isDynamic) {
+    ScriptedQuorum quorum = startQuorum(5, isDynamic);
+    List<QuorumNode> followers = quorum.getFollowers();
+    List<MemoryDisk.Backup> backups =
+        followers.stream().map(node -> node.createBackup(QuorumNode.METADATA_DIRECTORY)).toList();
+    followers.subList(2, 4).forEach(QuorumNode::kill);
+    quorum.commitRecord();
+    quorum.cluster.getNodes().forEach(QuorumNode::losePower);
+    IntStream.range(0, 2).forEach(index -> followers.get(index).restore(backups.get(index)));
+
+    followers.forEach(QuorumNode::start);
+    quorum.runFor(ABSTENTION_MS);
+
+    assertThat(quorum.cluster.findLeader()).isNull();
+    quorum.cluster.startAll();
     quorum.waitForConvergence();
   }
 
@@ -196,7 +215,7 @@ class RebootTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"true, 1", "false, 1", "true, 2"})
+  @CsvSource({"true, 1", "false, 1", "true, 2", "false, 2"})
   void volumesRestoredToBeforeAnAdditionLoseNoCommit(
       boolean isCopyBeforeRemoval, int restoredCount) {
     var quorum = new ScriptedQuorum(ClusterSpec.create(5).withDynamicVoters(1, false), 0, true);
@@ -214,14 +233,19 @@ class RebootTest {
     quorum.runFor(2000);
     var late =
         holders.stream().map(node -> node.createBackup(QuorumNode.METADATA_DIRECTORY)).toList();
-    followers.subList(1, 4).forEach(QuorumNode::kill);
-    assertThat(
-            quorum
-                .call(leader, AdminRequests.buildAddition(added), AddRaftVoterResponse.class)
-                .errorCode())
-        .isZero();
+    List<QuorumNode> lagging = followers.subList(1, 4);
+    lagging.forEach(QuorumNode::kill);
+    // The addition reaches as few voters as the leader allows.
+    if (quorum
+            .call(leader, AdminRequests.buildAddition(added), AddRaftVoterResponse.class)
+            .errorCode()
+        != 0) {
+      lagging.getFirst().start();
+      quorum.commitRecord();
+      lagging.getFirst().kill();
+    }
     long commitOffset = quorum.commitRecord();
-
+    assertThat(leader.getView().voterSet().contains(added.getKey())).isTrue();
     added.kill();
     holders.forEach(QuorumNode::losePower);
     for (int index = 0; index < restoredCount; index++) {
@@ -235,6 +259,8 @@ class RebootTest {
         .satisfiesAnyOf(
             elected -> assertThat(elected).isNull(),
             elected -> assertThat(elected.getView().log().endOffset()).isGreaterThan(commitOffset));
+    quorum.cluster.startAll();
+    quorum.waitForConvergence();
   }
 
   @Test
@@ -286,8 +312,8 @@ class RebootTest {
   }
 
   @Test
-  void voterOfTwoWithoutWitnessWaitsForThirdControllerAndReportsNoLoss() {
-    var quorum = new ScriptedQuorum(ClusterSpec.create(2).withDynamicVoters(1, false), 0, true);
+  void voterOfTwoWithoutWitnessWaitsForOtherControllersAndReportsNoLoss() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(2).withDynamicVoters(2, false), 0, true);
     quorum.waitForConvergence();
     quorum.cluster.getNodes().forEach(QuorumNode::losePower);
     quorum.cluster.getNodes().subList(0, 2).forEach(QuorumNode::start);

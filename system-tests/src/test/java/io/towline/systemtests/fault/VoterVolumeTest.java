@@ -60,7 +60,7 @@ class VoterVolumeTest {
         new ClusterBuilder(directory).addControllers(3, TOWLINE).enableDynamicQuorum().start()) {
       waitUntilReady(cluster);
       List<Node> survivors = cluster.getControllers().subList(0, 2);
-      assertThat(survivors.getFirst().readLog()).contains("3 of 3 or 4 of 5");
+      assertThat(survivors.getFirst().readLog()).contains("once all voters run");
       cluster.getControllers().forEach(Node::kill);
       survivors.forEach(Node::start);
       writeValue(cluster, "1000002");

@@ -111,7 +111,7 @@ public final class Leadership {
   public void updateHighWatermark() {
     if (replica.getRole() instanceof Leader leader) {
       leader.setVoterSet(context.getVoterSet(), context.clock().getNowMs());
-      leader.updateHighWatermark(log.getDurableOffset());
+      leader.updateHighWatermark(log.getDurableOffset(), findUncountedVoterId());
       log.advanceHighWatermark(leader.getHighWatermark());
     }
   }
@@ -125,7 +125,9 @@ public final class Leadership {
     }
     Leader.Handover handover = leader.getHandover();
     int checkQuorumMs = timeouts.fetchMs() * 3 / 2;
-    long contactMs = leader.getMajorityContactMs(context.clock().getNowMs());
+    // A leader that cannot commit resigns once. Its successor accepts no writes until it can.
+    int uncountedId = leader.getHighWatermark() < 0 ? -1 : findUncountedVoterId();
+    long contactMs = leader.getMajorityContactMs(context.clock().getNowMs(), uncountedId);
     if (context.clock().hasExpired(contactMs + checkQuorumMs)) {
       replica.resign(leader, -1, "no Fetch from a majority for " + checkQuorumMs + " ms");
     } else if (handover != null && isHandoverDue(leader, handover)) {
@@ -135,6 +137,10 @@ public final class Leadership {
         announceWhenDue(voter);
       }
     }
+  }
+
+  private int findUncountedVoterId() {
+    return log.isVoterSetCommitted() ? -1 : log.getVoterHistory().findUnconfirmedVoterId();
   }
 
   private boolean isHandoverDue(Leader leader, Leader.Handover handover) {

@@ -54,7 +54,7 @@ public record FetchCall(
   }
 
   /** Returns whether this is the request with which a voter asks for a peer's epoch. */
-  boolean isProbe() {
+  public boolean isProbe() {
     return replicaKey.nodeId() < 0 && epoch == 0 && maxWaitMs == 0;
   }
 

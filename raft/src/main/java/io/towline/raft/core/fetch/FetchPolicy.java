@@ -167,9 +167,8 @@ public final class FetchPolicy {
     boolean isRecovering = view.recoveryPhase().isRecovering();
     ErrorCode reported = isRecovering ? ErrorCode.BROKER_NOT_AVAILABLE : error;
     FetchResponse response = assembleResponse(view, call, reported, Records.EMPTY, null, null);
-    boolean isDescribed = view.canReportLog() && (isRecovering || !config.isStrict());
     return new FetchDecision.Reply(
-        isDescribed ? ProbeAnswer.describeLog(response, view) : response, false);
+        ProbeAnswer.describeSender(response, config.localId(), view, call.listenerName()), false);
   }
 
   /** Returns the snapshot id or divergence that the sender needs, or null if it needs records. */
@@ -237,7 +236,9 @@ public final class FetchPolicy {
         new FetchResponse(0, error.code(), 0, List.of(), List.of()), false);
   }
 
-  private static FetchDecision rejectPartition(QuorumView view, FetchCall call, ErrorCode error) {
+  /** Returns a reply with {@code error} and the leader of {@code view}. */
+  public static FetchDecision.Reply rejectPartition(
+      QuorumView view, FetchCall call, ErrorCode error) {
     return new FetchDecision.Reply(
         assembleResponse(view, call, error, Records.EMPTY, null, null), false);
   }

@@ -42,7 +42,8 @@ public final class SnapshotDownload {
 
   /** Starts to download {@code id}, unless it is not ahead of the local log. */
   public boolean beginDownload(LogPosition id) {
-    if (id.compareTo(context.log().getEnd()) <= 0) {
+    if (id.compareTo(context.log().getEnd()) <= 0
+        || !context.log().checkTruncation(id.endOffset(), id)) {
       return false;
     }
     LOG.info("Downloading snapshot {}: the local log ends at {}", id, context.log().getEnd());

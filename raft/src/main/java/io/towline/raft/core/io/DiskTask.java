@@ -20,6 +20,9 @@ public sealed interface DiskTask {
 
   record InstallSnapshot(LogPosition id) implements DiskTask {}
 
+  /** Syncs the log, and stores that it is committed up to {@code position}. */
+  record WriteCommitPoint(LogPosition position) implements DiskTask {}
+
   record SetWitnessStatus(Witness.Status status) implements DiskTask {}
 
   record ReadLog(long fromOffset, long toOffset, int maxBytes) implements DiskTask {}

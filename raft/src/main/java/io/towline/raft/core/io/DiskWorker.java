@@ -78,6 +78,10 @@ public final class DiskWorker {
           // epoch of the next append.
           updateWitness(witness.withLogEnd(id));
         }
+        case DiskTask.WriteCommitPoint(LogPosition position) -> {
+          store.syncLog();
+          store.writeCommitPoint(position);
+        }
         case DiskTask.SetWitnessStatus(Witness.Status status) -> {
           syncLog();
           setStatus(status);

@@ -47,6 +47,9 @@ public interface RaftStore {
    */
   long applyRetention(long wallClockMs) throws IOException;
 
+  /** Durably replaces the source of {@link StoredState#committedOffset}. */
+  void writeCommitPoint(LogPosition position) throws IOException;
+
   /** Replaces the witness, as durably as its location allows. */
   void writeWitness(Witness witness) throws IOException;
 }

@@ -14,14 +14,14 @@ import org.jspecify.annotations.Nullable;
  * @param snapshotControlBatches the first batch of the latest snapshot, which may be the bootstrap
  *     snapshot; empty if there is none
  * @param logControlBatches the control batches after that snapshot, in order
+ * @param committedOffset the end of the records that a previous run stored as committed, or 0
  * @param witness null if it is missing or invalid, or if stock has run on the directory since it
  *     was written
- * @param isWitnessInMemory whether a reboot erases the witness
  */
 public record StoredState(
     ElectionState election,
     LogView log,
     List<ByteBuffer> snapshotControlBatches,
     List<ByteBuffer> logControlBatches,
-    @Nullable Witness witness,
-    boolean isWitnessInMemory) {}
+    long committedOffset,
+    @Nullable Witness witness) {}

@@ -43,6 +43,7 @@ public final class ReplicaLog {
   private LogView view;
   private VoterHistory voterHistory;
   private long highWatermark = -1;
+  private long storedCommittedOffset;
   private long durableOffset;
   private int pendingWriteCount;
   private long nextExpiryMs;
@@ -58,6 +59,7 @@ public final class ReplicaLog {
     this.disk = disk;
     this.clock = clock;
     view = stored.log();
+    storedCommittedOffset = stored.committedOffset();
     durableOffset = view.endOffset();
     voterHistory = readSnapshotVoters(stored.snapshotControlBatches());
     for (ByteBuffer buffer : stored.logControlBatches()) {
@@ -105,11 +107,41 @@ public final class ReplicaLog {
   }
 
   public boolean isVoterSetCommitted() {
-    return voterHistory.offset() < getCommittedOffset();
+    return voterHistory.offset() < getKnownCommittedOffset();
   }
 
   public void advanceHighWatermark(long offset) {
     highWatermark = Math.max(highWatermark, offset);
+    // After a restart, a leader must count an added voter, and a follower must keep the voter set.
+    long voterSetEndOffset = voterHistory.offset() + 1;
+    if (config.canVote()
+        && voterSetEndOffset <= highWatermark
+        && voterSetEndOffset > Math.max(storedCommittedOffset, getSnapshotEndOffset())) {
+      storedCommittedOffset = voterSetEndOffset;
+      disk.submit(new DiskTask.WriteCommitPoint(view.getPositionAt(voterSetEndOffset)));
+    }
+  }
+
+  /**
+   * Returns whether the records from {@code endOffset} on may be removed. If one is committed, the
+   * process halts as soon as it has stored that, so that no later start removes them either.
+   *
+   * @param leaderPosition the end of the leader's epoch or snapshot, for the message
+   */
+  public boolean checkTruncation(long endOffset, LogPosition leaderPosition) {
+    long committedOffset = getKnownCommittedOffset();
+    if (endOffset >= committedOffset) {
+      return true;
+    }
+    pendingWriteCount++;
+    disk.write(
+        new DiskTask.WriteCommitPoint(view.getPositionAt(committedOffset)),
+        () -> {
+          throw new IllegalStateException(
+              "Cannot truncate committed records: truncationOffset=%d < committedOffset=%d (leader's %s). The log is unchanged. See docs/recovery.md."
+                  .formatted(endOffset, committedOffset, leaderPosition));
+        });
+    return false;
   }
 
   /** Assigns the next offset and {@code epoch} to {@code buffer}, and appends it. */
@@ -159,10 +191,8 @@ public final class ReplicaLog {
     } else if (localEpochEnd.epoch() == leaderEpochEnd.epoch()) {
       endOffset = Math.min(leaderEpochEnd.endOffset(), endOffset);
     }
-    if (endOffset < getCommittedOffset()) {
-      throw new IllegalStateException(
-          "Cannot truncate committed records: truncationOffset=%d < committedOffset=%d (leader's %s)"
-              .formatted(endOffset, getCommittedOffset(), leaderEpochEnd));
+    if (!checkTruncation(endOffset, leaderEpochEnd)) {
+      return;
     }
     LOG.info(
         "Truncating the log from {} to offset {}: the leader's epoch ends at {}",
@@ -274,6 +304,10 @@ public final class ReplicaLog {
             durableOffset = endOffset;
           }
         });
+  }
+
+  private long getKnownCommittedOffset() {
+    return Math.max(getCommittedOffset(), storedCommittedOffset);
   }
 
   private long getSnapshotEndOffset() {

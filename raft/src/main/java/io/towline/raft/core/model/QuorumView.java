@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param recoveryStatus what a recovering voter is waiting for; null if it is not recovering
  * @param canReportLog whether the log is intact and, unless the node is recovering, the epoch is
  *     durable
+ * @param isEpochDurable whether no write of the election state is pending
  * @param isElectionStalled whether the node has no leader and its disk is slow, so that it learns
  *     the next one late
  */
@@ -32,6 +33,7 @@ public record QuorumView(
     RecoveryPhase recoveryPhase,
     @Nullable String recoveryStatus,
     boolean canReportLog,
+    boolean isEpochDurable,
     boolean isElectionStalled) {
 
   public int epoch() {

@@ -24,4 +24,24 @@ public record VoterHistory(
     }
     return history;
   }
+
+  /**
+   * Returns the node that the latest record has added to an even number of voters, or -1. Half of
+   * those are a majority with it, so a commit could be unknown to the other half. The leader
+   * therefore does not count that node until the record has committed.
+   */
+  public int findUnconfirmedVoterId() {
+    if (previous == null
+        || previous.kraftVersion == 0
+        || voterSet.size() < 3
+        || voterSet.size() % 2 == 0
+        || voterSet.size() != previous.voterSet.size() + 1) {
+      return -1;
+    }
+    VoterSet earlier = previous.voterSet;
+    return voterSet.listIds().stream()
+        .filter(id -> earlier.find(id) == null)
+        .findFirst()
+        .orElse(-1);
+  }
 }

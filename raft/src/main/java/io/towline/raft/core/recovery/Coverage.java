@@ -4,9 +4,7 @@ import io.towline.raft.core.model.RaftConfig;
 import io.towline.raft.core.model.VoterSet;
 import io.towline.raft.core.state.Replica;
 import io.towline.raft.core.state.ReplicaContext;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.IntFunction;
 
 /**
@@ -26,7 +24,7 @@ final class Coverage {
 
   private final ReplicaContext context;
   private final Replica replica;
-  private final boolean isWitnessInMemory;
+  private final SurveyScope scope;
 
   /**
    * Until this time a survey waits for every voter, because an incomplete one raises the epoch
@@ -34,42 +32,20 @@ final class Coverage {
    */
   private final long absenceDeadlineMs;
 
-  /** The voters that were not recovering at their first answer. */
-  private final Set<Integer> initiallyCurrentIds = new HashSet<>();
-
-  Coverage(ReplicaContext context, Replica replica, boolean isWitnessInMemory) {
+  Coverage(ReplicaContext context, Replica replica, SurveyScope scope) {
     this.context = context;
     this.replica = replica;
-    this.isWitnessInMemory = isWitnessInMemory;
+    this.scope = scope;
     RaftConfig.Timeouts timeouts = context.config().timeouts();
     absenceDeadlineMs =
         context.clock().getNowMs() + 2L * timeouts.electionMs() + timeouts.requestMs();
   }
 
-  /** Returns whether {@code answers}, by voter id, cover every majority. */
+  /**
+   * Returns whether {@code answers}, by voter id, cover every majority of each surveyed voter set.
+   */
   boolean isSufficient(IntFunction<Evidence> answers) {
-    if (isComplete(answers)) {
-      // Assumes that only a minority has lost data, unless a majority reports NO_HISTORY.
-      return hasIntactVoterInEveryMajority(answers);
-    }
-    VoterSet voterSet = context.getVoterSet();
-    // The next voter set of a dynamic quorum can commit with only half of this one.
-    int quorumSize =
-        context.log().getVoterHistory().kraftVersion() > 0
-            ? Math.ceilDiv(voterSet.size(), 2)
-            : voterSet.getMajoritySize();
-    int maxAbsentCount = voterSet.size() - quorumSize;
-    return hasAbsenceTimeoutExpired()
-        && (countVoters(answers, Evidence.CURRENT) > maxAbsentCount
-            || (isWitnessInMemory && areIntactLogsSufficient(answers, maxAbsentCount)));
-  }
-
-  void recordInitiallyCurrent(int voterId) {
-    initiallyCurrentIds.add(voterId);
-  }
-
-  boolean wasAnyVoterInitiallyCurrent() {
-    return !initiallyCurrentIds.isEmpty();
+    return scope.listVoterSets().stream().allMatch(voterSet -> coversVoterSet(answers, voterSet));
   }
 
   boolean hasAbsenceTimeoutExpired() {
@@ -77,39 +53,45 @@ final class Coverage {
   }
 
   boolean isComplete(IntFunction<Evidence> answers) {
-    return context.getVoterSet().size() > 0 && listIdsBelow(answers, Evidence.NO_HISTORY).isEmpty();
+    return scope.listVoterSets().stream().allMatch(voterSet -> hasEveryAnswer(answers, voterSet));
   }
 
   boolean hasIntactVoterInEveryMajority(IntFunction<Evidence> answers) {
-    return listIdsBelow(answers, Evidence.INTACT).size() < context.getVoterSet().getMajoritySize();
+    return scope.listVoterSets().stream().allMatch(voterSet -> isLossInMinority(answers, voterSet));
   }
 
   /** Returns the voters, this node included, whose evidence is below {@code minimum}. */
   List<Integer> listIdsBelow(IntFunction<Evidence> answers, Evidence minimum) {
+    return listIdsBelow(answers, minimum, scope.getAllVoters());
+  }
+
+  private List<Integer> listIdsBelow(
+      IntFunction<Evidence> answers, Evidence minimum, VoterSet voterSet) {
     Evidence local = replica.isLogIntact() ? Evidence.INTACT : Evidence.NO_HISTORY;
-    return context.getVoterSet().listIds().stream()
+    return voterSet.listIds().stream()
         .filter(id ->
             (id == context.config().localId() ? local : answers.apply(id)).compareTo(minimum) < 0)
         .toList();
   }
 
-  /**
-   * After a power loss of all voters, none has a witness, and at most one INTACT log is assumed to
-   * be an old copy. If any voter is current, the others may instead be a minority that was
-   * restored.
-   */
-  private boolean areIntactLogsSufficient(IntFunction<Evidence> answers, int maxAbsentCount) {
-    IntFunction<Evidence> verifiedAnswers =
-        id ->
-            initiallyCurrentIds.contains(id) && answers.apply(id) == Evidence.INTACT
-                ? Evidence.CURRENT
-                : answers.apply(id);
-    return countVoters(answers, Evidence.INTACT) > maxAbsentCount + 1
-        && (initiallyCurrentIds.isEmpty()
-            || countVoters(verifiedAnswers, Evidence.CURRENT) > maxAbsentCount);
+  private boolean coversVoterSet(IntFunction<Evidence> answers, VoterSet voterSet) {
+    if (hasEveryAnswer(answers, voterSet)) {
+      // Assumes that only a minority has lost data, unless a majority reports NO_HISTORY.
+      return isLossInMinority(answers, voterSet);
+    }
+    // The next voter set of a dynamic quorum can commit with only half of this one.
+    boolean isDynamic = scope.isDynamic() || !voterSet.equals(context.getVoterSet());
+    int quorumSize = isDynamic ? Math.ceilDiv(voterSet.size(), 2) : voterSet.getMajoritySize();
+    return hasAbsenceTimeoutExpired()
+        && voterSet.size() > 0
+        && listIdsBelow(answers, Evidence.CURRENT, voterSet).size() < quorumSize;
   }
 
-  private int countVoters(IntFunction<Evidence> answers, Evidence minimum) {
-    return context.getVoterSet().size() - listIdsBelow(answers, minimum).size();
+  private boolean hasEveryAnswer(IntFunction<Evidence> answers, VoterSet voterSet) {
+    return voterSet.size() > 0 && listIdsBelow(answers, Evidence.NO_HISTORY, voterSet).isEmpty();
+  }
+
+  private boolean isLossInMinority(IntFunction<Evidence> answers, VoterSet voterSet) {
+    return listIdsBelow(answers, Evidence.INTACT, voterSet).size() < voterSet.getMajoritySize();
   }
 }

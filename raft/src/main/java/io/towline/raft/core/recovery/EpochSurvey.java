@@ -18,6 +18,7 @@ final class EpochSurvey {
 
   private final ReplicaContext context;
   private final Replica replica;
+  private final SurveyScope scope;
   private final Coverage coverage;
   private final Prober prober;
   private final int initialEpoch;
@@ -28,12 +29,17 @@ final class EpochSurvey {
   /** Later commits do not raise it, so that constant load cannot postpone the recovery. */
   private long firstLeaderHighWatermark = Long.MAX_VALUE;
 
-  EpochSurvey(ReplicaContext context, Replica replica, boolean isWitnessInMemory) {
+  EpochSurvey(ReplicaContext context, Replica replica) {
     this.context = context;
     this.replica = replica;
-    coverage = new Coverage(context, replica, isWitnessInMemory);
-    prober = new Prober(context, replica, this::recordAnswer);
+    scope = new SurveyScope(context);
+    coverage = new Coverage(context, replica, scope);
+    prober = new Prober(context, replica, scope);
     initialEpoch = replica.getEpoch();
+  }
+
+  SurveyScope getScope() {
+    return scope;
   }
 
   Coverage getCoverage() {
@@ -41,7 +47,7 @@ final class EpochSurvey {
   }
 
   void poll() {
-    prober.probeVoters(id -> getEvidence(id) != Evidence.CURRENT);
+    prober.probeVoters(id -> getEvidence(id) != Evidence.CURRENT, this::recordAnswer);
   }
 
   void cancel() {
@@ -79,18 +85,16 @@ final class EpochSurvey {
    */
   int getEpochFloor() {
     int highestEpoch =
-        answers.values().stream().mapToInt(Answer::epoch).reduce(initialEpoch, Math::max);
-    return context.isVoter() && !coverage.isComplete(this::getEvidence)
+        scope.getAllVoters().listIds().stream()
+            .mapToInt(id -> answers.getOrDefault(id, Answer.NONE).epoch())
+            .reduce(initialEpoch, Math::max);
+    return scope.isLocalNodeVoter() && !coverage.isComplete(this::getEvidence)
         ? highestEpoch + 1
         : highestEpoch;
   }
 
   boolean isSufficient() {
     return coverage.isSufficient(this::getEvidence);
-  }
-
-  boolean areAllVotersIntact() {
-    return coverage.listIdsBelow(this::getEvidence, Evidence.INTACT).isEmpty();
   }
 
   List<Integer> listUnrecoveredIds() {
@@ -116,9 +120,7 @@ final class EpochSurvey {
     if (answer.isRecovering()) {
       evidence = answer.logEnd() == null ? Evidence.NO_HISTORY : Evidence.INTACT;
     }
-    if (evidence == Evidence.CURRENT && !answers.containsKey(voterId)) {
-      coverage.recordInitiallyCurrent(voterId);
-    }
+
     if (evidence.compareTo(getEvidence(voterId)) > 0) {
       answers.put(voterId, new Answer(evidence, answer.hint().epoch()));
     }

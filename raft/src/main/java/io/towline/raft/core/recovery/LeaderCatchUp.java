@@ -1,13 +1,12 @@
 package io.towline.raft.core.recovery;
 
-import io.towline.protocol.message.quorum.DescribeQuorumResponse;
 import io.towline.raft.LogPosition;
 import io.towline.raft.core.io.OutboundRequest;
 import io.towline.raft.core.runtime.RequestTracker;
 import io.towline.raft.core.state.Follower;
 import io.towline.raft.core.state.Replica;
 import io.towline.raft.core.state.ReplicaContext;
-import io.towline.raft.core.wire.QuorumRequests;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes the log end of a leader as the log floor. Its high watermark is not enough: a match offset
@@ -46,20 +45,19 @@ final class LeaderCatchUp {
       requests.clearDelays();
     }
     if (requests.isReady(leaderId)) {
-      requests.send(
+      QuorumDescription.requestDescription(
+          context,
+          requests,
           leaderId,
           context.getLeaderEndpoint(follower),
-          QuorumRequests.DESCRIBE_QUORUM,
-          DescribeQuorumResponse.class,
-          response -> handleResponse(leaderId, response),
-          _ -> {});
+          description -> handleDescription(leaderId, description));
     }
     return "waiting for DescribeQuorum from leader " + leaderId;
   }
 
-  private void handleResponse(int leaderId, DescribeQuorumResponse response) {
+  private void handleDescription(int leaderId, @Nullable QuorumDescription description) {
     requests.delayNextRequest(leaderId, Prober.RETRY_INTERVAL_MS);
-    QuorumDescription description = QuorumDescription.read(response);
+
     if (description != null && description.findLeaderEndOffset() > 0) {
       leaderEnd = new LogPosition(description.findLeaderEndOffset(), description.epoch());
     }

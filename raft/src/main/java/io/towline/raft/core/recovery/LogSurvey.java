@@ -27,29 +27,40 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the log floor without a leader: the highest log end that the voters report in an epoch
  * above the epoch floor. Until a voter has left that epoch, it can still fetch records that then
- * commit on this node's forgotten acknowledgements. Reports are pre-votes, which stock voters send
- * too.
+ * commit on this node's forgotten acknowledgements. Reports are answers to probes, and pre-votes,
+ * which stock voters send too.
  */
 final class LogSurvey {
   /** How long an election in the epoch floor runs before this node may end that epoch. */
   private static final int ELECTION_GRACE_MS = 250;
 
-  /** A removal from fewer voters leaves a quorum that needs a {@link SmallQuorumCheck}. */
-  private static final int MIN_VOTER_COUNT_FOR_CHANGE = 4;
+  /**
+   * A position at or above a voter's log end; the origin if its log is not intact.
+   *
+   * @param isCurrent whether the report shows that the voter was not recovering
+   */
+  private record Bound(LogPosition position, boolean isCurrent) {}
 
   private final ReplicaContext context;
   private final Replica replica;
   private final EpochSurvey epochs;
   private final Coverage coverage;
   private final int epochFloor;
+  private final SurveyScope scope;
+  private final List<List<Integer>> voterIdsBySet;
   private final List<Integer> voterIds;
   private final long electionGraceEndMs;
   private final SmallQuorumCheck smallQuorumCheck;
   private final Prober prober;
   private final RequestTracker preVotes;
 
-  /** By voter id, a position at or above its log end; the origin if its log is not intact. */
-  private final Map<Integer, LogPosition> logEndBounds = new HashMap<>();
+  private final Map<Integer, Bound> logEndBounds = new HashMap<>();
+
+  /**
+   * The voters that answer probes as stock does. They never recover, so each of their reports is
+   * current.
+   */
+  private final Set<Integer> stockIds = new HashSet<>();
 
   /** The voters that have reported that they have no leader in the epoch floor. */
   private final Set<Integer> leaderlessIds = new HashSet<>();
@@ -66,17 +77,19 @@ final class LogSurvey {
     this.epochs = epochs;
     this.epochFloor = epochFloor;
     coverage = epochs.getCoverage();
-    voterIds = context.getVoterSet().listIds();
+    scope = epochs.getScope();
+    voterIdsBySet = listVoterIdsBySet();
+    voterIds = scope.getAllVoters().listIds();
     electionGraceEndMs = context.clock().getNowMs() + ELECTION_GRACE_MS;
-    smallQuorumCheck = new SmallQuorumCheck(context, replica, coverage);
-    prober = new Prober(context, replica, this::recordProbeAnswer);
+    smallQuorumCheck = new SmallQuorumCheck(context, replica, scope, coverage);
+    prober = new Prober(context, replica, scope);
     preVotes = context.createTracker(OutboundRequest.Lane.CONTROL);
     if (isLocalLogForced()) {
       forcedEnd = context.log().getEnd();
     }
     // No record exists before the first election.
     if (epochFloor == 0) {
-      voterIds.forEach(id -> logEndBounds.put(id, LogPosition.ORIGIN));
+      voterIds.forEach(id -> logEndBounds.put(id, new Bound(LogPosition.ORIGIN, false)));
     }
   }
 
@@ -84,9 +97,9 @@ final class LogSurvey {
     return epochFloor;
   }
 
-  /** Returns whether the log now names other voters than those that were surveyed. */
+  /** Returns whether the scope now has other voters than those that were surveyed. */
   boolean hasOtherVoters() {
-    return !context.getVoterSet().listIds().equals(voterIds);
+    return !listVoterIdsBySet().equals(voterIdsBySet);
   }
 
   /** Returns whether any later voter set must be known to one of the surveyed voters. */
@@ -127,7 +140,7 @@ final class LogSurvey {
     if (!voterIds.contains(vote.replicaId())) {
       return;
     }
-    recordLogEndBound(vote.replicaId(), vote.replicaEpoch(), getLogEnd(vote));
+    recordLogEndBound(vote.replicaId(), vote.replicaEpoch(), new Bound(getLogEnd(vote), false));
     if (vote.preVote()) {
       leaderlessIds.add(vote.replicaId());
     }
@@ -154,9 +167,17 @@ final class LogSurvey {
         && !coverage.hasIntactVoterInEveryMajority(this::getEvidence)) {
       return "waiting for a leader, because this node has lost data and too few intact voters answer; if none can come back, run towline quorum recover";
     }
-    context.getVoterSet().voters().forEach(this::publishLogEnd);
+    // The voters would take an observer's pre-vote for a sign of a later voter set.
+    if (voterIds.contains(context.config().localId())) {
+      scope.getAllVoters().voters().forEach(this::publishLogEnd);
+    }
     LogPosition floor = findLogFloor();
-    prober.probeVoters(_ -> floor == null || coveredEnd.compareTo(floor) < 0);
+    prober.probeVoters(
+        _ -> floor == null || coveredEnd.compareTo(floor) < 0, this::recordProbeAnswer);
+    if (!listUnknownCandidateIds().isEmpty()) {
+      return "waiting for a leader, because controllers %s have later logs and are not among the voters %s; add them to controller.quorum.bootstrap.servers"
+          .formatted(listUnknownCandidateIds(), voterIds);
+    }
     if (floor != null) {
       return "waiting for a leader whose log reaches %s; if none is elected, %s"
           .formatted(floor, OperatorAdvice.getNextStep(replica));
@@ -178,7 +199,21 @@ final class LogSurvey {
     preVotes.cancel();
   }
 
+  private List<List<Integer>> listVoterIdsBySet() {
+    return scope.listVoterSets().stream().map(VoterSet::listIds).toList();
+  }
+
+  /** Returns the nodes whose campaign shows a voter set that no surveyed log has. */
+  private List<Integer> listUnknownCandidateIds() {
+    return isForced()
+        ? List.of()
+        : scope.listUnknownCandidateIds(getMaxPosition(getHighestBound(), context.log().getEnd()));
+  }
+
   private @Nullable LogPosition findLogFloor() {
+    if (!listUnknownCandidateIds().isEmpty()) {
+      return null;
+    }
     LogPosition highest = getHighestBound();
     boolean isNewQuorum = replica.hasEmptyUnverifiedLog() && highest.endOffset() == 0;
     return coverage.isSufficient(this::getEvidence)
@@ -192,12 +227,13 @@ final class LogSurvey {
    * majority must have reported that it has none.
    */
   private void leaveEpochFloor() {
+    VoterSet voterSet = scope.listVoterSets().getLast();
     long leaderlessCount =
-        voterIds.stream()
+        voterSet.listIds().stream()
             .filter(id -> id == context.config().localId() || leaderlessIds.contains(id))
             .count();
     if (replica.getEpoch() == epochFloor
-        && leaderlessCount >= context.getVoterSet().getMajoritySize()
+        && leaderlessCount >= voterSet.getMajoritySize()
         && context.clock().hasExpired(electionGraceEndMs)) {
       replica.observeLeader(LeaderHint.createLeaderless(epochFloor + 1));
     }
@@ -224,7 +260,7 @@ final class LogSurvey {
               MetadataPartition.findOnly(response.topics(), VoteResponse.Topic::partitions);
           if (answer != null && answer.voteGranted()) {
             leaderlessIds.add(voterId);
-            recordLogEndBound(voterId, answer.leaderEpoch(), logEnd);
+            recordLogEndBound(voterId, answer.leaderEpoch(), new Bound(logEnd, false));
           }
           replica.observeLeader(LeaderHint.read(response, context.config().listenerName()));
         },
@@ -232,54 +268,54 @@ final class LogSurvey {
   }
 
   /**
-   * Any bound covers the forgotten acknowledgements, so the lowest is kept. The origin is replaced,
-   * because a voter also reports it while its log is incomplete.
+   * Any bound covers the forgotten acknowledgements, so the lowest is kept, unless a higher one is
+   * current. The origin is replaced, because a voter also reports it while its log is incomplete.
    */
-  private void recordLogEndBound(int voterId, int epoch, LogPosition bound) {
+  private void recordLogEndBound(int voterId, int epoch, Bound bound) {
     if (epoch > epochFloor) {
       logEndBounds.merge(
           voterId,
           bound,
-          (known, _) -> known.endOffset() == 0 || bound.compareTo(known) < 0 ? bound : known);
+          (known, _) ->
+              known.position.endOffset() == 0
+                      || bound.position.compareTo(known.position) < 0
+                      || (bound.isCurrent && !known.isCurrent)
+                  ? bound
+                  : known);
     }
   }
 
   private void recordProbeAnswer(int voterId, ProbeAnswer answer) {
-    LogPosition logEnd = answer.logEnd();
-    // A current voter that keeps voting for another one sends no pre-vote.
-    if (logEnd != null && !answer.isRecovering()) {
-      recordLogEndBound(voterId, answer.hint().epoch(), logEnd);
+    if (!voterIds.contains(voterId)) {
+      return;
     }
-    if (logEnd != null
-        && (answer.hasVoterIds(context.getVoterSet()) || coversVoterChange(answer))) {
+    LogPosition logEnd = answer.logEnd();
+    if (answer.senderId() < 0 && !answer.isRecovering() && logEnd == null) {
+      stockIds.add(voterId);
+    } else {
+      stockIds.remove(voterId);
+    }
+    // Voters that have all lost their logs must not take each other for a new quorum.
+    if (answer.isEpochDurable() && (logEnd != null || replica.isLogIntact())) {
+      recordLogEndBound(
+          voterId,
+          answer.hint().epoch(),
+          new Bound(logEnd == null ? LogPosition.ORIGIN : logEnd, !answer.isRecovering()));
+    }
+    if (logEnd != null && scope.listVoterSets().stream().anyMatch(answer::hasVoterIds)) {
       coveredEnd = getMaxPosition(coveredEnd, logEnd);
     }
   }
 
-  /**
-   * Returns whether {@code answer} has one voter change that this survey covers: a commit of that
-   * voter set, or of the next one, needs at least half of the surveyed voters that remain. That
-   * does not hold after an addition to an odd number of voters, or for a set of one or two. It
-   * applies only after a power loss of all: beside a current voter, the recovering ones may be a
-   * minority that was restored.
-   */
-  private boolean coversVoterChange(ProbeAnswer answer) {
-    VoterSet voterSet = context.getVoterSet();
-    return voterSet.size() >= MIN_VOTER_COUNT_FOR_CHANGE
-        && !coverage.wasAnyVoterInitiallyCurrent()
-        && epochs.areAllVotersIntact()
-        && coverage.listIdsBelow(this::getEvidence, Evidence.INTACT).isEmpty()
-        && (answer.lacksOneVoterOf(voterSet)
-            || (voterSet.size() % 2 == 0 && answer.addsOneVoterTo(voterSet)));
-  }
-
-  /** A pre-vote does not show whether its sender is recovering, so none counts as CURRENT. */
   private Evidence getEvidence(int voterId) {
-    LogPosition bound = logEndBounds.get(voterId);
+    Bound bound = logEndBounds.get(voterId);
     if (bound == null) {
       return Evidence.NO_ANSWER;
     }
-    return bound.endOffset() > 0 ? Evidence.INTACT : Evidence.NO_HISTORY;
+    if (bound.position.endOffset() == 0) {
+      return Evidence.NO_HISTORY;
+    }
+    return bound.isCurrent || stockIds.contains(voterId) ? Evidence.CURRENT : Evidence.INTACT;
   }
 
   private boolean isLocalLogForced() {
@@ -291,10 +327,12 @@ final class LogSurvey {
   }
 
   private LogPosition getHighestBound() {
-    return logEndBounds.values().stream().reduce(forcedEnd, LogSurvey::getMaxPosition);
+    return logEndBounds.values().stream()
+        .map(Bound::position)
+        .reduce(forcedEnd, LogSurvey::getMaxPosition);
   }
 
-  private static LogPosition getLogEnd(VoteRequest.Partition vote) {
+  static LogPosition getLogEnd(VoteRequest.Partition vote) {
     return new LogPosition(vote.lastOffset(), vote.lastOffsetEpoch());
   }
 

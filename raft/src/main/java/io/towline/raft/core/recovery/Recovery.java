@@ -1,9 +1,12 @@
 package io.towline.raft.core.recovery;
 
+import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.quorum.VoteRequest;
+import io.towline.raft.QuorumSettings;
 import io.towline.raft.core.io.DiskTask;
 import io.towline.raft.core.io.StoredState;
 import io.towline.raft.core.io.WitnessCheck;
+import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.RecoveryPhase;
 import io.towline.raft.core.model.Witness;
 import io.towline.raft.core.recovery.RecoveryState.CatchingUp;
@@ -15,6 +18,8 @@ import io.towline.raft.core.state.Follower;
 import io.towline.raft.core.state.Replica;
 import io.towline.raft.core.state.ReplicaContext;
 import io.towline.raft.core.wire.LeaderHint;
+import io.towline.raft.core.wire.QuorumRequests;
+import java.net.InetSocketAddress;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,14 +31,14 @@ public final class Recovery {
 
   private final ReplicaContext context;
   private final Replica replica;
-  private final boolean isWitnessInMemory;
+
   private RecoveryState state = new Current();
   private long nextLogMs = LOG_INTERVAL_MS;
 
   public Recovery(ReplicaContext context, Replica replica, StoredState stored) {
     this.context = context;
     this.replica = replica;
-    isWitnessInMemory = stored.isWitnessInMemory();
+
     if (!context.config().canVote()) {
       return;
     }
@@ -54,6 +59,10 @@ public final class Recovery {
 
   /** Records the evidence in {@code vote}, and returns whether the disk lets this node grant it. */
   public boolean evaluateVoteRequest(VoteRequest.Partition vote) {
+    SurveyScope scope = findScope();
+    if (scope != null) {
+      scope.recordCandidate(vote.replicaId(), LogSurvey.getLogEnd(vote));
+    }
     return switch (state) {
       case Verifying _, Surveying _ -> false;
       case Unconfirmed(EpochSurvey _, LogSurvey logs, LeaderCatchUp _) -> {
@@ -69,10 +78,37 @@ public final class Recovery {
     };
   }
 
+  /** Records the address in a request from {@link QuorumRequests#buildProbeWithAddress}. */
+  public void recordSenderAddress(FetchRequest request) {
+    SurveyScope scope = findScope();
+    if (scope == null
+        || request.rackId().isEmpty()
+        || !context.config().clusterId().equals(request.clusterId())) {
+      return;
+    }
+    try {
+      InetSocketAddress address = QuorumSettings.parseAddress(request.rackId());
+      scope.recordEndpoint(
+          new Endpoint(
+              context.config().listenerName(), address.getHostString(), address.getPort()));
+    } catch (IllegalArgumentException e) {
+      LOG.debug("Ignoring a rack id that is not an address", e);
+    }
+  }
+
   public void poll() {
     for (RecoveryState next = findNextState(); next != null; next = findNextState()) {
       state = next;
     }
+  }
+
+  private @Nullable SurveyScope findScope() {
+    return switch (state) {
+      case Surveying surveying -> surveying.epochs().getScope();
+      case Unconfirmed unconfirmed -> unconfirmed.epochs().getScope();
+      case CatchingUp catchingUp -> catchingUp.epochs().getScope();
+      case Verifying _, Current _ -> null;
+    };
   }
 
   /** Does the work of the state, and returns its successor, or null while it waits. */
@@ -80,9 +116,7 @@ public final class Recovery {
     boolean isRecovering = replica.getRecoveryPhase().isRecovering();
     return switch (state) {
       case Verifying _, Current _ when isRecovering ->
-          new Surveying(
-              new EpochSurvey(context, replica, isWitnessInMemory),
-              new LeaderCatchUp(context, replica));
+          new Surveying(new EpochSurvey(context, replica), new LeaderCatchUp(context, replica));
       case Verifying(StartupCheck check) -> check.poll() ? becomeCurrent(null) : null;
       case Surveying surveying -> pollSurveying(surveying);
       case Unconfirmed unconfirmed -> pollUnconfirmed(unconfirmed);

@@ -1,7 +1,6 @@
 package io.towline.raft.core.recovery;
 
 import io.towline.raft.LogPosition;
-import io.towline.raft.core.io.OutboundRequest;
 import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.state.Replica;
 import io.towline.raft.core.state.ReplicaContext;
@@ -11,8 +10,8 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Rules out that a dynamic quorum of one or two has grown. This node can have added a voter and
- * committed with it, unknown to the other member, so no survey of the voters shows that.
+ * Rules out that a dynamic quorum of one or two has grown. All its members can be a restored
+ * minority of the later quorum, so no survey of them shows that.
  */
 final class SmallQuorumCheck {
 
@@ -20,39 +19,39 @@ final class SmallQuorumCheck {
   private final Replica replica;
   private final Coverage coverage;
   private final Prober prober;
+  private final int voterCount;
   private final boolean isSmall;
 
   /** By request id, the bootstrap servers that have not confirmed the voter set. */
   private final Map<Integer, Endpoint> unconfirmedServers = new TreeMap<>();
 
-  SmallQuorumCheck(ReplicaContext context, Replica replica, Coverage coverage) {
+  SmallQuorumCheck(ReplicaContext context, Replica replica, SurveyScope scope, Coverage coverage) {
     this.context = context;
     this.replica = replica;
     this.coverage = coverage;
-    prober = new Prober(context, replica, this::recordAnswer);
-    int voterCount = context.getVoterSet().size();
+    prober = new Prober(context, replica, scope);
+    voterCount = scope.listVoterSets().getLast().size();
     isSmall =
         context.log().getVoterHistory().kraftVersion() > 0
             && voterCount <= 2
             && context.isVoter()
             && !replica.hasEmptyUnverifiedLog();
-    // An added voter is expected to be a bootstrap server, so only a longer list is probed.
+    // AdditionRules lets a sole voter add another only if its list is longer.
     List<Endpoint> servers = context.config().bootstrapServers();
     if (isSmall && servers.size() > voterCount) {
-      servers.forEach(server ->
-          unconfirmedServers.put(
-              OutboundRequest.FIRST_BOOTSTRAP_ID - unconfirmedServers.size(), server));
+      unconfirmedServers.putAll(scope.getOtherEndpoints());
+      unconfirmedServers.values().retainAll(servers);
     }
   }
 
   /**
-   * The absence timeout gives a leader outside {@code bootstrapServers} time to send
-   * BeginQuorumEpoch.
+   * Fewer than {@code voterCount} unconfirmed servers cannot be half of a later quorum. The absence
+   * timeout gives a leader outside {@code bootstrapServers} time to send BeginQuorumEpoch.
    */
   boolean hasPassed() {
     return !isSmall
         || (replica.isLogIntact()
-            && unconfirmedServers.isEmpty()
+            && unconfirmedServers.size() < voterCount
             && coverage.hasAbsenceTimeoutExpired());
   }
 
@@ -61,10 +60,11 @@ final class SmallQuorumCheck {
     if (!replica.isLogIntact()) {
       return "waiting for a leader, because this node has lost data that may have added a voter; if no other controller can lead, run towline quorum recover";
     }
-    if (unconfirmedServers.isEmpty()) {
+    if (unconfirmedServers.size() < voterCount) {
       return "waiting briefly for a leader outside the voters " + context.getVoterSet().listIds();
     }
-    unconfirmedServers.forEach(prober::probeNode);
+    unconfirmedServers.forEach((requestId, server) ->
+        prober.probeNode(requestId, server, answer -> recordAnswer(requestId, answer)));
     return "waiting for bootstrap servers %s to confirm the voters %s; if they cannot, %s"
         .formatted(
             unconfirmedServers.values().stream()
@@ -82,7 +82,8 @@ final class SmallQuorumCheck {
     LogPosition logEnd = answer.logEnd();
     boolean hasNoLaterRecord =
         logEnd == null ? answer.isRecovering() : logEnd.compareTo(context.log().getEnd()) <= 0;
-    if (hasNoLaterRecord || answer.hasVoterIds(context.getVoterSet())) {
+    // The scope adopts listed voters, which restarts the survey.
+    if (hasNoLaterRecord || answer.listsVoters() || answer.hasVoterIds(context.getVoterSet())) {
       unconfirmedServers.remove(requestId);
     }
   }

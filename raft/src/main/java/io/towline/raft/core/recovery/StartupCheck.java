@@ -1,6 +1,5 @@
 package io.towline.raft.core.recovery;
 
-import io.towline.protocol.message.quorum.DescribeQuorumResponse;
 import io.towline.raft.core.io.OutboundRequest;
 import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.RecoveryPhase;
@@ -10,8 +9,8 @@ import io.towline.raft.core.runtime.RequestTracker;
 import io.towline.raft.core.state.Replica;
 import io.towline.raft.core.state.ReplicaContext;
 import io.towline.raft.core.wire.LeaderHint;
-import io.towline.raft.core.wire.QuorumRequests;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks the reachable voters whether their leader remembers more records than the local log has.
@@ -38,13 +37,8 @@ final class StartupCheck {
       Endpoint endpoint = context.findPeerEndpoint(voter);
       if (endpoint != null) {
         pendingCount++;
-        requests.send(
-            voter.nodeId(),
-            endpoint,
-            QuorumRequests.DESCRIBE_QUORUM,
-            DescribeQuorumResponse.class,
-            this::handleResponse,
-            _ -> pendingCount--);
+        QuorumDescription.requestDescription(
+            context, requests, voter.nodeId(), endpoint, this::handleDescription);
       }
     }
   }
@@ -62,9 +56,8 @@ final class StartupCheck {
     return true;
   }
 
-  private void handleResponse(DescribeQuorumResponse response) {
+  private void handleDescription(@Nullable QuorumDescription description) {
     pendingCount--;
-    QuorumDescription description = QuorumDescription.read(response);
     if (description == null
         || description.epoch() < replica.getEpoch()
         || replica.getRecoveryPhase() != RecoveryPhase.VERIFYING) {

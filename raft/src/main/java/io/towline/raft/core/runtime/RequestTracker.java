@@ -33,6 +33,10 @@ public final class RequestTracker {
     this.retryBackoffMs = retryBackoffMs;
   }
 
+  public OutboundRequest.Lane getLane() {
+    return lane;
+  }
+
   public boolean isReady(int nodeId) {
     Peer peer = peers.get(nodeId);
     return peer == null || (!peer.isInFlight && clock.hasExpired(peer.retryMs));

@@ -92,9 +92,14 @@ public final class Leader implements Role {
     otherVoters = tracked;
   }
 
-  /** Advances the high watermark. The leader counts itself only up to {@code durableOffset}. */
-  public void updateHighWatermark(long durableOffset) {
-    long majorityOffset = getMajorityValue(durableOffset, VoterProgress::getMatchOffset);
+  /**
+   * Advances the high watermark. The leader counts itself only up to {@code durableOffset}.
+   *
+   * @param uncountedId a voter whose acknowledgements do not count, or -1
+   */
+  public void updateHighWatermark(long durableOffset, int uncountedId) {
+    long majorityOffset =
+        getMajorityValue(durableOffset, VoterProgress::getMatchOffset, uncountedId);
     // A majority does not protect records of earlier epochs until one of this epoch follows them:
     // a voter with a later last epoch could still win and overwrite them.
     if (majorityOffset > epochStartOffset && majorityOffset > highWatermark) {
@@ -103,8 +108,8 @@ public final class Leader implements Role {
   }
 
   /** Returns the latest time since which a majority has been in contact. */
-  public long getMajorityContactMs(long nowMs) {
-    return getMajorityValue(nowMs, VoterProgress::getLastContactMs);
+  public long getMajorityContactMs(long nowMs, int uncountedId) {
+    return getMajorityValue(nowMs, VoterProgress::getLastContactMs, uncountedId);
   }
 
   /** Begins to confirm that this node still leads, and returns the number of that round. */
@@ -147,5 +152,13 @@ public final class Leader implements Role {
     }
     Arrays.sort(values);
     return values[values.length - voterSet.getMajoritySize()];
+  }
+
+  /** The same, but the voter {@code uncountedId} has reached no value. */
+  private long getMajorityValue(
+      long localValue, ToLongFunction<VoterProgress> getValue, int uncountedId) {
+    return getMajorityValue(
+        localKey.nodeId() == uncountedId ? -1 : localValue,
+        voter -> voter.getKey().nodeId() == uncountedId ? -1 : getValue.applyAsLong(voter));
   }
 }

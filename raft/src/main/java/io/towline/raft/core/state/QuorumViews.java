@@ -48,6 +48,7 @@ final class QuorumViews {
         recoveryStatus,
         replica.isLogIntact()
             && (replica.getRecoveryPhase().isRecovering() || !context.outbox().isWithholding()),
+        !context.outbox().isWithholding(),
         !replica.isLeaderAvailable() && context.disk().getStallMs() >= SLOW_WRITE_MS);
   }
 

@@ -198,6 +198,11 @@ public final class VoterChanges {
       String message = VoterChangeMessages.describeDuplicateVoter(key, voterSet);
       return new Outcome(ErrorCode.DUPLICATE_VOTER, message);
     }
+    String configError = isAddition ? AdditionRules.findConfigError(context) : null;
+    if (configError != null) {
+      return new Outcome(
+          ErrorCode.INVALID_REQUEST, VoterChangeMessages.describeAbortedAddition(key, configError));
+    }
     if (!isAddition && (!voterSet.contains(key) || voterSet.size() == 1)) {
       String message = VoterChangeMessages.describeUnknownVoter(key, voterSet);
       return new Outcome(ErrorCode.VOTER_NOT_FOUND, message);
@@ -214,6 +219,8 @@ public final class VoterChanges {
             .filter(feature -> feature.name().equals(KRAFT_VERSION_FEATURE))
             .filter(f -> f.minVersion() <= kraftVersion && kraftVersion <= f.maxVersion())
             .findFirst();
+    List<Integer> laggingIds =
+        AdditionRules.listLaggingVoterIds(change.leader, context.log().getVoterHistory());
     if (response.errorCode() != ErrorCode.NONE.code()) {
       abortAddition(change, key, "it answered " + ErrorCode.forCode(response.errorCode()));
     } else if (range.isEmpty()) {
@@ -224,6 +231,12 @@ public final class VoterChanges {
               ErrorCode.INVALID_REQUEST, VoterChangeMessages.describeAbortedAddition(key, reason)));
     } else if (!isCaughtUp(key)) {
       abortAddition(change, key, "it is lagging behind");
+    } else if (!laggingIds.isEmpty()) {
+      abortAddition(
+          change,
+          key,
+          "voters %s have not fetched the current voter set. Start or remove them."
+              .formatted(laggingIds));
     } else if (change.equals(pending) && change.leader.equals(replica.getRole())) {
       LOG.info("Adding voter {}", key);
       List<Endpoint> endpoints = Listeners.toEndpoints(request.listeners());

@@ -3,21 +3,37 @@ package io.towline.raft.core.wire;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.raft.LogPosition;
+import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.QuorumView;
+import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.model.VoterSet;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The response to {@link QuorumRequests#buildProbe}. It always has an error, so no other reader
- * uses the fields in which a Towline voter describes its log.
+ * uses the fields in which a Towline controller describes itself.
  *
+ * @param senderId -1 from stock and from releases up to 0.2.0
+ * @param isEpochDurable whether the sender states that it has stored the epoch of {@code hint}
  * @param logEnd null if the sender's log is not intact, or if the sender does not describe it
  * @param voterSetHash the hash of the voter ids at {@code logEnd}, or -1
+ * @param dynamicVoters the voters at {@code logEnd}, without directory ids; empty if they are
+ *     static or not described
  */
 public record ProbeAnswer(
-    LeaderHint hint, boolean isRecovering, @Nullable LogPosition logEnd, long voterSetHash) {
+    int senderId,
+    LeaderHint hint,
+    boolean isRecovering,
+    boolean isEpochDurable,
+    @Nullable LogPosition logEnd,
+    long voterSetHash,
+    VoterSet dynamicVoters) {
   private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+  /** Distinguishes the voters in {@code nodeEndpoints} from the entry of the leader. */
+  private static final String VOTER_RACK = "voter";
 
   /** Returns null if the whole request was refused. */
   public static @Nullable ProbeAnswer read(FetchResponse response, String listenerName) {
@@ -28,35 +44,58 @@ public record ProbeAnswer(
     FetchResponse.Partition partition = response.responses().getFirst().partitions().getFirst();
     FetchResponse.DivergingEpoch end = partition.divergingEpoch();
     return new ProbeAnswer(
+        partition.preferredReadReplica(),
         hint,
         partition.errorCode() == ErrorCode.BROKER_NOT_AVAILABLE.code(),
+        partition.highWatermark() == hint.epoch(),
         end.epoch() < 0 ? null : new LogPosition(end.endOffset(), end.epoch()),
-        partition.lastStableOffset());
+        partition.lastStableOffset(),
+        new VoterSet(
+            response.nodeEndpoints().stream()
+                .filter(node -> VOTER_RACK.equals(node.rack()))
+                .map(node ->
+                    Voter.createStatic(
+                        node.nodeId(), new Endpoint(listenerName, node.host(), node.port())))
+                .toList()));
   }
 
-  /** Returns the error {@code response} with the log end and the voter set of {@code view}. */
-  public static FetchResponse describeLog(FetchResponse response, QuorumView view) {
+  /** Returns the error {@code response} with the id of its sender and the state in {@code view}. */
+  public static FetchResponse describeSender(
+      FetchResponse response, int senderId, QuorumView view, String listenerName) {
     FetchResponse.Topic topic = response.responses().getFirst();
     FetchResponse.Partition partition = topic.partitions().getFirst();
     var described =
         new FetchResponse.Partition(
             partition.partitionIndex(),
             partition.errorCode(),
-            partition.highWatermark(),
-            /* lastStableOffset= */ hashVoterIds(view.voterSet()),
+            /* highWatermark= */ view.isEpochDurable() ? view.epoch() : -1,
+            /* lastStableOffset= */ view.canReportLog() ? hashVoterIds(view.voterSet()) : -1,
             partition.logStartOffset(),
             partition.abortedTransactions(),
-            partition.preferredReadReplica(),
+            /* preferredReadReplica= */ senderId,
             partition.records(),
-            new FetchResponse.DivergingEpoch(view.log().end().epoch(), view.log().endOffset()),
+            view.canReportLog()
+                ? new FetchResponse.DivergingEpoch(view.log().end().epoch(), view.log().endOffset())
+                : FetchResponse.DivergingEpoch.NONE,
             partition.currentLeader(),
             partition.snapshotId());
+    var nodes = new ArrayList<>(response.nodeEndpoints());
+    if (view.canReportLog() && view.voterHistory().kraftVersion() > 0) {
+      for (Voter voter : view.voterSet().voters()) {
+        Endpoint endpoint = Endpoint.find(voter.endpoints(), listenerName);
+        if (endpoint != null) {
+          nodes.add(
+              new FetchResponse.NodeEndpoint(
+                  voter.nodeId(), endpoint.host(), endpoint.port(), VOTER_RACK));
+        }
+      }
+    }
     return new FetchResponse(
         response.throttleTimeMs(),
         response.errorCode(),
         response.sessionId(),
         List.of(new FetchResponse.Topic(topic.topic(), topic.topicId(), List.of(described))),
-        response.nodeEndpoints());
+        nodes);
   }
 
   /** Returns whether the sender's log names the same node ids as {@code voterSet}. */
@@ -64,22 +103,16 @@ public record ProbeAnswer(
     return logEnd != null && voterSetHash == hashVoterIds(voterSet);
   }
 
-  /** Returns whether the sender's log names all node ids of {@code voterSet} except one. */
-  public boolean lacksOneVoterOf(VoterSet voterSet) {
-    return voterSet.listIds().stream().anyMatch(id -> hasVoterIds(voterSet.without(id)));
-  }
-
-  /** Returns whether the sender's log names the node ids of {@code voterSet} and one more. */
-  public boolean addsOneVoterTo(VoterSet voterSet) {
-    long difference = (voterSetHash - hashVoterIds(voterSet)) & Long.MAX_VALUE;
-    return logEnd != null && difference == hashVoterId((int) difference);
+  /** Returns whether {@code dynamicVoters} has every voter of the sender's log. */
+  public boolean listsVoters() {
+    return dynamicVoters.size() > 0 && hasVoterIds(dynamicVoters);
   }
 
   private static long hashVoterIds(VoterSet voterSet) {
     return voterSet.listIds().stream().mapToLong(ProbeAnswer::hashVoterId).sum() & Long.MAX_VALUE;
   }
 
-  /** The low 32 bits are {@code nodeId}, so that the difference of two sums shows an added id. */
+  /** Release 0.2.0 computes the same value. */
   private static long hashVoterId(int nodeId) {
     long product = (nodeId + 1L) * HASH_MULTIPLIER;
     long mixed = ((product ^ (product >>> Integer.SIZE)) * HASH_MULTIPLIER) >>> Integer.SIZE;

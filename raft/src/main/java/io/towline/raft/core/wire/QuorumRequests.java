@@ -102,17 +102,26 @@ public final class QuorumRequests {
   public FetchRequest buildFetch(
       ReplicaKey sender, int epoch, LogPosition logEnd, long highWatermark) {
     int maxWaitMs = sender.equals(ANONYMOUS) ? ANONYMOUS_MAX_WAIT_MS : FETCH_MAX_WAIT_MS;
-    return buildFetch(sender, epoch, logEnd, highWatermark, maxWaitMs, HealthReport.NONE);
+    return buildFetch(sender, epoch, logEnd, highWatermark, maxWaitMs, HealthReport.NONE, "");
   }
 
   /** Returns a Fetch that every role answers at once with its epoch and leader. */
   public FetchRequest buildProbe() {
-    return buildFetch(ANONYMOUS, 0, LogPosition.ORIGIN, -1, 0, HealthReport.NONE);
+    return buildFetch(ANONYMOUS, 0, LogPosition.ORIGIN, -1, 0, HealthReport.NONE, "");
+  }
+
+  /**
+   * Returns a probe whose rack id is this node's address, which the receiver's voter set may lack.
+   */
+  public FetchRequest buildProbeWithAddress() {
+    Endpoint local = Endpoint.find(config.localEndpoints(), config.listenerName());
+    String address = local == null ? "" : local.host() + ":" + local.port();
+    return buildFetch(ANONYMOUS, 0, LogPosition.ORIGIN, -1, 0, HealthReport.NONE, address);
   }
 
   /** Returns a probe that names its sender. Epoch 0 has no leader, so it acknowledges nothing. */
   public FetchRequest buildHealthProbe(HealthReport report) {
-    return buildFetch(config.localKey(), 0, LogPosition.ORIGIN, -1, 0, report);
+    return buildFetch(config.localKey(), 0, LogPosition.ORIGIN, -1, 0, report, "");
   }
 
   public FetchSnapshotRequest buildFetchSnapshot(
@@ -137,7 +146,8 @@ public final class QuorumRequests {
       LogPosition logEnd,
       long highWatermark,
       int maxWaitMs,
-      HealthReport report) {
+      HealthReport report,
+      String rackId) {
     var partition =
         new FetchRequest.Partition(
             MetadataPartition.INDEX,
@@ -159,7 +169,7 @@ public final class QuorumRequests {
         /* sessionEpoch= */ -1,
         List.of(new FetchRequest.Topic("", Uuid.METADATA_TOPIC_ID, List.of(partition))),
         List.of(),
-        /* rackId= */ "",
+        rackId,
         config.clusterId(),
         new FetchRequest.ReplicaState(sender.nodeId(), -1));
   }

@@ -1,0 +1,10 @@
+# Q-5: recovery counts one peer twice
+
+- **Found by:** an independent test of the quorum.
+- **Symptom:** A lagging voter answered at an absent voter's address too, and was elected without a committed record.
+- **Cause:** The answer to a probe did not name its sender.
+- **Fix:** It does now, and counts for that node. An answer without a name, from stock or release 0.2.0, gives no log end; such a voter
+  reports that in a pre-vote, which names it.
+- **Test:** `VoterAddressTest.voterAtTwoAddressesCountsOnce`.
+- **Cost:** The answer uses three more fields of a Fetch error response.
+- **Same kind:** Q-18. An answer without a name still counts for the epoch of the voter whose address it has.

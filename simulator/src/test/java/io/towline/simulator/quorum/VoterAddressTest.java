@@ -1,0 +1,95 @@
+package io.towline.simulator.quorum;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.message.fetch.FetchRequest;
+import io.towline.protocol.message.fetch.FetchResponse;
+import io.towline.protocol.message.quorum.DescribeQuorumRequest;
+import io.towline.protocol.message.quorum.DescribeQuorumResponse;
+import io.towline.raft.core.model.RecoveryPhase;
+import io.towline.raft.core.wire.QuorumRequests;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Recovery while addresses lead to other nodes than the voter set says. */
+class VoterAddressTest {
+  @Test
+  void voterAtTwoAddressesCountsOnce() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(3));
+    QuorumNode holder = quorum.getLeader();
+    QuorumNode replaced = quorum.getFollowers().getFirst();
+    QuorumNode lagging = quorum.getFollowers().getLast();
+    quorum.waitForConvergence();
+    lagging.kill();
+    quorum.commitRecord();
+    holder.kill();
+    replaced.reformat(true);
+
+    quorum.network.assignHostName(holder.getEndpoint().host(), lagging.getMachine());
+    replaced.start();
+    lagging.start();
+    quorum.runFor(20_000);
+
+    assertThat(quorum.cluster.findLeader()).isNull();
+    assertThat(replaced.getView().recoveryStatus())
+        .contains("epochs of voters [%d]".formatted(holder.getId()));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, true", "1, false", "3, true", "3, false"})
+  void resumesAfterPowerLossWithOneNewAddress(int movedId, boolean hasBootstrapServers) {
+    ScriptedQuorum quorum = cutPowerOfDynamicQuorum();
+    if (!hasBootstrapServers) {
+      quorum.cluster.getNodes().forEach(QuorumNode::removeBootstrapServers);
+    }
+
+    quorum.cluster.getNode(movedId).changeAddress();
+    quorum.cluster.startAll();
+
+    quorum.waitForConvergence();
+  }
+
+  @Test
+  void forcedRecoveryChangesEveryAddressAfterPowerLoss() {
+    ScriptedQuorum quorum = cutPowerOfDynamicQuorum();
+    quorum.cluster.getNodes().forEach(QuorumNode::changeAddress);
+
+    quorum.cluster.getNode(1).forceRecovery(1, quorum.cluster.getNodes());
+    quorum.cluster.startAll();
+
+    quorum.waitForConvergence();
+  }
+
+  @Test
+  void ignoresLeaderOfAnotherCluster() {
+    var other = new ScriptedQuorum(ClusterSpec.create(3));
+    IntStream.range(0, 10).forEach(_ -> other.waitForConvergence());
+    DescribeQuorumResponse foreign =
+        other.call(other.getLeader(), QuorumRequests.DESCRIBE_QUORUM, DescribeQuorumResponse.class);
+    var quorum = new ScriptedQuorum(ClusterSpec.create(3));
+    QuorumNode restarted = quorum.getFollowers().getFirst();
+    quorum.runFor(100);
+    QuorumServer server = quorum.getLeader().getHost().getServer();
+    var refusal =
+        new FetchResponse(0, ErrorCode.INCONSISTENT_CLUSTER_ID.code(), 0, List.of(), List.of());
+    server.addHandler(FetchRequest.class, call -> call.sendResponse(refusal));
+    server.addHandler(DescribeQuorumRequest.class, call -> call.sendResponse(foreign));
+
+    restarted.kill();
+    restarted.start();
+    quorum.waitUntil(() -> restarted.getView().recoveryPhase() != RecoveryPhase.VERIFYING);
+
+    assertThat(restarted.getView().recoveryPhase()).isEqualTo(RecoveryPhase.CURRENT);
+  }
+
+  private static ScriptedQuorum cutPowerOfDynamicQuorum() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(3).withDynamicVoters(0, false), 0, true);
+    quorum.waitForConvergence();
+    quorum.cluster.getNodes().forEach(QuorumNode::losePower);
+    return quorum;
+  }
+}
