@@ -229,13 +229,16 @@ final class DirectoryLoader {
           "%s is damaged and was left unchanged: %s. This node is the only voter, so no peer can repair it. Restore the directory from a backup."
               .formatted(partitionDirectory, description));
     }
-    LOG.warn(
-        "{} is damaged, so this node will fetch the lost records again: {}",
+    LOG.error(
+        "{} is damaged, so this node will fetch the lost records again, and keeps the affected segments as *.damaged: {}",
         partitionDirectory,
         description);
   }
 
   private void repairFiles(Log log, SnapshotStore snapshots) throws IOException {
+    if (!damage.isEmpty()) {
+      DamagedSegments.copySegments(disk, partitionDirectory, log.getEndOffset());
+    }
     for (LogPosition id : damagedSnapshotIds) {
       Path path = MetadataPaths.getSnapshotPath(partitionDirectory, id);
       disk.rename(path, path.resolveSibling(path.getFileName() + ".damaged"));

@@ -201,6 +201,7 @@ class MetadataDirectoryTest {
     Files.write(segment, bytes);
 
     assertThat(loadState().log().endOffset()).isEqualTo(25);
+    assertThat(getPartitionFile("00000000000000000020.log.25.damaged")).hasBinaryContent(bytes);
     assertThat(loadState().witness().status()).isEqualTo(Witness.Status.INCOMPLETE);
   }
 
