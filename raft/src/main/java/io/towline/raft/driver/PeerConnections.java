@@ -4,12 +4,18 @@ import io.towline.network.Client;
 import io.towline.network.ConnectionException;
 import io.towline.network.RequestSender;
 import io.towline.network.VersionRange;
+import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Request;
+import io.towline.protocol.Response;
+import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.message.quorum.AddRaftVoterRequest;
+import io.towline.protocol.message.quorum.BeginQuorumEpochResponse;
 import io.towline.protocol.message.quorum.VoteRequest;
+import io.towline.protocol.message.quorum.VoteResponse;
 import io.towline.raft.MonotonicClock;
 import io.towline.raft.core.io.OutboundRequest;
 import io.towline.raft.core.model.Endpoint;
+import io.towline.raft.core.wire.ProbeAnswer;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -23,11 +29,14 @@ final class PeerConnections {
    */
   private static final long IDLE_TIMEOUT_MS = 600_000;
 
+  private static final long RECONNECT_INTERVAL_MS = 1000;
+
   private record Key(int nodeId, Endpoint endpoint, OutboundRequest.Lane lane) {}
 
   private static final class Peer {
-    final RequestSender sender;
+    RequestSender sender;
     long expiryMs;
+    long nextReconnectMs = Long.MIN_VALUE;
 
     Peer(RequestSender sender) {
       this.sender = sender;
@@ -44,39 +53,55 @@ final class PeerConnections {
   }
 
   void send(OutboundRequest outbound) {
+    Peer peer = getPeer(outbound);
     var _ =
-        getSender(outbound)
+        peer.sender
             .send(outbound.request(), getRequiredVersions(outbound.request()), outbound.timeoutMs())
-            .whenComplete((response, error) ->
-                raftThread.submit(replica -> {
-                  if (error == null) {
-                    replica.handleResponse(outbound, response);
-                  } else {
-                    replica.handleFailure(outbound, classifyFailure(error));
-                  }
-                }));
+            .whenComplete((response, error) -> {
+              if (error == null && isFromOtherNode(outbound, response)) {
+                reconnect(peer, outbound.endpoint());
+              }
+              raftThread.submit(replica -> {
+                if (error == null) {
+                  replica.handleResponse(outbound, response);
+                } else {
+                  replica.handleFailure(outbound, classifyFailure(error));
+                }
+              });
+            });
   }
 
   void close() {
     peers.values().forEach(peer -> peer.sender.close());
   }
 
-  private RequestSender getSender(OutboundRequest outbound) {
+  private Peer getPeer(OutboundRequest outbound) {
     Endpoint endpoint = outbound.endpoint();
     var key = new Key(outbound.nodeId(), endpoint, outbound.lane());
     long nowMs = MonotonicClock.getMs();
     Peer peer = peers.get(key);
     if (peer == null) {
       closeReplacedPeers(key, nowMs);
-      // A follower always has a Fetch in flight or about to leave, so its failure is signal enough.
-      peer =
-          new Peer(
-              client.createSender(
-                  endpoint.host(), endpoint.port(), raftThread.eventLoop(), _ -> {}));
+      peer = new Peer(createSender(endpoint));
       peers.put(key, peer);
     }
     peer.expiryMs = nowMs + outbound.timeoutMs() + IDLE_TIMEOUT_MS;
-    return peer.sender;
+    return peer;
+  }
+
+  private RequestSender createSender(Endpoint endpoint) {
+    // A follower always has a Fetch in flight or about to leave, so its failure is signal enough.
+    return client.createSender(endpoint.host(), endpoint.port(), raftThread.eventLoop(), _ -> {});
+  }
+
+  /** Replaces a connection that may lead to another node, so that its address is resolved again. */
+  private void reconnect(Peer peer, Endpoint endpoint) {
+    if (MonotonicClock.getMs() >= peer.nextReconnectMs) {
+      peer.nextReconnectMs = MonotonicClock.getMs() + RECONNECT_INTERVAL_MS;
+      RequestSender previous = peer.sender;
+      peer.sender = createSender(endpoint);
+      previous.close();
+    }
   }
 
   /** Closes the idle connections to other endpoints of the node and lane of {@code key}. */
@@ -93,6 +118,39 @@ final class PeerConnections {
           }
           return isReplaced;
         });
+  }
+
+  private static boolean isFromOtherNode(OutboundRequest outbound, Response response) {
+    short otherCluster = ErrorCode.INCONSISTENT_CLUSTER_ID.code();
+    short otherVoter = ErrorCode.INVALID_VOTER_KEY.code();
+    return switch (response) {
+      case FetchResponse fetch ->
+          fetch.errorCode() == otherCluster
+              || fetch.responses().stream()
+                  .flatMap(topic -> topic.partitions().stream())
+                  .anyMatch(partition -> mayBeFromOtherNode(outbound.nodeId(), partition));
+      case VoteResponse vote ->
+          vote.errorCode() == otherCluster
+              || vote.topics().stream()
+                  .flatMap(topic -> topic.partitions().stream())
+                  .anyMatch(partition -> partition.errorCode() == otherVoter);
+      case BeginQuorumEpochResponse begin ->
+          begin.errorCode() == otherCluster
+              || begin.topics().stream()
+                  .flatMap(topic -> topic.partitions().stream())
+                  .anyMatch(partition -> partition.errorCode() == otherVoter);
+      default -> false;
+    };
+  }
+
+  /** A resigned leader also refuses a Fetch while it names {@code nodeId} as the leader. */
+  private static boolean mayBeFromOtherNode(int nodeId, FetchResponse.Partition partition) {
+    int senderId = ProbeAnswer.readSenderId(partition);
+    return nodeId >= 0
+        && (senderId >= 0
+            ? senderId != nodeId
+            : partition.errorCode() == ErrorCode.NOT_LEADER_OR_FOLLOWER.code()
+                && partition.currentLeader().leaderId() == nodeId);
   }
 
   /** Excludes the versions that would silently drop a field that changes the request's meaning. */

@@ -3,12 +3,19 @@ package io.towline.raft.driver;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.EventLoop;
+import io.netty.channel.embedded.EmbeddedChannel;
 import io.towline.network.Client;
 import io.towline.network.ConnectionException;
 import io.towline.network.RequestSender;
 import io.towline.network.VersionRange;
+import io.towline.protocol.Api;
+import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
+import io.towline.protocol.Uuid;
+import io.towline.protocol.message.fetch.FetchRequestBuilder;
+import io.towline.protocol.message.fetch.FetchResponse;
+import io.towline.protocol.message.fetch.FetchResponseBuilder;
 import io.towline.raft.core.io.OutboundRequest;
 import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.wire.QuorumRequests;
@@ -20,6 +27,7 @@ import org.junit.jupiter.api.Test;
 
 class PeerConnectionsTest {
   private final List<String> events = new ArrayList<>();
+  private final CompletableFuture<Response> response = new CompletableFuture<>();
 
   @Test
   void keepsOneConnectionForEachEndpointOfANode() {
@@ -39,7 +47,38 @@ class PeerConnectionsTest {
     assertThat(events).containsExactly("open advertised", "open configured");
   }
 
-  /** Records the life cycle of its senders, which never get a response. */
+  @Test
+  void reconnectsIfAFollowerAnswersAtTheAddressOfItsLeader() {
+    var peers =
+        new PeerConnections(
+            new RecordingClient(),
+            new RaftThread(new EmbeddedChannel().eventLoop(), null, () -> {}));
+    FetchResponse.Partition partition =
+        new FetchResponseBuilder.Partition()
+            .setErrorCode(ErrorCode.NOT_LEADER_OR_FOLLOWER.code())
+            .setCurrentLeader(new FetchResponse.CurrentLeader(1, 7))
+            .build();
+    peers.send(
+        new OutboundRequest(
+            0,
+            1,
+            new Endpoint("CONTROLLER", "leader", 9093),
+            OutboundRequest.Lane.FETCH,
+            new FetchRequestBuilder().build(),
+            2000));
+
+    response.complete(
+        new FetchResponse(
+            0,
+            (short) 0,
+            0,
+            List.of(new FetchResponse.Topic("", Uuid.METADATA_TOPIC_ID, List.of(partition))),
+            List.of()));
+
+    assertThat(events).containsExactly("open leader", "open leader", "close leader");
+  }
+
+  /** Records the life cycle of its senders, which all get {@link #response}. */
   private final class RecordingClient implements Client {
     @Override
     public RequestSender createSender(
@@ -54,7 +93,7 @@ class PeerConnectionsTest {
         @Override
         public <R extends Response> CompletableFuture<R> send(
             Request<R> request, VersionRange versions, int timeoutMs) {
-          return new CompletableFuture<>();
+          return response.thenApply(Api.forRequest(request).responseCodec().type()::cast);
         }
 
         @Override

@@ -44,7 +44,7 @@ public record ProbeAnswer(
     FetchResponse.Partition partition = response.responses().getFirst().partitions().getFirst();
     FetchResponse.DivergingEpoch end = partition.divergingEpoch();
     return new ProbeAnswer(
-        partition.preferredReadReplica(),
+        readSenderId(partition),
         hint,
         partition.errorCode() == ErrorCode.BROKER_NOT_AVAILABLE.code(),
         partition.highWatermark() == hint.epoch(),
@@ -57,6 +57,11 @@ public record ProbeAnswer(
                     Voter.createStatic(
                         node.nodeId(), new Endpoint(listenerName, node.host(), node.port())))
                 .toList()));
+  }
+
+  /** Returns {@link #senderId}, which is -1 in the response to any other Fetch. */
+  public static int readSenderId(FetchResponse.Partition partition) {
+    return partition.preferredReadReplica();
   }
 
   /** Returns the error {@code response} with the id of its sender and the state in {@code view}. */
