@@ -17,8 +17,10 @@ import io.towline.storage.MetaProperties;
 import io.towline.storage.disk.Disk;
 import io.towline.storage.disk.LocalDisk;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -44,14 +46,17 @@ final class TestQuorum implements AutoCloseable {
   private final Path root;
   private final Map<Integer, Integer> ports = new TreeMap<>();
 
+  /** Bound without listening, so that no other socket gets a port while its node is stopped. */
+  private final List<Socket> reservations = new ArrayList<>();
+
   TestQuorum(Path root) throws IOException {
     this.root = root;
     while (ports.size() < CONTROLLER_COUNT) {
-      try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-        if (!ports.containsValue(socket.getLocalPort())) {
-          ports.put(ports.size() + 1, socket.getLocalPort());
-        }
-      }
+      var reservation = new Socket();
+      reservations.add(reservation);
+      reservation.setReuseAddress(true);
+      reservation.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+      ports.put(ports.size() + 1, reservation.getLocalPort());
     }
   }
 
@@ -180,5 +185,12 @@ final class TestQuorum implements AutoCloseable {
     List.copyOf(nodes.values()).reversed().stream()
         .sorted(Comparator.comparing(node -> node.ledEpoch < 0))
         .forEach(TestNode::close);
+    for (Socket reservation : reservations) {
+      try {
+        reservation.close();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
   }
 }
