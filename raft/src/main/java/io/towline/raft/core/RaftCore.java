@@ -36,6 +36,7 @@ import io.towline.raft.core.state.Replica;
 import io.towline.raft.core.state.ReplicaContext;
 import io.towline.raft.core.state.Role;
 import io.towline.raft.core.voters.MembershipClient;
+import io.towline.raft.core.voters.ObserverIdCheck;
 import io.towline.raft.core.voters.QuorumDescriber;
 import io.towline.raft.core.voters.VoterChanges;
 import io.towline.raft.core.voters.VoterUpdates;
@@ -68,6 +69,7 @@ public final class RaftCore extends AbstractReplica {
   private final VoterChanges voterChanges;
   private final VoterUpdates voterUpdates;
   private final MembershipClient membershipClient;
+  private final ObserverIdCheck observerIdCheck;
   private @Nullable QuorumView publishedView;
 
   /** Creates a replica, which may submit disk tasks at once. {@code seed} fixes its timeouts. */
@@ -101,6 +103,7 @@ public final class RaftCore extends AbstractReplica {
     voterChanges = new VoterChanges(context, replica, observers);
     voterUpdates = new VoterUpdates(context, replica, voterChanges);
     membershipClient = new MembershipClient(context, replica);
+    observerIdCheck = new ObserverIdCheck(context, replica);
   }
 
   @Override
@@ -116,6 +119,7 @@ public final class RaftCore extends AbstractReplica {
     do {
       role = replica.getRole();
       recovery.poll();
+      observerIdCheck.poll();
       fetcher.poll();
       campaign.poll();
       leadership.updateHighWatermark();

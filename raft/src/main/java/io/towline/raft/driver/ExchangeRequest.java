@@ -7,12 +7,20 @@ import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.protocol.message.quorum.DescribeQuorumResponse;
 import io.towline.raft.core.io.InboundRequest;
+import java.util.Objects;
 
 /** Presents a network exchange to the consensus core. */
-record ExchangeRequest<Q extends Request<R>, R extends Response>(Exchange<Q, R> exchange)
-    implements InboundRequest {
+record ExchangeRequest<Q extends Request<R>, R extends Response>(
+    Exchange<Q, R> exchange, boolean isFromClient) implements InboundRequest {
   /** Starts the client id of a consensus core, stock's or Towline's. */
   static final String REPLICA_CLIENT_ID_PREFIX = "raft-client-";
+
+  ExchangeRequest(Exchange<Q, R> exchange) {
+    this(
+        exchange,
+        !Objects.requireNonNullElse(exchange.peerClientId(), "")
+            .startsWith(REPLICA_CLIENT_ID_PREFIX));
+  }
 
   @Override
   public Request<?> request() {
@@ -32,12 +40,6 @@ record ExchangeRequest<Q extends Request<R>, R extends Response>(Exchange<Q, R> 
   @Override
   public Object connection() {
     return exchange.connection();
-  }
-
-  @Override
-  public boolean isFromClient() {
-    String clientId = exchange.peerClientId();
-    return clientId == null || !clientId.startsWith(REPLICA_CLIENT_ID_PREFIX);
   }
 
   @Override

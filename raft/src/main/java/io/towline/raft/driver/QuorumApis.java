@@ -24,8 +24,12 @@ import io.towline.protocol.message.quorum.UpdateRaftVoterRequest;
 import io.towline.protocol.message.quorum.UpdateRaftVoterResponseBuilder;
 import io.towline.protocol.message.quorum.VoteRequest;
 import io.towline.protocol.message.quorum.VoteResponse;
+import io.towline.raft.core.fetch.FetchCall;
 import io.towline.raft.fanout.FanOut;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.function.Consumer;
 
 /** Authorizes quorum requests and routes them to the Raft thread or to the observer fan-out. */
@@ -36,6 +40,10 @@ final class QuorumApis {
 
   private final RaftThread raftThread;
   private final FanOut fanOut;
+
+  /** The connections with a probe since their last DescribeQuorum, as only a replica sends it. */
+  private final Set<Object> probingConnections =
+      Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
 
   QuorumApis(RaftThread raftThread, FanOut fanOut) {
     this.raftThread = raftThread;
@@ -48,7 +56,7 @@ final class QuorumApis {
         requirePermission(
             AclOperation.CLUSTER_ACTION,
             new FetchResponse(0, DENIED, 0, List.of(), List.of()),
-            fanOut::handleFetch));
+            this::handleFetch));
     registry.register(
         FetchSnapshotRequest.class,
         requirePermission(
@@ -84,7 +92,7 @@ final class QuorumApis {
         requirePermission(
             AclOperation.DESCRIBE,
             new DescribeQuorumResponse(DENIED, DENIED_MESSAGE, List.of(), List.of()),
-            raftThread::submitRequest));
+            this::handleDescribeQuorum));
     registry.register(
         AddRaftVoterRequest.class,
         requirePermission(
@@ -114,5 +122,21 @@ final class QuorumApis {
   private void handleVoterRequest(Exchange<?, ?> exchange) {
     exchange.connection().moveTo(raftThread.eventLoop());
     raftThread.submitRequest(exchange);
+  }
+
+  private void handleFetch(Exchange<FetchRequest, FetchResponse> exchange) {
+    if (exchange.request().maxWaitMs() == 0
+        && FetchCall.parse(exchange.request(), exchange.version(), exchange.listenerName())
+            .isProbe()) {
+      probingConnections.add(exchange.connection());
+    }
+    fanOut.handleFetch(exchange);
+  }
+
+  private void handleDescribeQuorum(
+      Exchange<DescribeQuorumRequest, DescribeQuorumResponse> exchange) {
+    boolean isFromClient = !probingConnections.remove(exchange.connection());
+    raftThread.submit(
+        replica -> replica.handleRequest(new ExchangeRequest<>(exchange, isFromClient)));
   }
 }

@@ -3,6 +3,8 @@ package io.towline.raft.driver;
 import static io.towline.raft.driver.TestQuorum.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.config.NodeSettings;
+import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.control.VotersRecord;
 import io.towline.protocol.message.fetch.FetchRequest;
@@ -23,6 +25,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -216,6 +219,68 @@ class RaftDriverTest {
     quorum.start(leaderId);
     quorum.commitValues("after");
     quorum.waitUntilAllHaveCommittedValues();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void brokerWithIdOfVoterCompletesNoMajority(boolean isDynamic) throws IOException {
+    quorum.startControllers();
+    quorum.commitValues("first");
+    quorum.waitUntilAllHaveCommittedValues();
+    if (isDynamic) {
+      waitUntil(
+          "the upgrade has committed",
+          () -> {
+            TestNode current = quorum.waitForLeader();
+            return current
+                .driver
+                .upgradeKraftVersion(current.ledEpoch, (short) 1, false)
+                .handle((_, failure) -> failure == null)
+                .join();
+          });
+    }
+    quorum.stop(3);
+    quorum.overrides.putAll(
+        Map.of(
+            "process.roles",
+            "broker",
+            "listeners",
+            "PLAINTEXT://127.0.0.1:0",
+            "controller.quorum.voters",
+            "",
+            "controller.quorum.bootstrap.servers",
+            "127.0.0.1:%d,127.0.0.1:%d".formatted(quorum.getPort(1), quorum.getPort(2))));
+    quorum.start(3);
+    quorum.commitValues("second");
+    quorum.waitUntilAllHaveCommittedValues();
+    TestNode leader = quorum.waitForLeader();
+    quorum.stop(3 - leader.id);
+
+    leader.driver.append(leader.ledEpoch, TestBatches.buildBatch(0, 0, "on one disk"));
+    waitUntil(
+        "the leader resigns or commits",
+        () -> leader.ledEpoch < 0 || leader.getValues().size() > 2);
+
+    assertThat(leader.getValues()).containsExactly("first", "second");
+  }
+
+  @Test
+  void leaderWithoutMajorityDescribesNoQuorumToClientWithIdOfReplica() throws IOException {
+    quorum.startControllers();
+    quorum.commitValues("first");
+    TestNode leader = quorum.waitForLeader();
+    List.copyOf(quorum.nodes.keySet()).stream().filter(id -> id != leader.id).forEach(quorum::stop);
+
+    DescribeQuorumResponse response =
+        leader
+            .network
+            .createClient(NodeSettings.Role.CONTROLLER, "raft-client-9")
+            .createSender("127.0.0.1", quorum.getPort(leader.id))
+            .send(QuorumRequests.DESCRIBE_QUORUM, 30_000)
+            .join();
+
+    assertThat(response.topics().getFirst().partitions().getFirst().errorCode())
+        .isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER.code());
   }
 
   @Test

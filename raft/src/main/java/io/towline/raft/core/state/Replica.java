@@ -42,6 +42,7 @@ public final class Replica {
   private @Nullable String recoveryStatus;
   private @Nullable QuorumView view;
   private boolean isShuttingDown;
+  private boolean isAnonymous;
   private Witness.Status recoveryCause = Witness.Status.CURRENT;
   private boolean hasRecoveryBegunEmpty;
 
@@ -131,9 +132,16 @@ public final class Replica {
     recoveryStatus = status;
   }
 
+  /** Sets whether a leader could take this broker for a voter. */
+  public void setAnonymous(boolean isAnonymous) {
+    this.isAnonymous = isAnonymous;
+  }
+
   /** Returns the key under which the node fetches, which is anonymous if it cannot acknowledge. */
   public ReplicaKey getFetchKey() {
-    return recoveryPhase.canAcknowledge() ? config.localKey() : QuorumRequests.ANONYMOUS;
+    return recoveryPhase.canAcknowledge() && !isAnonymous
+        ? config.localKey()
+        : QuorumRequests.ANONYMOUS;
   }
 
   /** Returns how many voters, not counting the failed leader, have a lower id. */
