@@ -164,7 +164,7 @@ public final class QuorumSettings {
       Setting.defineBoolean(
           "towline.quorum.witness.sync.always",
           true,
-          "Whether a voter uses towline.witness.dir, and syncs its witness there before every acknowledgement. If false, it keeps the witness in memory: that saves one sync in each commit, and after a reboot it votes only once 3 of 3 or 4 of 5 voters run.");
+          "Whether a voter uses towline.witness.dir, and syncs its witness there before every acknowledgement. If false, it keeps the witness in memory: that saves one sync in each commit, and after a reboot it votes only once all voters run, or enough that have not rebooted.");
 
   private QuorumSettings() {}
 }

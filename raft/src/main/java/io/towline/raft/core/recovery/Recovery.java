@@ -1,8 +1,8 @@
 package io.towline.raft.core.recovery;
 
+import io.towline.network.VoterAddresses;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.quorum.VoteRequest;
-import io.towline.raft.QuorumSettings;
 import io.towline.raft.core.io.DiskTask;
 import io.towline.raft.core.io.StoredState;
 import io.towline.raft.core.io.WitnessCheck;
@@ -87,7 +87,7 @@ public final class Recovery {
       return;
     }
     try {
-      InetSocketAddress address = QuorumSettings.parseAddress(request.rackId());
+      InetSocketAddress address = VoterAddresses.parseAddress(request.rackId());
       scope.recordEndpoint(
           new Endpoint(
               context.config().listenerName(), address.getHostString(), address.getPort()));
