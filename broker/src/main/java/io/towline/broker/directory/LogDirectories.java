@@ -44,7 +44,11 @@ public final class LogDirectories {
   private static final int MAX_REDUNDANT_EPOCH_GAP = 500;
 
   /** A copy of a directory under another topic name has the same {@code id}. */
-  private record LogName(PartitionId id, String topic) {}
+  private record LogName(PartitionId id, String topic) {
+    LogName(PartitionLog log) {
+      this(new PartitionId(log.getTopicId(), log.getPartition()), log.getTopic());
+    }
+  }
 
   private final List<DataDirectory> directories;
   private final MemoryPool producerPool;
@@ -165,6 +169,18 @@ public final class LogDirectories {
     logCounts.merge(getDirectory(target).id(), 1, Integer::sum);
   }
 
+  /** Keeps the other log of a failed move until the next start, or the removal of the replica. */
+  synchronized void addUnclaimedLog(ReplicaLog log) {
+    unclaimedLogs.put(new LogName(log.get()), log);
+  }
+
+  public synchronized void deleteUnclaimedLog(PartitionId id, String topic) {
+    ReplicaLog log = unclaimedLogs.remove(new LogName(id, topic));
+    if (log != null) {
+      log.getStore().delete(log.get());
+    }
+  }
+
   /** Deletes the log of a closed replica. */
   public synchronized void deleteLog(PartitionReplica replica) {
     logCounts.merge(getDirectory(replica.getStore()).id(), -1, Integer::sum);
@@ -243,12 +259,7 @@ public final class LogDirectories {
       return false;
     }
     for (ReplicaLog log : logs.values()) {
-      unclaimedLogs.merge(
-          new LogName(
-              new PartitionId(log.get().getTopicId(), log.get().getPartition()),
-              log.get().getTopic()),
-          log,
-          LogDirectories::keepLatestCopy);
+      unclaimedLogs.merge(new LogName(log.get()), log, LogDirectories::keepLatestCopy);
     }
     return true;
   }
@@ -262,7 +273,10 @@ public final class LogDirectories {
                 (PartitionLog log) -> comparesEpochs ? log.getEpochs().getLastEpoch() : 0)
             .thenComparingLong(PartitionLog::getEndOffset)
             .thenComparing(log -> log.getOrigin() != LogOrigin.MISSING_SEGMENTS)
-            .thenComparing(log -> log.getOrigin() == LogOrigin.OWN);
+            .thenComparing(log -> log.getOrigin() == LogOrigin.OWN)
+            // A move's target gets both of these only at the switch.
+            .thenComparingLong(PartitionLog::getStartOffset)
+            .thenComparingLong(PartitionLog::getHighWatermark);
     boolean isFirstLatest = order.compare(first.get(), second.get()) >= 0;
     ReplicaLog latest = isFirstLatest ? first : second;
     ReplicaLog other = isFirstLatest ? second : first;

@@ -7,21 +7,27 @@ import io.towline.broker.partition.Replicas;
 import io.towline.broker.partition.Throttle;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
+import io.towline.storage.log.LogOrigin;
+import io.towline.storage.log.LogPolicy;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.store.LogStore;
+import io.towline.storage.wal.Revision;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Moves replicas between this broker's log directories. A move copies the committed records in the
- * background, then the rest while it switches the replica over. The copy is always a prefix of the
- * original, so after a crash the longer of the two is the right one. Thread-safe.
+ * background. Once those are durable, it copies the rest while it switches the replica over. The
+ * copy is always a prefix of the original, so after a crash the longer of the two is the right one.
+ * The original is not compacted meanwhile, or the copy could miss a tombstone or a transaction
+ * marker. Thread-safe.
  */
 public final class ReplicaMoves {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaMoves.class);
@@ -31,11 +37,20 @@ public final class ReplicaMoves {
   /** A move in progress, and the log that it fills. */
   public record Move(PartitionReplica replica, ReplicaLog source, ReplicaLog target) {}
 
+  /**
+   * The state of a move before its switch.
+   *
+   * @param replacementCount that of the source when the copy was empty
+   * @param caughtUp the copy's revision when it first had all committed records
+   */
+  private record Progress(long replacementCount, @Nullable Revision caughtUp) {}
+
   private final Replicas replicas;
   private final LogDirectories directories;
   private final DirectoryReports reports;
   private final Executor diskExecutor;
   private final Map<PartitionId, Move> moves = new ConcurrentHashMap<>();
+  private boolean isClosed;
 
   public ReplicaMoves(
       Replicas replicas,
@@ -58,96 +73,180 @@ public final class ReplicaMoves {
     if (previous != null && previous.target.getStore().equals(store)) {
       return;
     }
-    if (previous != null && previous.target.get().equals(replica.getLog())) {
+    if (previous != null && isSwitched(previous)) {
       throw new ApiException(
           ErrorCode.KAFKA_STORAGE_ERROR, "The previous move of the replica is being completed");
     }
     cancel(replica.getId());
-    if (!replica.getStore().equals(store) && replica.equals(replicas.find(replica.getId()))) {
-      var move =
-          new Move(
-              replica, replica.getReplicaLog(), replica.getReplicaLog().createMoveTarget(store));
-      moves.put(replica.getId(), move);
-      diskExecutor.execute(() -> copyChunk(move));
-    }
-  }
-
-  /** Abandons a move, if there is one, and deletes the copy that the replica does not use. */
-  public synchronized void cancel(PartitionId id) {
-    Move move = moves.remove(id);
-    if (move != null) {
-      ReplicaLog unused =
-          move.target.get().equals(move.replica.getLog()) ? move.source : move.target;
-      unused.getStore().delete(unused.get());
-    }
-  }
-
-  private void copyChunk(Move move) {
-    Throttle throttle = replicas.getBroker().getMoveThrottle();
-    if (throttle.getDelayMs() > 0) {
-      copyChunkLater(move);
+    if (replica.getStore().equals(store) || !replica.equals(replicas.find(replica.getId()))) {
       return;
     }
-    PartitionLog source = move.source.get();
-    long offset = Math.max(move.target.get().getEndOffset(), source.getStartOffset());
-    try {
-      ByteBuffer batches =
-          source.read(offset, source.getHighWatermark(), throttle.limitBytes(CHUNK_BYTES), true);
-      throttle.recordBytes(batches.remaining());
-      continueMove(move, batches);
-    } catch (IOException e) {
+    if (isClosed || replica.getLog().getOrigin() != LogOrigin.OWN) {
+      throw new ApiException(ErrorCode.REPLICA_NOT_AVAILABLE);
+    }
+    if (!isOnline(store) || !isOnline(replica.getStore())) {
+      throw new ApiException(ErrorCode.KAFKA_STORAGE_ERROR);
+    }
+    var move =
+        new Move(replica, replica.getReplicaLog(), replica.getReplicaLog().createMoveTarget(store));
+    moves.put(replica.getId(), move);
+    move.source.get().setCompactionPaused(true);
+    startCopy(move);
+  }
+
+  /**
+   * Ends a move, if there is one. The log that the replica does not use is deleted, unless it may
+   * be the only durable or readable copy of a record.
+   */
+  public synchronized void cancel(PartitionId id) {
+    Move move = moves.get(id);
+    if (move != null) {
+      removeMove(move, !isSwitched(move) && isOnline(move.source.getStore()));
+    }
+  }
+
+  /** Ends the moves that need {@code store}, which must already be offline. */
+  public synchronized void cancelAll(LogStore store) {
+    for (Move move : moves.values()) {
+      if (move.target.getStore().equals(store) || move.replica.getStore().equals(store)) {
+        LOG.warn("Abandoning the move of {}: {} is offline", move.replica, store.getDirectory());
+        cancel(move.replica.getId());
+      }
+    }
+  }
+
+  /** Leaves one log of each partition, since stock exits on two. It may sync a target. */
+  public synchronized void close() {
+    isClosed = true;
+    for (Move move : moves.values()) {
+      try {
+        if (isSwitched(move)) {
+          move.target.get().flushSegments();
+          move.target.getStore().commit();
+        }
+        removeMove(move, /* deletesUnusedLog= */ true);
+      } catch (IOException e) {
+        abandonMove(move, e);
+      }
+    }
+  }
+
+  private static boolean isSwitched(Move move) {
+    return move.target.get().equals(move.replica.getLog());
+  }
+
+  private boolean isActive(Move move) {
+    return move.equals(moves.get(move.replica.getId()));
+  }
+
+  private boolean isOnline(LogStore store) {
+    return directories.isOnline(directories.getDirectory(store));
+  }
+
+  private void removeMove(Move move, boolean deletesUnusedLog) {
+    moves.remove(move.replica.getId());
+    move.replica.getLog().setCompactionPaused(false);
+    ReplicaLog unused = isSwitched(move) ? move.source : move.target;
+    if (deletesUnusedLog) {
+      unused.getStore().delete(unused.get());
+    } else {
+      directories.addUnclaimedLog(unused);
+    }
+  }
+
+  private synchronized void abandonMove(Move move, IOException cause) {
+    if (isActive(move)) {
       LOG.error(
           "Cannot move {} to {}: {}",
           move.replica,
           move.target.getStore().getDirectory(),
-          e.toString());
+          cause.toString());
       cancel(move.replica.getId());
     }
   }
 
-  private void copyChunkLater(Move move) {
+  private void startCopy(Move move) {
+    var progress = new Progress(move.source.get().getSegments().getReplacementCount(), null);
+    diskExecutor.execute(() -> copyChunk(move, progress));
+  }
+
+  private void copyChunk(Move move, Progress progress) {
+    if (!isActive(move)) {
+      return;
+    }
+    Throttle throttle = replicas.getBroker().getMoveThrottle();
+    if (throttle.getDelayMs() > 0 || move.target.getStore().isOverloaded()) {
+      copyChunkLater(move, progress);
+      return;
+    }
+    PartitionLog source = move.source.get();
+    long offset = Math.max(move.target.get().getEndOffset(), source.getStartOffset());
+    long highWatermark = source.getHighWatermark();
+    try {
+      ByteBuffer batches =
+          source.read(offset, highWatermark, throttle.limitBytes(CHUNK_BYTES), true);
+      throttle.recordBytes(batches.remaining());
+      continueMove(move, progress, batches, highWatermark);
+    } catch (IOException e) {
+      abandonMove(move, e);
+    }
+  }
+
+  private void copyChunkLater(Move move, Progress progress) {
     replicas
         .getBroker()
         .getScheduler()
-        .schedule(() -> diskExecutor.execute(() -> copyChunk(move)), RETRY_BACKOFF_MS);
+        .schedule(() -> diskExecutor.execute(() -> copyChunk(move, progress)), RETRY_BACKOFF_MS);
   }
 
-  private synchronized void continueMove(Move move, ByteBuffer batches) {
-    if (!move.equals(moves.get(move.replica.getId()))) {
+  private synchronized void continueMove(
+      Move move, Progress previous, ByteBuffer batches, long highWatermark) {
+    if (!isActive(move)) {
       return;
     }
-
-    if (!directories.isOnline(directories.getDirectory(move.target.getStore()))
-        || !move.source.hasPrefix(move.target)) {
-      LOG.warn(
-          "Abandoning the move of {}: its target failed or its log was truncated", move.replica);
+    if (!move.source.hasPrefix(move.target)) {
+      LOG.warn("Abandoning the move of {}: its log was truncated", move.replica);
       cancel(move.replica.getId());
       return;
     }
+    PartitionLog target = move.target.get();
+    if (move.source.get().getSegments().getReplacementCount() != previous.replacementCount) {
+      // A repair can bring in the segments of a replica that has compacted more.
+      target.restartAt(0);
+      startCopy(move);
+      return;
+    }
     move.target.appendCopy(move.source, batches);
-    if (move.replica.switchLog(move.target)) {
+    boolean isCaughtUp = !batches.hasRemaining() || target.getEndOffset() >= highWatermark;
+    Progress progress =
+        isCaughtUp && previous.caughtUp == null
+            ? new Progress(previous.replacementCount, target.getRevision())
+            : previous;
+    if (progress.caughtUp != null
+        && target.isDurable(progress.caughtUp)
+        && move.replica.switchLog(move.target)) {
+      move.source.get().setPolicy(LogPolicy.RETAIN_ALL);
       directories.countMove(move.source.getStore(), move.target.getStore());
-      finishWhenDurable(move, move.target.get().getEndOffset());
-    } else if (batches.hasRemaining() && !move.target.getStore().isOverloaded()) {
-      diskExecutor.execute(() -> copyChunk(move));
+      finishWhenDurable(move, target.getRevision());
+    } else if (isCaughtUp) {
+      copyChunkLater(move, progress);
     } else {
-      copyChunkLater(move);
+      diskExecutor.execute(() -> copyChunk(move, progress));
     }
   }
 
-  private synchronized void finishWhenDurable(Move move, long endOffset) {
-    if (!move.equals(moves.get(move.replica.getId()))) {
+  private synchronized void finishWhenDurable(Move move, Revision switched) {
+    if (!isActive(move)) {
       return;
     }
-    PartitionLog target = move.target.get();
-    if (target.getDurableEndOffset() < Math.min(endOffset, target.getEndOffset())) {
+    if (!move.target.get().isDurable(switched)) {
       replicas
           .getBroker()
           .getScheduler()
-          .schedule(() -> finishWhenDurable(move, endOffset), RETRY_BACKOFF_MS);
+          .schedule(() -> finishWhenDurable(move, switched), RETRY_BACKOFF_MS);
       return;
     }
-    cancel(move.replica.getId());
+    removeMove(move, /* deletesUnusedLog= */ true);
     reports.reportDirectory(move.replica);
     LOG.info("Moved {} to {}", move.replica, move.target.getStore().getDirectory());
   }

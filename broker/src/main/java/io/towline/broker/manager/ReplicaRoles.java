@@ -1,5 +1,7 @@
 package io.towline.broker.manager;
 
+import static java.util.Objects.requireNonNull;
+
 import io.towline.broker.directory.DataDirectory;
 import io.towline.broker.directory.DirectoryReports;
 import io.towline.broker.directory.LogDirectories;
@@ -131,9 +133,15 @@ final class ReplicaRoles {
   /** Takes the replicas in a failed directory offline. */
   synchronized void closeDirectory(DataDirectory directory) {
     directories.markOffline(directory);
+    // After this, no replica switches to the directory.
+    moves.cancelAll(requireNonNull(directory.store()));
     replicas.getAll().stream()
         .filter(replica -> replica.getStore().equals(directory.store()))
-        .forEach(replica -> close(replica, ErrorCode.KAFKA_STORAGE_ERROR));
+        .forEach(replica -> {
+          close(replica, ErrorCode.KAFKA_STORAGE_ERROR);
+          // After a move, the controller may still have the source, which is online.
+          directoryReports.reportDirectory(replica);
+        });
     fetchers.commitChanges();
   }
 
@@ -141,6 +149,7 @@ final class ReplicaRoles {
     isClosed = true;
     fetchers.close();
     replicas.getAll().forEach(replica -> close(replica, ErrorCode.NOT_LEADER_OR_FOLLOWER));
+    moves.close();
   }
 
   private void applyChanges(MetadataChanges changes) {
@@ -201,12 +210,14 @@ final class ReplicaRoles {
         directoryReports.reportDirectory(replica);
       }
     } else if (previous != null && previous.hasReplica(broker.getId())) {
-      PartitionReplica replica = replicas.remove(new PartitionId(topic.id(), index));
+      var id = new PartitionId(topic.id(), index);
+      PartitionReplica replica = replicas.remove(id);
       if (replica != null) {
         close(replica, ErrorCode.NOT_LEADER_OR_FOLLOWER);
         moves.cancel(replica.getId());
         directories.deleteLog(replica);
       }
+      directories.deleteUnclaimedLog(id, topic.name());
     }
   }
 

@@ -101,11 +101,11 @@ public final class ReplicaLog {
   /** Extends this copy of {@code source} by {@code batches}, which were read after its end. */
   public void appendCopy(ReplicaLog source, ByteBuffer batches) {
     long startOffset = source.log.getStartOffset();
-    long firstOffset =
-        batches.hasRemaining()
-            ? Math.min(startOffset, RecordBatch.wrap(batches).baseOffset())
-            : startOffset;
-    if (firstOffset > log.getEndOffset()) {
+    long baseOffset =
+        batches.hasRemaining() ? RecordBatch.wrap(batches).baseOffset() : Long.MAX_VALUE;
+    long firstOffset = Math.min(startOffset, baseOffset);
+    // A batch overlaps an empty copy if the source starts inside that batch.
+    if (firstOffset > log.getEndOffset() || baseOffset < log.getEndOffset()) {
       log.restartAt(firstOffset);
     }
     if (batches.hasRemaining()) {
@@ -126,7 +126,7 @@ public final class ReplicaLog {
       if (!tail.hasRemaining() || RecordBatch.split(tail).getLast().endOffset() != endOffset) {
         return false;
       }
-      log.append(tail);
+      appendCopy(source, tail);
     }
     log.setHighWatermark(source.log.getHighWatermark());
     deletePrefix(

@@ -22,10 +22,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TombstoneReplicationTest {
   private static final String LARGE_VALUE = "v".repeat(20_000);
 
-  private final ScriptedCluster cluster = ScriptedCluster.createWithTopic(1);
+  private final ScriptedCluster cluster = new ScriptedCluster(2);
   private final ScriptedBroker third = cluster.getBroker(3);
 
   TombstoneReplicationTest() throws IOException {
+    cluster.createTopic(1, 1, 2, 3);
     cluster.setTopicConfig("cleanup.policy", "compact");
   }
 
@@ -93,6 +94,25 @@ class TombstoneReplicationTest {
       expireTombstones(brokerId);
       assertThat(readKeys(brokerId)).containsExactly("kept");
     }
+  }
+
+  @Test
+  void keepsAKeyDeletedIfItsTombstoneExpiresDuringAMoveBetweenDirectories() throws IOException {
+    writeBatch("deleted=" + LARGE_VALUE);
+    writeBatch("kept=" + LARGE_VALUE);
+    writeBatch("deleted");
+    writeBatch("later=1");
+    third.getReplica(0).getLog().shrinkCache(0);
+    cluster.applyRecord(
+        new ConfigRecord(
+            ConfigResource.BROKER, "3", "replica.alter.log.dirs.io.max.bytes.per.second", "10000"));
+    third.startMove(1);
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    expireTombstones(3);
+    cluster.runFor(10_000);
+    assertThat(cluster.getPartition().getDirectory(3)).isEqualTo(third.getDirectoryId(1));
+    expireTombstones(3);
+    assertThat(readKeys(3)).containsExactly("kept", "later");
   }
 
   @Test

@@ -333,7 +333,7 @@ public sealed class Log implements Closeable permits PartitionLog {
     segments.copySegments().forEach(segment -> segment.setNeedsSync(true));
   }
 
-  public final Revision getRevision() {
+  public final synchronized Revision getRevision() {
     return new Revision(
         version,
         segments.getStartOffset(),

@@ -45,6 +45,7 @@ public final class PartitionLog extends Log {
   private volatile LogOrigin origin = LogOrigin.OWN;
   private volatile boolean isCreationDurable;
   private volatile boolean isDeleted;
+  private volatile boolean isCompactionPaused;
   private volatile Runnable durabilityListener = () -> {};
   private volatile Supplier<Map<Long, SequenceRun>> sequenceRunSupplier = Map::of;
   private volatile Supplier<FollowerOffsets> followerOffsetsSupplier = () -> FollowerOffsets.NONE;
@@ -71,6 +72,7 @@ public final class PartitionLog extends Log {
   long lastRemovalVersion;
   long appendedBytes;
   private long durableBytes;
+  private long durableVersion;
   private long reportedCachedBytes;
 
   // Guarded by writeLock.
@@ -135,6 +137,20 @@ public final class PartitionLog extends Log {
 
   public void setPolicy(LogPolicy policy) {
     this.policy = policy;
+  }
+
+  public boolean isCompactionPaused() {
+    return isCompactionPaused;
+  }
+
+  /** A pass that is running may still replace one run of segments. */
+  public void setCompactionPaused(boolean isPaused) {
+    isCompactionPaused = isPaused;
+  }
+
+  /** Returns whether the log, with all changes up to {@code revision}, survives a power loss. */
+  public synchronized boolean isDurable(Revision revision) {
+    return isCreationDurable && durableVersion >= revision.version();
   }
 
   /** Returns the last value set, or after a restart a value that was set a few seconds before. */
@@ -374,6 +390,7 @@ public final class PartitionLog extends Log {
     public void run() {
       synchronized (PartitionLog.this) {
         durableBytes = Math.max(durableBytes, completedBytes);
+        durableVersion = Math.max(durableVersion, completedVersion);
         // After a truncation the offset may denote other records. That change completes separately.
         if (completedVersion < lastRemovalVersion || endOffset <= durableEndOffset) {
           return;

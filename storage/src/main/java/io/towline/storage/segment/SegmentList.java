@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,7 @@ public final class SegmentList {
   long truncationCount;
 
   private long cachedBytes;
+  private final AtomicLong replacementCount = new AtomicLong();
   private final Path directory;
   private final List<Segment> segments;
 
@@ -54,6 +56,11 @@ public final class SegmentList {
 
   public long getTruncationCount() {
     return truncationCount;
+  }
+
+  /** Returns how often compaction or a repair has replaced segments. */
+  public long getReplacementCount() {
+    return replacementCount.get();
   }
 
   public Segment getLast() {
@@ -154,6 +161,7 @@ public final class SegmentList {
     int index = segments.indexOf(run.getFirst());
     segments.subList(index + 1, index + run.size()).clear();
     segments.set(index, replacement);
+    replacementCount.incrementAndGet();
     run.forEach(this::releaseCache);
   }
 

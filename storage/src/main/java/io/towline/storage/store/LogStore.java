@@ -292,12 +292,16 @@ public final class LogStore implements Closeable {
     double maxDirtyRatio = 0;
     int uncleanableCount = 0;
     for (PartitionLog log : registry.getLogs()) {
-      if (!log.getPolicy().compacts()) {
+      if (!log.getPolicy().compacts() || log.isCompactionPaused()) {
         continue;
       }
       try {
         var compactor =
-            new Compactor(log, nowMs, config.compactionBufferBytes(), workers::isStopping);
+            new Compactor(
+                log,
+                nowMs,
+                config.compactionBufferBytes(),
+                () -> workers.isStopping() || log.isCompactionPaused());
         if (compactor.compact()) {
           checkpointer.markStale();
           compactionCount.incrementAndGet();

@@ -1,0 +1,117 @@
+package io.towline.simulator.dataplane;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.towline.protocol.metadata.RemoveTopicRecord;
+import io.towline.storage.log.PartitionLog;
+import io.towline.storage.store.LogStore;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Broker 1 moves the partition that it leads from its first directory to its second. */
+class ReplicaMovesTest {
+  private final ScriptedCluster cluster = new ScriptedCluster(2);
+  private final ScriptedBroker broker = cluster.getBroker(1);
+
+  ReplicaMovesTest() throws IOException {
+    cluster.createTopic(1, 1, 2, 3);
+    cluster.writeAndCommit(Batches.createBatch("a", "b"));
+  }
+
+  @Test
+  void keepsServingFromTheSourceIfTheTargetFailsBeforeTheCopyIsDurable() {
+    startStalledMove();
+    failDirectory(1);
+    assertThat(cluster.writeAndCommit("c")).isEqualTo(2);
+    assertThat(cluster.getPartition().getDirectory(1)).isEqualTo(broker.getDirectoryId(0));
+  }
+
+  @Test
+  void reportsATargetThatFailsAfterTheSwitchAndKeepsTheSource() {
+    moveUntilSwitched();
+    failDirectory(1);
+    assertThat(cluster.getPartition().getDirectory(1)).isEqualTo(broker.getDirectoryId(1));
+    assertThat(getStore(0).getLogs()).map(PartitionLog::getEndOffset).containsExactly(3L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void leavesOneLogAtAShutdown(boolean isSwitched) throws IOException {
+    if (isSwitched) {
+      moveUntilSwitched();
+    } else {
+      startStalledMove();
+    }
+    List<String> values = broker.readLog();
+    broker.shutDown();
+    assertThat(getStore(0).getLogs().size() + getStore(1).getLogs().size()).isOne();
+    cluster.start(1);
+    assertThat(broker.readLog()).isEqualTo(values);
+  }
+
+  @Test
+  void copiesALogThatStartsInsideABatchAtItsHighWatermark() throws IOException {
+    broker.getReplica(0).deleteRecords(1);
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    broker.losePower();
+    cluster.electLeader(-1, 1, 2, 3);
+    cluster.start(1);
+    assertThat(broker.getReplica(0).getLog().getHighWatermark()).isOne();
+    broker.startMove(1);
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    cluster.electLeader(1, 1, 2, 3);
+    cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
+    assertThat(cluster.getPartition().getDirectory(1)).isEqualTo(broker.getDirectoryId(1));
+    assertThat(broker.getReplica(0).getLog().getStartOffset()).isOne();
+    assertThat(broker.readLog()).endsWith("b");
+  }
+
+  @Test
+  void recreatesATopicWhoseCopyRemainsBesideAnOfflineSource() throws IOException {
+    startStalledMove();
+    getStore(1).commit();
+    broker.losePower();
+    broker.isDiskStalled = false;
+    broker.disk.erase(broker.paths.getFirst());
+    broker.isMetadataDelayed = true;
+    cluster.start(1);
+    broker.getDirectories().markOffline(broker.getDirectories().getAll().getFirst());
+    broker.isMetadataDelayed = false;
+    cluster.publishImage();
+    cluster.applyRecord(new RemoveTopicRecord(cluster.getTopicId()));
+    cluster.createTopic(1, 1);
+    assertThat(cluster.writeAndCommit("later")).isZero();
+  }
+
+  private LogStore getStore(int directoryIndex) {
+    return requireNonNull(broker.getDirectories().getAll().get(directoryIndex).store());
+  }
+
+  private void startStalledMove() {
+    broker.isDiskStalled = true;
+    broker.startMove(1);
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+  }
+
+  /** The switch copies a third record, which is not durable in the target. */
+  private void moveUntilSwitched() {
+    broker.startMove(1);
+    cluster.runFor(1);
+    broker.isDiskStalled = true;
+    var _ = broker.produce(-1, Batches.createBatch("c"));
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    assertThat(broker.getReplica(0).getStore()).isSameAs(getStore(1));
+  }
+
+  private void failDirectory(int directoryIndex) {
+    broker.disk.failNextSync();
+    assertThatThrownBy(getStore(directoryIndex)::checkpoint).isInstanceOf(IOException.class);
+    broker.isDiskStalled = false;
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+  }
+}
