@@ -39,8 +39,11 @@ public final class ReplicaLog {
   private ProducerStates producers;
   private @Nullable TransactionRebuild rebuild;
 
-  /** The leader epoch in which this log was empty, until it reaches the leader's high watermark. */
+  /** The latest leader epoch in which this log was empty. */
   private int copyEpoch = EpochCache.NO_EPOCH;
+
+  /** Whether this log has not reached the leader's high watermark since it was empty. */
+  private boolean isCopying;
 
   private ReplicaLog(
       LogStore store, PartitionLog log, MemoryPool producerPool, ProducerStates producers) {
@@ -259,6 +262,7 @@ public final class ReplicaLog {
     }
     if (log.getStartOffset() == log.getEndOffset()) {
       copyEpoch = leaderEpoch;
+      isCopying = true;
     }
     long wallClockMs = broker.getScheduler().getWallClockMs();
     for (RecordBatch batch : batches) {
@@ -277,7 +281,7 @@ public final class ReplicaLog {
         // The leader's log starts inside this batch.
         restartWithProducers(batch.baseOffset());
       }
-      if (mayMissTombstone(batch, leaderEpoch)) {
+      if (mayMissTombstone(batch, leaderEpoch, response.highWatermark())) {
         LOG.info(
             "Copying {} again: its leader has compacted records after offset {}, which may have included tombstones",
             this,
@@ -287,9 +291,7 @@ public final class ReplicaLog {
       }
       append(batch, response.highWatermark(), wallClockMs);
     }
-    if (log.getEndOffset() >= response.highWatermark()) {
-      copyEpoch = EpochCache.NO_EPOCH;
-    }
+    isCopying &= log.getEndOffset() < response.highWatermark();
     long highWatermark = Math.min(response.highWatermark(), log.getEndOffset());
     if (highWatermark > log.getHighWatermark()) {
       log.setHighWatermark(highWatermark);
@@ -301,10 +303,14 @@ public final class ReplicaLog {
   /**
    * Returns whether the leader has removed records up to the end of {@code batch} that may have
    * deleted a value in this log. That cannot happen during a copy within one leader epoch, because
-   * the leader then keeps every tombstone after the follower's end.
+   * the leader then keeps every tombstone after the follower's end. A gap above {@code
+   * leaderHighWatermark}, which a crash has set back, is older than that leader epoch and thus than
+   * the copy.
    */
-  private boolean mayMissTombstone(RecordBatch batch, int leaderEpoch) {
-    return copyEpoch != leaderEpoch && batch.endOffset() - log.getEndOffset() > batch.recordCount();
+  private boolean mayMissTombstone(RecordBatch batch, int leaderEpoch, long leaderHighWatermark) {
+    boolean isExempt =
+        copyEpoch == leaderEpoch && (isCopying || log.getEndOffset() >= leaderHighWatermark);
+    return !isExempt && batch.endOffset() - log.getEndOffset() > batch.recordCount();
   }
 
   /** Returns false if segments must first be read, so that the fetch is repeated. */

@@ -116,6 +116,27 @@ class TombstoneReplicationTest {
   }
 
   @Test
+  void copiesFromALeaderWhoseCrashHasSetTheHighWatermarkBelowAGap() throws IOException {
+    cluster.setTopicConfig("min.insync.replicas", "2");
+    cluster.setTopicConfig("segment.bytes", "1048576");
+    third.losePower();
+    cluster.electLeader(1, 1, 2);
+    for (String key : List.of("a", "a", "b", "b", "c", "c")) {
+      writeBatch(key + "=" + "v".repeat(400_000));
+    }
+    expireTombstones(1);
+    cluster.getBroker(1).losePower();
+    cluster.getBroker(2).losePower();
+    cluster.start(1);
+    cluster.electLeader(1, 1);
+    assertThat(cluster.getBroker(1).getReplica(0).getLog().getHighWatermark()).isZero();
+    cluster.start(3);
+    cluster.runFor(2 * ScriptedCluster.MAX_LAG_MS);
+    assertThat(cluster.getPartition().isr()).containsExactlyInAnyOrder(1, 3);
+    assertThat(readKeys(3)).containsExactly("a", "b", "c");
+  }
+
+  @Test
   void avoidsAFullCopyAfterAShortOutage() throws IOException {
     writeBatch("key=1");
     third.losePower();
