@@ -12,14 +12,15 @@ import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Partition;
 import io.towline.metadata.Topic;
 import io.towline.protocol.Uuid;
+import io.towline.storage.EpochCache;
 import io.towline.storage.log.LogOrigin;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.recovery.Parallel;
 import io.towline.storage.segment.CorruptLogException;
 import io.towline.storage.store.LogStore;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -157,7 +158,10 @@ public final class LogDirectories {
               topic,
               producerPool);
     }
-    if (log.get().getOrigin() == LogOrigin.ADOPTED) {
+    // Only a conversion from stock gives an adopted log a high watermark.
+    if (log.get().getOrigin() == LogOrigin.ADOPTED
+        && (log.get().getHighWatermark() > log.get().getStartOffset()
+            || log.get().getSizeBytes() == 0)) {
       log.get().setOrigin(LogOrigin.OWN);
     }
     logCounts.merge(getDirectory(log.getStore()).id(), 1, Integer::sum);
@@ -174,17 +178,31 @@ public final class LogDirectories {
     unclaimedLogs.put(new LogName(log.get()), log);
   }
 
-  public synchronized void deleteUnclaimedLog(PartitionId id, String topic) {
-    ReplicaLog log = unclaimedLogs.remove(new LogName(id, topic));
-    if (log != null) {
-      log.getStore().delete(log.get());
+  /**
+   * Removes the logs of a partition that is no longer assigned to this broker.
+   *
+   * @param replica the closed replica, or null if none was opened
+   * @param current null if the topic was deleted
+   */
+  public synchronized void removeLogs(
+      PartitionId id,
+      String topic,
+      @Nullable PartitionReplica replica,
+      Partition previous,
+      @Nullable Partition current) {
+    var logs = new ArrayList<ReplicaLog>();
+    if (replica != null) {
+      logCounts.merge(getDirectory(replica.getStore()).id(), -1, Integer::sum);
+      logs.add(replica.getReplicaLog());
     }
-  }
-
-  /** Deletes the log of a closed replica. */
-  public synchronized void deleteLog(PartitionReplica replica) {
-    logCounts.merge(getDirectory(replica.getStore()).id(), -1, Integer::sum);
-    replica.getStore().delete(replica.getLog());
+    Optional.ofNullable(unclaimedLogs.remove(new LogName(id, topic))).ifPresent(logs::add);
+    for (ReplicaLog log : logs) {
+      if (current == null) {
+        log.getStore().delete(log.get());
+      } else {
+        removeReassignedLog(log, current, previous.leaderEpoch());
+      }
+    }
   }
 
   /** Removes the log of a closed replica, but keeps its files. */
@@ -198,7 +216,7 @@ public final class LogDirectories {
     unclaimedLogs.values().removeIf(log -> removeIfStray(log, image, brokerId));
   }
 
-  private static boolean removeIfStray(ReplicaLog replicaLog, MetadataImage image, int brokerId) {
+  private boolean removeIfStray(ReplicaLog replicaLog, MetadataImage image, int brokerId) {
     PartitionLog log = replicaLog.get();
     Topic topic = image.getTopic(log.getTopic());
     Partition partition = image.getPartition(log.getTopicId(), log.getPartition());
@@ -209,31 +227,42 @@ public final class LogDirectories {
           false,
           "the metadata has no such partition; remove it if its topic was deleted");
     } else if (!partition.hasReplica(brokerId)) {
-      // Metadata that was restored from a backup may name replicas that no longer have the records.
-      int epochGap = partition.leaderEpoch() - log.getEpochs().getLastEpoch();
-      boolean isRedundant =
-          log.getOrigin() == LogOrigin.OWN
-              && partition.hasLeader()
-              && epochGap >= 0
-              && epochGap <= MAX_REDUNDANT_EPOCH_GAP;
-      removeLog(replicaLog, isRedundant, "the partition is assigned to other brokers");
+      removeReassignedLog(replicaLog, partition, EpochCache.NO_EPOCH);
     } else {
       return false;
     }
     return true;
   }
 
+  /** {@code knownEpoch} is a leader epoch in which the partition was assigned to this broker. */
+  private void removeReassignedLog(ReplicaLog replicaLog, Partition partition, int knownEpoch) {
+    PartitionLog log = replicaLog.get();
+    // Metadata that was restored from a backup may name replicas that no longer have the records.
+    int epochGap = partition.leaderEpoch() - Math.max(knownEpoch, log.getEpochs().getLastEpoch());
+    boolean isRedundant =
+        log.getOrigin() == LogOrigin.OWN
+            && partition.hasLeader()
+            && epochGap >= 0
+            && epochGap <= MAX_REDUNDANT_EPOCH_GAP;
+    if (!isRedundant && log.getSizeBytes() > 0) {
+      LOG.error("{} is assigned to other brokers, which may lack its records", replicaLog);
+    }
+    removeLog(replicaLog, isRedundant, "the partition is assigned to other brokers");
+  }
+
   /** Deletes {@code log} if it is empty or {@code isRedundant}, and otherwise keeps its files. */
-  private static void removeLog(ReplicaLog log, boolean isRedundant, String reason) {
+  private void removeLog(ReplicaLog log, boolean isRedundant, String reason) {
+    DataDirectory directory = getDirectory(log.getStore());
     if (isRedundant || log.get().getSizeBytes() == 0) {
       LOG.info("Deleting {}: {}", log.get().getDirectory(), reason);
       log.getStore().delete(log.get());
-      return;
-    }
-    try {
-      log.getStore().renameToStray(log.get(), reason);
-    } catch (IOException e) {
-      throw new UncheckedIOException("Cannot rename " + log.get().getDirectory(), e);
+    } else if (isOnline(directory)) {
+      try {
+        log.getStore().renameToStray(log.get(), reason);
+      } catch (IOException _) {
+        // The store has failed and logged the error. No new log may ask it for this name.
+        markOffline(directory);
+      }
     }
   }
 
@@ -259,13 +288,13 @@ public final class LogDirectories {
       return false;
     }
     for (ReplicaLog log : logs.values()) {
-      unclaimedLogs.merge(new LogName(log.get()), log, LogDirectories::keepLatestCopy);
+      unclaimedLogs.merge(new LogName(log.get()), log, this::keepLatestCopy);
     }
     return true;
   }
 
   /** Resolves two logs of one partition. Only an interrupted move leaves one that is redundant. */
-  private static ReplicaLog keepLatestCopy(ReplicaLog first, ReplicaLog second) {
+  private ReplicaLog keepLatestCopy(ReplicaLog first, ReplicaLog second) {
     // An empty log has no epoch.
     boolean comparesEpochs = first.get().getSizeBytes() > 0 && second.get().getSizeBytes() > 0;
     Comparator<PartitionLog> order =

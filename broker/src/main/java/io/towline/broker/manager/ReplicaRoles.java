@@ -215,9 +215,8 @@ final class ReplicaRoles {
       if (replica != null) {
         close(replica, ErrorCode.NOT_LEADER_OR_FOLLOWER);
         moves.cancel(replica.getId());
-        directories.deleteLog(replica);
       }
-      directories.deleteUnclaimedLog(id, topic.name());
+      directories.removeLogs(id, topic.name(), replica, previous, current);
     }
   }
 

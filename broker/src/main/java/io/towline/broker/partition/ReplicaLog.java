@@ -10,10 +10,12 @@ import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordBatchBuilder;
 import io.towline.protocol.record.RecordCursor;
 import io.towline.storage.EpochCache;
+import io.towline.storage.log.LogOrigin;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.StateSnapshot;
 import io.towline.storage.log.TransactionOutcomes;
 import io.towline.storage.store.LogStore;
+import io.towline.storage.store.StrayCopy;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -38,6 +40,7 @@ public final class ReplicaLog {
   private final MemoryPool producerPool;
   private ProducerStates producers;
   private @Nullable TransactionRebuild rebuild;
+  private @Nullable StrayCopy strayCopy;
 
   /** The latest leader epoch in which this log was empty. */
   private int copyEpoch = EpochCache.NO_EPOCH;
@@ -282,6 +285,11 @@ public final class ReplicaLog {
         restartWithProducers(batch.baseOffset());
       }
       if (mayMissTombstone(batch, leaderEpoch, response.highWatermark())) {
+        // Without compaction, the gap shows that the leader has lost segments.
+        if (!log.getPolicy().compacts()
+            && !saveCommittedRecords(log.getStartOffset(), "its leader has a gap")) {
+          return false;
+        }
         LOG.info(
             "Copying {} again: its leader has compacted records after offset {}, which may have included tombstones",
             this,
@@ -324,16 +332,12 @@ public final class ReplicaLog {
                     ? Math.min(end.endOffset(), leaderEnd.endOffset())
                     : end.endOffset())
             .orElse(leaderEnd.endOffset());
+    if (!saveCommittedRecords(offset, "its leader lacks them")) {
+      return false;
+    }
     boolean keepsRecords = offset > log.getStartOffset();
     if (keepsRecords && !tryTruncate(offset, diskExecutor)) {
       return false;
-    }
-    if (offset < log.getHighWatermark()) {
-      LOG.warn(
-          "{} loses committed records {} to {}, which its leader lacks after an unclean election",
-          this,
-          offset,
-          log.getHighWatermark() - 1);
     }
     if (!keepsRecords) {
       if (offset == log.getStartOffset()) {
@@ -355,6 +359,22 @@ public final class ReplicaLog {
         leaderEnd.epoch(),
         leaderEnd.endOffset());
     return true;
+  }
+
+  /**
+   * Returns whether the records from {@code offset} on may be removed. If any was committed, that
+   * requires a copy in a stray directory, which this starts.
+   */
+  private boolean saveCommittedRecords(long offset, String reason) {
+    long committedOffset =
+        log.getOrigin() == LogOrigin.ADOPTED ? log.getEndOffset() : log.getHighWatermark();
+    if (Math.max(offset, log.getStartOffset()) >= committedOffset) {
+      return true;
+    }
+    if (strayCopy == null || !strayCopy.includesOffset(offset)) {
+      strayCopy = store.copyToStray(log, offset, reason);
+    }
+    return strayCopy.isDurable();
   }
 
   private boolean tryTruncate(long offset, Executor diskExecutor) {

@@ -237,6 +237,7 @@ final class SimulatedBroker implements MetadataListener, Peers {
                         List.<StoreTask>of(
                             LogStore::commit, LogStore::writeBehind, LogStore::checkpoint))),
         MAINTENANCE_INTERVAL_MS);
+    thread.repeat(() -> runOnStore(LogStore::writeStrayCopies), MAINTENANCE_INTERVAL_MS);
   }
 
   /** Two of three brokers have the default location. */

@@ -336,6 +336,73 @@ class ManualDirectoryChangesTest {
   }
 
   @Test
+  void keepsAnUnassignedReplicaIfThePartitionHasNoLeaderWhileItRuns() throws IOException {
+    broker.isMetadataDelayed = true;
+    reassignPartition(2);
+    broker.isMetadataDelayed = false;
+    cluster.electLeader(-1, 2);
+    stopBroker(true);
+    assertThat(readStrayValues()).containsExactly("a", "b", "c", "d");
+  }
+
+  @Test
+  void keepsTheCommittedRecordsThatAnUncleanLeaderLacks() throws IOException {
+    cluster.setTopicConfig("min.insync.replicas", "1");
+    reassignPartition(1, 2);
+    cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
+    cluster.getBroker(2).isIsolated = true;
+    cluster.electLeader(1, 1);
+    cluster.writeAndCommit("e");
+    cluster.electLeader(2, 2);
+    cluster.getBroker(2).isIsolated = false;
+    cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
+    assertThat(broker.readLog()).containsExactly("a", "b", "c", "d");
+    assertThat(readStrayValues()).containsExactly("e");
+  }
+
+  @Test
+  void keepsARestoredDirectoryThatAnEmptyLeaderTruncates() throws IOException {
+    restartWithoutDirectory();
+    reassignPartition(2, 1);
+    stopBroker(true);
+    disk.rename(OUTSIDE, FIRST);
+    cluster.start(1);
+    // The log is still not confirmed after another restart.
+    stopBroker(true);
+    cluster.start(1);
+    cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
+    assertThat(broker.readLog()).isEmpty();
+    assertThat(readStrayValues()).containsExactly("a", "b", "c", "d");
+
+    stopBroker(true);
+    disk.deleteDirectory(FIRST);
+    disk.rename(FIRST.resolveSibling("shipments-0.1-stray"), FIRST);
+    startBroker();
+    assertThat(broker.readLog()).containsExactly("a", "b", "c", "d");
+  }
+
+  @Test
+  void keepsItsRecordsIfItCopiesAgainFromALeaderThatLacksSegments() throws IOException {
+    cluster.setTopicConfig("min.insync.replicas", "1");
+    ScriptedBroker second = cluster.getBroker(2);
+    reassignPartition(1, 2);
+    cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
+    stopBroker(true);
+    cluster.electLeader(2, 2);
+    for (String value : List.of("e", "f")) {
+      second.getReplica(0).getLog().roll();
+      cluster.writeAndCommit(value);
+    }
+    second.shutDown();
+    second.disk.delete(FIRST.resolve("00000000000000000004.log"));
+    cluster.start(2);
+    cluster.start(1);
+    cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
+    assertThat(broker.readLog()).containsExactly("a", "b", "c", "d", "f");
+    assertThat(readStrayValues()).containsExactly("a", "b", "c", "d");
+  }
+
+  @Test
   void leavesForeignFilesAndAStockPartitionUnchanged() throws IOException {
     stopBroker(true);
     copyDirectory(FIRST, SECOND);

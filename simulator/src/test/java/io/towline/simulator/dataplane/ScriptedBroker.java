@@ -206,6 +206,7 @@ final class ScriptedBroker {
     if (!isDiskStalled) {
       for (DataDirectory directory : getDirectories().getOnline()) {
         requireNonNull(directory.store()).commit();
+        directory.store().writeStrayCopies();
       }
     }
   }

@@ -4,7 +4,10 @@ package io.towline.storage.log;
 public enum LogOrigin {
   /** This broker wrote the log, or has since accepted it as its replica. */
   OWN,
-  /** No checkpoint described the directory, so it may be an operator's copy. */
+  /**
+   * No checkpoint described the directory, so it may be an operator's copy. Any of its records may
+   * be committed, until a high watermark has reached their end.
+   */
   ADOPTED,
   /** Segments before the last were missing, so other replicas may have more records. */
   MISSING_SEGMENTS

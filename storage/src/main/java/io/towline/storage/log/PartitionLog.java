@@ -43,6 +43,7 @@ public final class PartitionLog extends Log {
   private volatile LogPolicy policy = LogPolicy.RETAIN_ALL;
   private volatile long highWatermark;
   private volatile LogOrigin origin = LogOrigin.OWN;
+  private volatile long recoveredEndOffset;
   private volatile boolean isCreationDurable;
   private volatile boolean isDeleted;
   private volatile boolean isCompactionPaused;
@@ -160,6 +161,9 @@ public final class PartitionLog extends Log {
 
   /** Sets the offset below which retention and compaction may remove records. */
   public void setHighWatermark(long offset) {
+    if (origin == LogOrigin.ADOPTED && offset >= Math.min(recoveredEndOffset, getEndOffset())) {
+      setOrigin(LogOrigin.OWN);
+    }
     LogOwner owner = store;
     if (offset != highWatermark) {
       highWatermark = offset;
@@ -231,6 +235,7 @@ public final class PartitionLog extends Log {
       throws IOException {
     isCreationDurable = true;
     recoveryFiles.loadState();
+    recoveredEndOffset = getEndOffset();
     highWatermark = Math.clamp(savedHighWatermark, getStartOffset(), getEndOffset());
     synchronized (this) {
       segments.evict(0);

@@ -34,7 +34,7 @@ final class LogReplay {
   private record Removal(Revision revision, boolean isRestart) implements Change {}
 
   LogIdentity identity;
-  private final long highWatermark;
+  private long highWatermark;
   private final boolean wasClosed;
   private LogOrigin origin;
   private final List<Change> changes = new ArrayList<>();
@@ -234,6 +234,7 @@ final class LogReplay {
         "%s has records that no checkpoint describes, and is taken as it is"
             .formatted(log.getDirectory());
     origin = LogOrigin.ADOPTED;
+    highWatermark = 0;
     compaction = CompactionProgress.NONE;
     log.markUnsynced();
   }

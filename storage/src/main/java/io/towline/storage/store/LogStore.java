@@ -46,7 +46,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>After {@link #start}, threads do the background work. A simulation instead calls {@link
  * #commit}, {@link #writeBehind}, {@link #checkpoint}, {@link #removeDeletedFiles}, {@link
- * #applyRetention}, {@link #compact} and {@link #repairSegments}.
+ * #applyRetention}, {@link #compact}, {@link #writeStrayCopies} and {@link #repairSegments}.
  */
 public final class LogStore implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(LogStore.class);
@@ -72,6 +72,9 @@ public final class LogStore implements Closeable {
   private final StoreWorkers workers;
   private final LogOwner owner = new Owner();
   private final Queue<PartitionLog> bypassingLogs = new ConcurrentLinkedQueue<>();
+
+  /** Each log waits for its copy before it changes again. */
+  private final Queue<StrayCopy> strayCopies = new ConcurrentLinkedQueue<>();
 
   @GuardedBy("itself")
   private final SequencedMap<PartitionLog, Long> truncationReads = new LinkedHashMap<>();
@@ -206,10 +209,29 @@ public final class LogStore implements Closeable {
     workers.signalRemover();
   }
 
-  /** Removes a recovered log from the store, but keeps its files under a name ending in -stray. */
+  /**
+   * Removes a log from the store, but keeps its files under a name ending in -stray. An error also
+   * fails the store.
+   */
   public void renameToStray(PartitionLog log, String reason) throws IOException {
-    log.renameToStray(reason);
+    try {
+      log.renameToStray(reason);
+    } catch (IOException e) {
+      fail(e);
+      throw e;
+    }
     delete(log);
+  }
+
+  /**
+   * Starts to copy the records of {@code log} from {@code offset} on to a stray directory, in the
+   * background.
+   */
+  public StrayCopy copyToStray(PartitionLog log, long offset, String reason) {
+    var copy = new StrayCopy(log, offset, reason);
+    strayCopies.add(copy);
+    workers.signalStrayWriter();
+    return copy;
   }
 
   /**
@@ -323,6 +345,15 @@ public final class LogStore implements Closeable {
         wal.getSyncDurations().plus(bypassSyncDurations.getCounts()),
         lastCompaction,
         compactionCount.get());
+  }
+
+  /** Completes the copies that {@link #copyToStray} has started. */
+  public void writeStrayCopies() throws IOException {
+    for (StrayCopy copy = strayCopies.poll();
+        copy != null && !workers.isStopping();
+        copy = strayCopies.poll()) {
+      copy.writeFiles(files.getDisk(), workers::isStopping);
+    }
   }
 
   /** Tries once to repair each segment in which a read has failed. */

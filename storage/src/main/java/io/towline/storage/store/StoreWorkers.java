@@ -17,6 +17,7 @@ final class StoreWorkers {
   private final Worker checkpointer;
   private final Worker repairer;
   private final Worker remover;
+  private final Worker strayWriter;
   private final Worker truncationReader;
   private volatile boolean isStopping;
 
@@ -32,6 +33,7 @@ final class StoreWorkers {
         addWorker("checkpoint", MAINTENANCE_INTERVAL_MS, () -> store.checkpointer.runMaintenance());
     remover = addWorker("remove", MAINTENANCE_INTERVAL_MS, store::removeDeletedFiles);
     truncationReader = addWorker("truncate", Worker.NO_INTERVAL, store::prepareTruncations);
+    strayWriter = addWorker("stray", Worker.NO_INTERVAL, store::writeStrayCopies);
     repairer = addWorker("repair", MAINTENANCE_INTERVAL_MS, store::repairSegments);
     for (int index = 0; index < config.threadCount(); index++) {
       flushers.add(addWorker("flush-" + index, Worker.NO_INTERVAL, this::flushAndCommit));
@@ -75,6 +77,10 @@ final class StoreWorkers {
 
   void signalTruncationReader() {
     truncationReader.signal();
+  }
+
+  void signalStrayWriter() {
+    strayWriter.signal();
   }
 
   void signalRepairer() {

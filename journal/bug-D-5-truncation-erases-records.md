@@ -1,0 +1,23 @@
+# D-5: a truncation erased committed records without a copy
+
+**Found by:** an independent test of operations, and a design review.
+
+**Symptom:** An operator renamed the strays of two replicas back, one broker at a time, as the manual said. Each started as the follower of
+an empty leader and erased its log.
+
+**Cause:** An adopted log has no high watermark, and a truncation kept nothing even below one. The manual did not say to stop all replicas.
+
+**Fix:** Before a follower removes records below its high watermark, or any of an adopted log that no high watermark has confirmed,
+`StrayCopy` writes them to a stray and logs an error. The follower repeats its fetch until that is durable. The procedure now stops all
+replicas first.
+
+**Test:** `ManualDirectoryChangesTest`: `keepsARestoredDirectoryThatAnEmptyLeaderTruncates`,
+`keepsTheCommittedRecordsThatAnUncleanLeaderLacks`, `keepsItsRecordsIfItCopiesAgainFromALeaderThatLacksSegments` and
+`keepsAnUnassignedReplicaIfThePartitionHasNoLeaderWhileItRuns`.
+
+**Cost:** After an unclean election, a follower rejoins only after the copy, and the stray takes space. If it does not fit, the directory
+goes offline.
+
+**Of the same kind:** A running broker deleted every reassigned replica; it now follows the rule of start-up. A copy that restarts at a gap
+keeps a stray too, except in a compacted topic. There the leader has the same records, compacted, and a stray after every long outage would
+double the broker's disk use.

@@ -1,0 +1,116 @@
+package io.towline.storage.store;
+
+import io.towline.storage.batch.Batches;
+import io.towline.storage.disk.Disk;
+import io.towline.storage.disk.DiskFile;
+import io.towline.storage.log.BatchCursor;
+import io.towline.storage.log.PartitionLog;
+import io.towline.storage.segment.CorruptLogException;
+import io.towline.storage.segment.DirectoryNames;
+import io.towline.storage.segment.PartitionMetadataFile;
+import io.towline.storage.segment.Segment;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Copies the end of a log to a stray directory, before a truncation removes committed records. */
+public final class StrayCopy {
+  private static final Logger LOG = LoggerFactory.getLogger(StrayCopy.class);
+
+  private final PartitionLog log;
+  private final long startOffset;
+  private final long endOffset;
+  private final long truncationCount;
+  private final String reason;
+  private volatile boolean isDurable;
+
+  StrayCopy(PartitionLog log, long startOffset, String reason) {
+    this.log = log;
+    this.startOffset = startOffset;
+    this.reason = reason;
+    synchronized (log) {
+      endOffset = log.getEndOffset();
+      truncationCount = log.getSegments().getTruncationCount();
+    }
+  }
+
+  /** Returns whether this copy includes all that the log now has from {@code offset} on. */
+  public boolean includesOffset(long offset) {
+    synchronized (log) {
+      return startOffset <= offset
+          && endOffset == log.getEndOffset()
+          && truncationCount == log.getSegments().getTruncationCount();
+    }
+  }
+
+  public boolean isDurable() {
+    return isDurable;
+  }
+
+  /** A copy that ends early has no {@code partition.metadata}, and the log keeps its records. */
+  void writeFiles(Disk disk, BooleanSupplier isStopping) throws IOException {
+    if (!includesOffset(startOffset)) {
+      return;
+    }
+    Path stray = DirectoryNames.createStray(disk, log.getDirectory());
+    long offset = Math.max(startOffset, log.getStartOffset());
+    LOG.error(
+        "{} loses committed records: {}. Keeping offsets {} to {} in {}",
+        log.getDirectory(),
+        reason,
+        offset,
+        endOffset - 1,
+        stray);
+    while (offset < endOffset) {
+      if (isStopping.getAsBoolean() || !includesOffset(startOffset)) {
+        return;
+      }
+      offset = Math.max(copySegment(disk, stray, offset), log.getStartOffset());
+    }
+    PartitionMetadataFile.write(disk, stray, log.getTopicId());
+    isDurable = true;
+  }
+
+  /**
+   * Copies from the batch that holds {@code offset} to the end of its segment, and returns that
+   * end.
+   */
+  private long copySegment(Disk disk, Path stray, long offset) throws IOException {
+    Segment segment;
+    long segmentEndOffset;
+    synchronized (log) {
+      segment = log.getSegments().find(offset);
+      segmentEndOffset = segment.getEndOffset();
+    }
+    try {
+      copyBatches(disk, stray, offset, segmentEndOffset);
+    } catch (CorruptLogException _) {
+      log.flushSegments();
+      try (DiskFile input = disk.openForRead(segment.getPath());
+          DiskFile output = disk.openForWrite(stray.resolve(segment.getPath().getFileName()))) {
+        input.copyTo(0, input.getSize(), output, 0);
+        output.sync();
+      }
+    }
+    return segmentEndOffset;
+  }
+
+  private void copyBatches(Disk disk, Path stray, long offset, long maxOffset) throws IOException {
+    var batches = new BatchCursor(log, offset, maxOffset);
+    ByteBuffer batch = batches.next();
+    if (batch == null) {
+      return;
+    }
+    var target = new Segment(stray, Math.min(offset, Batches.getBaseOffset(batch, 0)));
+    try (DiskFile output = disk.openForWrite(target.getPath())) {
+      for (long position = 0; batch != null; batch = batches.next()) {
+        output.write(batch, position);
+        position += batch.remaining();
+      }
+      output.sync();
+    }
+  }
+}
