@@ -1,5 +1,7 @@
 package io.towline.broker.lifecycle;
 
+import io.towline.metadata.config.NodeOverrides;
+import io.towline.metadata.config.BrokerConfigs;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
@@ -329,8 +331,7 @@ public final class BrokerLifecycle {
         return null;
       }
       List<String> cordoned =
-          config
-              .withOverrides(image.configs().get(ConfigResource.ofBroker(brokerId)))
+          NodeOverrides.read(config, image).resolveConfig(BrokerConfigs.CORDONED_LOG_DIRS::equals)
               .get(LifecycleSettings.CORDONED_LOG_DIRS);
       return member.getDirectoryIds().entrySet().stream()
           .filter(directory ->
