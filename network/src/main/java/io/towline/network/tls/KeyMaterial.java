@@ -1,5 +1,6 @@
 package io.towline.network.tls;
 
+import javax.net.ssl.X509TrustManager;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.handler.ssl.SslContextBuilder;
@@ -12,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.security.PrivateKey;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
@@ -81,15 +83,14 @@ record KeyMaterial(
             config.get(TlsSettings.KEYSTORE_LOCATION),
             storePassword);
     var keyManagers = KeyManagerFactory.getInstance(config.get(TlsSettings.KEY_MANAGER_ALGORITHM));
-    keyManagers.init(
-        store, config.find(TlsSettings.KEY_PASSWORD).orElse(storePassword).toCharArray());
+    char[] keyPassword = config.find(TlsSettings.KEY_PASSWORD).orElse(storePassword).toCharArray(); keyManagers.init(store, keyPassword);
     var chains = new ArrayList<List<X509Certificate>>();
     for (String alias : Collections.list(store.aliases())) {
       if (store.entryInstanceOf(alias, KeyStore.PrivateKeyEntry.class)) {
         chains.add(
             Arrays.stream(store.getCertificateChain(alias))
                 .map(X509Certificate.class::cast)
-                .toList());
+                .toList()); KeyPairs.requireMatch((PrivateKey) store.getKey(alias, keyPassword), chains.getLast().getFirst());
       }
     }
     if (chains.isEmpty()) {
@@ -110,7 +111,9 @@ record KeyMaterial(
     Consumer<SslContextBuilder> installer =
         builder -> builder.keyManager(openPem(chain), openPem(key), password);
     installer.accept(SslContextBuilder.forClient()); // Reports a bad key or password now.
-    return new KeyMaterial(installer, List.of(parseCertificates(chain)), trustManagers);
+    List<X509Certificate> certificates = parseCertificates(chain);
+    KeyPairs.requireMatch(KeyPairs.parsePemKey(openPem(key), password), certificates.getFirst());
+    return new KeyMaterial(installer, List.of(certificates), trustManagers);
   }
 
   private static TrustManagerFactory loadTrustStore(Config config) {
@@ -130,14 +133,14 @@ record KeyMaterial(
         }
       } else if (!value.isEmpty()) {
         store = readStore(type, value, config.find(TlsSettings.TRUSTSTORE_PASSWORD).orElse(null));
-        if (store.size() == 0) {
-          throw new GeneralSecurityException(
-              "it has no certificate; a PKCS12 store needs its password");
-        }
+        
       }
       var trustManagers =
           TrustManagerFactory.getInstance(config.get(TlsSettings.TRUST_MANAGER_ALGORITHM));
       trustManagers.init(store);
+      if (store != null && ((X509TrustManager) trustManagers.getTrustManagers()[0]).getAcceptedIssuers().length == 0) {
+        throw new GeneralSecurityException("it has no certificate; a PKCS12 store needs its password");
+      }
       return trustManagers;
     } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
       throw config.createError(source, "cannot load the trust store: " + e);

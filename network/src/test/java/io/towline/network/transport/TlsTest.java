@@ -361,6 +361,37 @@ final class TlsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"JKS", "PEM"})
+  void keepsItsKeyStoreIfTheNewKeyDoesNotMatchItsCertificate(String format) throws Exception {
+    X509Bundle current = issueCertificate("node", TestNode.HOST);
+    Map<String, String> config = createConfig(format, current);
+    try (var node = new TestNode(config)) {
+      X509Bundle renewed = issueCertificate("node", TestNode.HOST);
+      createConfig(format, X509Bundle.fromCertificatePath(renewed.getCertificatePath(), authority.getCertificate(), current.getKeyPair()));
+
+      assertThatThrownBy(() -> node.network.validate(node.createConfig(config)))
+          .isInstanceOf(ConfigException.class)
+          .hasMessageContaining("does not match the certificate");
+    }
+  }
+
+  @Test
+  void keepsItsTrustStoreIfTheNewOneHasNoReadableCertificate() throws Exception {
+    X509Bundle identity = issueCertificate("node", TestNode.HOST);
+    createConfig("PKCS12", identity);
+    byte[] bundle = Files.readAllBytes(directory.resolve("keystore"));
+    Map<String, String> config = createConfig("JKS", identity);
+    config.remove("ssl.truststore.password");
+    try (var node = new TestNode(config)) {
+      Files.write(directory.resolve("truststore"), bundle);
+
+      assertThatThrownBy(() -> node.network.validate(node.createConfig(config)))
+          .isInstanceOf(ConfigException.class)
+          .hasMessageContaining("it has no certificate");
+    }
+  }
+
   private X509Bundle createAuthority() {
     try {
       return new CertificateBuilder()
