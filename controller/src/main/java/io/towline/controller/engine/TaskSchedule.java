@@ -26,7 +26,7 @@ final class TaskSchedule {
 
   /** Makes every task due one period after {@code nowMs}. */
   void restart(long nowMs) {
-    entries.forEach(entry -> entry.dueMs = nowMs + entry.periodMs);
+    entries.forEach(entry -> entry.dueMs = computeDueMs(entry, nowMs));
   }
 
   /** Submits the tasks that are due and not still running, and returns when the next is due. */
@@ -34,7 +34,7 @@ final class TaskSchedule {
     long nextDueMs = Long.MAX_VALUE;
     for (Entry entry : entries) {
       if (nowMs >= entry.dueMs) {
-        entry.dueMs = nowMs + entry.periodMs;
+        entry.dueMs = computeDueMs(entry, nowMs);
         if (!entry.isRunning) {
           entry.isRunning = true;
           engine.submit(entry.taskFactory.get(), () -> entry.isRunning = false);
@@ -43,5 +43,9 @@ final class TaskSchedule {
       nextDueMs = Math.min(nextDueMs, entry.dueMs);
     }
     return nextDueMs;
+  }
+
+private static long computeDueMs(Entry entry, long nowMs) {
+    return nowMs + Math.min(entry.periodMs, Long.MAX_VALUE - Math.max(0, nowMs));
   }
 }
