@@ -50,4 +50,6 @@ final class QuotaMeter {
   synchronized boolean isBucketFull(long nowNanos) {
     return bucket.isFull(nowNanos);
   }
+
+synchronized boolean isOverdrawn(long nowNanos) { return bucket.getDelayMs(nowNanos) > 0; }
 }

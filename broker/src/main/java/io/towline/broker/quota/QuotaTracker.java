@@ -98,6 +98,13 @@ final class QuotaTracker {
     return throttleMs;
   }
 
+  /** Returns the units that one response may use: none while the account is overdrawn. */
+  int getAllowance(Limit limit, long nowNanos) {
+    return getOrCreateMeter(limit, nowNanos).isOverdrawn(nowNanos)
+        ? 0
+        : (int) Math.ceil(limit.ratePerSecond() * burstSeconds);
+  }
+
   QuotaStatus getStatus(long nowNanos) {
     return new QuotaStatus(
         Arrays.stream(Kind.values())

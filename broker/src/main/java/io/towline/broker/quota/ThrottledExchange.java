@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param responseCharger charges a response's size in bytes, and returns the pause for that
  */
 record ThrottledExchange<Q extends Request<R>, R extends Response>(
-    Exchange<Q, R> delegate, int requestThrottleMs, IntUnaryOperator responseCharger)
+    Exchange<Q, R> delegate, RequestMemory memory, int requestThrottleMs, IntUnaryOperator responseCharger)
     implements Exchange<Q, R> {
   private static final String THROTTLE_FIELD = "throttleTimeMs";
 
@@ -113,10 +113,7 @@ record ThrottledExchange<Q extends Request<R>, R extends Response>(
     return delegate.frame();
   }
 
-  @Override
-  public RequestMemory memory() {
-    return delegate.memory();
-  }
+  
 
   @Override
   public void continueOnBulkLoop(Runnable task) {
