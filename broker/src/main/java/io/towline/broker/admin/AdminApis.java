@@ -91,12 +91,17 @@ public final class AdminApis implements AutoCloseable {
             RequestOrigins.recordHandshakes(registry),
             () -> getAdvertisedVersions(localVersions.get()),
             request -> clusterId.equals(request.clusterId()) && request.nodeId() == brokerId);
-    registry.register(
-        MetadataRequest.class,
-        new MetadataHandler(config, clusterId, images, topicCreator)::handle);
-    registry.register(
-        DescribeClusterRequest.class,
-        new DescribeClusterHandler(brokerId, clusterId, images)::handle);
+    var gate = new LiveBrokerGate(images);
+    var metadata = new MetadataHandler(config, clusterId, images, topicCreator);
+    registry.register(MetadataRequest.class, exchange -> gate.runWhenOpen(exchange, () -> metadata.handle(exchange)));
+    var clusters = new DescribeClusterHandler(brokerId, clusterId, images);
+    registry.register(DescribeClusterRequest.class, exchange -> {
+      if (exchange.request().includeFencedBrokers()) {
+        clusters.handle(exchange);
+      } else {
+        gate.runWhenOpen(exchange, () -> clusters.handle(exchange));
+      }
+    });
 
     registry.register(
         DescribeTopicPartitionsRequest.class, new TopicPartitionsHandler(config, images)::handle);
