@@ -1,8 +1,11 @@
 package io.towline.node.admin;
 
+import java.time.Duration;
+import io.towline.node.IncarnationIds;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
 import io.towline.config.Setting;
+import io.towline.metadata.Cluster;
 import io.towline.metadata.ConfigResource;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.TopicNames;
@@ -37,7 +40,9 @@ final class ConfigDescriber {
   /** What the entries of a resource depend on. Most topics have the same overrides. */
   private record EntrySource(byte resourceType, String nodeName, Map<String, String> overrides) {}
 
-  private final Config config;
+  private static final String BROKER_ID = "broker.id";
+
+private final Config config;
   private final int nodeId;
   private final EffectiveConfigs effectiveConfigs;
   private final Map<String, Setting<?>> settingsByName = new HashMap<>();
@@ -159,9 +164,29 @@ final class ConfigDescriber {
     names.addAll(config.values().keySet());
     names.addAll(image.configs().get(ConfigResource.CLUSTER_DEFAULT).keySet());
     names.addAll(image.configs().get(resource).keySet());
+    if (image.getBroker(nodeId) != null) { names.add(BROKER_ID); }
     return names.stream()
-        .map(name -> effectiveConfigs.describeNodeKey(image, getSetting(name)))
+        .map(name -> effectiveConfigs.describeNodeKey(image, addDerivedDefault(getSetting(name), image)))
         .toList();
+  }
+
+  /** Tools parse these keys, for which stock always gives a number. */
+  private <T> Setting<T> addDerivedDefault(Setting<T> setting, MetadataImage image) {
+    Object value =
+        switch (setting.name()) {
+          case BROKER_ID -> nodeId;
+          case "default.replication.factor" -> image.cluster().getSafeReplicationFactor();
+          case "offsets.topic.replication.factor", "transaction.state.log.replication.factor" ->
+              IncarnationIds.hasOnlyTowlineControllers(image.cluster())
+                  ? image.cluster().getSafeReplicationFactor()
+                  : Cluster.SAFE_REPLICATION_FACTOR;
+          case "log.retention.hours", "log.roll.hours" -> Duration.ofDays(7).toHours();
+          case "log.roll.jitter.hours" -> 0;
+          default -> null;
+        };
+    return value == null
+        ? setting
+        : new Setting<>(setting.name(), setting.type() == Setting.Type.UNKNOWN ? Setting.Type.INT : setting.type(), value.toString(), setting.parser(), setting.description());
   }
 
   /** Returns the definition of any key that a node's file or dynamic configs may hold. */

@@ -1,5 +1,8 @@
 package io.towline.node.admin;
 
+import java.util.ArrayList;
+import io.towline.config.Setting;
+import io.towline.protocol.metadata.RegisterBrokerRecordBuilder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.config.Config;
@@ -89,6 +92,26 @@ class NodeDescriptionTest {
 
     assertThat(setLevels("1", "DEBUG")).isZero();
     assertThat(levels).containsEntry("io.towline", "DEBUG");
+  }
+
+  @Test
+  void describesTheDefaultsThatDependOnTheCluster() {
+    MetadataImageBuilder builder = MetadataImage.EMPTY.toBuilder();
+    builder.replay(new RegisterBrokerRecordBuilder().setBrokerId(1).build());
+    builder.replay(new RegisterBrokerRecordBuilder().setBrokerId(2).build());
+    var settings = new ArrayList<Setting<?>>();
+    for (String name : List.of("default.replication.factor", "log.retention.hours", "offsets.topic.replication.factor", "node.id")) {
+      settings.add(Setting.defineInt(name, null, 1, ""));
+    }
+    var request = new DescribeConfigsRequest(List.of(new DescribeConfigsRequest.Resource(ConfigResource.BROKER, "1", null)), false, false);
+
+    DescribeConfigsResponse response =
+        new ConfigDescriber(new Config("test", Map.of("node.id", "1")), settings, loggers)
+            .describe(request, CALLER, builder.build(), MemoryMeter.UNLIMITED);
+
+    assertThat(response.results().getFirst().configs())
+        .extracting(entry -> entry.name() + "=" + entry.value())
+        .containsExactly("broker.id=1", "default.replication.factor=2", "log.retention.hours=168", "node.id=1", "offsets.topic.replication.factor=3");
   }
 
   private short setLevels(String nodeName, String... newLevels) {
