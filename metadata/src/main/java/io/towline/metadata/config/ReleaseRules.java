@@ -1,5 +1,9 @@
 package io.towline.metadata.config;
 
+import java.util.List;
+import io.towline.protocol.metadata.SupportedFeature;
+import java.util.Map;
+import io.towline.protocol.metadata.RegisterControllerRecord;
 import static io.towline.protocol.ApiException.requireValidConfig;
 
 import io.towline.metadata.Broker;
@@ -18,10 +22,23 @@ final class ReleaseRules {
   private static final MetadataVersion LAST_OF_4_0 = MetadataVersion.V4_0_IV3;
   private static final int MIN_SEGMENT_BYTES = 1 << 20;
 
+  /** For each newer topic key, the highest level of the last release that lacks it. */
+  private static final Map<String, MetadataVersion> LAST_VERSIONS_WITHOUT_KEY =
+      Map.of(
+          "internal.segment.bytes", LAST_OF_4_0,
+          "max.decompressed.message.bytes", MetadataVersion.V4_1_IV1,
+          "errors.deadletterqueue.group.enable", MetadataVersion.V4_3_IV0,
+          "remote.copy.lag.bytes", MetadataVersion.V4_3_IV0,
+          "remote.copy.lag.ms", MetadataVersion.V4_3_IV0);
+
   private ReleaseRules() {}
 
   /** Throws {@link ApiException} unless a topic may get the already parsed value. */
   static void validateTopicValue(MetadataView metadata, String name, String text) {
+    MetadataVersion lastVersion = LAST_VERSIONS_WITHOUT_KEY.get(name);
+    if (lastVersion != null) {
+      validateNewerKey(metadata, name, lastVersion);
+    }
     if (TopicConfigs.REMOVED_KEYS.stream().anyMatch(key -> key.name().equals(name))) {
       requireValidConfig(
           hasOnlyBrokersUpTo(metadata, LAST_OF_3_9),
@@ -49,6 +66,20 @@ final class ReleaseRules {
     }
   }
 
+  /** A stock controller refuses every change of a topic that has a key which it does not know. */
+  private static void validateNewerKey(MetadataView metadata, String name, MetadataVersion lastVersionWithoutKey) {
+    requireValidConfig(!hasOnlyBrokersUpTo(metadata, lastVersionWithoutKey), "The release of no registered broker has the key %s.".formatted(name));
+    for (RegisterControllerRecord controller : metadata.cluster().controllers()) {
+      requireValidConfig(
+          isNewerThan(controller.features(), lastVersionWithoutKey),
+          "The release of the registered controller %d lacks the key %s.".formatted(controller.controllerId(), name));
+    }
+  }
+
+  private static boolean isNewerThan(List<SupportedFeature> features, MetadataVersion version) {
+    return Feature.findRange(features, Feature.METADATA.featureName()).maxSupportedVersion() > version.level();
+  }
+
   private static void validateSegmentBytes(
       MetadataView metadata,
       String name,
@@ -64,8 +95,7 @@ final class ReleaseRules {
 
   private static boolean hasOnlyBrokersUpTo(MetadataView metadata, MetadataVersion version) {
     for (Broker broker : metadata.getBrokers()) {
-      if (Feature.findRange(broker.features(), Feature.METADATA.featureName()).maxSupportedVersion()
-          > version.level()) {
+      if (isNewerThan(broker.features(), version)) {
         return false;
       }
     }

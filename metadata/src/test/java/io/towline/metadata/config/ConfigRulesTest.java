@@ -1,5 +1,8 @@
 package io.towline.metadata.config;
 
+import io.towline.protocol.metadata.SupportedFeature;
+import io.towline.protocol.metadata.RegisterBrokerRecordBuilder;
+import io.towline.protocol.metadata.RegisterControllerRecordBuilder;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -125,6 +128,20 @@ class ConfigRulesTest {
             validator.validateTopic(
                 MetadataImage.EMPTY, Map.of(), Map.of("message.format.version", "3.0")))
         .hasMessageContaining("Kafka 3.9");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"25, 33, false", "33, 25, false", "33, 33, true"})
+  void newerTopicKeyNeedsABrokerAndAllControllersToKnowIt(short brokerLevel, short controllerLevel, boolean isValid) {
+    MetadataImage image =
+        TestRecords.replay(
+            MetadataImage.EMPTY,
+            new RegisterBrokerRecordBuilder().setBrokerId(1).setFeatures(List.of(new SupportedFeature("metadata.version", (short) 7, brokerLevel))).build(),
+            new RegisterControllerRecordBuilder().setControllerId(2).setFeatures(List.of(new SupportedFeature("metadata.version", (short) 7, controllerLevel))).build());
+
+    Throwable failure = catchThrowable(() -> new ConfigValidator(NODE).validateTopic(image, Map.of(), Map.of("max.decompressed.message.bytes", "10000000")));
+
+    assertThat(failure == null ? ErrorCode.NONE : ((ApiException) failure).error()).isEqualTo(isValid ? ErrorCode.NONE : ErrorCode.INVALID_CONFIG);
   }
 
   @Test
