@@ -69,7 +69,7 @@ These costs remain:
 
 | Difference | Cost for stock |
 |---|---|
-| The check of cluster defaults | It asks one stock broker. With an authorizer, it is skipped unless the Towline broker's principal has `AlterConfigs` on the cluster |
+| The check of cluster defaults | It asks one stock broker. If none is active, or the Towline broker's principal lacks `AlterConfigs` on the cluster, keys that only stock applies are refused |
 | `towline.two.replica.min.isr.enable` | Stock hides the value of an unknown key. 3.9's `kafka-configs`, which replaces all cluster defaults, then fails unless the command repeats the key (run on a 4.4.0 broker) |
 | Paced ISR expansions | A stock broker has one AlterPartition in flight, so its next ISR change waits up to 2 s during a burst |
 | Log comparison | A leaderless partition needs two live replicas and a route from the controllers, where stock elects the last leader and may lose records |

@@ -1,5 +1,10 @@
 package io.towline.broker.admin;
 
+import io.towline.node.IgnoredDynamicKeys;
+import io.towline.metadata.ConfigResource;
+import java.util.Objects;
+import java.util.Map;
+import io.towline.metadata.config.BrokerConfigs;
 import io.towline.config.NodeSettings;
 import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataImage;
@@ -35,7 +40,7 @@ final class StockConfigCheck {
 
   /**
    * Blocks, and throws {@link ApiException} if the first active stock broker refuses {@code change}
-   * or does not answer.
+   * or does not answer, or if none can check a key that only stock applies.
    */
   void validateChange(MetadataImage image, IncrementalAlterConfigsRequest.Resource change) {
     for (Broker broker : image.getBrokers()) {
@@ -43,23 +48,43 @@ final class StockConfigCheck {
       if (endpoint != null
           && broker.isActive()
           && !IncarnationIds.isFromTowline(broker.incarnationId())) {
-        requestValidation(broker.id(), endpoint, change);
-        return;
+        if (requestValidation(broker.id(), endpoint, change)) {
+          return;
+        }
+        break;
       }
+    }
+    if (!IncarnationIds.listStockBrokerIds(image).isEmpty()) {
+      Map<String, String> stored = image.configs().get(ConfigResource.CLUSTER_DEFAULT);
+      // AlterConfigs repeats every stored value.
+      change.configs().stream().filter(operation -> !Objects.equals(operation.value(), stored.get(operation.name()))).forEach(StockConfigCheck::requireCheckedLocally);
     }
   }
 
-  private void requestValidation(
+  /** Towline checks only the type and range of a key that it does not apply. */
+  private static void requireCheckedLocally(IncrementalAlterConfigsRequest.Operation operation) {
+    ApiException.requireValidRequest(
+        operation.configOperation() == IncrementalAlterConfigsRequest.DELETE
+            || BrokerConfigs.findDynamicType(operation.name()) == null
+            || operation.name().startsWith("towline.")
+            || IgnoredDynamicKeys.isApplied(operation.name()),
+        "No stock broker has validated %.200s. Send the change to one, or start one and give this broker's principal AlterConfigs on the cluster."
+            .formatted(operation.name()));
+  }
+
+  /** Returns false if the broker denies ALTER_CONFIGS to this broker's principal. */
+private boolean requestValidation(
       int brokerId, RegisteredEndpoint endpoint, IncrementalAlterConfigsRequest.Resource change) {
     var request = new IncrementalAlterConfigsRequest(List.of(change), /* validateOnly= */ true);
     try (RequestSender sender = client.createSender(endpoint.host(), endpoint.port())) {
       for (AlterConfigsResult result : sender.send(request, TIMEOUT_MS).join().responses()) {
-        // Any other error is the controller's, or denies ALTER_CONFIGS to this broker's principal.
+        if (result.errorCode() == ErrorCode.CLUSTER_AUTHORIZATION_FAILED.code()) { return false; }
+// Any other error is the controller's.
         ApiException.requireValidRequest(
             result.errorCode() != ErrorCode.INVALID_REQUEST.code(),
             "Stock broker %d refuses the change: %s".formatted(brokerId, result.errorMessage()));
       }
-    } catch (CompletionException e) {
+    return true; } catch (CompletionException e) {
       throw new ApiException(
           ErrorCode.REQUEST_TIMED_OUT,
           "Nothing was changed, because stock broker %d did not validate the change: %s"

@@ -1,5 +1,9 @@
 package io.towline.broker.admin;
 
+import io.towline.metadata.ConfigResource;
+import io.towline.protocol.metadata.RegisterBrokerRecordBuilder;
+import io.towline.metadata.MetadataImageBuilder;
+import io.towline.protocol.message.admin.IncrementalAlterConfigsRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -82,5 +86,17 @@ class BrokerConfigChecksTest {
 
     assertThat(failure == null ? ErrorCode.NONE : ((ApiException) failure).error())
         .isEqualTo(isValid ? ErrorCode.NONE : ErrorCode.INVALID_REQUEST);
+  }
+
+@ParameterizedTest
+  @CsvSource({"num.io.threads, false", "log.retention.ms, true"})
+  void refusesAStockOnlyDefaultThatNoStockBrokerCanValidate(String key, boolean isValid) {
+    MetadataImageBuilder builder = MetadataImage.EMPTY.toBuilder();
+    builder.replay(new RegisterBrokerRecordBuilder().setBrokerId(2).setFenced(true).build());
+    var change = new IncrementalAlterConfigsRequest.Resource(ConfigResource.BROKER, "", List.of(new IncrementalAlterConfigsRequest.Operation(key, IncrementalAlterConfigsRequest.SET, "64")));
+
+    Throwable failure = catchThrowable(() -> new StockConfigCheck(network, 1).validateChange(builder.build(), change));
+
+    assertThat(failure == null ? ErrorCode.NONE : ((ApiException) failure).error()).isEqualTo(isValid ? ErrorCode.NONE : ErrorCode.INVALID_REQUEST);
   }
 }
