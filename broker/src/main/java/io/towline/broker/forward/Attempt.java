@@ -84,7 +84,7 @@ final class Attempt<R extends Response> {
     if (answer != null && change.isNotController().test(answer)) {
       outcomeWithoutEffect = Outcome.NOT_APPLIED;
       check.handleAnswer();
-      if (check.isFenced()) {
+      if (check.isFenced() && check.pollVerdict() == OutcomeCheck.Verdict.NOT_APPLIED) {
         outcome.complete(Outcome.NOT_APPLIED);
       }
     } else if (!(failure instanceof ConnectionException e)

@@ -42,7 +42,7 @@ final class OutcomeCheck {
 
   private @Nullable WriteSet writeSet;
   private @Nullable RecordBatch lastBatch;
-  private boolean mayHaveApplied;
+  private boolean mayHaveApplied; private boolean isRefused;
 
   // The fields below are used only if the target does not enforce the epoch fence.
   private boolean hasCopyEnded;
@@ -74,13 +74,19 @@ final class OutcomeCheck {
         && enforcesFence(commits.getImage());
   }
 
-  /** Notes that the target has answered, so that it appends nothing more for the copy. */
+  /** Notes the target's NOT_CONTROLLER, after which it appends nothing more for the copy. */
   void handleAnswer() {
     hasCopyEnded = true;
+    isRefused = true;
   }
 
   /** Reads the new commits. An undecided check must be polled again. */
   Verdict pollVerdict() {
+    // A registration from before the target's epoch may be that of a process that stock replaced.
+    boolean hasReplayedEpoch = commits.getLastEpoch() >= target.epoch();
+    if (isRefused && isFenced()) {
+      return hasReplayedEpoch ? Verdict.NOT_APPLIED : Verdict.UNDECIDED;
+    }
     Optional<List<RecordBatch>> batches = reader.readBatches();
     if (writeSet == null) {
       writeSet = new WriteSet(change, reader.getStartImage());

@@ -224,6 +224,27 @@ final class ForwarderTest {
     assertThat(takeRequest().request()).isInstanceOf(EnvelopeRequest.class);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void trustsARefusalOnlyOnceItHasReplayedTheEpochOfItsSender(boolean isSwappedBack) {
+    link.electLeader(2, 2);
+    var response = forwardRequest(DELETION);
+    takeRequest().response().complete(NOT_CONTROLLER);
+    assertThat(takeEnvelopes()).isEmpty();
+
+    if (isSwappedBack) {
+      MetadataImageBuilder builder = image.toBuilder();
+      builder.replay(new RegisterControllerRecord(2, new Uuid(5, 5), false, List.of(), List.of()));
+      image = builder.build().withEndOffset(image.endOffset());
+      commitRecord(2, new RemoveTopicRecord(TOPIC_ID));
+      assertThat(takeEnvelopes()).isEmpty();
+      assertTimedOut(response);
+    } else {
+      commitRecord(2, new NoOpRecord());
+      assertThat(takeEnvelopes()).hasSize(1);
+    }
+  }
+
   @Test
   void doesNotResendWhileTheFirstCopyCanStillExecute() {
     var response = forwardRequest(DELETION);
