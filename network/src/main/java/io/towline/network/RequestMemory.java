@@ -55,7 +55,10 @@ public interface RequestMemory extends MemoryMeter {
   /** Returns the memory that all connections of this traffic class may hold together. */
   long getLimitBytes();
 
-  /** Returns the size for a response that may be partial. It falls as the memory fills. Any positive size admits one batch, and 0 admits none. */
+  /**
+   * Returns the size for a response that may be partial. It falls as the memory fills. Any positive
+   * size admits one batch, and 0 admits none.
+   */
   int getResponseAllowanceBytes();
 
   /**

@@ -93,15 +93,19 @@ public final class AdminApis implements AutoCloseable {
             request -> clusterId.equals(request.clusterId()) && request.nodeId() == brokerId);
     var gate = new LiveBrokerGate(images);
     var metadata = new MetadataHandler(config, clusterId, images, topicCreator);
-    registry.register(MetadataRequest.class, exchange -> gate.runWhenOpen(exchange, () -> metadata.handle(exchange)));
+    registry.register(
+        MetadataRequest.class,
+        exchange -> gate.runWhenOpen(exchange, () -> metadata.handle(exchange)));
     var clusters = new DescribeClusterHandler(brokerId, clusterId, images);
-    registry.register(DescribeClusterRequest.class, exchange -> {
-      if (exchange.request().includeFencedBrokers()) {
-        clusters.handle(exchange);
-      } else {
-        gate.runWhenOpen(exchange, () -> clusters.handle(exchange));
-      }
-    });
+    registry.register(
+        DescribeClusterRequest.class,
+        exchange -> {
+          if (exchange.request().includeFencedBrokers()) {
+            clusters.handle(exchange);
+          } else {
+            gate.runWhenOpen(exchange, () -> clusters.handle(exchange));
+          }
+        });
 
     registry.register(
         DescribeTopicPartitionsRequest.class, new TopicPartitionsHandler(config, images)::handle);

@@ -1,10 +1,12 @@
 package io.towline.broker.admin;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataImage;
 import io.towline.network.Exchange;
 import java.util.function.Supplier;
-import io.towline.metadata.Broker;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 /**
  * Holds the requests that list brokers while none is unfenced. librdkafka's admin client does not
  * ask again after an empty list, but does after a disconnect.
@@ -29,7 +31,13 @@ record LiveBrokerGate(Supplier<MetadataImage> images) {
     } else if (remainingMs <= 0 || !exchange.connection().isOpen()) {
       exchange.closeConnection();
     } else {
-      var _ = exchange.eventLoop().schedule(() -> pollBrokers(exchange, handler, remainingMs - POLL_INTERVAL_MS), POLL_INTERVAL_MS, MILLISECONDS);
+      var _ =
+          exchange
+              .eventLoop()
+              .schedule(
+                  () -> pollBrokers(exchange, handler, remainingMs - POLL_INTERVAL_MS),
+                  POLL_INTERVAL_MS,
+                  MILLISECONDS);
     }
   }
 

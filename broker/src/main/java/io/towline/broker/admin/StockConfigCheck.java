@@ -1,16 +1,14 @@
 package io.towline.broker.admin;
 
-import io.towline.node.IgnoredDynamicKeys;
-import io.towline.metadata.ConfigResource;
-import java.util.Objects;
-import java.util.Map;
-import io.towline.metadata.config.BrokerConfigs;
 import io.towline.config.NodeSettings;
 import io.towline.metadata.Broker;
+import io.towline.metadata.ConfigResource;
 import io.towline.metadata.MetadataImage;
+import io.towline.metadata.config.BrokerConfigs;
 import io.towline.network.Client;
 import io.towline.network.Network;
 import io.towline.network.RequestSender;
+import io.towline.node.IgnoredDynamicKeys;
 import io.towline.node.IncarnationIds;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
@@ -18,6 +16,8 @@ import io.towline.protocol.message.admin.AlterConfigsResult;
 import io.towline.protocol.message.admin.IncrementalAlterConfigsRequest;
 import io.towline.protocol.metadata.RegisteredEndpoint;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletionException;
 
 /**
@@ -57,7 +57,9 @@ final class StockConfigCheck {
     if (!IncarnationIds.listStockBrokerIds(image).isEmpty()) {
       Map<String, String> stored = image.configs().get(ConfigResource.CLUSTER_DEFAULT);
       // AlterConfigs repeats every stored value.
-      change.configs().stream().filter(operation -> !Objects.equals(operation.value(), stored.get(operation.name()))).forEach(StockConfigCheck::requireCheckedLocally);
+      change.configs().stream()
+          .filter(operation -> !Objects.equals(operation.value(), stored.get(operation.name())))
+          .forEach(StockConfigCheck::requireCheckedLocally);
     }
   }
 
@@ -73,18 +75,21 @@ final class StockConfigCheck {
   }
 
   /** Returns false if the broker denies ALTER_CONFIGS to this broker's principal. */
-private boolean requestValidation(
+  private boolean requestValidation(
       int brokerId, RegisteredEndpoint endpoint, IncrementalAlterConfigsRequest.Resource change) {
     var request = new IncrementalAlterConfigsRequest(List.of(change), /* validateOnly= */ true);
     try (RequestSender sender = client.createSender(endpoint.host(), endpoint.port())) {
       for (AlterConfigsResult result : sender.send(request, TIMEOUT_MS).join().responses()) {
-        if (result.errorCode() == ErrorCode.CLUSTER_AUTHORIZATION_FAILED.code()) { return false; }
-// Any other error is the controller's.
+        if (result.errorCode() == ErrorCode.CLUSTER_AUTHORIZATION_FAILED.code()) {
+          return false;
+        }
+        // Any other error is the controller's.
         ApiException.requireValidRequest(
             result.errorCode() != ErrorCode.INVALID_REQUEST.code(),
             "Stock broker %d refuses the change: %s".formatted(brokerId, result.errorMessage()));
       }
-    return true; } catch (CompletionException e) {
+      return true;
+    } catch (CompletionException e) {
       throw new ApiException(
           ErrorCode.REQUEST_TIMED_OUT,
           "Nothing was changed, because stock broker %d did not validate the change: %s"

@@ -42,7 +42,8 @@ final class OutcomeCheck {
 
   private @Nullable WriteSet writeSet;
   private @Nullable RecordBatch lastBatch;
-  private boolean mayHaveApplied; private boolean isRefused;
+  private boolean mayHaveApplied;
+  private boolean isRefused;
 
   // The fields below are used only if the target does not enforce the epoch fence.
   private boolean hasCopyEnded;

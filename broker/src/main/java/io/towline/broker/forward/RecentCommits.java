@@ -34,8 +34,8 @@ final class RecentCommits implements MetadataListener {
   @GuardedBy("this")
   private long retainedBytes;
 
-@GuardedBy("this")
-private int lastEpoch = -1;
+  @GuardedBy("this")
+  private int lastEpoch = -1;
 
   @Override
   public void handleUpdate(MetadataUpdate update) {
@@ -44,7 +44,8 @@ private int lastEpoch = -1;
 
   @Override
   public synchronized void handleReplay(List<RecordBatch> batches, MetadataImage latestImage) {
-    image = latestImage; lastEpoch = batches.isEmpty() ? lastEpoch : batches.getLast().leaderEpoch();
+    image = latestImage;
+    lastEpoch = batches.isEmpty() ? lastEpoch : batches.getLast().leaderEpoch();
     if (!readers.isEmpty()) {
       for (RecordBatch batch : batches) {
         batchesByOffset.put(batch.baseOffset(), batch);
@@ -59,9 +60,11 @@ private int lastEpoch = -1;
   }
 
   /** Returns the leader epoch of the last replayed batch, or -1. */
-synchronized int getLastEpoch() { return lastEpoch; }
+  synchronized int getLastEpoch() {
+    return lastEpoch;
+  }
 
-/** Returns a reader of the batches that follow the current image. */
+  /** Returns a reader of the batches that follow the current image. */
   synchronized Reader openReader() {
     var reader = new Reader(image);
     readers.add(reader);

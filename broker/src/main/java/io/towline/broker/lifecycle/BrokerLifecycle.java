@@ -1,7 +1,5 @@
 package io.towline.broker.lifecycle;
 
-import io.towline.metadata.config.NodeOverrides;
-import io.towline.metadata.config.BrokerConfigs;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
@@ -9,6 +7,8 @@ import io.towline.metadata.Broker;
 import io.towline.metadata.ConfigResource;
 import io.towline.metadata.MetadataChanges;
 import io.towline.metadata.MetadataImage;
+import io.towline.metadata.config.BrokerConfigs;
+import io.towline.metadata.config.NodeOverrides;
 import io.towline.network.Futures;
 import io.towline.node.ActiveControllerChannel;
 import io.towline.node.ControllerChannel;
@@ -331,7 +331,8 @@ public final class BrokerLifecycle {
         return null;
       }
       List<String> cordoned =
-          NodeOverrides.read(config, image).resolveConfig(BrokerConfigs.CORDONED_LOG_DIRS::equals)
+          NodeOverrides.read(config, image)
+              .resolveConfig(BrokerConfigs.CORDONED_LOG_DIRS::equals)
               .get(LifecycleSettings.CORDONED_LOG_DIRS);
       return member.getDirectoryIds().entrySet().stream()
           .filter(directory ->

@@ -117,7 +117,13 @@ public final class ClientQuotas implements ApiRegistry {
     }
     handler.accept(
         new ThrottledExchange<>(
-            exchange, fetchLimit == null ? exchange.memory() : new QuotaLimitedMemory(exchange.memory(), () -> tracker.getAllowance(fetchLimit, System.nanoTime())), throttleMs, sizeBytes -> tracker.charge(fetchLimit, sizeBytes, System.nanoTime())));
+            exchange,
+            fetchLimit == null
+                ? exchange.memory()
+                : new QuotaLimitedMemory(
+                    exchange.memory(), () -> tracker.getAllowance(fetchLimit, System.nanoTime())),
+            throttleMs,
+            sizeBytes -> tracker.charge(fetchLimit, sizeBytes, System.nanoTime())));
     long endNanos = System.nanoTime();
     tracker.charge(limits.time(), (double) (endNanos - startNanos) / NANOS_PER_TIME_UNIT, endNanos);
   }

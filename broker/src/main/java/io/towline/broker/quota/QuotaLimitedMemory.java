@@ -3,25 +3,37 @@ package io.towline.broker.quota;
 import io.towline.network.RequestMemory;
 import java.nio.ByteBuffer;
 import java.util.function.IntSupplier;
+
 /** The memory of a Fetch whose response is also limited by its client's quota. */
-record QuotaLimitedMemory(RequestMemory delegate, IntSupplier quotaAllowanceBytes) implements RequestMemory {
+record QuotaLimitedMemory(RequestMemory delegate, IntSupplier quotaAllowanceBytes)
+    implements RequestMemory {
   @Override
   public int getResponseAllowanceBytes() {
     return Math.min(delegate.getResponseAllowanceBytes(), quotaAllowanceBytes.getAsInt());
   }
 
   @Override
-  public void reserve(long sizeBytes) { delegate.reserve(sizeBytes); }
+  public void reserve(long sizeBytes) {
+    delegate.reserve(sizeBytes);
+  }
 
   @Override
-  public void release(long sizeBytes) { delegate.release(sizeBytes); }
+  public void release(long sizeBytes) {
+    delegate.release(sizeBytes);
+  }
 
   @Override
-  public ByteBuffer allocateResponseBuffer(int capacity) { return delegate.allocateResponseBuffer(capacity); }
+  public ByteBuffer allocateResponseBuffer(int capacity) {
+    return delegate.allocateResponseBuffer(capacity);
+  }
 
   @Override
-  public long getLimitBytes() { return delegate.getLimitBytes(); }
+  public long getLimitBytes() {
+    return delegate.getLimitBytes();
+  }
 
   @Override
-  public void setCancellation(Runnable cancellation) { delegate.setCancellation(cancellation); }
+  public void setCancellation(Runnable cancellation) {
+    delegate.setCancellation(cancellation);
+  }
 }

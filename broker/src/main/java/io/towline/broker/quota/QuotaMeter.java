@@ -51,5 +51,7 @@ final class QuotaMeter {
     return bucket.isFull(nowNanos);
   }
 
-synchronized boolean isOverdrawn(long nowNanos) { return bucket.getDelayMs(nowNanos) > 0; }
+  synchronized boolean isOverdrawn(long nowNanos) {
+    return bucket.getDelayMs(nowNanos) > 0;
+  }
 }

@@ -27,7 +27,10 @@ import org.jspecify.annotations.Nullable;
  * @param responseCharger charges a response's size in bytes, and returns the pause for that
  */
 record ThrottledExchange<Q extends Request<R>, R extends Response>(
-    Exchange<Q, R> delegate, RequestMemory memory, int requestThrottleMs, IntUnaryOperator responseCharger)
+    Exchange<Q, R> delegate,
+    RequestMemory memory,
+    int requestThrottleMs,
+    IntUnaryOperator responseCharger)
     implements Exchange<Q, R> {
   private static final String THROTTLE_FIELD = "throttleTimeMs";
 
@@ -112,8 +115,6 @@ record ThrottledExchange<Q extends Request<R>, R extends Response>(
   public ByteBuffer frame() {
     return delegate.frame();
   }
-
-  
 
   @Override
   public void continueOnBulkLoop(Runnable task) {

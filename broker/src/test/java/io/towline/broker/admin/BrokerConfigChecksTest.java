@@ -1,18 +1,18 @@
 package io.towline.broker.admin;
 
-import io.towline.metadata.ConfigResource;
-import io.towline.protocol.metadata.RegisterBrokerRecordBuilder;
-import io.towline.metadata.MetadataImageBuilder;
-import io.towline.protocol.message.admin.IncrementalAlterConfigsRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.towline.config.Config;
+import io.towline.metadata.ConfigResource;
 import io.towline.metadata.MetadataImage;
+import io.towline.metadata.MetadataImageBuilder;
 import io.towline.network.Network;
 import io.towline.network.transport.NettyNetwork;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
+import io.towline.protocol.message.admin.IncrementalAlterConfigsRequest;
+import io.towline.protocol.metadata.RegisterBrokerRecordBuilder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -88,15 +88,24 @@ class BrokerConfigChecksTest {
         .isEqualTo(isValid ? ErrorCode.NONE : ErrorCode.INVALID_REQUEST);
   }
 
-@ParameterizedTest
+  @ParameterizedTest
   @CsvSource({"num.io.threads, false", "log.retention.ms, true"})
   void refusesAStockOnlyDefaultThatNoStockBrokerCanValidate(String key, boolean isValid) {
     MetadataImageBuilder builder = MetadataImage.EMPTY.toBuilder();
     builder.replay(new RegisterBrokerRecordBuilder().setBrokerId(2).setFenced(true).build());
-    var change = new IncrementalAlterConfigsRequest.Resource(ConfigResource.BROKER, "", List.of(new IncrementalAlterConfigsRequest.Operation(key, IncrementalAlterConfigsRequest.SET, "64")));
+    var change =
+        new IncrementalAlterConfigsRequest.Resource(
+            ConfigResource.BROKER,
+            "",
+            List.of(
+                new IncrementalAlterConfigsRequest.Operation(
+                    key, IncrementalAlterConfigsRequest.SET, "64")));
 
-    Throwable failure = catchThrowable(() -> new StockConfigCheck(network, 1).validateChange(builder.build(), change));
+    Throwable failure =
+        catchThrowable(
+            () -> new StockConfigCheck(network, 1).validateChange(builder.build(), change));
 
-    assertThat(failure == null ? ErrorCode.NONE : ((ApiException) failure).error()).isEqualTo(isValid ? ErrorCode.NONE : ErrorCode.INVALID_REQUEST);
+    assertThat(failure == null ? ErrorCode.NONE : ((ApiException) failure).error())
+        .isEqualTo(isValid ? ErrorCode.NONE : ErrorCode.INVALID_REQUEST);
   }
 }

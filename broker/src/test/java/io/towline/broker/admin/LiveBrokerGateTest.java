@@ -1,35 +1,37 @@
 package io.towline.broker.admin;
 
-import io.towline.network.Exchange;
-import io.towline.network.ConnectionException;
-import java.util.function.Supplier;
-import io.towline.protocol.metadata.RegisteredEndpoint;
-import io.towline.config.Config;
-import java.util.Map;
-import java.net.InetAddress;
-import io.towline.protocol.message.common.ApiVersionsResponse;
-import org.junit.jupiter.api.Timeout;
-import io.towline.protocol.ApiKey;
-import io.towline.network.transport.NettyNetwork;
-import io.towline.protocol.message.common.ApiVersionsResponseBuilder;
-import io.towline.protocol.message.client.MetadataResponse;
-import io.towline.network.Server;
-import io.towline.network.Authorizer;
-import io.towline.metadata.MetadataImageBuilder;
-import io.towline.protocol.message.common.ApiVersionsRequest;
-import io.towline.protocol.message.client.MetadataRequest;
-import io.towline.protocol.message.client.MetadataResponseBuilder;
-import org.junit.jupiter.api.Test;
-import java.io.IOException;
-import io.towline.metadata.MetadataImage;
-import io.towline.protocol.metadata.RegisterBrokerRecordBuilder;
-import java.util.concurrent.atomic.AtomicInteger;
-import io.towline.config.NodeSettings;
-import java.util.List;
-import io.towline.protocol.message.client.MetadataRequestBuilder;
-import java.net.ServerSocket;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.towline.config.Config;
+import io.towline.config.NodeSettings;
+import io.towline.metadata.MetadataImage;
+import io.towline.metadata.MetadataImageBuilder;
+import io.towline.network.Authorizer;
+import io.towline.network.ConnectionException;
+import io.towline.network.Exchange;
+import io.towline.network.Server;
+import io.towline.network.transport.NettyNetwork;
+import io.towline.protocol.ApiKey;
+import io.towline.protocol.message.client.MetadataRequest;
+import io.towline.protocol.message.client.MetadataRequestBuilder;
+import io.towline.protocol.message.client.MetadataResponse;
+import io.towline.protocol.message.client.MetadataResponseBuilder;
+import io.towline.protocol.message.common.ApiVersionsRequest;
+import io.towline.protocol.message.common.ApiVersionsResponse;
+import io.towline.protocol.message.common.ApiVersionsResponseBuilder;
+import io.towline.protocol.metadata.RegisterBrokerRecordBuilder;
+import io.towline.protocol.metadata.RegisteredEndpoint;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
 @Timeout(60)
 class LiveBrokerGateTest {
   private static final String HOST = "127.0.0.2";
@@ -39,37 +41,72 @@ class LiveBrokerGateTest {
   void answersOnlyOnceABrokerIsUnfenced() throws IOException {
     var readCount = new AtomicInteger();
 
-    assertThat(requestMetadata(() -> createImage(/* isFenced= */ readCount.incrementAndGet() < 5)).controllerId()).isOne();
+    assertThat(
+            requestMetadata(() -> createImage(/* isFenced= */ readCount.incrementAndGet() < 5))
+                .controllerId())
+        .isOne();
   }
 
   @Test
   void disconnectsWhileEveryBrokerStaysFenced() {
-    assertThatThrownBy(() -> requestMetadata(() -> createImage(/* isFenced= */ true))).hasCauseInstanceOf(ConnectionException.class);
+    assertThatThrownBy(() -> requestMetadata(() -> createImage(/* isFenced= */ true)))
+        .hasCauseInstanceOf(ConnectionException.class);
   }
 
-  private static MetadataResponse requestMetadata(Supplier<MetadataImage> images) throws IOException {
+  private static MetadataResponse requestMetadata(Supplier<MetadataImage> images)
+      throws IOException {
     int port;
     try (var socket = new ServerSocket(0, 1, InetAddress.ofLiteral(HOST))) {
       port = socket.getLocalPort();
     }
-    var config = new Config("node.properties", Map.of("process.roles", "broker", "listeners", "PLAINTEXT://%s:%d".formatted(HOST, port), "controller.listener.names", "CONTROLLER"));
+    var config =
+        new Config(
+            "node.properties",
+            Map.of(
+                "process.roles",
+                "broker",
+                "listeners",
+                "PLAINTEXT://%s:%d".formatted(HOST, port),
+                "controller.listener.names",
+                "CONTROLLER"));
     try (var network = new NettyNetwork(config)) {
       Server server = network.createServer(NodeSettings.Role.BROKER, Authorizer.DISABLED);
-      var versions = List.of(new ApiVersionsResponse.ApiVersion(ApiKey.METADATA.id(), (short) 1, (short) 1));
-      server.register(ApiVersionsRequest.class, exchange -> exchange.sendResponse(new ApiVersionsResponseBuilder().setApiKeys(versions).build()));
-      server.register(MetadataRequest.class, exchange -> new LiveBrokerGate(images).runWhenOpen(exchange, () -> sendAdminBroker(exchange, images.get())));
+      var versions =
+          List.of(new ApiVersionsResponse.ApiVersion(ApiKey.METADATA.id(), (short) 1, (short) 1));
+      server.register(
+          ApiVersionsRequest.class,
+          exchange ->
+              exchange.sendResponse(new ApiVersionsResponseBuilder().setApiKeys(versions).build()));
+      server.register(
+          MetadataRequest.class,
+          exchange ->
+              new LiveBrokerGate(images)
+                  .runWhenOpen(exchange, () -> sendAdminBroker(exchange, images.get())));
       server.start();
-      return network.createClient(NodeSettings.Role.BROKER, "test").createSender(HOST, port).send(new MetadataRequestBuilder().build(), TIMEOUT_MS).join();
+      return network
+          .createClient(NodeSettings.Role.BROKER, "test")
+          .createSender(HOST, port)
+          .send(new MetadataRequestBuilder().build(), TIMEOUT_MS)
+          .join();
     }
   }
 
-  private static void sendAdminBroker(Exchange<MetadataRequest, MetadataResponse> exchange, MetadataImage image) {
-    exchange.sendResponse(new MetadataResponseBuilder().setControllerId(new ClusterView(image, "PLAINTEXT").selectAdminBroker(1)).build());
+  private static void sendAdminBroker(
+      Exchange<MetadataRequest, MetadataResponse> exchange, MetadataImage image) {
+    exchange.sendResponse(
+        new MetadataResponseBuilder()
+            .setControllerId(new ClusterView(image, "PLAINTEXT").selectAdminBroker(1))
+            .build());
   }
 
   private static MetadataImage createImage(boolean isFenced) {
     MetadataImageBuilder builder = MetadataImage.EMPTY.toBuilder();
-    builder.replay(new RegisterBrokerRecordBuilder().setBrokerId(1).setFenced(isFenced).setEndPoints(List.of(new RegisteredEndpoint("PLAINTEXT", HOST, 9092, (short) 0))).build());
+    builder.replay(
+        new RegisterBrokerRecordBuilder()
+            .setBrokerId(1)
+            .setFenced(isFenced)
+            .setEndPoints(List.of(new RegisteredEndpoint("PLAINTEXT", HOST, 9092, (short) 0)))
+            .build());
     return builder.build();
   }
 }

@@ -45,7 +45,7 @@ final class TaskSchedule {
     return nextDueMs;
   }
 
-private static long computeDueMs(Entry entry, long nowMs) {
+  private static long computeDueMs(Entry entry, long nowMs) {
     return nowMs + Math.min(entry.periodMs, Long.MAX_VALUE - Math.max(0, nowMs));
   }
 }

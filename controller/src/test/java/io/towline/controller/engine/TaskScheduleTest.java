@@ -1,9 +1,11 @@
 package io.towline.controller.engine;
 
-import org.junit.jupiter.api.Test;
-import io.towline.controller.operation.Priority;
-import io.towline.controller.ControllerFixture;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.controller.ControllerFixture;
+import io.towline.controller.operation.Priority;
+import org.junit.jupiter.api.Test;
+
 class TaskScheduleTest {
   @Test
   void neverRunsATaskWithTheLargestPeriod() {
@@ -11,6 +13,7 @@ class TaskScheduleTest {
     schedule.add(() -> new Task("test", Priority.BULK, _ -> false), Long.MAX_VALUE);
     schedule.restart(1_000);
 
-    assertThat(schedule.submitDueTasks(new ControllerFixture().core.getEngine(), 2_000)).isEqualTo(Long.MAX_VALUE);
+    assertThat(schedule.submitDueTasks(new ControllerFixture().core.getEngine(), 2_000))
+        .isEqualTo(Long.MAX_VALUE);
   }
 }

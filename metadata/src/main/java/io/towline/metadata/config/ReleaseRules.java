@@ -1,9 +1,5 @@
 package io.towline.metadata.config;
 
-import java.util.List;
-import io.towline.protocol.metadata.SupportedFeature;
-import java.util.Map;
-import io.towline.protocol.metadata.RegisterControllerRecord;
 import static io.towline.protocol.ApiException.requireValidConfig;
 
 import io.towline.metadata.Broker;
@@ -11,6 +7,10 @@ import io.towline.metadata.MetadataView;
 import io.towline.metadata.feature.Feature;
 import io.towline.metadata.feature.MetadataVersion;
 import io.towline.protocol.ApiException;
+import io.towline.protocol.metadata.RegisterControllerRecord;
+import io.towline.protocol.metadata.SupportedFeature;
+import java.util.List;
+import java.util.Map;
 
 /**
  * The checks in which stock's releases differ. A key's parser accepts what any supported release
@@ -67,17 +67,22 @@ final class ReleaseRules {
   }
 
   /** A stock controller refuses every change of a topic that has a key which it does not know. */
-  private static void validateNewerKey(MetadataView metadata, String name, MetadataVersion lastVersionWithoutKey) {
-    requireValidConfig(!hasOnlyBrokersUpTo(metadata, lastVersionWithoutKey), "The release of no registered broker has the key %s.".formatted(name));
+  private static void validateNewerKey(
+      MetadataView metadata, String name, MetadataVersion lastVersionWithoutKey) {
+    requireValidConfig(
+        !hasOnlyBrokersUpTo(metadata, lastVersionWithoutKey),
+        "The release of no registered broker has the key %s.".formatted(name));
     for (RegisterControllerRecord controller : metadata.cluster().controllers()) {
       requireValidConfig(
           isNewerThan(controller.features(), lastVersionWithoutKey),
-          "The release of the registered controller %d lacks the key %s.".formatted(controller.controllerId(), name));
+          "The release of the registered controller %d lacks the key %s."
+              .formatted(controller.controllerId(), name));
     }
   }
 
   private static boolean isNewerThan(List<SupportedFeature> features, MetadataVersion version) {
-    return Feature.findRange(features, Feature.METADATA.featureName()).maxSupportedVersion() > version.level();
+    return Feature.findRange(features, Feature.METADATA.featureName()).maxSupportedVersion()
+        > version.level();
   }
 
   private static void validateSegmentBytes(

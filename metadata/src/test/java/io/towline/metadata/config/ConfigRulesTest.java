@@ -1,8 +1,5 @@
 package io.towline.metadata.config;
 
-import io.towline.protocol.metadata.SupportedFeature;
-import io.towline.protocol.metadata.RegisterBrokerRecordBuilder;
-import io.towline.protocol.metadata.RegisterControllerRecordBuilder;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -16,6 +13,9 @@ import io.towline.metadata.TestRecords;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.metadata.ConfigRecord;
+import io.towline.protocol.metadata.RegisterBrokerRecordBuilder;
+import io.towline.protocol.metadata.RegisterControllerRecordBuilder;
+import io.towline.protocol.metadata.SupportedFeature;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -132,16 +132,30 @@ class ConfigRulesTest {
 
   @ParameterizedTest
   @CsvSource({"25, 33, false", "33, 25, false", "33, 33, true"})
-  void newerTopicKeyNeedsABrokerAndAllControllersToKnowIt(short brokerLevel, short controllerLevel, boolean isValid) {
+  void newerTopicKeyNeedsABrokerAndAllControllersToKnowIt(
+      short brokerLevel, short controllerLevel, boolean isValid) {
     MetadataImage image =
         TestRecords.replay(
             MetadataImage.EMPTY,
-            new RegisterBrokerRecordBuilder().setBrokerId(1).setFeatures(List.of(new SupportedFeature("metadata.version", (short) 7, brokerLevel))).build(),
-            new RegisterControllerRecordBuilder().setControllerId(2).setFeatures(List.of(new SupportedFeature("metadata.version", (short) 7, controllerLevel))).build());
+            new RegisterBrokerRecordBuilder()
+                .setBrokerId(1)
+                .setFeatures(
+                    List.of(new SupportedFeature("metadata.version", (short) 7, brokerLevel)))
+                .build(),
+            new RegisterControllerRecordBuilder()
+                .setControllerId(2)
+                .setFeatures(
+                    List.of(new SupportedFeature("metadata.version", (short) 7, controllerLevel)))
+                .build());
 
-    Throwable failure = catchThrowable(() -> new ConfigValidator(NODE).validateTopic(image, Map.of(), Map.of("max.decompressed.message.bytes", "10000000")));
+    Throwable failure =
+        catchThrowable(() ->
+            new ConfigValidator(NODE)
+                .validateTopic(
+                    image, Map.of(), Map.of("max.decompressed.message.bytes", "10000000")));
 
-    assertThat(failure == null ? ErrorCode.NONE : ((ApiException) failure).error()).isEqualTo(isValid ? ErrorCode.NONE : ErrorCode.INVALID_CONFIG);
+    assertThat(failure == null ? ErrorCode.NONE : ((ApiException) failure).error())
+        .isEqualTo(isValid ? ErrorCode.NONE : ErrorCode.INVALID_CONFIG);
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.towline.network.tls;
 
-import javax.net.ssl.X509TrustManager;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.handler.ssl.SslContextBuilder;
@@ -29,6 +28,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,14 +83,17 @@ record KeyMaterial(
             config.get(TlsSettings.KEYSTORE_LOCATION),
             storePassword);
     var keyManagers = KeyManagerFactory.getInstance(config.get(TlsSettings.KEY_MANAGER_ALGORITHM));
-    char[] keyPassword = config.find(TlsSettings.KEY_PASSWORD).orElse(storePassword).toCharArray(); keyManagers.init(store, keyPassword);
+    char[] keyPassword = config.find(TlsSettings.KEY_PASSWORD).orElse(storePassword).toCharArray();
+    keyManagers.init(store, keyPassword);
     var chains = new ArrayList<List<X509Certificate>>();
     for (String alias : Collections.list(store.aliases())) {
       if (store.entryInstanceOf(alias, KeyStore.PrivateKeyEntry.class)) {
         chains.add(
             Arrays.stream(store.getCertificateChain(alias))
                 .map(X509Certificate.class::cast)
-                .toList()); KeyPairs.requireMatch((PrivateKey) store.getKey(alias, keyPassword), chains.getLast().getFirst());
+                .toList());
+        KeyPairs.requireMatch(
+            (PrivateKey) store.getKey(alias, keyPassword), chains.getLast().getFirst());
       }
     }
     if (chains.isEmpty()) {
@@ -133,13 +136,15 @@ record KeyMaterial(
         }
       } else if (!value.isEmpty()) {
         store = readStore(type, value, config.find(TlsSettings.TRUSTSTORE_PASSWORD).orElse(null));
-        
       }
       var trustManagers =
           TrustManagerFactory.getInstance(config.get(TlsSettings.TRUST_MANAGER_ALGORITHM));
       trustManagers.init(store);
-      if (store != null && ((X509TrustManager) trustManagers.getTrustManagers()[0]).getAcceptedIssuers().length == 0) {
-        throw new GeneralSecurityException("it has no certificate; a PKCS12 store needs its password");
+      if (store != null
+          && ((X509TrustManager) trustManagers.getTrustManagers()[0]).getAcceptedIssuers().length
+              == 0) {
+        throw new GeneralSecurityException(
+            "it has no certificate; a PKCS12 store needs its password");
       }
       return trustManagers;
     } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {

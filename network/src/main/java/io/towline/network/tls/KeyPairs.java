@@ -1,39 +1,45 @@
 package io.towline.network.tls;
 
-import java.security.cert.X509Certificate;
-import java.io.IOException;
-import org.jspecify.annotations.Nullable;
-import java.security.GeneralSecurityException;
-import java.io.InputStream;
 import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.io.InputStream;
+import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.Signature;
+import java.security.cert.X509Certificate;
 import java.security.interfaces.RSAKey;
+import org.jspecify.annotations.Nullable;
 
 /** Checks that a private key belongs to a certificate, which no key store does. */
 final class KeyPairs {
   private KeyPairs() {}
 
   /** Throws unless {@code certificate} has the public key of {@code key}. */
-  static void requireMatch(PrivateKey key, X509Certificate certificate) throws GeneralSecurityException {
+  static void requireMatch(PrivateKey key, X509Certificate certificate)
+      throws GeneralSecurityException {
     if (!isPair(key, certificate.getPublicKey())) {
-      throw new GeneralSecurityException("the private key does not match the certificate of " + certificate.getSubjectX500Principal());
+      throw new GeneralSecurityException(
+          "the private key does not match the certificate of "
+              + certificate.getSubjectX500Principal());
     }
   }
 
-  static PrivateKey parsePemKey(InputStream pem, @Nullable String password) throws IOException, GeneralSecurityException {
+  static PrivateKey parsePemKey(InputStream pem, @Nullable String password)
+      throws IOException, GeneralSecurityException {
     return PemParser.parseKey(pem, password);
   }
 
-  private static boolean isPair(PrivateKey privateKey, PublicKey publicKey) throws GeneralSecurityException {
+  private static boolean isPair(PrivateKey privateKey, PublicKey publicKey)
+      throws GeneralSecurityException {
     if (privateKey instanceof RSAKey privateRsa) {
-      return publicKey instanceof RSAKey publicRsa && publicRsa.getModulus().equals(privateRsa.getModulus());
+      return publicKey instanceof RSAKey publicRsa
+          && publicRsa.getModulus().equals(privateRsa.getModulus());
     }
     var signature =
         Signature.getInstance(
             switch (privateKey.getAlgorithm()) {
-              case "EC" -> "SHA256withECDSA";
+              case "EC", "ECDSA" -> "SHA256withECDSA";
               case "DSA" -> "SHA256withDSA";
               default -> privateKey.getAlgorithm();
             });
@@ -47,7 +53,8 @@ final class KeyPairs {
 
   /** Netty offers its parser only to subclasses. */
   private abstract static class PemParser extends SslContext {
-    static PrivateKey parseKey(InputStream pem, @Nullable String password) throws IOException, GeneralSecurityException {
+    static PrivateKey parseKey(InputStream pem, @Nullable String password)
+        throws IOException, GeneralSecurityException {
       return toPrivateKey(pem, password);
     }
   }

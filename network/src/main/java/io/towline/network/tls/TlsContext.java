@@ -135,10 +135,12 @@ public final class TlsContext {
           listenerName,
           findCertificateExpiry().orElse(null));
     } catch (ConfigException e) {
-      LOG.error("Kept the previous TLS stores of {}: {}", listenerName, e.getMessage()); } catch (RuntimeException e) {
+      LOG.error("Kept the previous TLS stores of {}: {}", listenerName, e.getMessage());
+    } catch (RuntimeException e) {
       // The JDK reports some unusable stores unchecked, and all nodes may get the same file.
       LOG.error("Kept the previous TLS stores of {}", listenerName, e);
-    } }
+    }
+  }
 
   /** Returns values that differ whenever loading again could give another result. */
   private List<Object> getRevision(Config config) {

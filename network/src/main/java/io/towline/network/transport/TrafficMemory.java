@@ -91,7 +91,8 @@ final class TrafficMemory {
   int getResponseAllowanceBytes() {
     long limitBytes = pool.getLimitBytes();
     return Math.clamp(
-        Math.max((limitBytes / 2 - pool.getUsedBytes()) / 4, limitBytes / 512), 1,
+        Math.max((limitBytes / 2 - pool.getUsedBytes()) / 4, limitBytes / 512),
+        1,
         Integer.MAX_VALUE);
   }
 

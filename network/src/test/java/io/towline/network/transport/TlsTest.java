@@ -368,7 +368,10 @@ final class TlsTest {
     Map<String, String> config = createConfig(format, current);
     try (var node = new TestNode(config)) {
       X509Bundle renewed = issueCertificate("node", TestNode.HOST);
-      createConfig(format, X509Bundle.fromCertificatePath(renewed.getCertificatePath(), authority.getCertificate(), current.getKeyPair()));
+      createConfig(
+          format,
+          X509Bundle.fromCertificatePath(
+              renewed.getCertificatePath(), authority.getCertificate(), current.getKeyPair()));
 
       assertThatThrownBy(() -> node.network.validate(node.createConfig(config)))
           .isInstanceOf(ConfigException.class)

@@ -1,7 +1,5 @@
 package io.towline.node.admin;
 
-import java.time.Duration;
-import io.towline.node.IncarnationIds;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
 import io.towline.config.Setting;
@@ -17,6 +15,7 @@ import io.towline.metadata.config.EffectiveConfigs;
 import io.towline.metadata.config.GroupConfigs;
 import io.towline.metadata.config.TopicConfigs;
 import io.towline.network.Caller;
+import io.towline.node.IncarnationIds;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.MemoryMeter;
@@ -26,6 +25,7 @@ import io.towline.protocol.message.admin.DescribeConfigsResponse;
 import io.towline.protocol.message.admin.DescribeConfigsResponse.Entry;
 import io.towline.protocol.message.admin.DescribeConfigsResponse.Result;
 import io.towline.protocol.message.admin.DescribeConfigsResponse.Synonym;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -42,7 +42,7 @@ final class ConfigDescriber {
 
   private static final String BROKER_ID = "broker.id";
 
-private final Config config;
+  private final Config config;
   private final int nodeId;
   private final EffectiveConfigs effectiveConfigs;
   private final Map<String, Setting<?>> settingsByName = new HashMap<>();
@@ -164,9 +164,12 @@ private final Config config;
     names.addAll(config.values().keySet());
     names.addAll(image.configs().get(ConfigResource.CLUSTER_DEFAULT).keySet());
     names.addAll(image.configs().get(resource).keySet());
-    if (image.getBroker(nodeId) != null) { names.add(BROKER_ID); }
+    if (image.getBroker(nodeId) != null) {
+      names.add(BROKER_ID);
+    }
     return names.stream()
-        .map(name -> effectiveConfigs.describeNodeKey(image, addDerivedDefault(getSetting(name), image)))
+        .map(name ->
+            effectiveConfigs.describeNodeKey(image, addDerivedDefault(getSetting(name), image)))
         .toList();
   }
 
@@ -186,7 +189,12 @@ private final Config config;
         };
     return value == null
         ? setting
-        : new Setting<>(setting.name(), setting.type() == Setting.Type.UNKNOWN ? Setting.Type.INT : setting.type(), value.toString(), setting.parser(), setting.description());
+        : new Setting<>(
+            setting.name(),
+            setting.type() == Setting.Type.UNKNOWN ? Setting.Type.INT : setting.type(),
+            value.toString(),
+            setting.parser(),
+            setting.description());
   }
 
   /** Returns the definition of any key that a node's file or dynamic configs may hold. */

@@ -1,12 +1,10 @@
 package io.towline.node.admin;
 
-import java.util.ArrayList;
-import io.towline.config.Setting;
-import io.towline.protocol.metadata.RegisterBrokerRecordBuilder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
+import io.towline.config.Setting;
 import io.towline.metadata.ConfigResource;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.MetadataImageBuilder;
@@ -20,7 +18,9 @@ import io.towline.protocol.message.admin.DescribeConfigsRequest;
 import io.towline.protocol.message.admin.DescribeConfigsResponse;
 import io.towline.protocol.message.admin.IncrementalAlterConfigsRequest;
 import io.towline.protocol.metadata.ConfigRecord;
+import io.towline.protocol.metadata.RegisterBrokerRecordBuilder;
 import java.net.InetAddress;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -100,10 +100,19 @@ class NodeDescriptionTest {
     builder.replay(new RegisterBrokerRecordBuilder().setBrokerId(1).build());
     builder.replay(new RegisterBrokerRecordBuilder().setBrokerId(2).build());
     var settings = new ArrayList<Setting<?>>();
-    for (String name : List.of("default.replication.factor", "log.retention.hours", "offsets.topic.replication.factor", "node.id")) {
+    for (String name :
+        List.of(
+            "default.replication.factor",
+            "log.retention.hours",
+            "offsets.topic.replication.factor",
+            "node.id")) {
       settings.add(Setting.defineInt(name, null, 1, ""));
     }
-    var request = new DescribeConfigsRequest(List.of(new DescribeConfigsRequest.Resource(ConfigResource.BROKER, "1", null)), false, false);
+    var request =
+        new DescribeConfigsRequest(
+            List.of(new DescribeConfigsRequest.Resource(ConfigResource.BROKER, "1", null)),
+            false,
+            false);
 
     DescribeConfigsResponse response =
         new ConfigDescriber(new Config("test", Map.of("node.id", "1")), settings, loggers)
@@ -111,7 +120,12 @@ class NodeDescriptionTest {
 
     assertThat(response.results().getFirst().configs())
         .extracting(entry -> entry.name() + "=" + entry.value())
-        .containsExactly("broker.id=1", "default.replication.factor=2", "log.retention.hours=168", "node.id=1", "offsets.topic.replication.factor=3");
+        .containsExactly(
+            "broker.id=1",
+            "default.replication.factor=2",
+            "log.retention.hours=168",
+            "node.id=1",
+            "offsets.topic.replication.factor=3");
   }
 
   private short setLevels(String nodeName, String... newLevels) {
