@@ -150,7 +150,10 @@ public final class ResponseReader {
     }
 
     void run(boolean mayBlock) {
-      remainingBytes = Math.clamp(remainingBytes, 0, fetcher.memory().getResponseAllowanceBytes());
+      int allowanceBytes = fetcher.memory().getResponseAllowanceBytes();
+      remainingBytes = Math.clamp(remainingBytes, 0, allowanceBytes);
+      // This withholds even the first batch, which is otherwise exempt from remainingBytes.
+      hasRecords |= allowanceBytes == 0;
       for (; nextIndex < plans.size(); nextIndex++) {
         ReadPlan plan = plans.get(nextIndex);
         abortedTransactions = List.of();

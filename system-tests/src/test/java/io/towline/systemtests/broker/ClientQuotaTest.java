@@ -1,5 +1,9 @@
 package io.towline.systemtests.broker;
 
+import io.towline.protocol.message.fetch.FetchResponse;
+import java.util.ArrayList;
+import io.towline.testkit.overload.HeavyRequests;
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.protocol.message.client.MetadataRequestBuilder;
@@ -73,6 +77,31 @@ final class ClientQuotaTest {
             new WireConnection(broker).close();
             return broker.readLog().contains("the connection creation rate is reached");
           });
+    }
+  }
+
+  @Test
+  void boundsEachFetchByTheQuotaAlsoOnNewConnections(@TempDir Path directory) throws Exception {
+    try (Cluster cluster =
+        new ClusterBuilder(directory)
+            .addControllers(1, Distribution.TOWLINE)
+            .addBrokers(1, Distribution.TOWLINE)
+            .start()) {
+      cluster.getAdmin().createTopics(List.of(new NewTopic(PARTITION.topic(), 1, (short) 1))).all().get();
+      assertThat(produceAndGetThrottleMs(cluster, "first")).isZero();
+      assertThat(produceAndGetThrottleMs(cluster, "second")).isZero();
+      setQuota(cluster, ClientQuotaEntity.CLIENT_ID, "testkit", "consumer_byte_rate", 1);
+
+      var responses = new ArrayList<FetchResponse>();
+      for (int index = 0; index < 2; index++) {
+        try (var connection = new WireConnection(cluster.getBrokers().getFirst())) {
+          responses.add(connection.send(HeavyRequests.createFullFetch(PARTITION.topic()), HeavyRequests.TOPIC_NAME_VERSION));
+        }
+      }
+
+      assertThat(responses.getFirst().countRecordBytes()).as("one batch").isBetween(500_000, 501_000);
+      assertThat(responses.getLast().countRecordBytes()).isZero();
+      assertThat(responses).allMatch(response -> response.throttleTimeMs() > 0);
     }
   }
 
