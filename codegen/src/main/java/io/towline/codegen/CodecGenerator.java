@@ -32,8 +32,8 @@ final class CodecGenerator {
     this.codec = TypeSpec.classBuilder(name);
     this.generators =
         List.of(
-            new ReadGenerator(schema.versions(), defaults),
-            new WriteGenerator(schema.versions(), defaults));
+            new ReadGenerator(schema.getEncodedVersions(), defaults),
+            new WriteGenerator(schema.getEncodedVersions(), defaults));
   }
 
   TypeSpec generate() {
@@ -50,8 +50,9 @@ final class CodecGenerator {
             MethodSpec.constructorBuilder()
                 .addModifiers(Modifier.PRIVATE)
                 .addStatement(
-                    "super($T.class, $L, $L, $L)",
+                    "super($T.class, $L, $L, $L, $L)",
                     root.className(),
+                    schema.getEncodedVersions().first(),
                     schema.versions().first(),
                     schema.versions().last(),
                     schema.flexibleSince())

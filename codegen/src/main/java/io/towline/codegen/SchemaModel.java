@@ -15,10 +15,16 @@ record SchemaModel(
     WireType.Struct root,
     List<WireType.Struct> nestedStructs,
     Versions versions,
+    boolean hasRemovedVersions,
     int flexibleSince,
     @Nullable String apiKey,
     boolean isRequest,
     int metadataType) {
+
+  /** Returns the versions that the generated code reads and writes. */
+  Versions getEncodedVersions() {
+    return hasRemovedVersions ? new Versions(0, versions.last()) : versions;
+  }
 
   /** Returns the name of the generated top-level class that ends in {@code suffix}. */
   ClassName getGeneratedName(String suffix) {

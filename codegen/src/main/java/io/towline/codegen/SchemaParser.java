@@ -46,6 +46,7 @@ final class SchemaParser {
         parseStruct(record),
         nestedStructs,
         new Versions(getInt(values, "minVersion", 0), getInt(values, "maxVersion", 0)),
+        Boolean.TRUE.equals(values.get("hasRemovedVersions")),
         getInt(values, "flexibleSince", Versions.NEVER),
         apiKey,
         isRequest,

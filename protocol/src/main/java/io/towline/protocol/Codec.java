@@ -9,11 +9,14 @@ import java.nio.ByteBuffer;
  */
 public abstract class Codec<T> {
   private final Class<T> type;
+  private final int minForwardedVersion;
   private final short minVersion;
   private final short maxVersion;
   private final int flexibleSince;
 
-  protected Codec(Class<T> type, int minVersion, int maxVersion, int flexibleSince) {
+  protected Codec(
+      Class<T> type, int minForwardedVersion, int minVersion, int maxVersion, int flexibleSince) {
+    this.minForwardedVersion = minForwardedVersion;
     this.type = type;
     this.minVersion = (short) minVersion;
     this.maxVersion = (short) maxVersion;
@@ -77,6 +80,20 @@ public abstract class Codec<T> {
     writeFields(writer, value, version);
   }
 
+  /** Like {@link #read}, but accepts the versions of {@link Schema#hasRemovedVersions} too. */
+  public final T readForwarded(WireReader reader, short version) {
+    return isRemoved(version) ? readFields(reader, version) : read(reader, version);
+  }
+
+  /** Like {@link #write}, but accepts the versions of {@link Schema#hasRemovedVersions} too. */
+  public final void writeForwarded(WireWriter writer, T value, short version) {
+    if (isRemoved(version)) {
+      writeFields(writer, value, version);
+    } else {
+      write(writer, value, version);
+    }
+  }
+
   /** Calls {@link #write} for a caller that knows the value's type only at run time. */
   public final void writeObject(WireWriter writer, Object value, short version) {
     write(writer, type.cast(value), version);
@@ -85,6 +102,10 @@ public abstract class Codec<T> {
   protected abstract T readFields(WireReader reader, short version);
 
   protected abstract void writeFields(WireWriter writer, T value, short version);
+
+  private boolean isRemoved(short version) {
+    return version >= minForwardedVersion && version < minVersion;
+  }
 
   private String describeUnsupportedVersion(short version) {
     return "%s has versions %d to %d, not version=%d"

@@ -34,6 +34,12 @@ public @interface Schema {
 
   int maxVersion() default 0;
 
+  /**
+   * Whether the fields also describe the versions below {@link #minVersion}, which Kafka 4.0
+   * removed. A 3.9 broker forwards them, although the controller does not advertise them.
+   */
+  boolean hasRemovedVersions() default false;
+
   /** The first version with compact lengths and tagged fields, or {@link #NEVER}. */
   int flexibleSince();
 }

@@ -100,7 +100,8 @@ final class ForwardedExchange<Q extends Request<R>, R extends Response>
       RequestHeader header,
       WireReader reader,
       Caller caller) {
-    Q request = readRequest(route.api(), header, reader, envelope.memory());
+    Q request =
+        readRequest(route.api().requestCodec()::readForwarded, header, reader, envelope.memory());
     return () ->
         route.handler().accept(new ForwardedExchange<>(envelope, route, header, request, caller));
   }

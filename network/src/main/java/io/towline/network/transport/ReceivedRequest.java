@@ -10,6 +10,7 @@ import io.towline.protocol.RequestHeader;
 import io.towline.protocol.Response;
 import io.towline.protocol.WireReader;
 import io.towline.protocol.WireWriter;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The decoded request that direct and forwarded exchanges have in common. */
@@ -35,11 +36,14 @@ abstract class ReceivedRequest<Q extends Request<R>, R extends Response> impleme
   }
 
   /** Decodes the body that follows {@code header}, and reserves its memory with {@code meter}. */
-  static <Q extends Request<R>, R extends Response> Q readRequest(
-      Api<Q, R> api, RequestHeader header, WireReader reader, MemoryMeter meter) {
+  static <Q> Q readRequest(
+      BiFunction<WireReader, Short, Q> decoder,
+      RequestHeader header,
+      WireReader reader,
+      MemoryMeter meter) {
     Q request =
-        api.requestCodec()
-            .read(reader.limitElementCount(MAX_LIST_ELEMENTS).setMeter(meter), header.apiVersion());
+        decoder.apply(
+            reader.limitElementCount(MAX_LIST_ELEMENTS).setMeter(meter), header.apiVersion());
     reader.flushMeter();
     return request;
   }
@@ -49,7 +53,7 @@ abstract class ReceivedRequest<Q extends Request<R>, R extends Response> impleme
     api.writeResponseHeader(writer, version(), correlationId());
     if (response != null) {
 
-      api.responseCodec().write(writer, response, version());
+      api.responseCodec().writeForwarded(writer, response, version());
       counters.recordErrors(writer.takeErrorCounts());
     }
   }

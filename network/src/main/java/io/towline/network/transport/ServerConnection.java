@@ -479,7 +479,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
     setClusterTraffic(isClusterApi && loops.isClusterTraffic());
     Q request =
         ReceivedRequest.readRequest(
-            api,
+            api.requestCodec()::read,
             header,
             reader,
             new CodecMeter(reservation, loops, CodecMeter.MAX_INLINE_REQUEST_BYTES));

@@ -12,6 +12,7 @@ import io.towline.protocol.Principal;
 import io.towline.protocol.message.client.DescribeClusterRequestBuilder;
 import io.towline.protocol.message.common.EnvelopeRequest;
 import io.towline.protocol.message.common.EnvelopeRequestBuilder;
+import io.towline.protocol.message.common.EnvelopeResponse;
 import io.towline.protocol.message.topic.CreateTopicsRequest;
 import io.towline.protocol.message.topic.CreateTopicsRequestBuilder;
 import io.towline.protocol.message.topic.CreateTopicsResponse;
@@ -69,6 +70,38 @@ final class EnvelopeTest {
       requests.take().sendNotController(new CreateTopicsResponse(0, List.of()));
       assertThat(response.join().errorCode()).isEqualTo(ErrorCode.NOT_CONTROLLER.code());
       assertThat(response.join().responseData()).isNull();
+    }
+  }
+
+  @Test
+  void servesAVersionThatOnlyAnOlderBrokerForwards() throws Exception {
+    byte[] frame =
+        HexFormat.of().parseHex("00000012" + "00130000" + "0000002affff" + "00000000" + "00002710");
+    try (var node = new TestNode(Map.of())) {
+      node.server.register(
+          CreateTopicsRequest.class,
+          exchange ->
+              exchange.sendResponse(
+                  new CreateTopicsResponse(
+                      5,
+                      List.of(
+                          new CreateTopicsResponseBuilder.Topic()
+                              .setName("a")
+                              .setErrorCode((short) 36)
+                              .setErrorMessage("exists")
+                              .build()))));
+      node.server.serveEnvelopes();
+
+      EnvelopeResponse response =
+          node.start().createSender().send(wrapFrame(frame), TestNode.TIMEOUT_MS).join();
+
+      assertThat(response.errorCode()).isZero();
+      assertThat(HexFormat.of().formatHex(response.responseData()))
+          .isEqualTo("0000002a" + "00000001" + "000161" + "0024");
+      try (var direct = new RawClient(node.port)) {
+        direct.write(frame);
+        assertThat(direct.isClosedByServer()).isTrue();
+      }
     }
   }
 

@@ -1,12 +1,9 @@
 package io.towline.systemtests.broker;
 
-import io.towline.protocol.message.fetch.FetchResponse;
-import java.util.ArrayList;
-import io.towline.testkit.overload.HeavyRequests;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.protocol.message.client.MetadataRequestBuilder;
+import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.testkit.Cluster;
 import io.towline.testkit.ClusterBuilder;
 import io.towline.testkit.Distribution;
@@ -14,7 +11,9 @@ import io.towline.testkit.Node;
 import io.towline.testkit.PortBlock;
 import io.towline.testkit.Waits;
 import io.towline.testkit.WireConnection;
+import io.towline.testkit.overload.HeavyRequests;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -28,6 +27,7 @@ import org.apache.kafka.common.quota.ClientQuotaAlteration;
 import org.apache.kafka.common.quota.ClientQuotaEntity;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -87,7 +87,11 @@ final class ClientQuotaTest {
             .addControllers(1, Distribution.TOWLINE)
             .addBrokers(1, Distribution.TOWLINE)
             .start()) {
-      cluster.getAdmin().createTopics(List.of(new NewTopic(PARTITION.topic(), 1, (short) 1))).all().get();
+      cluster
+          .getAdmin()
+          .createTopics(List.of(new NewTopic(PARTITION.topic(), 1, (short) 1)))
+          .all()
+          .get();
       assertThat(produceAndGetThrottleMs(cluster, "first")).isZero();
       assertThat(produceAndGetThrottleMs(cluster, "second")).isZero();
       setQuota(cluster, ClientQuotaEntity.CLIENT_ID, "testkit", "consumer_byte_rate", 1);
@@ -95,11 +99,16 @@ final class ClientQuotaTest {
       var responses = new ArrayList<FetchResponse>();
       for (int index = 0; index < 2; index++) {
         try (var connection = new WireConnection(cluster.getBrokers().getFirst())) {
-          responses.add(connection.send(HeavyRequests.createFullFetch(PARTITION.topic()), HeavyRequests.TOPIC_NAME_VERSION));
+          responses.add(
+              connection.send(
+                  HeavyRequests.createFullFetch(PARTITION.topic()),
+                  HeavyRequests.TOPIC_NAME_VERSION));
         }
       }
 
-      assertThat(responses.getFirst().countRecordBytes()).as("one batch").isBetween(500_000, 501_000);
+      assertThat(responses.getFirst().countRecordBytes())
+          .as("one batch")
+          .isBetween(500_000, 501_000);
       assertThat(responses.getLast().countRecordBytes()).isZero();
       assertThat(responses).allMatch(response -> response.throttleTimeMs() > 0);
     }

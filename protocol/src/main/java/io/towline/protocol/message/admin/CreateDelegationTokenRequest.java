@@ -8,7 +8,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Creates a delegation token, for the caller unless an owner is named. */
-@Schema(api = ApiKey.CREATE_DELEGATION_TOKEN, minVersion = 1, maxVersion = 3, flexibleSince = 2)
+@Schema(
+    api = ApiKey.CREATE_DELEGATION_TOKEN,
+    minVersion = 1,
+    maxVersion = 3,
+    flexibleSince = 2,
+    hasRemovedVersions = true)
 public record CreateDelegationTokenRequest(
     @Field(since = 3) @Nullable String ownerPrincipalType,
     @Field(since = 3) @Nullable String ownerPrincipalName,

@@ -6,7 +6,12 @@ import io.towline.protocol.Response;
 import io.towline.protocol.Schema;
 
 /** The answer to {@link CreateDelegationTokenRequest}. */
-@Schema(api = ApiKey.CREATE_DELEGATION_TOKEN, minVersion = 1, maxVersion = 3, flexibleSince = 2)
+@Schema(
+    api = ApiKey.CREATE_DELEGATION_TOKEN,
+    minVersion = 1,
+    maxVersion = 3,
+    flexibleSince = 2,
+    hasRemovedVersions = true)
 public record CreateDelegationTokenResponse(
     short errorCode,
     String principalType,

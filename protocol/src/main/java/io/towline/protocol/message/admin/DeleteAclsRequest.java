@@ -8,13 +8,18 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Removes the ACLs that match any filter. */
-@Schema(api = ApiKey.DELETE_ACLS, minVersion = 1, maxVersion = 3, flexibleSince = 2)
+@Schema(
+    api = ApiKey.DELETE_ACLS,
+    minVersion = 1,
+    maxVersion = 3,
+    flexibleSince = 2,
+    hasRemovedVersions = true)
 public record DeleteAclsRequest(List<Filter> filters) implements Request<DeleteAclsResponse> {
   /** One filter. Null and ANY match everything. */
   public record Filter(
       byte resourceTypeFilter,
       @Nullable String resourceNameFilter,
-      @Field(defaultValue = "3") byte patternTypeFilter,
+      @Field(since = 1, defaultValue = "3") byte patternTypeFilter,
       @Nullable String principalFilter,
       @Nullable String hostFilter,
       byte operation,

@@ -8,7 +8,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The answer to {@link DeleteAclsRequest}. */
-@Schema(api = ApiKey.DELETE_ACLS, minVersion = 1, maxVersion = 3, flexibleSince = 2)
+@Schema(
+    api = ApiKey.DELETE_ACLS,
+    minVersion = 1,
+    maxVersion = 3,
+    flexibleSince = 2,
+    hasRemovedVersions = true)
 public record DeleteAclsResponse(int throttleTimeMs, List<FilterResult> filterResults)
     implements Response {
   /** The outcome for the filter at the same index. */
@@ -21,7 +26,7 @@ public record DeleteAclsResponse(int throttleTimeMs, List<FilterResult> filterRe
       @Nullable String errorMessage,
       byte resourceType,
       String resourceName,
-      @Field(defaultValue = "3") byte patternType,
+      @Field(since = 1, defaultValue = "3") byte patternType,
       String principal,
       String host,
       byte operation,

@@ -8,9 +8,16 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Creates topics. */
-@Schema(api = ApiKey.CREATE_TOPICS, minVersion = 2, maxVersion = 7, flexibleSince = 5)
+@Schema(
+    api = ApiKey.CREATE_TOPICS,
+    minVersion = 2,
+    maxVersion = 7,
+    flexibleSince = 5,
+    hasRemovedVersions = true)
 public record CreateTopicsRequest(
-    List<Topic> topics, @Field(defaultValue = "60000") int timeoutMs, boolean validateOnly)
+    List<Topic> topics,
+    @Field(defaultValue = "60000") int timeoutMs,
+    @Field(since = 1) boolean validateOnly)
     implements Request<CreateTopicsResponse> {
   /** A new topic. A count of -1 selects the default, and is required with manual assignments. */
   public record Topic(

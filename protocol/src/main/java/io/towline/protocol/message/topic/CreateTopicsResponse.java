@@ -9,14 +9,20 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The result for each topic in a {@link CreateTopicsRequest}. */
-@Schema(api = ApiKey.CREATE_TOPICS, minVersion = 2, maxVersion = 7, flexibleSince = 5)
-public record CreateTopicsResponse(int throttleTimeMs, List<Topic> topics) implements Response {
+@Schema(
+    api = ApiKey.CREATE_TOPICS,
+    minVersion = 2,
+    maxVersion = 7,
+    flexibleSince = 5,
+    hasRemovedVersions = true)
+public record CreateTopicsResponse(@Field(since = 2) int throttleTimeMs, List<Topic> topics)
+    implements Response {
   /** An error, or the created topic. */
   public record Topic(
       String name,
       @Field(since = 7) Uuid topicId,
       short errorCode,
-      @Nullable String errorMessage,
+      @Field(since = 1) @Nullable String errorMessage,
       @Field(since = 5, tag = 0) short topicConfigErrorCode,
       @Field(since = 5, defaultValue = "-1") int numPartitions,
       @Field(since = 5, defaultValue = "-1") short replicationFactor,

@@ -10,7 +10,12 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Deletes topics. */
-@Schema(api = ApiKey.DELETE_TOPICS, minVersion = 1, maxVersion = 6, flexibleSince = 4)
+@Schema(
+    api = ApiKey.DELETE_TOPICS,
+    minVersion = 1,
+    maxVersion = 6,
+    flexibleSince = 4,
+    hasRemovedVersions = true)
 public record DeleteTopicsRequest(
     @Field(since = 6) List<Topic> topics, @Field(until = 5) List<String> topicNames, int timeoutMs)
     implements Request<DeleteTopicsResponse> {

@@ -9,8 +9,14 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The result for each topic in a {@link DeleteTopicsRequest}. */
-@Schema(api = ApiKey.DELETE_TOPICS, minVersion = 1, maxVersion = 6, flexibleSince = 4)
-public record DeleteTopicsResponse(int throttleTimeMs, List<Topic> responses) implements Response {
+@Schema(
+    api = ApiKey.DELETE_TOPICS,
+    minVersion = 1,
+    maxVersion = 6,
+    flexibleSince = 4,
+    hasRemovedVersions = true)
+public record DeleteTopicsResponse(@Field(since = 1) int throttleTimeMs, List<Topic> responses)
+    implements Response {
   /** The result for one topic. */
   public record Topic(
       @Field(nullableSince = 6) @Nullable String name,
