@@ -5,6 +5,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
+import java.security.KeyFactory;
+import java.security.spec.PKCS8EncodedKeySpec;
 import java.security.PublicKey;
 import java.security.Signature;
 import java.security.cert.X509Certificate;
@@ -36,14 +38,16 @@ final class KeyPairs {
       return publicKey instanceof RSAKey publicRsa
           && publicRsa.getModulus().equals(privateRsa.getModulus());
     }
+    String algorithm = publicKey.getAlgorithm();
     var signature =
         Signature.getInstance(
-            switch (privateKey.getAlgorithm()) {
-              case "EC", "ECDSA" -> "SHA256withECDSA";
-              case "DSA" -> "SHA256withDSA";
-              default -> privateKey.getAlgorithm();
+            switch (algorithm) {
+              case "EC" -> "SHA256withECDSA";
+              case "DSA", "RSA" -> "SHA256with" + algorithm;
+              default -> algorithm;
             });
-    signature.initSign(privateKey);
+    // The JDK's signatures refuse the key object of another provider.
+    signature.initSign(KeyFactory.getInstance(algorithm).generatePrivate(new PKCS8EncodedKeySpec(privateKey.getEncoded())));
     signature.update(publicKey.getEncoded());
     byte[] signed = signature.sign();
     signature.initVerify(publicKey);
