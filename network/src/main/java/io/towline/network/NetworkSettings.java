@@ -75,7 +75,7 @@ public final class NetworkSettings {
       Setting.defineLongDuration(
           "socket.connection.setup.timeout.ms",
           10_000L,
-          "The time limit for connecting and authenticating, inbound and outbound.");
+          "The time limit for connecting and authenticating to another node. If set, it also replaces connections.max.idle.ms for an inbound connection until that is authenticated.");
   public static final Setting<Long> MAX_IDLE_MS =
       Setting.defineLong(
           "connections.max.idle.ms",

@@ -4,13 +4,13 @@ import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.io.InputStream;
 import java.security.GeneralSecurityException;
-import java.security.PrivateKey;
 import java.security.KeyFactory;
-import java.security.spec.PKCS8EncodedKeySpec;
+import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.Signature;
 import java.security.cert.X509Certificate;
 import java.security.interfaces.RSAKey;
+import java.security.spec.PKCS8EncodedKeySpec;
 import org.jspecify.annotations.Nullable;
 
 /** Checks that a private key belongs to a certificate, which no key store does. */
@@ -47,7 +47,9 @@ final class KeyPairs {
               default -> algorithm;
             });
     // The JDK's signatures refuse the key object of another provider.
-    signature.initSign(KeyFactory.getInstance(algorithm).generatePrivate(new PKCS8EncodedKeySpec(privateKey.getEncoded())));
+    signature.initSign(
+        KeyFactory.getInstance(algorithm)
+            .generatePrivate(new PKCS8EncodedKeySpec(privateKey.getEncoded())));
     signature.update(publicKey.getEncoded());
     byte[] signed = signature.sign();
     signature.initVerify(publicKey);

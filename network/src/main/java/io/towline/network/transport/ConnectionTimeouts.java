@@ -15,9 +15,13 @@ final class ConnectionTimeouts {
   /** Idleness is sampled this often per timeout, which saves a clock read per request. */
   private static final int IDLE_SAMPLE_COUNT = 4;
 
+  /** A whole login, with TLS and SASL, may take this many step timeouts. */
+  private static final int MAX_LOGIN_STEP_COUNT = 16;
+
   private final ServerConnection connection;
   private final SocketOptions options;
   private int idleSampleCount;
+  private int loginSampleCount;
   private @Nullable ScheduledFuture<?> timer;
 
   ConnectionTimeouts(ServerConnection connection, SocketOptions options) {
@@ -26,11 +30,7 @@ final class ConnectionTimeouts {
   }
 
   void start() {
-    if (connection.getIdentity().isAuthenticated()) {
-      scheduleIdleCheck();
-    } else {
-      timer = connection.schedule(this::checkAuthenticated, options.setupTimeoutMs());
-    }
+    scheduleCheck();
   }
 
   void recordActivity() {
@@ -43,20 +43,26 @@ final class ConnectionTimeouts {
     }
   }
 
-  private void checkAuthenticated() {
-    ConnectionIdentity identity = connection.getIdentity();
-    if (identity.isAuthenticated()) {
-      scheduleIdleCheck();
-    } else {
-      identity.reject("not authenticated within %d ms".formatted(options.setupTimeoutMs()));
+  private void scheduleCheck() {
+    boolean isAuthenticated = connection.getIdentity().isAuthenticated();
+    long timeoutMs = isAuthenticated ? options.maxIdleMs() : options.loginStepTimeoutMs();
+    if (timeoutMs >= 0 && connection.isChannelOpen()) {
+      timer =
+          connection.schedule(
+              isAuthenticated ? this::checkIdle : this::checkLogin,
+              Math.max(1, timeoutMs / IDLE_SAMPLE_COUNT));
     }
   }
 
-  private void scheduleIdleCheck() {
-    if (options.maxIdleMs() >= 0 && connection.isOpen()) {
-      timer =
-          connection.schedule(
-              this::checkIdle, Math.max(1, options.maxIdleMs() / IDLE_SAMPLE_COUNT));
+  private void checkLogin() {
+    ConnectionIdentity identity = connection.getIdentity();
+    if (!identity.isAuthenticated()
+        && (++idleSampleCount > IDLE_SAMPLE_COUNT
+            || ++loginSampleCount > MAX_LOGIN_STEP_COUNT * IDLE_SAMPLE_COUNT)) {
+      identity.reject(
+          "not authenticated within %d ms per step".formatted(options.loginStepTimeoutMs()));
+    } else {
+      scheduleCheck();
     }
   }
 
@@ -65,7 +71,7 @@ final class ConnectionTimeouts {
       LOG.debug("Closing the idle connection from {}", connection.getCaller().address());
       connection.close();
     } else {
-      scheduleIdleCheck();
+      scheduleCheck();
     }
   }
 }

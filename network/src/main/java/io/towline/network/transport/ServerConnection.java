@@ -163,7 +163,6 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
   public void channelRead(ChannelHandlerContext context, Object message) {
     var bytes = (ByteBuf) message;
     isReading = true;
-    timeouts.recordActivity();
     slot.recordActivity();
     try {
       while (bytes.isReadable() && channel.isOpen()) {
@@ -181,6 +180,8 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
     isReading = false;
+    // Unlike channelRead, this also follows the bytes of a TLS handshake.
+    timeouts.recordActivity();
     turnRequestCount = 0;
     flush();
     // A handler that has paused the connection relies on the order of this event loop's timers.

@@ -1,5 +1,7 @@
 package io.towline.network.transport;
 
+import static java.util.concurrent.TimeUnit.MINUTES;
+
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollSocketChannel;
@@ -16,6 +18,7 @@ record SocketOptions(
     int maxUnauthenticatedBytes,
     int maxPipelinedRequests,
     long setupTimeoutMs,
+    long loginStepTimeoutMs,
     long maxIdleMs,
     int sendBufferBytes,
     int receiveBufferBytes) {
@@ -32,9 +35,19 @@ record SocketOptions(
         Math.min(maxRequestBytes, config.get(SaslSettings.MAX_RECEIVE_BYTES)),
         config.get(NetworkSettings.MAX_PIPELINED_REQUESTS),
         config.get(NetworkSettings.CONNECT_TIMEOUT_MS),
+        readLoginStepTimeoutMs(config),
         config.get(NetworkSettings.MAX_IDLE_MS),
         config.get(NetworkSettings.SEND_BUFFER_BYTES),
         config.get(NetworkSettings.RECEIVE_BUFFER_BYTES));
+  }
+
+  /** A Java consumer advances its login only inside {@code poll}, which may be minutes apart. */
+  private static long readLoginStepTimeoutMs(Config config) {
+    if (config.isSet(NetworkSettings.CONNECT_TIMEOUT_MS)) {
+      return config.get(NetworkSettings.CONNECT_TIMEOUT_MS);
+    }
+    long maxIdleMs = config.get(NetworkSettings.MAX_IDLE_MS);
+    return maxIdleMs < 0 ? MINUTES.toMillis(10) : maxIdleMs;
   }
 
   /** Sets the socket options and, if {@code tlsHandler} is not null, installs it. */
@@ -49,7 +62,9 @@ record SocketOptions(
     if (tlsHandler == null) {
       channel.config().setRecvByteBufAllocator(SHARED_RECEIVE_BUFFER);
     } else {
-      tlsHandler.setHandshakeTimeoutMillis(setupTimeoutMs);
+      // ConnectionTimeouts limits an inbound handshake.
+      tlsHandler.setHandshakeTimeoutMillis(
+          tlsHandler.engine().getUseClientMode() ? setupTimeoutMs : 0);
       // Closing must not wait for a peer that has stopped reading.
       tlsHandler.setCloseNotifyFlushTimeoutMillis(1);
       // In TLS 1.3 close_notify closes one direction only, and clients wait for the other.

@@ -134,6 +134,17 @@ final class SaslTest {
   }
 
   @Test
+  void admitsAClientThatPausesLongerThanTheOutboundSetupTimeout() throws Exception {
+    try (var node = startNode(Map.of());
+        var client = new RawClient(node.port)) {
+      client.send(new SaslHandshakeRequest("PLAIN"), 1);
+      Thread.sleep(11_000);
+
+      assertThat(client.send(createToken("alice", "a b;c"), 2).errorCode()).isZero();
+    }
+  }
+
+  @Test
   void acceptsUnframedTokensAfterHandshakeVersionZero() throws Exception {
     try (var node = startNode(Map.of());
         var client = new RawClient(node.port)) {
