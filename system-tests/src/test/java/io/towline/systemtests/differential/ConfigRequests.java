@@ -90,8 +90,8 @@ final class ConfigRequests {
                     Entry entry = pickEntry(choices, resource.type());
                     return new IncrementalAlterConfigsRequest.Operation(
                         entry.name(),
-                        entry.value() == null
-                            ? choices.pickCode(0, 1)
+                        // Stock takes SET with a null value for DELETE: a documented difference.
+entry.value() == null ? choices.pickCode(1, 1)
                             : choices.pickCode(0, 0, 0, 0, 0, 0, 1, 1, 2, 3),
                         entry.value());
                   }));
