@@ -28,7 +28,7 @@ Each test below was run against 51e5617, where it failed with the row's symptom,
 | A1 | `LeaderlessPartitionTest.stockBrokersKeepEveryRecordAfterACrashOfAllAndAVolumeRollback` | System | `Timed out after PT2M waiting for: a leader and 2 in-sync replicas of events-0` |
 | A2 | The test of W13, with `false` | System | `Timed out after PT2M waiting for: a leader and 3 in-sync replicas of empty-0` |
 | A3 | `GroupReadTest.servesReadsBelowTheMinimumIsr` | System | `TimeoutException: ... Call: offsetFetch` |
-| A4 | `TwoReplicaRestartTest.acceptsWritesDuringARollingRestartUnlessTheOperatorChoseTheMinimum` | System | `Timed out after PT2M waiting for: safe-to-stop node 101` |
+| A4 | `TwoReplicaRestartTest.acceptsWritesDuringARollingRestartOnlyIfTheOperatorLowersTheMinimum`, which replaced the first test when [R-7](bug-R-7-automatic-minimum-isr.md) restored the stall | System | `Timed out after PT2M waiting for: safe-to-stop node 101` |
 | A5 | `BrokerExitDetectorTest.reportsNoBrokerWhileOneOfItsListenersAccepts` | Unit | `Expecting empty but was: [1]`, the ids of the brokers to fence |
 | A6 | `TlsTest.refusesStoresWithWhichPeersCouldNotConnect` | Unit | `Expecting code to raise a throwable`, for another subject, address, issuer or trust store |
 | C1 | `StockSetupTest.topicsOfOldStockBrokersKeepTheirKeysAndRanges` | System | `InvalidConfigurationException: Unknown config name: message.timestamp.difference.max.ms` |

@@ -56,10 +56,15 @@ The plan was "the longest log of the highest epoch", as in Raft. That is wrong f
 predecessors' records without writing one of its own. A writes r in epoch 1; B writes s at that offset in epoch 2 and fails; A leads epoch 3
 and commits r with C. B now has the highest epoch and lacks r.
 
-So if last epochs differ, the controller also asks where the earlier epoch ends in the later log. If the logs diverge, a high
-watermark beyond the common prefix decides, then membership of the ISR or ELR, then the epoch. That leaves one case that no answer
-distinguishes: a volume restored to a moment at which it held a diverged tail, while the intact replica has written no later epoch and a
-crash has also cost it the high watermark that covered its own tail.
+So if last epochs differ, the controller also asks where the earlier epoch ends in the later log. If the logs diverge, a tail is
+uncommitted if
+
+- a log without it has a high watermark beyond the common prefix;
+- the other log has a record of the last leader's epoch, so that no later leader can have committed the tail; or
+- two complete replicas lack it.
+
+If neither tail is ruled out, the partition waits for an unclean election, which prefers a complete replica and then the later epoch. Syncing
+each replica's latest accepted leader epoch would decide these cases too, at the cost of a storage format and a sync in each election.
 
 ## Asking stock brokers
 
@@ -78,7 +83,8 @@ machine. All brokers were killed and lost their witnesses. No partition was offl
 unfencing, which was 10.9, 8.9 and 11.7 s after the first fencing.
 
 The cluster simulation lost its operator: it used to send an unclean election, and to stop checking that partition if a disk had been lost. With
-restored volumes, reboots and power losses of all brokers added, 12,000 seeds passed without one.
+restored volumes, reboots and power losses of all brokers added, 12,000 seeds passed without one. It has one again only for
+[diverged logs that no answer decides](bug-R-8-diverged-tail-wins.md), and keeps checking their records.
 
 ## The rules as built
 
@@ -106,5 +112,4 @@ replicas have left the ELR, so it may need every replica.
 
 The questions are Fetch and ListOffsets requests with replica id -2, for up to 2,000 partitions each.
 
-Without the ELR feature, a comparison needs every replica, and a stock broker that was the last in-sync replica leads again without one,
-unless the replica's directory id is gone (`metadata.version` 3.7-IV2 or later), or it reports the epoch of an earlier shutdown, as a restored backup does.
+Without the ELR feature, an unverified last in-sync replica [stays in the ISR with a mark](bug-M-5-empty-isr-without-elr.md).

@@ -24,7 +24,6 @@ limit of docs/guarantees.md, the warnings and safety options of the other pages 
 | Limit | Why it remains |
 |---|---|
 | A listing that spans a move shows an entry twice, as does a later one with its client id | One fault suffices, but every entry is current and none is missing. No field ties a request to its listing, so brokers infer that from the client id and the time |
-| Without ELR, a stock last in-sync replica leads from a snapshot of a running broker | Needs every other replica out of the ISR first, which a planned shutdown also causes. Its registration equals that after a crash. An empty ISR after every crash would leave partitions offline under a stock controller, or where controllers cannot reach brokers |
 | A delayed commit raises an offset that its client has since lowered | Needs a delay and a deliberate rewind within it |
 
 ## Limits of guarantees.md
@@ -52,7 +51,6 @@ limit of docs/guarantees.md, the warnings and safety options of the other pages 
 |---|---|
 | quorum.md, Limits: a rolled-back witness, half of the voters, a 3.9 candidate, a LeaderChange's epoch | That fault, a lagging voter and absent holders |
 | quorum.md: a quorum of one or two | That size, and a restored or damaged disk |
-| controller.md: two replicas with minimum ISR 1 | That factor, one replica out of sync, and the other's disk lost |
 | controller.md: a delayed registration | A stock node. It costs a restart |
 | replication.md: an automatically created topic keeps too few replicas | Creation before three brokers exist, a restart or a stock controller, and then a lost disk |
 | replication.md: unread records are not checked | Damage on every replica |

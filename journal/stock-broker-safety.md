@@ -56,7 +56,7 @@ publishers, forwarding, topic auto-creation and the marker sender. Most were rea
 
 | Difference | What stock's broker does | Effect | Fix and test |
 |---|---|---|---|
-| Default minimum ISR of 2 | Caps it at a replica count that includes replicas being added, as a Towline broker does | Moving a partition's only replica refused `acks=all` until the copy ended | [The override of 1](two-replica-topics.md#a-single-replica). `TwoReplicaRestartTest` |
+| Default minimum ISR of 2 | Caps it at a replica count that includes replicas being added | Moving a partition's only replica refused `acks=all` until the copy ended | [The operator sets 1](two-replica-topics.md#a-single-replica). `TwoReplicaRestartTest` |
 | A Towline broker checks dynamic keys by type and range | Validates them against its file; a thread pool may at most double. While one stored default is invalid, it applies none | After `num.io.threads=64`, a later `log.retention.ms` never took effect | A stock broker gets the change with `validateOnly` first. `StockBrokerSafetyTest` |
 | A segment replayed from the write-ahead log ignores `segment.bytes` | A follower marks the partition as failed after an append above that size | A response had 10,700 bytes with a limit of 3,000 | Reads for stock followers are capped. `StockFollowerTest` |
 | ListOffsets waits for a leadership confirmation | After OFFSET_OUT_OF_RANGE, the fetcher sends two for each partition, and blocks with its partition lock | It cannot send the Fetch that confirms the leader, so each lookup waited for the controller, or failed without one | A follower that names a leader epoch needs no confirmation. `StockFollowerTest` |
@@ -70,7 +70,7 @@ These costs remain:
 | Difference | Cost for stock |
 |---|---|
 | The check of cluster defaults | It asks one stock broker. If none is active, or the Towline broker's principal lacks `AlterConfigs` on the cluster, keys that only stock applies are refused |
-| `towline.two.replica.min.isr.enable` | Stock hides the value of an unknown key. 3.9's `kafka-configs`, which replaces all cluster defaults, then fails unless the command repeats the key (run on a 4.4.0 broker) |
+| A `towline.` cluster default | Stock hides the value of an unknown key. 3.9's `kafka-configs`, which replaces all cluster defaults, then fails unless the command repeats the key (run on a 4.4.0 broker) |
 | Paced ISR expansions | A stock broker has one AlterPartition in flight, so its next ISR change waits up to 2 s during a burst |
 | Log comparison | A leaderless partition needs two live replicas and a route from the controllers, where stock elects the last leader and may lose records |
 | Early removal of a stalled follower | It applies to stock followers too, but never below the minimum ISR |

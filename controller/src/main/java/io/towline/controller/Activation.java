@@ -2,11 +2,11 @@ package io.towline.controller;
 
 import io.towline.config.Config;
 import io.towline.controller.operation.ChangeSet;
-import io.towline.controller.partition.TwoReplicaTopics;
 import io.towline.metadata.ConfigResource;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.MetadataImageBuilder;
 import io.towline.metadata.MetadataView;
+import io.towline.metadata.config.BrokerConfigs;
 import io.towline.metadata.config.EffectiveConfigs;
 import io.towline.metadata.config.TopicConfigs;
 import io.towline.metadata.feature.BootstrapRecords;
@@ -31,6 +31,10 @@ final class Activation {
       changes.append(new AbortTransactionRecord("Controller failover"));
     }
     if (image.features().isBootstrapped()) {
+      String obsoleteKey = BrokerConfigs.TWO_REPLICA_MIN_ISR_ENABLE;
+      if (image.configs().get(ConfigResource.CLUSTER_DEFAULT).containsKey(obsoleteKey)) {
+        changes.append(new ConfigRecord(ConfigResource.BROKER, "", obsoleteKey, null));
+      }
       return;
     }
     List<MetadataRecord> records = BootstrapRecords.read(bootstrapBatches.get());
@@ -51,9 +55,6 @@ final class Activation {
               new EffectiveConfigs(config)
                   .getStaticValue(TopicConfigs.MIN_INSYNC_REPLICAS)
                   .toString()));
-      if (!config.isSet(TopicConfigs.MIN_INSYNC_REPLICAS.setting())) {
-        TwoReplicaTopics.enableRule(changes);
-      }
     }
     if (usesTransaction) {
       changes.append(new EndTransactionRecord());

@@ -25,6 +25,7 @@ import io.towline.controller.partition.ElectLeadersHandler;
 import io.towline.controller.partition.ElectionRules;
 import io.towline.controller.partition.LeaderElections;
 import io.towline.controller.partition.ListReassignmentsHandler;
+import io.towline.controller.partition.MinIsrChanges;
 import io.towline.controller.partition.PartitionSettings;
 import io.towline.controller.suspicion.FailureDetector;
 import io.towline.controller.topic.CreatePartitionsHandler;
@@ -54,6 +55,7 @@ public final class ControllerCore {
   private final ControllerEngine engine;
   private final BrokerSessions sessions;
   private final ElectionRules electionRules;
+  private final MinIsrChanges minIsrChanges;
   private final BrokerFencing fencing;
   private final FailureDetector failureDetector;
   private final LeaderElections elections;
@@ -74,6 +76,7 @@ public final class ControllerCore {
     sessions = new BrokerSessions(config);
     electionRules = new ElectionRules(config, configs);
     elections = new LeaderElections(electionRules);
+    minIsrChanges = new MinIsrChanges(electionRules, configs, sessions::getAppliedOffset);
     comparisons = new LogComparisons(engine, elections, brokerChannel);
     electionRules.setLatestLogFinder(comparisons::findLatestLog);
     var quotas = new MutationQuotas(config);
@@ -96,7 +99,8 @@ public final class ControllerCore {
             new CreateTopicsHandler(config, configs, quotas),
             new CreatePartitionsHandler(quotas),
             new DeleteTopicsHandler(config, quotas),
-            new AlterPartitionHandler(electionRules, failureDetector.getPartitions()),
+            new AlterPartitionHandler(
+                electionRules, failureDetector.getPartitions(), minIsrChanges),
             new AlterReassignmentsHandler(electionRules),
             new ListReassignmentsHandler(),
             new ElectLeadersHandler(electionRules),
@@ -144,6 +148,10 @@ public final class ControllerCore {
     return failureDetector;
   }
 
+  public MinIsrChanges getMinIsrChanges() {
+    return minIsrChanges;
+  }
+
   BrokerSessions getSessions() {
     return sessions;
   }
@@ -184,6 +192,7 @@ public final class ControllerCore {
             Activation.appendRecords(changes, quorum.bootstrapBatches(), config);
             sessions.activate(changes.getImage(), time.monotonicMs());
             fencing.activate(time.monotonicMs());
+            minIsrChanges.activate(changes.getImage());
             failureDetector.resetState(time.monotonicMs());
           });
       // The predecessor may have committed an unfencing without the elections that follow it.

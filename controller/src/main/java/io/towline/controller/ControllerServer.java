@@ -113,7 +113,8 @@ public final class ControllerServer implements AutoCloseable {
     server.serveEnvelopes();
     raft.registerApis(server);
     core.getHandlers().forEach(this::registerHandler);
-    AdminHandlers.create(config, raft, localAdmin.getLoggers()).forEach(this::registerHandler);
+    AdminHandlers.create(config, raft, core.getMinIsrChanges(), localAdmin.getLoggers())
+        .forEach(this::registerHandler);
     AdminHandlers.scheduleTasks(config, core.getEngine());
     localAdmin.registerCommonApis(server);
     localAdmin

@@ -32,8 +32,6 @@ class ActivationTest {
             new FeatureLevelRecord("metadata.version", MetadataVersion.LATEST.level()))
         .endsWith(
             new ConfigRecord(ConfigResource.BROKER, "", "min.insync.replicas", "2"),
-            new ConfigRecord(
-                ConfigResource.BROKER, "", "towline.two.replica.min.isr.enable", "true"),
             new EndTransactionRecord());
     controller.startNewEpoch();
     assertThat(controller.takeRecords()).isEmpty();
@@ -89,5 +87,15 @@ class ActivationTest {
     assertThat(controller.getPartition("a").replicas()).containsExactly(4, 2, 1);
     assertThat(controller.getPartition("a").leader()).isEqualTo(4);
     assertThat(controller.core.getEngine().getStatistics().errorCount.sum()).isZero();
+  }
+
+  @Test
+  void deletesTheObsoleteTwoReplicaKey() {
+    var controller = new ControllerFixture();
+    String key = "towline.two.replica.min.isr.enable";
+    controller.startNewEpoch(new ConfigRecord(ConfigResource.BROKER, "", key, "true"));
+
+    assertThat(controller.getImage().configs().get(ConfigResource.CLUSTER_DEFAULT))
+        .doesNotContainKey(key);
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.config.Config;
+import io.towline.controller.comparison.LogComparisons;
 import io.towline.controller.engine.RequestOperation;
 import io.towline.controller.engine.Task;
 import io.towline.controller.operation.Instants;
@@ -272,7 +273,8 @@ public final class ControllerFixture {
         .setIncarnationId(Uuid.generate(random))
         .setRack(null)
         .setLogDirs(List.of(getDirectoryId(brokerId, 0)))
-        .setListeners(List.of(new RegisteredEndpoint("PLAINTEXT", "localhost", 9092, (short) 0)))
+        .setListeners(
+            List.of(new RegisteredEndpoint("PLAINTEXT", "localhost", 9091 + brokerId, (short) 0)))
         .setFeatures(Feature.getSupportedRanges());
   }
 
@@ -381,6 +383,17 @@ public final class ControllerFixture {
             (byte) type, List.of(new ElectLeadersRequest.Topic(topicName, new int[] {0})), 0);
     return ErrorCode.forCode(
         call(request).replicaElectionResults().getFirst().partitionResult().getFirst().errorCode());
+  }
+
+  /** Answers log comparisons for longer than their highest backoff, and returns the leader. */
+  public int compareLogs(String topicName) {
+    for (int step = 0; step < 20; step++) {
+      runFor(LogComparisons.CHECK_INTERVAL_MS);
+      while (brokerLogs.deliverResponses()) {
+        runUntilIdle();
+      }
+    }
+    return getPartition(topicName).leader();
   }
 
   public Broker getBroker(int brokerId) {

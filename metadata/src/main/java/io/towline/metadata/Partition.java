@@ -77,6 +77,23 @@ public record Partition(
         lastKnownElr.length == 0 ? null : lastKnownElr);
   }
 
+  /**
+   * Caps {@code minInSyncReplicas} at the count of {@code replicas} that are not being added, so
+   * that the start of a reassignment blocks no write.
+   */
+  public static int capMinIsr(int minInSyncReplicas, int[] replicas, int[] addingReplicas) {
+    return Math.max(1, Math.min(minInSyncReplicas, replicas.length - addingReplicas.length));
+  }
+
+  /**
+   * Returns the ISR size with which a Towline leader commits. A stock controller includes adding
+   * replicas in its cap, and a replica that it keeps eligible must miss no commit.
+   */
+  public int getLeaderMinIsr(int minInSyncReplicas) {
+    return capMinIsr(
+        minInSyncReplicas, replicas, elr.length == 0 ? addingReplicas : BrokerIds.NONE);
+  }
+
   public boolean hasLeader() {
     return leader != NO_LEADER;
   }

@@ -190,7 +190,7 @@ public final class DataPlane {
           broker.getImage().getPartition(replica.getId().topicId(), replica.getId().index());
       if (state != null && replica.isLeader()) {
         leaderCount++;
-        int minIsrSize = Math.min(replica.getPolicy().minInSyncReplicas(), state.replicas().length);
+        int minIsrSize = state.getLeaderMinIsr(replica.getPolicy().minInSyncReplicas());
         int addingCount = state.addingReplicas().length;
         underReplicatedCount += state.isr().length < state.replicas().length - addingCount ? 1 : 0;
         underMinIsrCount += state.isr().length < minIsrSize ? 1 : 0;

@@ -51,7 +51,7 @@ public final class PartitionReplica {
   private volatile TopicPolicy policy;
   private volatile int leaderEpoch = -1;
   private volatile boolean isAtMinIsr;
-  private int replicaCount;
+  private int minIsrCap;
   private int[] previousIsr = BrokerIds.NONE;
   private boolean isLatencyReviewed;
   private volatile @Nullable LeaderRole leader;
@@ -187,7 +187,7 @@ public final class PartitionReplica {
     }
     policy = newPolicy;
     getLog().setPolicy(newPolicy.logPolicy());
-    replicaCount = state.replicas().length;
+    minIsrCap = state.getLeaderMinIsr(Integer.MAX_VALUE);
     if (state.leaderEpoch() != leaderEpoch) {
       leaderEpoch = state.leaderEpoch();
       follower.startEpoch(state);
@@ -490,7 +490,7 @@ public final class PartitionReplica {
   }
 
   int getMinIsrSize() {
-    return Math.min(policy.minInSyncReplicas(), replicaCount);
+    return Math.min(policy.minInSyncReplicas(), minIsrCap);
   }
 
   void sendProposal(@Nullable IsrProposal proposal) {

@@ -5,6 +5,7 @@ import io.towline.controller.engine.ControllerEngine;
 import io.towline.controller.engine.Task;
 import io.towline.controller.operation.Priority;
 import io.towline.controller.operation.RequestHandler;
+import io.towline.controller.partition.MinIsrChanges;
 import io.towline.node.admin.LoggerConfigs;
 import io.towline.raft.RaftNode;
 import java.util.List;
@@ -14,8 +15,8 @@ public final class AdminHandlers {
   private AdminHandlers() {}
 
   public static List<RequestHandler<?, ?>> create(
-      Config config, RaftNode raft, LoggerConfigs loggers) {
-    var editor = new ConfigEditor(config);
+      Config config, RaftNode raft, MinIsrChanges minIsrChanges, LoggerConfigs loggers) {
+    var editor = new ConfigEditor(config, minIsrChanges);
     var tokens = new DelegationTokens(config);
     return List.of(
         new AlterConfigsHandler(editor),
@@ -27,7 +28,7 @@ public final class AdminHandlers {
         new CreateTokenHandler(tokens),
         new RenewTokenHandler(tokens),
         new ExpireTokenHandler(tokens),
-        new UpdateFeaturesHandler(config, raft));
+        new UpdateFeaturesHandler(config, raft, minIsrChanges));
   }
 
   public static void scheduleTasks(Config config, ControllerEngine engine) {

@@ -9,7 +9,7 @@ import io.towline.controller.operation.ChangeSet;
 import io.towline.controller.operation.Lookups;
 import io.towline.controller.operation.RequestContext;
 import io.towline.controller.operation.RequestItems;
-import io.towline.controller.partition.TwoReplicaTopics;
+import io.towline.controller.partition.MinIsrChanges;
 import io.towline.controller.topic.TieredTopics;
 import io.towline.metadata.ConfigResource;
 import io.towline.metadata.MetadataView;
@@ -26,7 +26,6 @@ import io.towline.protocol.ErrorCode;
 import io.towline.protocol.acl.AclOperation;
 import io.towline.protocol.message.admin.AlterConfigsResult;
 import io.towline.protocol.message.admin.AlteredResource;
-import io.towline.protocol.metadata.ClearElrRecord;
 import io.towline.protocol.metadata.ConfigRecord;
 import io.towline.raft.QuorumSettings;
 import java.nio.charset.StandardCharsets;
@@ -55,10 +54,12 @@ final class ConfigEditor {
 
   private final Config config;
   private final ConfigValidator validator;
+  private final MinIsrChanges minIsrChanges;
   private final Set<Integer> staticVoterIds;
 
-  ConfigEditor(Config config) {
+  ConfigEditor(Config config, MinIsrChanges minIsrChanges) {
     this.config = config;
+    this.minIsrChanges = minIsrChanges;
     validator = new ConfigValidator(config);
     staticVoterIds = config.get(QuorumSettings.VOTERS).keySet();
   }
@@ -89,16 +90,7 @@ final class ConfigEditor {
       }
     }
     if (!validateOnly) {
-      records.forEach(changes::append);
-      TwoReplicaTopics.handleConfigChanges(changes, records);
-      // An ELR member is known to have every committed record only under the old minimum.
-      for (ConfigRecord record : records) {
-        if (record.name().equals(MIN_ISR) && changes.getImage().features().isElrEnabled()) {
-          changes.append(
-              new ClearElrRecord(
-                  record.resourceType() == ConfigResource.TOPIC ? record.resourceName() : ""));
-        }
-      }
+      minIsrChanges.appendConfigRecords(changes, records);
     }
     return results;
   }

@@ -5,6 +5,7 @@ import io.towline.config.NodeSettings;
 import io.towline.controller.operation.ChangeSet;
 import io.towline.controller.operation.RequestContext;
 import io.towline.controller.operation.RequestHandler;
+import io.towline.controller.partition.MinIsrChanges;
 import io.towline.metadata.ConfigResource;
 import io.towline.metadata.Configs;
 import io.towline.metadata.MetadataView;
@@ -51,8 +52,10 @@ final class UpdateFeaturesHandler
   private final Set<Integer> staticVoterIds;
   private final EffectiveConfigs configs;
   private final RaftNode raft;
+  private final MinIsrChanges minIsrChanges;
 
-  UpdateFeaturesHandler(Config config, RaftNode raft) {
+  UpdateFeaturesHandler(Config config, RaftNode raft, MinIsrChanges minIsrChanges) {
+    this.minIsrChanges = minIsrChanges;
     this.nodeId = config.get(NodeSettings.NODE_ID);
     this.staticVoterIds = config.get(QuorumSettings.VOTERS).keySet();
     this.configs = new EffectiveConfigs(config);
@@ -91,7 +94,8 @@ final class UpdateFeaturesHandler
             context.caller().principal(),
             update.feature(),
             update.maxVersionLevel());
-        changes.append(new FeatureLevelRecord(update.feature(), update.maxVersionLevel()));
+        minIsrChanges.appendFeatureRecord(
+            changes, new FeatureLevelRecord(update.feature(), update.maxVersionLevel()));
       }
     }
     ErrorCode none = ErrorCode.NONE;

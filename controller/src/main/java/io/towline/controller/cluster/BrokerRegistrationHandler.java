@@ -8,7 +8,6 @@ import io.towline.controller.partition.LeaderElections;
 import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataView;
 import io.towline.metadata.feature.Feature;
-import io.towline.node.IncarnationIds;
 import io.towline.node.RegistrationOrder;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
@@ -107,23 +106,18 @@ public final class BrokerRegistrationHandler
       throw new ApiException(ErrorCode.STALE_BROKER_EPOCH);
     }
     long epoch = Math.max(image.endOffset(), previous == null ? 0 : previous.epoch() + 1);
-    boolean isCleanRestart = previous != null && previous.epoch() == request.previousBrokerEpoch();
+    boolean isCleanRestart =
+        previous != null
+            && previous.epoch() == request.previousBrokerEpoch()
+            && request.logDirs().containsAll(previous.logDirs());
     // The registration comes last, so that a retry repeats the cleanup if only a prefix commits.
     if (isCleanRestart) {
       elections.removeFromIsrs(changes, request.brokerId(), new int[] {request.brokerId()});
     } else {
-      // Without the ELR feature, a stock broker that may only have crashed stays the last in-sync
-      // replica: a stock controller never elects for an empty ISR, so a rollback to it would leave
-      // the partition offline. The epoch of an earlier clean shutdown indicates a restored backup.
-      boolean needsComparison =
-          IncarnationIds.isFromTowline(request.incarnationId())
-              || request.previousBrokerEpoch() >= 0;
       elections.removeFromIsrsAndElrs(
           changes,
           request.brokerId(),
-          directoryId ->
-              needsComparison
-                  || (!directoryId.isReserved() && !request.logDirs().contains(directoryId)));
+          directoryId -> !directoryId.isReserved() && !request.logDirs().contains(directoryId));
     }
     changes.append(record.setBrokerEpoch(epoch).build());
     sessions.open(request.brokerId(), epoch);

@@ -52,6 +52,11 @@ public final class BrokerSessions {
     return agesMs;
   }
 
+  /** Returns the last offset that a registered broker has reported as applied, or -1. */
+  public long getAppliedOffset(int brokerId) {
+    return requireNonNull(sessions.get(brokerId)).appliedOffset;
+  }
+
   long getSessionTimeoutMs() {
     return sessionTimeoutMs;
   }

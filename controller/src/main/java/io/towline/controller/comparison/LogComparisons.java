@@ -95,7 +95,7 @@ public final class LogComparisons {
       return Partition.NO_LEADER;
     }
     comparison.updateProbes(image, partition);
-    return comparison.findLatestLog(elections.getCompleteReplicas(key, partition));
+    return comparison.findLatestLog(elections.getCompleteReplicas(image, key, partition));
   }
 
   private void handleResponse(List<PartitionKey> completedKeys) {
@@ -134,7 +134,9 @@ public final class LogComparisons {
     }
     PartitionComparison comparison = comparisons.computeIfAbsent(key, PartitionComparison::new);
     comparison.updateProbes(changes.getImage(), partition);
-    int leader = comparison.findLeader(partition, elections.getCompleteReplicas(key, partition));
+    int leader =
+        comparison.findLeader(
+            partition, elections.getCompleteReplicas(changes.getImage(), key, partition));
     if (leader != Partition.NO_LEADER) {
       elections.electComparedReplica(changes, key, leader);
       removeComparison(key);
@@ -148,9 +150,10 @@ public final class LogComparisons {
             .addProbe(probe);
       }
     }
-    if (changes.getMonotonicMs() >= nextWarningMs
-        && !probes.isEmpty()
-        && probes.size() < partition.replicas().length) {
+    if (changes.getMonotonicMs() < nextWarningMs || probes.isEmpty()) {
+      return;
+    }
+    if (probes.size() < partition.replicas().length) {
       nextWarningMs = changes.getMonotonicMs() + WARNING_INTERVAL_MS;
       LOG.warn(
           "{} partitions have no leader. For example, {}-{} has replicas {}, and the live ones {} may lack acknowledged records. Start the others, or accept that risk: kafka-leader-election --election-type unclean",
@@ -159,6 +162,14 @@ public final class LogComparisons {
           key.index(),
           Arrays.toString(partition.replicas()),
           probes.stream().map(probe -> probe.brokerId).toList());
+    } else if (probes.stream().noneMatch(LogProbe::needsAnswer)) {
+      nextWarningMs = changes.getMonotonicMs() + WARNING_INTERVAL_MS;
+      LOG.warn(
+          "{}-{} has no leader: the logs of brokers {} diverge and end at {}, and more than one may hold acknowledged records. See docs/controller.md#log-comparison",
+          probes.getFirst().topicName,
+          key.index(),
+          Arrays.toString(partition.replicas()),
+          probes.stream().map(LogProbe::getEnd).toList());
     }
   }
 

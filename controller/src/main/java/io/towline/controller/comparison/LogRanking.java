@@ -20,45 +20,62 @@ final class LogRanking {
     UNKNOWN
   }
 
-  private LogRanking() {}
+  /** One disk may have lost records, so two complete replicas include an intact one. */
+  static final int MIN_COMPLETE_REPLICA_COUNT = 2;
+
+  private static final long UNKNOWN_OFFSET = Long.MAX_VALUE;
+
+  private final List<LogProbe> probes;
+  private final int[] completeIds;
+  private final boolean isUnclean;
 
   /**
-   * Returns the broker of the latest log, or -1 if {@code probes} is empty or one of them needs a
-   * further answer. Among equal logs the first wins.
+   * Ranks {@code probes}, whose ends are known.
    *
    * @param completeIds the brokers that have every committed record, unless their disk lost some
+   * @param isUnclean whether to choose between diverged logs of which either may be the committed
+   *     one
    */
-  static int findLatestLog(List<LogProbe> probes, int[] completeIds) {
-    LogProbe latest = findLatestProbe(probes, completeIds);
+  LogRanking(List<LogProbe> probes, int[] completeIds, boolean isUnclean) {
+    this.probes = probes;
+    this.completeIds = completeIds;
+    this.isUnclean = isUnclean;
+  }
+
+  /**
+   * Returns the broker of the latest log, or -1 if there is no probe, one needs a further answer,
+   * or the answers do not decide. Among equal logs the first wins.
+   */
+  int findLatestLog() {
+    LogProbe latest = findLatestProbe(probes);
     if (latest != null && latest.lacksSegments) {
-      List<LogProbe> substitutes = listSubstitutes(latest, probes, completeIds);
+      List<LogProbe> substitutes = listSubstitutes(latest);
       if (!substitutes.isEmpty()) {
-        latest = findLatestProbe(substitutes, completeIds);
+        latest = findLatestProbe(substitutes);
       }
     }
     return latest == null ? Partition.NO_LEADER : latest.brokerId;
   }
 
   /** Returns the logs that have all their segments, and the committed records of {@code latest}. */
-  private static List<LogProbe> listSubstitutes(
-      LogProbe latest, List<LogProbe> probes, int[] completeIds) {
+  private List<LogProbe> listSubstitutes(LogProbe latest) {
     return probes.stream()
         .filter(probe -> !probe.lacksSegments)
         .filter(probe ->
             probe.getEnd().equals(latest.getEnd())
-                || (BrokerIds.contains(completeIds, probe.brokerId)
+                || (isComplete(probe)
                     && probe.getEnd().epoch() != LogProbe.NO_EPOCH
                     && probe.getEnd().endOffset() >= latest.getHighWatermark()))
         .toList();
   }
 
-  private static @Nullable LogProbe findLatestProbe(List<LogProbe> probes, int[] completeIds) {
-    var ranked = new ArrayList<>(probes);
+  private @Nullable LogProbe findLatestProbe(List<LogProbe> candidates) {
+    var ranked = new ArrayList<>(candidates);
     ranked.sort(Comparator.comparing(LogProbe::getEnd).reversed());
     for (int index = 0; index < ranked.size(); index++) {
       Verdict verdict = Verdict.SUPERSEDES;
       for (int next = index + 1; next < ranked.size() && verdict == Verdict.SUPERSEDES; next++) {
-        verdict = compareLogs(ranked.get(index), ranked.get(next), completeIds);
+        verdict = compareLogs(ranked.get(index), ranked.get(next));
       }
       if (verdict != Verdict.LACKS_RECORDS) {
         return verdict == Verdict.SUPERSEDES ? ranked.get(index) : null;
@@ -67,39 +84,76 @@ final class LogRanking {
     return null;
   }
 
-  private static Verdict compareLogs(LogProbe later, LogProbe earlier, int[] completeIds) {
-    LogPosition earlierEnd = earlier.getEnd();
-    if (later.getEnd().epoch() == earlierEnd.epoch()
-        || later.getHighWatermark() >= earlierEnd.endOffset()) {
+  private Verdict compareLogs(LogProbe later, LogProbe earlier) {
+    long earlierEndOffset = earlier.getEnd().endOffset();
+    if (later.getHighWatermark() >= earlierEndOffset) {
       return Verdict.SUPERSEDES;
     }
-    long commonEndOffset = later.getEnd().endOffset();
-    if (earlierEnd.epoch() != LogProbe.NO_EPOCH) {
-      LogPosition prefixEnd = later.requestPrefixEnd(earlierEnd.epoch());
-      if (prefixEnd == null) {
-        return Verdict.UNKNOWN;
-      }
-      if (prefixEnd.compareTo(earlierEnd) >= 0) {
-        return Verdict.SUPERSEDES;
-      }
-      LogPosition earlierPrefixEnd =
-          prefixEnd.epoch() == earlierEnd.epoch()
-              ? earlierEnd
-              : earlier.requestPrefixEnd(prefixEnd.epoch());
-      if (earlierPrefixEnd == null) {
-        return Verdict.UNKNOWN;
-      }
-      commonEndOffset = Math.min(prefixEnd.endOffset(), earlierPrefixEnd.endOffset());
+    long commonEndOffset = findCommonEnd(later, earlier);
+    if (commonEndOffset == UNKNOWN_OFFSET) {
+      return Verdict.UNKNOWN;
     }
-    // The logs differ from commonEndOffset on, so at most one has committed records there.
-    if (later.getHighWatermark() > commonEndOffset) {
+    // If the logs differ from commonEndOffset on, at most one has committed records there.
+    if (commonEndOffset >= earlierEndOffset || later.getHighWatermark() > commonEndOffset) {
       return Verdict.SUPERSEDES;
     }
-    boolean isOnlyEarlierComplete =
-        BrokerIds.contains(completeIds, earlier.brokerId)
-            && !BrokerIds.contains(completeIds, later.brokerId);
-    return earlier.getHighWatermark() > commonEndOffset || isOnlyEarlierComplete
-        ? Verdict.LACKS_RECORDS
-        : Verdict.SUPERSEDES;
+    if (earlier.getHighWatermark() > commonEndOffset) {
+      return Verdict.LACKS_RECORDS;
+    }
+    // Only a leader after the later log's last epoch can have committed the earlier one's tail.
+    if (later.getEnd().epoch() == later.leaderEpoch - 1
+        || isUncommitted(earlier, commonEndOffset)) {
+      return Verdict.SUPERSEDES;
+    }
+    if (isUncommitted(later, commonEndOffset)) {
+      return Verdict.LACKS_RECORDS;
+    }
+    if (!isUnclean) {
+      return Verdict.UNKNOWN;
+    }
+    return isComplete(earlier) && !isComplete(later) ? Verdict.LACKS_RECORDS : Verdict.SUPERSEDES;
+  }
+
+  /**
+   * Returns whether the answers so far prove that the record of {@code log} at {@code offset} is
+   * not committed.
+   */
+  private boolean isUncommitted(LogProbe log, long offset) {
+    int completeCount = 0;
+    for (LogProbe other : probes) {
+      if (findCommonEnd(log, other) <= offset) {
+        completeCount += isComplete(other) ? 1 : 0;
+        if (other.getHighWatermark() > offset || completeCount == MIN_COMPLETE_REPLICA_COUNT) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private boolean isComplete(LogProbe probe) {
+    return BrokerIds.contains(completeIds, probe.brokerId);
+  }
+
+  /** Returns the end of two logs' common prefix, or {@code UNKNOWN_OFFSET} after requesting it. */
+  private static long findCommonEnd(LogProbe first, LogProbe second) {
+    if (first.getEnd().epoch() < second.getEnd().epoch()) {
+      return findCommonEnd(/* first= */ second, /* second= */ first);
+    }
+    LogPosition secondEnd = second.getEnd();
+    if (secondEnd.epoch() == first.getEnd().epoch() || secondEnd.epoch() == LogProbe.NO_EPOCH) {
+      return Math.min(first.getEnd().endOffset(), secondEnd.endOffset());
+    }
+    LogPosition firstPrefixEnd = first.requestPrefixEnd(secondEnd.epoch());
+    if (firstPrefixEnd == null) {
+      return UNKNOWN_OFFSET;
+    }
+    LogPosition secondPrefixEnd =
+        firstPrefixEnd.epoch() == secondEnd.epoch()
+            ? secondEnd
+            : second.requestPrefixEnd(firstPrefixEnd.epoch());
+    return secondPrefixEnd == null
+        ? UNKNOWN_OFFSET
+        : Math.min(firstPrefixEnd.endOffset(), secondPrefixEnd.endOffset());
   }
 }

@@ -1,5 +1,6 @@
 package io.towline.controller.comparison;
 
+import static io.towline.controller.comparison.LogRanking.MIN_COMPLETE_REPLICA_COUNT;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.controller.partition.PartitionKey;
@@ -8,12 +9,11 @@ import io.towline.metadata.BrokerIds;
 import io.towline.metadata.MetadataView;
 import io.towline.metadata.Partition;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /** The probes of one leaderless partition, and the rule for when their answers suffice. */
 final class PartitionComparison {
-  /** One disk may have lost records, so two complete replicas include an intact one. */
-  private static final int MIN_COMPLETE_REPLICA_COUNT = 2;
 
   private final PartitionKey key;
 
@@ -34,7 +34,9 @@ final class PartitionComparison {
     cancelProbes();
     for (int brokerId : partition.replicas()) {
       Broker broker = image.getBroker(brokerId);
-      if (broker != null && broker.canLeadReplica(partition.getDirectory(brokerId))) {
+      if (broker != null
+          && broker.canLeadReplica(partition.getDirectory(brokerId))
+          && !hasReusedAddress(image, partition, broker)) {
         updated.add(getOrCreateProbe(image, partition, broker));
       }
     }
@@ -56,7 +58,7 @@ final class PartitionComparison {
       completeCount += BrokerIds.contains(completeIds, probe.brokerId) ? 1 : 0;
     }
     // LogRanking requests prefix ends, which an unclean election also needs, so it always runs.
-    int brokerId = LogRanking.findLatestLog(probes, completeIds);
+    int brokerId = new LogRanking(probes, completeIds, /* isUnclean= */ false).findLatestLog();
     return completeCount >= MIN_COMPLETE_REPLICA_COUNT
             || probes.size() == partition.replicas().length
         ? brokerId
@@ -66,8 +68,21 @@ final class PartitionComparison {
   /** Returns the broker with the latest log among the electable ones, or -1 if not yet known. */
   int findLatestLog(int[] completeIds) {
     return probes.stream().allMatch(LogProbe::isEndKnown)
-        ? LogRanking.findLatestLog(probes, completeIds)
+        ? new LogRanking(probes, completeIds, /* isUnclean= */ true).findLatestLog()
         : Partition.NO_LEADER;
+  }
+
+  /** A response does not name its broker, so another replica at this address would count twice. */
+  private static boolean hasReusedAddress(MetadataView image, Partition partition, Broker broker) {
+    for (int otherId : partition.replicas()) {
+      Broker other = image.getBroker(otherId);
+      if (other != null
+          && other.epoch() > broker.epoch()
+          && !Collections.disjoint(other.endpoints(), broker.endpoints())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private LogProbe getOrCreateProbe(MetadataView image, Partition partition, Broker broker) {

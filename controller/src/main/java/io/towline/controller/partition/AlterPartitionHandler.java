@@ -11,6 +11,7 @@ import io.towline.metadata.BrokerIds;
 import io.towline.metadata.MetadataView;
 import io.towline.metadata.Partition;
 import io.towline.metadata.Topic;
+import io.towline.node.IncarnationIds;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.acl.AclOperation;
@@ -31,8 +32,11 @@ public final class AlterPartitionHandler
 
   private final ElectionRules rules;
   private final SuspectPartitions suspectPartitions;
+  private final MinIsrChanges minIsrChanges;
 
-  public AlterPartitionHandler(ElectionRules rules, SuspectPartitions suspectPartitions) {
+  public AlterPartitionHandler(
+      ElectionRules rules, SuspectPartitions suspectPartitions, MinIsrChanges minIsrChanges) {
+    this.minIsrChanges = minIsrChanges;
     this.suspectPartitions = suspectPartitions;
     this.rules = rules;
   }
@@ -120,17 +124,22 @@ public final class AlterPartitionHandler
     if (error != ErrorCode.NONE) {
       return createError(index, error);
     }
+    if (extendsElr(image, topic, partition, isr) && !minIsrChanges.isAppliedBy(senderId)) {
+      // Under an earlier minimum, a stock leader would commit without the new members of the ELR.
+      return createError(index, ErrorCode.OPERATION_NOT_ATTEMPTED);
+    }
     if (!suspectPartitions.reviewProposal(changes, topic, partition, isr)) {
       return createError(index, ErrorCode.INELIGIBLE_REPLICA);
     }
+    // A Towline leader proposes an unchanged ISR to invalidate its unanswered proposals.
     new PartitionChange(rules, changes, topic, index, partition)
+        .setBumpsPartitionEpoch(
+            IncarnationIds.isFromTowline(requireNonNull(image.getBroker(senderId)).incarnationId()))
         .setIsr(isr)
         .setRecoveryState(proposal.leaderRecoveryState())
         .append(Election.CONFIGURED);
     Partition result = requireNonNull(image.getPartition(topicId, index));
-    if (TwoReplicaTopics.isCopyingSingleReplica(partition) && !result.isReassigning()) {
-      TwoReplicaTopics.updateOverride(changes, topic.name());
-    }
+
     if (result.leader() != senderId) {
       return createError(index, ErrorCode.NEW_LEADER_ELECTED);
     }
@@ -142,6 +151,12 @@ public final class AlterPartitionHandler
         result.isr(),
         result.leaderRecoveryState(),
         result.partitionEpoch());
+  }
+
+  private boolean extendsElr(MetadataView image, Topic topic, Partition partition, int[] isr) {
+    return image.features().isElrEnabled()
+        && !BrokerIds.containsAll(isr, partition.isr())
+        && isr.length < rules.getMinIsr(image, topic);
   }
 
   /**

@@ -6,6 +6,7 @@ import io.towline.controller.operation.Priority;
 import io.towline.controller.operation.RequestContext;
 import io.towline.controller.operation.RequestHandler;
 import io.towline.metadata.BrokerIds;
+import io.towline.metadata.MetadataView;
 import io.towline.metadata.Partition;
 import io.towline.metadata.PartitionEntry;
 import io.towline.protocol.ApiException;
@@ -14,6 +15,7 @@ import io.towline.protocol.acl.AclOperation;
 import io.towline.protocol.message.topic.AlterPartitionReassignmentsRequest;
 import io.towline.protocol.message.topic.AlterPartitionReassignmentsResponse;
 import java.util.ArrayList;
+import java.util.Arrays;
 
 /** Starts, changes and cancels partition reassignments. */
 public final class AlterReassignmentsHandler
@@ -48,8 +50,7 @@ public final class AlterReassignmentsHandler
     boolean isExpansion = ReplicaExpansions.isExpansion(context);
     var topics = new ArrayList<AlterPartitionReassignmentsResponse.Topic>(request.topics().size());
     for (AlterPartitionReassignmentsRequest.Topic topic : request.topics()) {
-      boolean hadTwoReplicas = TwoReplicaTopics.hasTwoReplicas(changes.getImage(), topic.name());
-      boolean changesSingleReplica = false;
+
       var results =
           new ArrayList<AlterPartitionReassignmentsResponse.Partition>(topic.partitions().size());
       for (AlterPartitionReassignmentsRequest.Partition partition : topic.partitions()) {
@@ -68,7 +69,7 @@ public final class AlterReassignmentsHandler
               ReplicaExpansions.recordReassignment(changes, topic.name(), partition.replicas());
             }
           }
-          changesSingleReplica |= TwoReplicaTopics.hasSingleOriginalReplica(entry.partition());
+
           results.add(
               new AlterPartitionReassignmentsResponse.Partition(
                   index, ErrorCode.NONE.code(), null));
@@ -78,10 +79,7 @@ public final class AlterReassignmentsHandler
                   index, e.error().code(), e.getMessage()));
         }
       }
-      if (changesSingleReplica
-          || TwoReplicaTopics.hasTwoReplicas(changes.getImage(), topic.name()) != hadTwoReplicas) {
-        TwoReplicaTopics.updateOverride(changes, topic.name());
-      }
+
       topics.add(new AlterPartitionReassignmentsResponse.Topic(topic.name(), results));
     }
     return new AlterPartitionReassignmentsResponse(
@@ -102,7 +100,13 @@ public final class AlterReassignmentsHandler
     // A replica that an earlier reassignment is still adding remains one to wait for.
     int[] established = ReplicaLists.subtract(partition.replicas(), partition.addingReplicas());
     int[] adding = ReplicaLists.sort(ReplicaLists.subtract(target, established));
-    int[] removing = ReplicaLists.sort(ReplicaLists.subtract(partition.replicas(), target));
+    int[] retained = partition.replicas();
+    if (hasCopiesWithoutAdditions(changes.getImage(), entry)) {
+      // An abandoned addition would otherwise count as established, and raise the minimum ISR's
+      // cap.
+      retained = ReplicaLists.union(established, partition.isr());
+    }
+    int[] removing = ReplicaLists.sort(ReplicaLists.subtract(retained, target));
     new PartitionChange(rules, changes, entry)
         .setAssignment(ReplicaLists.union(target, removing), adding, removing)
         .append(Election.CLEAN);
@@ -121,10 +125,31 @@ public final class AlterReassignmentsHandler
             "cannot be reverted without an unclean leader election: no original replica is in the ISR");
       }
       isr = new int[] {replicas[0]};
+    } else if (!hasCopiesWithoutAdditions(changes.getImage(), entry)
+        && !rules.allowsUncleanElection(changes.getImage(), entry.topic())) {
+      throw ReplicaTargets.createError(
+          "cannot be reverted while fewer than min.insync.replicas of the original replicas %s are in sync, because that could delete a needed copy. Reassign to them instead, which completes once they have caught up"
+              .formatted(Arrays.toString(replicas)));
     }
     new PartitionChange(rules, changes, entry)
         .setAssignment(replicas, BrokerIds.NONE, BrokerIds.NONE)
         .setIsr(isr)
         .append(Election.CONFIGURED);
+  }
+
+  /**
+   * Returns whether deleting the adding replicas leaves each committed record its minimum of
+   * copies.
+   */
+  private boolean hasCopiesWithoutAdditions(MetadataView image, PartitionEntry entry) {
+    Partition partition = entry.partition();
+    int[] adding = partition.addingReplicas();
+    int[] completeIds =
+        ReplicaLists.filter(
+            ReplicaLists.union(partition.isr(), partition.elr()), partition::hasReplica);
+    return adding.length == 0
+        || ReplicaLists.subtract(completeIds, adding).length
+            >= Partition.capMinIsr(
+                rules.getMinIsr(image, entry.topic()), partition.replicas(), adding);
   }
 }

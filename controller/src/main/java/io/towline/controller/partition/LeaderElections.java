@@ -85,18 +85,15 @@ public final class LeaderElections {
   /**
    * Takes a broker that may have lost records out of every ISR and every ELR.
    *
-   * @param leavesLastIsr whether it also leaves an ISR of one if the ELR feature is off, by the id
-   *     of the replica's directory
+   * @param isLost whether a replica's log is known to be gone, by the id of its directory
    */
-  public void removeFromIsrsAndElrs(
-      ChangeSet changes, int brokerId, Predicate<Uuid> leavesLastIsr) {
+  public void removeFromIsrsAndElrs(ChangeSet changes, int brokerId, Predicate<Uuid> isLost) {
     for (PartitionEntry entry : changes.getImage().getPartitionsOfBroker(brokerId)) {
       if (entry.partition().isInIsr(brokerId)
           || BrokerIds.contains(entry.partition().elr(), brokerId)) {
         new PartitionChange(rules, changes, entry)
             .removeBroker(brokerId)
-            .setUntrustedBroker(
-                brokerId, leavesLastIsr.test(entry.partition().getDirectory(brokerId)))
+            .setUntrustedBroker(brokerId, isLost.test(entry.partition().getDirectory(brokerId)))
             .append(Election.CONFIGURED);
       }
     }
@@ -130,17 +127,17 @@ public final class LeaderElections {
    * Returns replicas of a leaderless partition that have every committed record, unless their disk
    * lost some.
    */
-  public int[] getCompleteReplicas(PartitionKey key, Partition partition) {
-    return ReplicaLists.union(
-        rules.getUnverifiedReplicas().getBrokerIds(key, partition),
-        ReplicaLists.union(partition.elr(), partition.lastKnownElr()));
+  public int[] getCompleteReplicas(MetadataView image, PartitionKey key, Partition partition) {
+    return rules
+        .getUnverifiedReplicas()
+        .getCompleteReplicas(key, partition, image.features().isElrEnabled());
   }
 
   /** Elects {@code brokerId}, whose log a comparison has shown to have every committed record. */
   public void electComparedReplica(ChangeSet changes, PartitionKey key, int brokerId) {
     Topic topic = requireNonNull(changes.getImage().getTopic(key.topicId()));
     new PartitionChange(rules, changes, topic, key.index(), topic.requirePartition(key.index()))
-        .setIsr(new int[] {brokerId})
+        .setComparedLeader(brokerId)
         .append(Election.CLEAN);
   }
 
@@ -180,7 +177,7 @@ public final class LeaderElections {
     boolean runStep(ChangeSet changes) {
       MetadataView image = changes.getImage();
       if (candidates == null) {
-        rules.getUnverifiedReplicas().removeDeletedTopics(image);
+        rules.getUnverifiedReplicas().removeTopics(topicId -> image.getTopic(topicId) == null);
         candidates = image.getPartitions(condition).iterator();
       }
       for (int count = 0; count < MAX_PARTITIONS_PER_STEP && candidates.hasNext(); count++) {

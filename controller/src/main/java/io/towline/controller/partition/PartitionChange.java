@@ -43,7 +43,9 @@ final class PartitionChange {
   private int[] departingBrokerIds = BrokerIds.NONE;
   private int preferredLeaderId = NO_BROKER;
   private int untrustedBrokerId = NO_BROKER;
-  private boolean allowsEmptyIsr;
+  private boolean isLogLost;
+  private boolean isIsrUnverified;
+  private boolean bumpsPartitionEpoch;
   private boolean isUncleanElection;
   private int movedBrokerId = NO_BROKER;
   private Uuid movedDirectoryId = DirectoryIds.UNASSIGNED;
@@ -62,6 +64,7 @@ final class PartitionChange {
     removing = current.removingReplicas();
     isr = current.isr();
     recoveryState = current.leaderRecoveryState();
+    isIsrUnverified = hasUnverifiedIsr(current);
   }
 
   PartitionChange(ElectionRules rules, ChangeSet changes, PartitionEntry entry) {
@@ -70,6 +73,19 @@ final class PartitionChange {
 
   PartitionChange setIsr(int[] targetIsr) {
     isr = targetIsr;
+    return this;
+  }
+
+  /** Makes {@code brokerId}, whose log has won a comparison, the only member of the ISR. */
+  PartitionChange setComparedLeader(int brokerId) {
+    isIsrUnverified = false;
+    recoveryState = Partition.RECOVERED;
+    return setIsr(new int[] {brokerId});
+  }
+
+  /** Writes the ISR even if it is unchanged, which raises the partition epoch. */
+  PartitionChange setBumpsPartitionEpoch(boolean value) {
+    bumpsPartitionEpoch = value;
     return this;
   }
 
@@ -111,25 +127,37 @@ final class PartitionChange {
   /**
    * Keeps {@code brokerId} out of the ELR, because it may have lost records.
    *
-   * @param leavesLastIsr whether it also leaves an ISR of one if the ELR feature is off
+   * @param isLost whether its log is known to be gone, so that it also leaves an ISR of one if the
+   *     ELR feature is off
    */
-  PartitionChange setUntrustedBroker(int brokerId, boolean leavesLastIsr) {
-    allowsEmptyIsr = leavesLastIsr && !allowsLastLeader();
+  PartitionChange setUntrustedBroker(int brokerId, boolean isLost) {
+    isLogLost = isLost && !allowsLastLeader();
     untrustedBrokerId = brokerId;
     return this;
   }
 
   /** Appends the record, unless nothing differs. */
   void append(Election election) {
+    if (isIsrUnverified && !allowsLastLeader()) {
+      isr = BrokerIds.NONE;
+    }
     if (canCompleteReassignment()) {
       isr = ReplicaLists.subtract(isr, removing);
       setAssignment(ReplicaLists.subtract(replicas, removing), BrokerIds.NONE, BrokerIds.NONE);
     }
     updateElr();
     int leader = electLeader(election);
-    if (isr.length == 0 && !isElrEnabled && !allowsEmptyIsr) {
+    if (!isBelowMinIsr()) {
+      // With a minimum of 1, a leader from the ELR commits without the other members.
+      elr = BrokerIds.NONE;
+    }
+    if (isr.length == 0 && !isElrEnabled && !isLogLost) {
       // Without an ELR, only the last ISR remembers who has every acknowledged record.
       isr = current.isr();
+      isIsrUnverified |= BrokerIds.contains(isr, untrustedBrokerId);
+    }
+    if (leader == Partition.NO_LEADER && isr.length > 0 && !allowsLastLeader()) {
+      recoveryState = isIsrUnverified ? Partition.RECOVERING : Partition.RECOVERED;
     }
     boolean bumpsLeaderEpoch =
         leader != current.leader()
@@ -140,7 +168,7 @@ final class PartitionChange {
         new PartitionChangeRecord(
             index,
             topic.id(),
-            getIfChanged(isr, current.isr()),
+            bumpsPartitionEpoch ? isr : getIfChanged(isr, current.isr()),
             bumpsLeaderEpoch ? leader : PartitionChangeRecord.NO_LEADER_CHANGE,
             getIfChanged(replicas, current.replicas()),
             getIfChanged(removing, current.removingReplicas()),
@@ -153,32 +181,60 @@ final class PartitionChange {
             getChangedDirectories());
     if (!isEmpty(record)) {
       changes.append(record);
-      updateUnverifiedReplicas();
+      updateUnverifiedReplicas(leader);
     }
   }
 
-  private void updateUnverifiedReplicas() {
+  /**
+   * Returns whether the last ISR member of a leaderless partition may have lost records. Without
+   * the ELR feature it stays in the ISR, because a stock controller never elects for an empty one,
+   * and the recovery state marks it.
+   */
+  private static boolean hasUnverifiedIsr(Partition partition) {
+    return !partition.hasLeader()
+        && partition.isr().length > 0
+        && partition.leaderRecoveryState() == Partition.RECOVERING;
+  }
+
+  private void updateUnverifiedReplicas(int leader) {
     UnverifiedReplicas unverified = rules.getUnverifiedReplicas();
-    if (untrustedBrokerId == NO_BROKER && unverified.isEmpty()) {
+    // Without the ELR feature, the brokers' files may have a lower minimum ISR than this node's.
+    boolean isCommitBlocked = leader == Partition.NO_LEADER || (isElrEnabled && isBelowMinIsr());
+    if (!isCommitBlocked && unverified.isEmpty()) {
       return;
     }
     var key = new PartitionKey(topic.id(), index);
-    int[] brokerIds = unverified.getBrokerIds(key, current);
-    if (untrustedBrokerId != NO_BROKER) {
-      brokerIds = ReplicaLists.union(brokerIds, new int[] {untrustedBrokerId});
+    int[] brokerIds = BrokerIds.NONE;
+    if (isCommitBlocked && !isUncleanElection) {
+      brokerIds =
+          ReplicaLists.filter(
+              ReplicaLists.union(unverified.getBrokerIds(key, current), getPreviousMembers()),
+              brokerId -> isOutsideIsr(brokerId) && !BrokerIds.contains(elr, brokerId));
     }
-    // Without the ELR feature, the brokers' files may have a lower minimum ISR than this node's.
-    boolean isCommitBlocked = isElrEnabled ? isBelowMinIsr() : isr.length == 0;
-    unverified.setBrokerIds(
-        key,
-        requireNonNull(image.getPartition(topic.id(), index)),
-        isCommitBlocked && !isUncleanElection
-            ? ReplicaLists.filter(brokerIds, brokerId -> BrokerIds.contains(replicas, brokerId))
-            : BrokerIds.NONE);
+    unverified.setBrokerIds(key, requireNonNull(image.getPartition(topic.id(), index)), brokerIds);
+  }
+
+  /**
+   * Returns the ISR and the ELR before this change. A stock controller can leave a broker in the
+   * ELR that is no longer a replica, or without which the leader commits.
+   */
+  private int[] getPreviousMembers() {
+    return current.elr().length > 0
+            && current.isr().length < getMinIsr(current.replicas(), current.addingReplicas())
+        ? ReplicaLists.union(ReplicaLists.filter(current.elr(), current::hasReplica), current.isr())
+        : current.isr();
+  }
+
+  private boolean isOutsideIsr(int brokerId) {
+    return BrokerIds.contains(replicas, brokerId) && !BrokerIds.contains(isr, brokerId);
   }
 
   private boolean isBelowMinIsr() {
-    return isr.length < replicas.length && isr.length < rules.getMinIsr(image, topic);
+    return isr.length < replicas.length && isr.length < getMinIsr(replicas, adding);
+  }
+
+  private int getMinIsr(int[] replicaIds, int[] addingIds) {
+    return Partition.capMinIsr(rules.getMinIsr(image, topic), replicaIds, addingIds);
   }
 
   private boolean canCompleteReassignment() {
@@ -202,12 +258,13 @@ final class PartitionChange {
    */
   private void updateElr() {
     if (isElrEnabled && isBelowMinIsr()) {
-      int[] formerMembers =
-          ReplicaLists.subtract(ReplicaLists.union(current.elr(), current.isr()), isr);
+      int[] untrustedIds =
+          hasUnverifiedIsr(current) && !allowsLastLeader()
+              ? current.isr()
+              : new int[] {untrustedBrokerId};
       elr =
           ReplicaLists.filter(
-              formerMembers,
-              brokerId -> brokerId != untrustedBrokerId && BrokerIds.contains(replicas, brokerId));
+              ReplicaLists.subtract(getPreviousMembers(), untrustedIds), this::isOutsideIsr);
     }
   }
 
@@ -302,15 +359,14 @@ final class PartitionChange {
    * Returns the new {@code lastKnownElr}, which holds the last leader of a leaderless partition.
    */
   private int[] getLastKnownLeader(int leader) {
-    if (!isElrEnabled) {
-      return current.lastKnownElr();
-    }
-    if (leader != Partition.NO_LEADER) {
+    if (!isElrEnabled || leader != Partition.NO_LEADER) {
       return BrokerIds.NONE;
     }
     int[] lastLeader = current.hasLeader() ? new int[] {current.leader()} : current.lastKnownElr();
     // A stock leader fails on a last known leader that is not a replica.
-    return ReplicaLists.filter(lastLeader, brokerId -> BrokerIds.contains(replicas, brokerId));
+    return ReplicaLists.filter(
+        lastLeader,
+        brokerId -> current.hasReplica(brokerId) && BrokerIds.contains(replicas, brokerId));
   }
 
   private Uuid getDirectory(int brokerId) {

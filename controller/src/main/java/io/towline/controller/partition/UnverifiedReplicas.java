@@ -1,22 +1,23 @@
 package io.towline.controller.partition;
 
 import io.towline.metadata.BrokerIds;
-import io.towline.metadata.MetadataView;
 import io.towline.metadata.Partition;
+import io.towline.protocol.Uuid;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
- * The replicas that left the ISR or the ELR only because their broker could not verify its disk,
- * while the partition was below its minimum ISR. Each has every committed record unless its disk
- * lost some.
+ * The replicas that left the ISR and the ELR while the partition could not commit, usually because
+ * their broker could not verify its disk. Each has every committed record unless its disk lost
+ * some.
  *
  * <p>Only the active controller's memory holds this: a stock controller would treat any id in
  * {@code lastKnownElr} as the last leader. After a failover, a comparison needs more replicas
  * instead.
  */
 final class UnverifiedReplicas {
-  /** Valid while the partition equals {@code state}, so a ClearElrRecord invalidates it. */
+  /** Valid while the partition equals {@code state}. */
   private record Entry(Partition state, int[] brokerIds) {}
 
   private final Map<PartitionKey, Entry> entries = new HashMap<>();
@@ -30,6 +31,14 @@ final class UnverifiedReplicas {
     return entry != null && entry.state.equals(state) ? entry.brokerIds : BrokerIds.NONE;
   }
 
+  /** Returns the replicas that have every committed record, unless their disk lost some. */
+  int[] getCompleteReplicas(PartitionKey key, Partition state, boolean isElrValid) {
+    int[] brokerIds = ReplicaLists.union(getBrokerIds(key, state), state.isr());
+    return isElrValid
+        ? ReplicaLists.union(brokerIds, ReplicaLists.union(state.elr(), state.lastKnownElr()))
+        : brokerIds;
+  }
+
   void setBrokerIds(PartitionKey key, Partition state, int[] brokerIds) {
     if (brokerIds.length == 0) {
       entries.remove(key);
@@ -38,8 +47,8 @@ final class UnverifiedReplicas {
     }
   }
 
-  void removeDeletedTopics(MetadataView image) {
-    entries.keySet().removeIf(key -> image.getTopic(key.topicId()) == null);
+  void removeTopics(Predicate<Uuid> topicIdFilter) {
+    entries.keySet().removeIf(key -> topicIdFilter.test(key.topicId()));
   }
 
   void clear() {

@@ -7,7 +7,6 @@ import io.towline.controller.operation.RequestContext;
 import io.towline.controller.operation.RequestHandler;
 import io.towline.controller.operation.RequestItems;
 import io.towline.controller.partition.ReplicaTargets;
-import io.towline.controller.partition.TwoReplicaTopics;
 import io.towline.metadata.ConfigResource;
 import io.towline.metadata.MetadataView;
 import io.towline.metadata.TopicNames;
@@ -132,7 +131,6 @@ public final class CreateTopicsHandler
             ? placeReplicas(topic, partitions)
             : readAssignments(topic, partitions);
     account.charge(assignments.size());
-    TwoReplicaTopics.addOverride(image, assignments.getFirst().length, overrides);
 
     Uuid topicId = Uuid.generate(changes.getRandom());
     changes.append(new TopicRecord(name, topicId));

@@ -77,7 +77,8 @@ class AdminHandlersTest {
 
     var response =
         call(
-            new IncrementalAlterConfigsHandler(new ConfigEditor(CONFIG), null),
+            new IncrementalAlterConfigsHandler(
+                new ConfigEditor(CONFIG, controller.core.getMinIsrChanges()), null),
             new IncrementalAlterConfigsRequest(List.of(resource), validateOnly));
 
     assertThat(response.responses().getFirst().errorCode()).isZero();
@@ -97,11 +98,16 @@ class AdminHandlersTest {
 
     var response =
         call(
-            new UpdateFeaturesHandler(CONFIG, null),
+            new UpdateFeaturesHandler(CONFIG, null, controller.core.getMinIsrChanges()),
             new UpdateFeaturesRequest(0, List.of(update), validateOnly));
 
     assertThat(response.errorCode()).as(response.errorMessage()).isZero();
-    assertThat(controller.takeRecords()).hasSize(validateOnly ? 0 : 1);
+    assertThat(controller.takeRecords())
+        .isEqualTo(
+            validateOnly
+                ? List.of()
+                : List.of(
+                    new ClearElrRecord(""), new FeatureLevelRecord(update.feature(), (short) 0)));
   }
 
   @ParameterizedTest
@@ -125,7 +131,7 @@ class AdminHandlersTest {
 
     cluster.awaitResponse(
         cluster.submit(
-            new UpdateFeaturesHandler(config, null),
+            new UpdateFeaturesHandler(config, null, controller.core.getMinIsrChanges()),
             new UpdateFeaturesRequest(0, List.of(update), false),
             1));
 
@@ -188,7 +194,8 @@ class AdminHandlersTest {
             ConfigResource.TOPIC, "orders", List.of(operation));
 
     call(
-        new IncrementalAlterConfigsHandler(new ConfigEditor(CONFIG), null),
+        new IncrementalAlterConfigsHandler(
+            new ConfigEditor(CONFIG, controller.core.getMinIsrChanges()), null),
         new IncrementalAlterConfigsRequest(List.of(resource), false));
 
     assertThat(controller.getImage().configs().get(ConfigResource.ofTopic("orders")))
@@ -262,7 +269,10 @@ class AdminHandlersTest {
                     List.of(new AlterConfigsRequest.Entry(name, value)))),
             validateOnly);
     return ErrorCode.forCode(
-        call(new AlterConfigsHandler(new ConfigEditor(CONFIG)), request)
+        call(
+                new AlterConfigsHandler(
+                    new ConfigEditor(CONFIG, controller.core.getMinIsrChanges())),
+                request)
             .responses()
             .getFirst()
             .errorCode());

@@ -49,7 +49,9 @@ class DirectConfigChangeTest {
             "",
             List.of(new IncrementalAlterConfigsRequest.Operation(key, operation, value)));
     var request = new IncrementalAlterConfigsRequest(List.of(resource), false);
-    var handler = new IncrementalAlterConfigsHandler(new ConfigEditor(CONFIG), null);
+    var handler =
+        new IncrementalAlterConfigsHandler(
+            new ConfigEditor(CONFIG, controller.core.getMinIsrChanges()), null);
     return ErrorCode.forCode(
         controller
             .awaitResponse(controller.submit(handler, request, 1))

@@ -8,6 +8,7 @@ import io.towline.metadata.Partition;
 import io.towline.metadata.PartitionCondition;
 import io.towline.metadata.feature.MetadataVersion;
 import io.towline.node.IncarnationIds;
+import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.cluster.AssignReplicasToDirsRequest;
 import io.towline.protocol.message.topic.ElectLeadersRequest;
@@ -117,8 +118,42 @@ class LogComparisonTest {
   void laterEpochWinsOverALongerUncommittedTail() {
     controller.killBrokers(3, 1, 2);
     startBroker(1, 1, 7, 7, 7, 7);
-    startBroker(2, 1, 7, 9);
+    startBroker(2, 1, 7, controller.getPartition("a").leaderEpoch() - 1);
+
     assertThat(compareLogs()).isEqualTo(2);
+  }
+
+  @Test
+  void waitsIfEitherOfTwoDivergedTailsMayBeCommitted() {
+    controller.killBrokers(3, 1, 2);
+    startBroker(1, 1, 7, 7, 7, 7);
+    startBroker(2, 1, 7, 9);
+    assertThat(compareLogs()).isEqualTo(-1);
+
+    assertThat(controller.electLeader(1, "a")).isEqualTo(ErrorCode.NONE);
+    assertThat(controller.getPartition("a").leader()).isEqualTo(2);
+  }
+
+  @Test
+  void restoredDivergedTailLosesToTwoCompleteReplicas() {
+    controller.runFor(10_000);
+    startBroker(1, 1, 7, 7, 7);
+    startBroker(2, 1, 7, 9);
+    assertThat(compareLogs()).isEqualTo(-1);
+
+    startBroker(3, 1, 7, 7, 7);
+    assertThat(compareLogs()).isEqualTo(1);
+  }
+
+  @Test
+  void replicaAtAnotherReplicasAddressDoesNotCountTwice() {
+    controller.killBrokers(3, 2, 1);
+    startBroker(1, 1, 7);
+    controller.brokerLogs.setLog(2, 0, 1, 7);
+    controller.startBroker(
+        controller.beginRegistration(2).setListeners(controller.getBroker(1).endpoints()).build());
+
+    assertThat(compareLogs()).isEqualTo(-1);
   }
 
   @Test
@@ -200,7 +235,7 @@ class LogComparisonTest {
   }
 
   @Test
-  void withoutTheElrFeatureAnUnverifiedTowlineBrokerLeavesTheLastIsr() {
+  void withoutTheElrFeatureAnUnverifiedLastIsrMemberStaysButNeedsAComparison() {
     controller = createController(MetadataVersion.V4_0_IV3);
     controller.killBrokers(3, 2, 1);
     controller.brokerLogs.setLog(1, 0, 1, 7);
@@ -209,6 +244,10 @@ class LogComparisonTest {
             .beginRegistration(1)
             .setIncarnationId(IncarnationIds.generate(new SplittableRandom(1)))
             .build());
+    controller.startNewEpoch();
+    controller.killBrokers(1);
+    controller.restartBrokerCleanly(1);
+    assertThat(controller.getPartition("a").isr()).containsExactly(1);
     startBroker(2, 1, 7, 7);
     assertThat(compareLogs()).isEqualTo(-1);
     startBroker(3, 1, 7);
@@ -234,11 +273,13 @@ class LogComparisonTest {
             List.of(new AssignReplicasToDirsRequest.Directory(directoryId, List.of(topic)))));
     startBroker(2, 1, 7, 7);
     startBroker(3, 1, 7);
-    assertThat(compareLogs()).isEqualTo(isReplaced ? 2 : 1);
+    assertThat(controller.getPartition("a").isInIsr(1)).isEqualTo(!isReplaced);
+    assertThat(compareLogs()).isEqualTo(2);
+    assertThat(controller.getPartition("a").leaderRecoveryState()).isEqualTo(Partition.RECOVERED);
   }
 
   @Test
-  void withoutTheElrFeatureAStockBrokerWithAnEarlierShutdownEpochLeavesTheLastIsr() {
+  void withoutTheElrFeatureAStockBrokerWithAnEarlierShutdownEpochNeedsAComparison() {
     controller = createController(MetadataVersion.V4_0_IV3);
     long backupEpoch = controller.getBroker(1).epoch();
     controller.killBrokers(3, 2, 1);
@@ -288,14 +329,7 @@ class LogComparisonTest {
     controller.startBrokers(brokerId);
   }
 
-  /** Runs for longer than the highest backoff, and returns the leader of topic "a". */
   private int compareLogs() {
-    for (int step = 0; step < 20; step++) {
-      controller.runFor(LogComparisons.CHECK_INTERVAL_MS);
-      while (controller.brokerLogs.deliverResponses()) {
-        controller.runUntilIdle();
-      }
-    }
-    return controller.getPartition("a").leader();
+    return controller.compareLogs("a");
   }
 }

@@ -3,11 +3,13 @@ package io.towline.controller.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.controller.ControllerFixture;
+import io.towline.node.IncarnationIds;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.cluster.AlterPartitionRequest;
 import io.towline.protocol.message.cluster.AlterPartitionRequestBuilder;
 import io.towline.protocol.message.cluster.AlterPartitionResponse;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -116,5 +118,18 @@ class AlterPartitionTest {
         editRequest(
             controller.buildIsrChange("a"), proposal -> proposal.setNewIsr(new int[] {1, 3})));
     assertThat(controller.getPartition("a").isr()).containsExactly(1, 3);
+  }
+
+  @Test
+  void unchangedIsrOfATowlineLeaderRaisesThePartitionEpoch() {
+    controller.startBroker(
+        controller
+            .beginRegistration(5)
+            .setIncarnationId(IncarnationIds.generate(new SplittableRandom(1)))
+            .build());
+    controller.createTopic("b", 5);
+
+    assertThat(controller.alterIsr(controller.buildIsrChange("b", 5))).isEqualTo(ErrorCode.NONE);
+    assertThat(controller.getPartition("b").partitionEpoch()).isOne();
   }
 }

@@ -97,8 +97,13 @@ class LeaderElectionTest {
     controller = createController(MetadataVersion.V4_0_IV3, Map.of());
     controller.killBrokers(3, 2, 1);
     assertThat(describePartition()).isEqualTo("leader=-1 isr=[1] elr=[] last=[] recovery=0");
-    controller.startBrokers(2, 1);
+    controller.startBrokers(2);
+    controller.restartBrokerCleanly(1);
     assertThat(describePartition()).isEqualTo("leader=1 isr=[1] elr=[] last=[] recovery=0");
+
+    controller.killBrokers(1);
+    controller.startBrokers(1);
+    assertThat(describePartition()).isEqualTo("leader=-1 isr=[1] elr=[] last=[] recovery=1");
   }
 
   @Test

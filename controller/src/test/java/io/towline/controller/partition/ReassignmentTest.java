@@ -4,10 +4,14 @@ import static io.towline.controller.ControllerFixture.getDirectoryId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.controller.ControllerFixture;
+import io.towline.metadata.ConfigResource;
+import io.towline.metadata.Configs;
 import io.towline.metadata.Partition;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.topic.AlterPartitionReassignmentsRequest;
 import io.towline.protocol.message.topic.ListPartitionReassignmentsRequest;
+import io.towline.protocol.metadata.ConfigRecord;
+import io.towline.protocol.metadata.PartitionChangeRecordBuilder;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -136,5 +140,64 @@ class ReassignmentTest {
     assertThat(List.of(reassign(), reassign(1, 1), reassign(1, 9)))
         .containsOnly(ErrorCode.INVALID_REPLICA_ASSIGNMENT);
     assertThat(send(false, new int[] {1, 2})).isEqualTo(ErrorCode.INVALID_REPLICATION_FACTOR);
+  }
+
+  @Test
+  void refusesACancellationThatDeletesTheSecondCopy() {
+    reassign(1, 4, 5);
+    controller.alterIsr(controller.buildIsrChange("a", 1, 4));
+    assertThat(send(true, null)).isEqualTo(ErrorCode.INVALID_REPLICA_ASSIGNMENT);
+    controller.killBrokers(4);
+    assertThat(send(true, null)).isEqualTo(ErrorCode.INVALID_REPLICA_ASSIGNMENT);
+
+    reassign(1, 2, 3);
+    assertThat(controller.getPartition("a").replicas()).contains(4);
+    controller.alterIsr(controller.buildIsrChange("a", 1, 2, 3));
+    assertThat(describePartition()).isEqualTo("replicas=[1, 2, 3] adding=[] removing=[] leader=1");
+  }
+
+  @Test
+  void formerReplicaInAnInheritedElrIsNotElectedOnceItIsAddedAgain() {
+    controller.createTopic("b", 1);
+    controller.commitRecords(
+        new ConfigRecord(ConfigResource.TOPIC, "b", "min.insync.replicas", "2"),
+        new PartitionChangeRecordBuilder()
+            .setTopicId(controller.getTopic("b").id())
+            .setPartitionId(0)
+            .setEligibleLeaderReplicas(new int[] {2})
+            .build());
+    controller.reassignPartition("b", 2);
+    controller.killBrokers(1);
+
+    assertThat(controller.getPartition("b").hasLeader()).isFalse();
+    assertThat(controller.getPartition("b").elr()).containsExactly(1);
+  }
+
+  @Test
+  void replicaCountsChangeNoTopicConfig() {
+    controller.createTopic("pair", 1, 2);
+    controller.createTopic("single", 1);
+    controller.reassignPartition("single", 2);
+    controller.commitRecords(
+        new ConfigRecord(ConfigResource.TOPIC, "a", "min.insync.replicas", "1"));
+    reassign(1, 2);
+    reassign(1, 2, 3);
+
+    Configs configs = controller.getImage().configs();
+    assertThat(configs.get(ConfigResource.ofTopic("pair"))).isEmpty();
+    assertThat(configs.get(ConfigResource.ofTopic("single"))).isEmpty();
+    assertThat(configs.get(ConfigResource.ofTopic("a"))).containsEntry("min.insync.replicas", "1");
+  }
+
+  @Test
+  void singleReplicaStaysWritableAndEligibleWhileItMoves() {
+    controller.createTopic("b", 1);
+    controller.reassignPartition("b", 2);
+    controller.reassignPartition("b", 3);
+    assertThat(controller.getPartition("b").getLeaderMinIsr(2)).isOne();
+
+    controller.killBrokers(1);
+    controller.reassignPartition("b", 4);
+    assertThat(controller.getPartition("b").elr()).containsExactly(1);
   }
 }

@@ -21,7 +21,9 @@ import org.jspecify.annotations.Nullable;
 public final class BrokerConfigs {
   public static final String CORDONED_LOG_DIRS = "cordoned.log.dirs";
 
-  /** Whether the controller gives topics with two replicas {@code min.insync.replicas=1}. */
+  /**
+   * A cluster default of release 0.2.0. It has no effect, and a new active controller deletes it.
+   */
   public static final String TWO_REPLICA_MIN_ISR_ENABLE = "towline.two.replica.min.isr.enable";
 
   /** The coordinators' topics to which no broker adds replicas automatically. */

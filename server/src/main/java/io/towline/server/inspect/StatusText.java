@@ -12,6 +12,7 @@ import java.util.stream.Collectors;
 /** The text output of {@code towline status}. */
 final class StatusText {
   private static final int MAX_LISTED_BROKERS = 10;
+  private static final int MAX_LISTED_TOPICS = 5;
 
   private StatusText() {}
 
@@ -70,6 +71,12 @@ final class StatusText {
       lines.add(
           "Reassignment: %,d partitions left, %,d new replicas still copying"
               .formatted(partitions.reassigning(), partitions.copyingReplicas()));
+    }
+    List<String> topicNames = status.topicsWithMinIsrOne();
+    if (!topicNames.isEmpty()) {
+      lines.add(
+          "Topics with min.insync.replicas=1, which acknowledge one copy: %,d, such as %s"
+              .formatted(topicNames.size(), topicNames.stream().limit(MAX_LISTED_TOPICS).toList()));
     }
     return lines.toString();
   }

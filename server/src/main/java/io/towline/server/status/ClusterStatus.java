@@ -1,20 +1,24 @@
 package io.towline.server.status;
 
 import io.towline.metadata.Broker;
+import io.towline.metadata.ConfigResource;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Partition;
 import io.towline.metadata.PartitionCondition;
 import io.towline.metadata.Topic;
+import io.towline.metadata.config.TopicConfigs;
 import io.towline.node.BuildId;
 import io.towline.node.IncarnationIds;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.quorum.DescribeQuorumResponse;
 import io.towline.protocol.message.quorum.DescribeQuorumResponse.ReplicaState;
 import io.towline.protocol.metadata.RegisterControllerRecord;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -25,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The health of a cluster, from its leader's quorum description and its committed metadata. This is
  * the JSON of {@code towline status}.
+ *
+ * @param topicsWithMinIsrOne the replicated topics that set {@code min.insync.replicas=1}, as
+ *     release 0.2.0 did by itself for two replicas
  */
 public record ClusterStatus(
     int leaderId,
@@ -33,7 +40,8 @@ public record ClusterStatus(
     String metadataVersion,
     List<Voter> voters,
     List<BrokerStatus> brokers,
-    Partitions partitions) {
+    Partitions partitions,
+    List<String> topicsWithMinIsrOne) {
   /**
    * A replica that has not reached the commit point for this long is lagging. Healthy ones fetch at
    * least twice a second.
@@ -179,7 +187,27 @@ public record ClusterStatus(
                     getBuild(broker.incarnationId()),
                     offlineDirectories.getOrDefault(broker.id(), Set.of())))
             .toList(),
-        Partitions.countPartitions(image));
+        Partitions.countPartitions(image),
+        listTopicsWithMinIsrOne(image));
+  }
+
+  private static List<String> listTopicsWithMinIsrOne(MetadataImage image) {
+    var names = new ArrayList<String>();
+    for (Topic topic : image.getTopics()) {
+      String value =
+          image
+              .configs()
+              .get(ConfigResource.ofTopic(topic.name()))
+              .get(TopicConfigs.MIN_INSYNC_REPLICAS.name());
+      if (Objects.equals(value, "1")
+          && topic
+              .partitions()
+              .streamValues()
+              .anyMatch(partition -> partition.replicas().length > 1)) {
+        names.add(topic.name());
+      }
+    }
+    return names;
   }
 
   /**

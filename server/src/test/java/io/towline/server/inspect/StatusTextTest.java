@@ -36,12 +36,20 @@ class StatusTextTest {
     assertThat(
             StatusText.formatStatus(
                 new ClusterStatus(
-                    1, 1, 0, "4.4-IV2", List.of(), brokers, new Partitions(1, 9, 0, 0, 3, 4))))
+                    1,
+                    1,
+                    0,
+                    "4.4-IV2",
+                    List.of(),
+                    brokers,
+                    new Partitions(1, 9, 0, 0, 3, 4),
+                    List.of("pair"))))
         .contains(
             "2 registered, 1 active",
             "offline directories [AAAAAAAAAAAAAAAAAAAAAQ]",
             "Brokers on towline 00abcd: 1",
             "Brokers on stock: 2",
+            "acknowledge one copy: 1, such as [pair]",
             "3 partitions left, 4 new replicas still copying");
   }
 
@@ -54,6 +62,6 @@ class StatusTextTest {
             .toList();
     return StatusText.formatStatus(
         new ClusterStatus(
-            1, 1, 0, "4.4-IV2", List.of(), brokers, new Partitions(0, 0, 0, 0, 0, 0)));
+            1, 1, 0, "4.4-IV2", List.of(), brokers, new Partitions(0, 0, 0, 0, 0, 0), List.of()));
   }
 }

@@ -46,8 +46,7 @@ final class AdminClients {
   private final Set<Long> allocatedBlockStarts = new HashSet<>();
   private boolean isStopped;
 
-  /** A cancellation may drop in-sync copies, which is safe only if no disk is lost. */
-  AdminClients(SimulatedCluster cluster, boolean cancelsReassignments) {
+  AdminClients(SimulatedCluster cluster) {
     this.cluster = cluster;
     scheduler = cluster.getScheduler();
     random = scheduler.getRandom();
@@ -63,7 +62,7 @@ final class AdminClients {
           node -> cluster.sendRequest(node, new ElectLeadersRequest((byte) 0, null, 0), _ -> {}));
     }
     if (random.nextBoolean()) {
-      actions.add(node -> reassign(node, cancelsReassignments && random.nextInt(3) == 0));
+      actions.add(node -> reassign(node, random.nextInt(3) == 0));
     }
   }
 

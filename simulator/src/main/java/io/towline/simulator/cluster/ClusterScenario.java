@@ -82,6 +82,7 @@ public final class ClusterScenario implements Scenario {
       clients.forEach(DataClients::start);
       TransactionClients transactions = hasTransactions ? startTransactions(cluster) : null;
       runFaults(cluster, losesDisks);
+      DivergenceOperator.start(cluster);
       checkRecovery(cluster, clients);
       if (transactions != null) {
         checkTransactions(cluster, transactions);
@@ -183,7 +184,7 @@ public final class ClusterScenario implements Scenario {
   private static void runFaults(SimulatedCluster cluster, boolean losesDisks) {
     Scheduler scheduler = cluster.getScheduler();
     RandomGenerator random = scheduler.getRandom();
-    var admin = new AdminClients(cluster, !losesDisks);
+    var admin = new AdminClients(cluster);
     admin.start((int) scheduler.drawLogUniform(50, 500));
     var forwarding = new ForwardingClients(cluster);
     forwarding.start((int) scheduler.drawLogUniform(50, 500));

@@ -74,8 +74,7 @@ class PlantedClusterBugTest {
             new PlantedBug(
                 "keep every former ISR member eligible",
                 "Records:",
-                new Mutation(
-                    partitionChange, "&& isr.length < rules.getMinIsr(image, topic);", ";")),
+                new Mutation(partitionChange, "&& isr.length < getMinIsr(replicas, adding);", ";")),
             new PlantedBug(
                 "elect after the first answer of a log comparison",
                 "Records:",

@@ -91,7 +91,8 @@ final class ConfigRequests {
                     return new IncrementalAlterConfigsRequest.Operation(
                         entry.name(),
                         // Stock takes SET with a null value for DELETE: a documented difference.
-entry.value() == null ? choices.pickCode(1, 1)
+                        entry.value() == null
+                            ? choices.pickCode(1, 1)
                             : choices.pickCode(0, 0, 0, 0, 0, 0, 1, 1, 2, 3),
                         entry.value());
                   }));

@@ -2,6 +2,7 @@ package io.towline.systemtests.differential;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.controller.partition.ReplicaTargets;
 import io.towline.metadata.Broker;
 import io.towline.metadata.BrokerIds;
 import io.towline.metadata.MetadataChanges;
@@ -12,7 +13,10 @@ import io.towline.metadata.PartitionEntry;
 import io.towline.metadata.Topic;
 import io.towline.metadata.feature.MetadataVersion;
 import io.towline.metadata.log.RecordFraming;
+import io.towline.protocol.message.admin.AlterConfigsRequest;
 import io.towline.protocol.message.admin.DescribeConfigsRequest;
+import io.towline.protocol.message.admin.IncrementalAlterConfigsRequest;
+import io.towline.protocol.message.cluster.AlterPartitionRequest;
 import io.towline.protocol.message.topic.DeleteTopicsRequest;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.testkit.Distribution;
@@ -107,6 +111,16 @@ class ControllerDifferentialTest {
       ControllerUnderTest towline)
       throws IOException {
     Call call = generator.apply(new RequestChoices(seed, stock));
+    if (call.request() instanceof AlterPartitionRequest proposal
+        && ReplicaTargets.isActive(stock.getImage(), proposal.brokerId())) {
+      // Towline shrinks an ISR below its minimum only for a leader that has applied that minimum.
+      compareStep(
+          step,
+          choices -> BrokerRequests.reportProgress(choices, proposal.brokerId()),
+          seed,
+          stock,
+          towline);
+    }
     MetadataImage before = stock.getImage();
     if (call.request() instanceof DescribeConfigsRequest) {
       stock.waitUntilPublished();
@@ -120,6 +134,12 @@ class ControllerDifferentialTest {
     if (!actual.equals(expected)) {
       responseDifferences.add(
           "%n%s%n  stock:   %s%n  Towline: %s".formatted(description, expected, actual));
+    }
+    if (call.request() instanceof IncrementalAlterConfigsRequest
+        || call.request() instanceof AlterConfigsRequest) {
+      for (Call clearing : MinIsrDifferences.listElrClearingCalls(before, stock.getImage())) {
+        assertThat(towline.execute(clearing)).isEqualTo(stock.execute(clearing));
+      }
     }
     assertThat(towline.printState())
         .withFailMessage(() ->
@@ -159,7 +179,10 @@ class ControllerDifferentialTest {
       if (topic
           .partitions()
           .streamValues()
-          .anyMatch(ControllerDifferentialTest::leadsToDocumentedDifference)) {
+          .anyMatch(partition ->
+              leadsToDocumentedDifference(partition)
+                  || MinIsrDifferences.hasDifferentCap(
+                      stock.getImage(), topic.name(), partition))) {
         var deletion =
             new Call(new DeleteTopicsRequest(List.of(), List.of(topic.name()), 60_000), 5, null);
         compareStep(step, _ -> deletion, 0, stock, towline);

@@ -23,14 +23,24 @@ class TwoReplicaRestartTest {
 
   @ParameterizedTest
   @EnumSource(names = {"TOWLINE", "STOCK_4_4"})
-  void acceptsWritesDuringARollingRestartUnlessTheOperatorChoseTheMinimum(Distribution distribution)
-      throws Exception {
+  void acceptsWritesDuringARollingRestartOnlyIfTheOperatorLowersTheMinimum(
+      Distribution distribution) throws Exception {
     try (Cluster cluster =
         new ClusterBuilder(directory)
             .addControllers(1, Distribution.TOWLINE)
             .addBrokers(2, distribution)
             .start()) {
       var topic = new TopicFixture(cluster, new NewTopic("mirrored", 1, (short) 2));
+      topic.waitForIsrSize(2);
+      ChildProcess.Result refusal = runSafeToStop(cluster.getNode(101));
+      assertThat(refusal.exitStatus()).isEqualTo(4);
+      assertThat(refusal.output()).contains("waiting does not help", "[mirrored-0]");
+
+      AdminOperations.setConfig(
+          cluster.getAdmin(),
+          new ConfigResource(ConfigResource.Type.TOPIC, "mirrored"),
+          "min.insync.replicas",
+          "1");
       for (Node broker : cluster.getBrokers()) {
         cluster.waitUntil("safe-to-stop " + broker, () -> runSafeToStop(broker).exitStatus() == 0);
         broker.terminate();
@@ -38,19 +48,12 @@ class TwoReplicaRestartTest {
         broker.start();
         cluster.waitUntilServing();
       }
-      assertWritableWhileOnlyReplicaMoves(cluster);
+      if (distribution == Distribution.TOWLINE) {
+        assertWritableWhileOnlyReplicaMoves(cluster);
+      }
       topic.waitForIsrSize(2);
       topic.assertRecords();
 
-      AdminOperations.setConfig(
-          cluster.getAdmin(),
-          new ConfigResource(ConfigResource.Type.BROKER, ""),
-          "min.insync.replicas",
-          "2");
-      TopicFixture.create(cluster, "strict").waitForIsrSize(2);
-      ChildProcess.Result refusal = runSafeToStop(cluster.getNode(101));
-      assertThat(refusal.exitStatus()).isEqualTo(4);
-      assertThat(refusal.output()).contains("waiting does not help", "[strict-0]");
       assertThat(cluster.findStockFaults()).isEmpty();
     }
   }

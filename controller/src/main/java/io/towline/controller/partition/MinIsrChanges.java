@@ -1,0 +1,119 @@
+package io.towline.controller.partition;
+
+import static java.util.Objects.requireNonNull;
+
+import io.towline.controller.operation.ChangeSet;
+import io.towline.metadata.ConfigResource;
+import io.towline.metadata.MetadataView;
+import io.towline.metadata.PartitionCondition;
+import io.towline.metadata.PartitionEntry;
+import io.towline.metadata.Topic;
+import io.towline.metadata.config.EffectiveConfigs;
+import io.towline.metadata.config.TopicConfigs;
+import io.towline.metadata.feature.Feature;
+import io.towline.protocol.Uuid;
+import io.towline.protocol.metadata.ClearElrRecord;
+import io.towline.protocol.metadata.ConfigRecord;
+import io.towline.protocol.metadata.FeatureLevelRecord;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.function.IntToLongFunction;
+import java.util.function.Predicate;
+
+/**
+ * Handles each change of an effective minimum ISR. A replica outside the ISR is known to have every
+ * committed record only while the leader and the controller apply the same minimum.
+ */
+public final class MinIsrChanges {
+  private static final String ALL_TOPICS = "";
+
+  private final ElectionRules rules;
+  private final EffectiveConfigs configs;
+  private final IntToLongFunction appliedOffsets;
+
+  /** No change has a higher offset. */
+  private long lastChangeOffset;
+
+  /** Takes the source of the last metadata offset that each broker has applied, by broker id. */
+  public MinIsrChanges(
+      ElectionRules rules, EffectiveConfigs configs, IntToLongFunction appliedOffsets) {
+    this.rules = rules;
+    this.configs = configs;
+    this.appliedOffsets = appliedOffsets;
+  }
+
+  /** Begins a term as the active controller. Any record of {@code image} may be a change. */
+  public void activate(MetadataView image) {
+    lastChangeOffset = image.endOffset() - 1;
+  }
+
+  /** Appends {@code records}, and then handles those that have changed a minimum. */
+  public void appendConfigRecords(ChangeSet changes, List<ConfigRecord> records) {
+    var topicNames = new ArrayList<String>();
+    for (ConfigRecord record : records) {
+      if (!record.name().equals(TopicConfigs.MIN_INSYNC_REPLICAS.name())
+          || !changes.getImage().features().isElrEnabled()) {
+        changes.append(record);
+        continue;
+      }
+      String topicName =
+          record.resourceType() == ConfigResource.TOPIC ? record.resourceName() : ALL_TOPICS;
+      int previousValue = getMinIsr(changes.getImage(), topicName);
+      changes.append(record);
+      if (getMinIsr(changes.getImage(), topicName) != previousValue) {
+        topicNames.add(topicName);
+      }
+    }
+    topicNames.forEach(topicName -> clearEligibility(changes, topicName, /* isElrValid= */ true));
+  }
+
+  /**
+   * Appends {@code record}. Without the ELR feature, each broker has its own minimum and nothing
+   * maintains the lists, so they are cleared when it is enabled or disabled.
+   */
+  public void appendFeatureRecord(ChangeSet changes, FeatureLevelRecord record) {
+    boolean wasEnabled = changes.getImage().features().isElrEnabled();
+    boolean togglesElr =
+        record.name().equals(Feature.ELR.featureName())
+            && wasEnabled != (record.featureLevel() > 0);
+    // A ClearElrRecord is valid only while the feature is enabled.
+    if (togglesElr && wasEnabled) {
+      clearEligibility(changes, ALL_TOPICS, /* isElrValid= */ true);
+    }
+    changes.append(record);
+    if (togglesElr && !wasEnabled) {
+      clearEligibility(changes, ALL_TOPICS, /* isElrValid= */ false);
+    }
+  }
+
+  /** Returns whether broker {@code brokerId} has reported that it applies the current minimums. */
+  boolean isAppliedBy(int brokerId) {
+    return appliedOffsets.applyAsLong(brokerId) >= lastChangeOffset;
+  }
+
+  private int getMinIsr(MetadataView image, String topicName) {
+    return configs.getTopicValue(image, topicName, TopicConfigs.MIN_INSYNC_REPLICAS);
+  }
+
+  private void clearEligibility(ChangeSet changes, String topicName, boolean isElrValid) {
+    MetadataView image = changes.getImage();
+    Topic topic = image.getTopic(topicName);
+    Predicate<Uuid> isAffected = topicId -> topic == null || topic.id().equals(topicId);
+    UnverifiedReplicas unverified = rules.getUnverifiedReplicas();
+    // A leaderless partition commits nothing under any minimum, so its replicas stay complete.
+    var completeIds = new HashMap<PartitionKey, int[]>();
+    for (PartitionEntry entry : image.getPartitions(PartitionCondition.LEADERLESS)) {
+      if (isAffected.test(entry.topic().id())) {
+        var key = new PartitionKey(entry.topic().id(), entry.index());
+        completeIds.put(key, unverified.getCompleteReplicas(key, entry.partition(), isElrValid));
+      }
+    }
+    unverified.removeTopics(isAffected);
+    changes.append(new ClearElrRecord(topicName));
+    completeIds.forEach((key, brokerIds) ->
+        unverified.setBrokerIds(
+            key, requireNonNull(image.getPartition(key.topicId(), key.index())), brokerIds));
+    lastChangeOffset = image.endOffset() - 1;
+  }
+}

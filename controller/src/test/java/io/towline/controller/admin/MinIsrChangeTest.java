@@ -1,0 +1,150 @@
+package io.towline.controller.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.config.Config;
+import io.towline.controller.ControllerFixture;
+import io.towline.metadata.ConfigResource;
+import io.towline.metadata.feature.Feature;
+import io.towline.node.IncarnationIds;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.message.admin.IncrementalAlterConfigsRequest;
+import io.towline.protocol.message.admin.UpdateFeaturesRequest;
+import io.towline.protocol.metadata.FeatureLevelRecord;
+import io.towline.protocol.metadata.PartitionChangeRecordBuilder;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MinIsrChangeTest {
+  private static final Config CONFIG =
+      new Config("test", Map.of("node.id", "" + ControllerFixture.NODE_ID));
+  private static final ConfigResource TOPIC = ConfigResource.ofTopic("a");
+
+  private final ControllerFixture controller = new ControllerFixture().startBrokers(1, 2, 3);
+
+  @BeforeEach
+  void createTopic() {
+    controller.createTopic("a", 1, 2, 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesAShrinkBelowARaisedMinimumUntilTheLeaderHasAppliedIt(boolean hasFailover) {
+    var outdatedHeartbeat = controller.beginHeartbeat(1).build();
+    setMinIsr(TOPIC, 3);
+    if (hasFailover) {
+      controller.startNewEpoch();
+    }
+    controller.call(outdatedHeartbeat);
+    assertThat(controller.alterIsr(controller.buildIsrChange("a", 1, 2)))
+        .isEqualTo(ErrorCode.OPERATION_NOT_ATTEMPTED);
+
+    controller.call(controller.beginHeartbeat(1).build());
+    assertThat(controller.alterIsr(controller.buildIsrChange("a", 1, 2))).isEqualTo(ErrorCode.NONE);
+    assertThat(controller.getPartition("a").elr()).containsExactly(3);
+  }
+
+  @Test
+  void unverifiedReplicasStopCountingUnderALoweredMinimum() {
+    setMinIsr(TOPIC, 3);
+    controller.killBrokers(2, 3);
+    startUnverified(2, 3);
+    setMinIsr(TOPIC, 1);
+    controller.killBrokers(1);
+
+    assertThat(controller.compareLogs("a")).isEqualTo(-1);
+  }
+
+  @Test
+  void unchangedMinimumKeepsTheElr() {
+    controller.killBrokers(3, 2, 1);
+    setMinIsr(ConfigResource.CLUSTER_DEFAULT, 2);
+    setMinIsr(TOPIC, 2);
+
+    assertThat(controller.getPartition("a").elr()).containsExactlyInAnyOrder(1, 2);
+  }
+
+  @Test
+  void formerElrOfALeaderlessPartitionSufficesForAComparison() {
+    controller.killBrokers(3, 2, 1);
+    setMinIsr(TOPIC, 1);
+    startUnverified(1, 2);
+
+    assertThat(controller.compareLogs("a")).isEqualTo(1);
+    assertThat(controller.getPartition("a").elr()).isEmpty();
+  }
+
+  @Test
+  void enablingTheElrAgainRevivesNoMember() {
+    controller.killBrokers(3, 2);
+    setElrLevel(0, UpdateFeaturesRequest.UNSAFE_DOWNGRADE);
+    setMinIsr(TOPIC, 1);
+    setElrLevel(1, UpdateFeaturesRequest.UPGRADE);
+
+    assertThat(controller.getPartition("a").elr()).isEmpty();
+  }
+
+  @Test
+  void lastLeaderFromBeforeAnElrDowngradeDoesNotCountAsComplete() {
+    controller.startNewEpoch(
+        new PartitionChangeRecordBuilder()
+            .setTopicId(controller.getTopic("a").id())
+            .setPartitionId(0)
+            .setLastKnownElr(new int[] {1})
+            .build(),
+        new FeatureLevelRecord(Feature.ELR.featureName(), (short) 0));
+    controller.runFor(100, 1, 2, 3);
+    controller.killBrokers(1, 3, 2);
+    startUnverified(1, 2);
+
+    assertThat(controller.compareLogs("a")).isEqualTo(-1);
+  }
+
+  private void startUnverified(int... brokerIds) {
+    for (int brokerId : brokerIds) {
+      controller.brokerLogs.setLog(brokerId, 0, 1, 0);
+      controller.startBroker(
+          controller
+              .beginRegistration(brokerId)
+              .setIncarnationId(IncarnationIds.generate(new SplittableRandom(brokerId)))
+              .build());
+    }
+  }
+
+  private void setMinIsr(ConfigResource resource, int value) {
+    var operation =
+        new IncrementalAlterConfigsRequest.Operation(
+            "min.insync.replicas", IncrementalAlterConfigsRequest.SET, Integer.toString(value));
+    var request =
+        new IncrementalAlterConfigsRequest(
+            List.of(
+                new IncrementalAlterConfigsRequest.Resource(
+                    resource.type(), resource.name(), List.of(operation))),
+            false);
+    var handler =
+        new IncrementalAlterConfigsHandler(
+            new ConfigEditor(CONFIG, controller.core.getMinIsrChanges()), null);
+    assertThat(
+            controller
+                .awaitResponse(controller.submit(handler, request, 1))
+                .responses()
+                .getFirst()
+                .errorCode())
+        .isZero();
+  }
+
+  private void setElrLevel(int level, byte upgradeType) {
+    var update =
+        new UpdateFeaturesRequest.Update(
+            Feature.ELR.featureName(), (short) level, false, upgradeType);
+    var handler = new UpdateFeaturesHandler(CONFIG, null, controller.core.getMinIsrChanges());
+    var request = new UpdateFeaturesRequest(0, List.of(update), false);
+    assertThat(controller.awaitResponse(controller.submit(handler, request, 1)).errorCode())
+        .isZero();
+  }
+}

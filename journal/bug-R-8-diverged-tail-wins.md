@@ -1,0 +1,14 @@
+# R-8: A log comparison elects a diverged tail
+
+- **Found by:** an independent test of suspected defects, and an independent test of replication
+- **Symptom:** After a power loss and one restored or emptied disk, an uncommitted record of a later epoch replaced an acknowledged one.
+- **Cause:** Where no high watermark decided between diverged logs, `LogRanking` chose the only complete one, or else the later epoch.
+  Neither is a proof if one disk may be old.
+- **Fix:** A tail is discarded only with a proof that it is uncommitted; see [log-comparison.md](log-comparison.md#which-log-is-the-latest).
+  Otherwise the partition waits for an unclean election.
+- **Test:** `LogComparisonTest.restoredDivergedTailLosesToTwoCompleteReplicas`, `.waitsIfEitherOfTwoDivergedTailsMayBeCommitted`
+- **Cost:** An operator must choose if the logs diverge above every saved high watermark and neither tail is ruled out.
+  That happened in 6 of 4,000 simulated runs, some without a lost disk. The simulation's `DivergenceOperator` then sends the unclean election.
+- **Same kind:** A response does not name its broker, so a replica at another one's former address counted twice. The earlier of two
+  registrations with one endpoint is no longer asked (`replicaAtAnotherReplicasAddressDoesNotCountTwice`). Two names for one address are not
+  detected.
