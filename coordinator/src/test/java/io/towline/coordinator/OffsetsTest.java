@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -137,6 +138,24 @@ class OffsetsTest {
     harness.failOver();
     assertThat(harness.run(shard -> shard.deleteGroup(GROUP)))
         .isCompletedWithValue(ErrorCode.GROUP_ID_NOT_FOUND);
+  }
+
+  @Test
+  void writesOnlyTheLastEntryOfARepeatedPartition() {
+    var topic =
+        new OffsetCommitRequest.Topic(
+            CoordinatorHarness.TOPIC,
+            CoordinatorHarness.TOPIC_ID,
+            IntStream.range(0, 100)
+                .mapToObj(offset -> new OffsetCommitRequest.Partition(0, offset, -1, ""))
+                .toList());
+    var request = new OffsetCommitRequest(GROUP, -1, "", null, -1, List.of(topic));
+
+    assertThat(harness.run(shard -> shard.commitOffsets(request, (short) 9)).resultNow())
+        .hasSize(100);
+
+    assertThat(harness.getBatches().getLast().recordCount()).isOne();
+    assertThat(harness.fetchOffset()).isCompletedWithValue(99L);
   }
 
   @Test
