@@ -182,6 +182,31 @@ class ConsumerGroupTest {
     assertThat(getError(member.send())).isEqualTo(ErrorCode.INVALID_REGULAR_EXPRESSION);
   }
 
+  @Test
+  void keepsAnIdleOffsetForTheRetentionAfterItsLastSubscriberLeaves() {
+    harness =
+        new CoordinatorHarness(
+            "offsets.retention.minutes=1",
+            "offsets.retention.check.interval.ms=1000",
+            "group.consumer.session.timeout.ms=600000");
+    Member other = new Member("other");
+    other.regex = "unrelated";
+    other.sendHeartbeat();
+    Member subscriber = new Member("subscriber").sendHeartbeat();
+    assertThat(harness.commit(subscriber.id, subscriber.epoch, 0, 5)).isCompleted();
+    harness.advance(80_000);
+
+    subscriber.epoch = -1;
+    subscriber.sendHeartbeat();
+    harness.advance(5_000);
+    other.sendHeartbeat();
+
+    harness.advance(50_000);
+    assertThat(harness.fetchOffset()).isCompletedWithValue(5L);
+    harness.advance(15_000);
+    assertThat(harness.fetchOffset()).isCompletedWithValue(-1L);
+  }
+
   private void heartbeatOrRejoin(Member member) {
     var response = member.send();
     if (getError(response) == ErrorCode.FENCED_MEMBER_EPOCH) {

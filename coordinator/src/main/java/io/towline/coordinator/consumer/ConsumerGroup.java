@@ -111,7 +111,8 @@ public final class ConsumerGroup implements Group {
 
   @Override
   public long getRetentionStartMs(long commitMs) {
-    return isEmpty() ? Math.max(commitMs, lastChangeMs) : commitMs;
+    return Math.max(
+        commitMs, isAssigning() && !isEmpty() ? context.getWallClockMs() : lastChangeMs);
   }
 
   @Override
@@ -156,6 +157,11 @@ public final class ConsumerGroup implements Group {
   @Override
   public void delete() {
     writer.deleteGroup();
+  }
+
+  /** Returns whether the target assignment is outdated. */
+  boolean isAssigning() {
+    return targetEpoch < epoch;
   }
 
   int getTargetEpoch() {
