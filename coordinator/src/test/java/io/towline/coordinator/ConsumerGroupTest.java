@@ -207,6 +207,30 @@ class ConsumerGroupTest {
     assertThat(harness.fetchOffset()).isCompletedWithValue(-1L);
   }
 
+  @Test
+  void computesOneTargetForTheJoinsOfAnAssignmentInterval() {
+    harness = new CoordinatorHarness("group.consumer.assignment.interval.ms=1000");
+    Member first = new Member("first").sendHeartbeat();
+    List<Member> members =
+        List.of(first, new Member("second").sendHeartbeat(), new Member("third").sendHeartbeat());
+    assertThat(describeGroup().assignmentEpoch()).isEqualTo(first.epoch);
+
+    harness.advance(1000);
+    IntStream.range(0, 3).forEach(_ -> members.forEach(Member::sendHeartbeat));
+
+    assertThat(members).allMatch(member -> member.getPartitions().size() == 2);
+  }
+
+  @Test
+  void revokesAnUnsubscribedTopicWithinAnAssignmentInterval() {
+    harness = new CoordinatorHarness("group.consumer.assignment.interval.ms=1000");
+    Member member = new Member("member").sendHeartbeat();
+
+    member.regex = "unrelated";
+
+    assertThat(member.sendHeartbeat().getPartitions()).isEmpty();
+  }
+
   private void heartbeatOrRejoin(Member member) {
     var response = member.send();
     if (getError(response) == ErrorCode.FENCED_MEMBER_EPOCH) {

@@ -63,7 +63,15 @@ final class CoordinatorHarness implements CoordinatorEnvironment, CoordinatorLog
   private boolean holdsAppends;
 
   CoordinatorHarness(String... settings) {
-    var values = new HashMap<>(Map.of("node.id", "1", "group.initial.rebalance.delay.ms", "0"));
+    var values =
+        new HashMap<>(
+            Map.of(
+                "node.id",
+                "1",
+                "group.initial.rebalance.delay.ms",
+                "0",
+                "group.consumer.assignment.interval.ms",
+                "0"));
     Arrays.stream(settings)
         .map(setting -> setting.split("=", 2))
         .forEach(pair -> values.put(pair[0], pair[1]));

@@ -56,6 +56,9 @@ public final class ConsumerGroup implements Group {
   /** Offsets age from here once nobody subscribes. The log has no field for it. */
   private long lastChangeMs;
 
+  /** Until this time, changes of the group wait to share one computation of the target. */
+  private long nextAssignmentMs = Long.MIN_VALUE;
+
   public ConsumerGroup(ShardContext context, String groupId) {
     this.context = context;
     this.groupId = groupId;
@@ -237,6 +240,10 @@ public final class ConsumerGroup implements Group {
       }
       throw e;
     }
+    if (raisesEpoch && isAssigning() && topics.removeUnsubscribed(member)) {
+      writer.saveTarget(member);
+      member.assignment.markOutdated();
+    }
     boolean hasChanged = member.assignment.reconcile(targetEpoch, member.target, owned);
     if (hasChanged) {
       writer.saveAssignment(member);
@@ -250,13 +257,13 @@ public final class ConsumerGroup implements Group {
    * throws and keeps the previous one.
    */
   void refreshTarget() {
-    if (hashedOffset != context.getMetadata().endOffset()) {
+    if (!isAssigning() && hashedOffset != context.getMetadata().endOffset()) {
       hashedOffset = context.getMetadata().endOffset();
       if (topics.computeMetadataHash() != metadataHash) {
         raiseEpoch();
       }
     }
-    if (targetEpoch < epoch) {
+    if (isAssigning() && context.getNowMs() >= nextAssignmentMs) {
       computeTarget();
     }
   }
@@ -332,7 +339,8 @@ public final class ConsumerGroup implements Group {
   private void raiseEpoch() {
     epoch++;
     topics.invalidate();
-    saveEpoch();
+    // The hash takes a pass over all members, so it follows with the target.
+    writer.saveEpoch(epoch, metadataHash);
   }
 
   private void saveEpoch() {
@@ -350,12 +358,19 @@ public final class ConsumerGroup implements Group {
   }
 
   private void computeTarget() {
+    topics.deleteUnusedRegexes();
     long subscribedCount = topics.countPartitions();
     context
         .getMemory()
         .reserveGrowth((subscribedCount - countPartitions()) * GroupMemory.PARTITION_BYTES);
     targetPartitionCount = subscribedCount;
+    if (topics.computeMetadataHash() != metadataHash) {
+      saveEpoch();
+    }
     topics.assignTargets(writer::saveTarget);
+    nextAssignmentMs =
+        context.getNowMs()
+            + (isEmpty() ? 0 : context.getGroupConfig(groupId, "consumer.assignment.interval.ms"));
     targetEpoch = epoch;
     saveTargetEpoch();
   }
@@ -364,7 +379,7 @@ public final class ConsumerGroup implements Group {
     if (isEmpty()) {
       return "Empty";
     }
-    if (targetEpoch < epoch) {
+    if (isAssigning()) {
       return "Assigning";
     }
     return members.getAll().stream().allMatch(member -> member.assignment.isReconciled(targetEpoch))

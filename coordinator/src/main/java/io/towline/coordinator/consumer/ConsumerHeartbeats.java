@@ -24,6 +24,9 @@ public final class ConsumerHeartbeats {
   /** A member that waits for another's partitions asks this often, which shortens the handover. */
   private static final int RECONCILING_INTERVAL_MS = 250;
 
+  /** All members ask this often while the next target is due. */
+  private static final int ASSIGNING_INTERVAL_MS = 1_000;
+
   private ConsumerHeartbeats() {}
 
   /** Refuses a request that is invalid in any state of the group. */
@@ -110,6 +113,9 @@ public final class ConsumerHeartbeats {
             || request.memberEpoch() != member.assignment.getEpoch()
             || (request.rebalanceTimeoutMs() != -1 && owned != null);
     int intervalMs = group.context.getGroupConfig(group.groupId, "consumer.heartbeat.interval.ms");
+    if (group.isAssigning()) {
+      intervalMs = Math.min(intervalMs, ASSIGNING_INTERVAL_MS);
+    }
     return new ConsumerGroupHeartbeatResponse(
         0,
         ErrorCode.NONE.code(),

@@ -128,6 +128,11 @@ final class MemberAssignment {
     previousEpoch = 0;
   }
 
+  /** Records that the target has changed within its epoch. */
+  void markOutdated() {
+    isAwaitingRelease = true;
+  }
+
   void releaseAll() {
     releaseRevoked();
     assigned.keySet().forEach(heldInGroup::remove);

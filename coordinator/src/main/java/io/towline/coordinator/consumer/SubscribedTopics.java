@@ -4,12 +4,14 @@ import io.towline.coordinator.GroupSettings;
 import io.towline.coordinator.shard.MemberIndex;
 import io.towline.coordinator.shard.ShardContext;
 import io.towline.metadata.Topic;
+import io.towline.protocol.Uuid;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -37,8 +39,25 @@ final class SubscribedTopics {
   /** Discards what was derived from the previous members and subscriptions. */
   void invalidate() {
     names = null;
+  }
+
+  void deleteUnusedRegexes() {
     regexes.retain(
         members.getAll().stream().map(ConsumerMember::getRegex).collect(Collectors.toSet()));
+  }
+
+  /**
+   * Removes the topics that {@code member} has left from its target, and returns whether it had
+   * any.
+   */
+  boolean removeUnsubscribed(ConsumerMember member) {
+    Set<Uuid> topicIds =
+        streamTopics(member)
+            .map(context.getMetadata()::getTopic)
+            .filter(Objects::nonNull)
+            .map(Topic::id)
+            .collect(Collectors.toSet());
+    return member.target.removeIf(partition -> !topicIds.contains(partition.topicId()));
   }
 
   /** Sets the target of every member, and passes those whose target has changed. */
