@@ -38,12 +38,21 @@ public final class GroupCoordinator extends Coordinator<GroupShard> {
 
   /** Takes every image in order, once the environment returns it. */
   public void handleMetadata(MetadataImage image) {
-    List<Uuid> deletedIds =
-        new MetadataChanges(previousImage, image)
-            .getDeletedTopics().stream().map(Topic::id).toList();
+    var changes = new MetadataChanges(previousImage, image);
     previousImage = image;
-    if (!deletedIds.isEmpty()) {
-      visitShards(shard -> shard.handleTopicDeletion(deletedIds));
+    List<Uuid> deletedIds = changes.getDeletedTopics().stream().map(Topic::id).toList();
+    List<String> createdNames =
+        changes.getChangedTopics().stream()
+            .filter(topic -> changes.previous().getTopic(topic.id()) == null)
+            .map(Topic::name)
+            .toList();
+    boolean hasAclChange = !image.acls().equals(changes.previous().acls());
+    if (hasAclChange || !deletedIds.isEmpty() || !createdNames.isEmpty()) {
+      long endOffset = image.endOffset();
+      visitShards(shard -> {
+        shard.getTopicChanges().recordImage(endOffset, createdNames, hasAclChange);
+        shard.handleTopicDeletion(deletedIds);
+      });
     }
   }
 

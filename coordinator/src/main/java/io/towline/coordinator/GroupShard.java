@@ -17,6 +17,7 @@ import io.towline.coordinator.shard.Shard;
 import io.towline.coordinator.shard.ShardContext;
 import io.towline.coordinator.shard.ShardHost;
 import io.towline.coordinator.shard.Timers;
+import io.towline.coordinator.shard.TopicChanges;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
@@ -312,6 +313,10 @@ public final class GroupShard implements Shard {
 
   public List<ListGroupsResponse.Group> listGroups() {
     return groups.values().stream().map(Group::createListEntry).toList();
+  }
+
+  TopicChanges getTopicChanges() {
+    return context.getTopicChanges();
   }
 
   void handleTopicDeletion(List<Uuid> topicIds) {

@@ -8,20 +8,22 @@ import io.towline.coordinator.record.RegexValue;
 import io.towline.coordinator.shard.Client;
 import io.towline.coordinator.shard.GroupMemory;
 import io.towline.coordinator.shard.ShardContext;
+import io.towline.coordinator.shard.TopicChanges;
 import io.towline.metadata.MetadataView;
 import io.towline.metadata.Topic;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /** The topics that each regular expression of one group matches. RE2 runs in linear time. */
 public final class RegexSubscriptions {
-  /** Matching reads every topic name, so it is repeated no more often than this. */
+  /** Matching can read every topic name, so it is repeated no more often than this. */
   private static final long REFRESH_INTERVAL_MS = 5_000;
 
   /** Bounds the time of a match and the depth of its recursion. */
@@ -69,22 +71,33 @@ public final class RegexSubscriptions {
     RegexValue previous = matches.get(regex);
     MetadataView metadata = context.getMetadata();
     long nowMs = context.getWallClockMs();
+    TopicChanges changes = context.getTopicChanges();
     if (regex.isEmpty()
         || (previous != null
-            && (previous.version() >= metadata.endOffset()
+            && (previous.version() >= changes.getRecordedOffset()
                 || Math.abs(nowMs - previous.timestamp()) < REFRESH_INTERVAL_MS))) {
       return false;
     }
     Pattern pattern = compile(regex);
-    var topics = new ArrayList<String>();
-    for (Topic topic : metadata.getTopics()) {
-      if (pattern.matches(topic.name()) && client.mayDescribeTopic().test(topic.name())) {
-        topics.add(topic.name());
+    Predicate<String> isMatch =
+        name -> pattern.matches(name) && client.mayDescribeTopic().test(name);
+    var names = new TreeSet<String>();
+    Optional<List<String>> createdNames =
+        previous == null ? Optional.empty() : changes.findCreatedNames(previous.version());
+    if (createdNames.isPresent()) {
+      names.addAll(getTopics(regex));
+      createdNames.get().stream().filter(isMatch).forEach(names::add);
+      names.removeIf(name -> metadata.getTopic(name) == null);
+    } else {
+      for (Topic topic : metadata.getTopics()) {
+        if (isMatch.test(topic.name())) {
+          names.add(topic.name());
+        }
       }
     }
-    topics.sort(Comparator.naturalOrder());
+    List<String> topics = List.copyOf(names);
     context.getMemory().reserveGrowth(estimateBytes(topics) - estimateBytes(getTopics(regex)));
-    var match = new RegexValue(topics, metadata.endOffset(), nowMs);
+    var match = new RegexValue(topics, changes.getRecordedOffset(), nowMs);
     matches.put(regex, match);
     boolean hasChanged = previous == null || !previous.topics().equals(topics);
     if (hasChanged) {

@@ -28,6 +28,7 @@ public final class ShardContext {
   private final StateMemory memory;
   private final ShardHost host;
   private final Timers timers;
+  private final TopicChanges topicChanges;
   private final RecordBatchBuilder batch = new RecordBatchBuilder();
   private final IdentityHashMap<Setting<?>, Long> numbers = new IdentityHashMap<>();
 
@@ -39,6 +40,7 @@ public final class ShardContext {
     this.environment = environment;
     groupConfigs = new EffectiveConfigs(config);
     timers = new Timers(environment::getNowMs);
+    topicChanges = new TopicChanges(environment.getMetadata().endOffset());
   }
 
   /** Refuses a request that has a string too long for a record, before it changes anything. */
@@ -90,6 +92,10 @@ public final class ShardContext {
 
   public StateMemory getMemory() {
     return memory;
+  }
+
+  public TopicChanges getTopicChanges() {
+    return topicChanges;
   }
 
   public Timers getTimers() {

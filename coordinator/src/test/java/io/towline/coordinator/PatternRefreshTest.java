@@ -1,0 +1,69 @@
+package io.towline.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.coordinator.record.RecordType;
+import io.towline.coordinator.shard.Client;
+import io.towline.protocol.Uuid;
+import io.towline.protocol.message.group.ConsumerGroupHeartbeatRequest;
+import io.towline.protocol.metadata.AccessControlEntryRecord;
+import io.towline.protocol.metadata.NoOpRecord;
+import io.towline.protocol.metadata.RemoveTopicRecord;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class PatternRefreshTest {
+  private final CoordinatorHarness harness = new CoordinatorHarness();
+
+  @Test
+  void matchesOnlyTheTopicsThatWereCreatedSinceTheLastMatch() {
+    assertThat(listMatchedNames()).containsExactly("events");
+
+    harness.apply(new NoOpRecord());
+    assertThat(listMatchedNames()).isEmpty();
+
+    harness.createTopic("events-new", new Uuid(3, 3), 1);
+    assertThat(listMatchedNames()).containsExactly("events-new");
+
+    harness.apply(new RemoveTopicRecord(CoordinatorHarness.TOPIC_ID));
+    assertThat(listMatchedNames()).isEmpty();
+    assertThat(harness.readValues(RecordType.REGEX).getFirst().topics())
+        .containsExactly("events-new");
+  }
+
+  @Test
+  void matchesAllTopicsAfterAnAclChange() {
+    listMatchedNames();
+
+    harness.apply(
+        new AccessControlEntryRecord(
+            new Uuid(5, 5), (byte) 2, "events", (byte) 3, "User:reader", "*", (byte) 8, (byte) 3));
+
+    assertThat(listMatchedNames()).containsExactly("events");
+  }
+
+  /** Returns the topics that a heartbeat matches and authorizes after the refresh interval. */
+  private List<String> listMatchedNames() {
+    harness.advance(5_000);
+    var names = new ArrayList<String>();
+    var request =
+        new ConsumerGroupHeartbeatRequest(
+            CoordinatorHarness.GROUP,
+            "member",
+            0,
+            null,
+            null,
+            30_000,
+            List.of(),
+            "ev.*",
+            null,
+            List.of());
+    assertThat(
+            harness.run(shard ->
+                shard.handleHeartbeat(
+                    request, new Client("client", "host", (short) 1, names::add))))
+        .isCompleted();
+    return names;
+  }
+}
