@@ -39,9 +39,6 @@ import org.slf4j.LoggerFactory;
 public final class ClassicGroup implements Group {
   private static final Logger LOG = LoggerFactory.getLogger(ClassicGroup.class);
 
-  /** From this JoinGroup version, a new dynamic member first gets its id and then joins with it. */
-  private static final int MEMBER_ID_REQUIRED_VERSION = 4;
-
   private static final int SKIP_ASSIGNMENT_VERSION = 9;
 
   private enum State {
@@ -272,7 +269,7 @@ public final class ClassicGroup implements Group {
         throw new ApiException(ErrorCode.GROUP_MAX_SIZE_REACHED);
       }
       memberId = generateMemberId(request, client);
-      if (request.groupInstanceId() == null && client.version() >= MEMBER_ID_REQUIRED_VERSION) {
+      if (PendingMemberIds.isRequiredFor(request, client)) {
         pendingIds.add(memberId, request.sessionTimeoutMs());
         return CompletableFuture.completedFuture(
             JoinGroupResponse.ofError(ErrorCode.MEMBER_ID_REQUIRED, memberId));

@@ -1,30 +1,39 @@
 package io.towline.coordinator.classic;
 
+import io.towline.coordinator.shard.Client;
 import io.towline.coordinator.shard.GroupMemory;
 import io.towline.coordinator.shard.Timers;
+import io.towline.protocol.message.group.JoinGroupRequest;
 import java.util.HashMap;
 import java.util.Map;
 
-/** The member ids that a classic group has handed out, until they join or expire. */
-final class PendingMemberIds {
+/** The member ids that a group has handed out to classic members, until they join or expire. */
+public final class PendingMemberIds {
+  private static final int MEMBER_ID_REQUIRED_VERSION = 4;
+
   private final Timers timers;
   private final Runnable expiryListener;
   private final Map<String, Timers.Timer> expiryTimers = new HashMap<>();
 
-  PendingMemberIds(Timers timers, Runnable expiryListener) {
+  public PendingMemberIds(Timers timers, Runnable expiryListener) {
     this.timers = timers;
     this.expiryListener = expiryListener;
   }
 
-  int getCount() {
+  /** Returns whether a new member first gets its id and then joins with it. */
+  public static boolean isRequiredFor(JoinGroupRequest request, Client client) {
+    return request.groupInstanceId() == null && client.version() >= MEMBER_ID_REQUIRED_VERSION;
+  }
+
+  public int getCount() {
     return expiryTimers.size();
   }
 
-  boolean contains(String memberId) {
+  public boolean contains(String memberId) {
     return expiryTimers.containsKey(memberId);
   }
 
-  void add(String memberId, int timeoutMs) {
+  public void add(String memberId, int timeoutMs) {
     Timers.Timer timer =
         timers.create(() -> {
           remove(memberId);
@@ -35,7 +44,7 @@ final class PendingMemberIds {
   }
 
   /** Returns whether {@code memberId} was pending. */
-  boolean remove(String memberId) {
+  public boolean remove(String memberId) {
     Timers.Timer timer = expiryTimers.remove(memberId);
     if (timer != null) {
       timer.cancel();
@@ -43,11 +52,11 @@ final class PendingMemberIds {
     return timer != null;
   }
 
-  void cancelTimers() {
+  public void cancelTimers() {
     expiryTimers.values().forEach(Timers.Timer::cancel);
   }
 
-  long estimateBytes() {
+  public long estimateBytes() {
     return expiryTimers.keySet().stream()
         .mapToLong(memberId -> GroupMemory.ENTITY_BYTES + GroupMemory.estimateBytes(memberId))
         .sum();

@@ -1,5 +1,6 @@
 package io.towline.coordinator.consumer;
 
+import io.towline.coordinator.classic.PendingMemberIds;
 import io.towline.coordinator.record.ClassicGroupValue;
 import io.towline.coordinator.record.ConsumerAssignment;
 import io.towline.coordinator.record.ConsumerProtocol;
@@ -104,10 +105,19 @@ public final class ClassicAdapter {
                 ? request.sessionTimeoutMs()
                 : request.rebalanceTimeoutMs(),
             new MemberValue.Classic(request.sessionTimeoutMs(), request.protocols()));
-    ConsumerMember member =
-        request.memberId().isEmpty()
-            ? group.admitMember(group.context.generateId(), instanceId)
-            : requireClassic(group, request.memberId(), instanceId);
+    ConsumerMember member;
+    if (request.memberId().isEmpty()) {
+      String memberId = group.context.generateId();
+      if (PendingMemberIds.isRequiredFor(request, client)) {
+        group.pendingIds.add(memberId, request.sessionTimeoutMs());
+        return JoinGroupResponse.ofError(ErrorCode.MEMBER_ID_REQUIRED, memberId);
+      }
+      member = group.admitMember(memberId, instanceId);
+    } else if (instanceId == null && group.pendingIds.remove(request.memberId())) {
+      member = group.admitMember(request.memberId(), null);
+    } else {
+      member = requireClassic(group, request.memberId(), instanceId);
+    }
     group.update(
         member,
         description,

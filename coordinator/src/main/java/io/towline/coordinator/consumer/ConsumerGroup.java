@@ -1,6 +1,7 @@
 package io.towline.coordinator.consumer;
 
 import io.towline.coordinator.GroupSettings;
+import io.towline.coordinator.classic.PendingMemberIds;
 import io.towline.coordinator.record.ConsumerProtocol;
 import io.towline.coordinator.record.GroupEpochValue;
 import io.towline.coordinator.record.MemberValue;
@@ -41,6 +42,7 @@ public final class ConsumerGroup implements Group {
   final MemberIndex<ConsumerMember> members;
   final RegexSubscriptions regexes;
   final GroupWriter writer;
+  final PendingMemberIds pendingIds;
   private final Set<PartitionKey> heldPartitions = new HashSet<>();
   private final SubscribedTopics topics;
   private int epoch = INITIAL_EPOCH;
@@ -65,6 +67,7 @@ public final class ConsumerGroup implements Group {
     members = new MemberIndex<>(groupId, new TreeMap<>());
     regexes = new RegexSubscriptions(context, groupId);
     writer = new GroupWriter(context, groupId);
+    pendingIds = new PendingMemberIds(context.getTimers(), () -> {});
     topics = new SubscribedTopics(context, members, regexes);
   }
 
@@ -88,7 +91,7 @@ public final class ConsumerGroup implements Group {
     for (ConsumerMember member : members.getAll()) {
       sizeBytes += member.estimateBytes();
     }
-    return sizeBytes;
+    return sizeBytes + pendingIds.estimateBytes();
   }
 
   @Override
@@ -159,6 +162,7 @@ public final class ConsumerGroup implements Group {
 
   @Override
   public void delete() {
+    pendingIds.cancelTimers();
     writer.deleteGroup();
   }
 

@@ -1,0 +1,85 @@
+package io.towline.coordinator;
+
+import static io.towline.coordinator.CoordinatorHarness.GROUP;
+import static io.towline.coordinator.CoordinatorHarness.TOPIC;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.coordinator.record.ConsumerAssignment;
+import io.towline.coordinator.record.ConsumerSubscription;
+import io.towline.coordinator.record.ConsumerSubscriptionCodec;
+import io.towline.coordinator.record.RecordType;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.WireWriter;
+import io.towline.protocol.message.group.ConsumerGroupHeartbeatRequest;
+import io.towline.protocol.message.group.ConsumerGroupHeartbeatResponse;
+import io.towline.protocol.message.group.JoinGroupRequest;
+import io.towline.protocol.message.group.JoinGroupResponse;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Classic and KIP-848 members in one group. */
+class GroupConversionTest {
+  private static final int TIMEOUT_MS = 30_000;
+
+  private final CoordinatorHarness harness = new CoordinatorHarness();
+
+  @Test
+  void admitsADynamicClassicMemberOnlyWithItsMemberId() {
+    assertThat(sendConsumerHeartbeat(0, null)).isCompleted();
+
+    JoinGroupResponse first = joinGroup(4, "", null).resultNow();
+
+    assertThat(first.errorCode()).isEqualTo(ErrorCode.MEMBER_ID_REQUIRED.code());
+    assertThat(harness.readValues(RecordType.MEMBER)).hasSize(1);
+    assertThat(joinGroup(4, first.memberId(), null).resultNow().errorCode()).isZero();
+  }
+
+  private CompletableFuture<JoinGroupResponse> joinGroup(
+      int version, String memberId, String instanceId, int... ownedPartitions) {
+    var writer = new WireWriter();
+    writer.writeShort((short) 1);
+    ConsumerSubscriptionCodec.INSTANCE.write(
+        writer,
+        new ConsumerSubscription(
+            List.of(TOPIC),
+            null,
+            List.of(new ConsumerAssignment.Topic(TOPIC, ownedPartitions)),
+            -1,
+            null),
+        (short) 1);
+    ByteBuffer encoded = writer.toBuffer();
+    var subscription = new byte[encoded.remaining()];
+    encoded.get(subscription);
+    var request =
+        new JoinGroupRequest(
+            GROUP,
+            TIMEOUT_MS,
+            TIMEOUT_MS,
+            memberId,
+            instanceId,
+            "consumer",
+            List.of(new JoinGroupRequest.Protocol("range", subscription)),
+            null);
+    return harness.runDeferred(
+        shard -> shard.join(request, CoordinatorHarness.createClient(version)));
+  }
+
+  private CompletableFuture<ConsumerGroupHeartbeatResponse> sendConsumerHeartbeat(
+      int epoch, String instanceId) {
+    var request =
+        new ConsumerGroupHeartbeatRequest(
+            GROUP,
+            "consumer",
+            epoch,
+            instanceId,
+            null,
+            TIMEOUT_MS,
+            List.of(TOPIC),
+            null,
+            null,
+            List.of());
+    return harness.run(shard -> shard.handleHeartbeat(request, CoordinatorHarness.createClient(1)));
+  }
+}
