@@ -173,7 +173,7 @@ public final class GroupShard implements Shard {
     }
     ConsumerGroup consumer =
         group instanceof ClassicGroup classic
-            ? convertToConsumerGroup(request.groupId(), classic)
+            ? convertToConsumerGroup(request.groupId(), request.instanceId(), classic)
             : new ConsumerGroup(context, request.groupId());
     groups.put(request.groupId(), consumer);
     return ConsumerHeartbeats.handle(consumer, request, client);
@@ -366,7 +366,12 @@ public final class GroupShard implements Shard {
     }
   }
 
-  private ConsumerGroup convertToConsumerGroup(String groupId, ClassicGroup classic) {
+  private ConsumerGroup convertToConsumerGroup(
+      String groupId, @Nullable String instanceId, ClassicGroup classic) {
+    if (!classic.isStable()) {
+      // The rebalance would wait for the joining member's own predecessor.
+      classic.fenceInstance(instanceId);
+    }
     if (classic.isEmpty()) {
       classic.delete();
       return new ConsumerGroup(context, groupId);

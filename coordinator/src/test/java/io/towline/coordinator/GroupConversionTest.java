@@ -5,6 +5,7 @@ import static io.towline.coordinator.CoordinatorHarness.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.coordinator.record.ConsumerAssignment;
+import io.towline.coordinator.record.ConsumerProtocol;
 import io.towline.coordinator.record.ConsumerSubscription;
 import io.towline.coordinator.record.ConsumerSubscriptionCodec;
 import io.towline.coordinator.record.RecordType;
@@ -14,7 +15,9 @@ import io.towline.protocol.message.group.ConsumerGroupHeartbeatRequest;
 import io.towline.protocol.message.group.ConsumerGroupHeartbeatResponse;
 import io.towline.protocol.message.group.JoinGroupRequest;
 import io.towline.protocol.message.group.JoinGroupResponse;
+import io.towline.protocol.message.group.SyncGroupRequest;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -34,6 +37,60 @@ class GroupConversionTest {
     assertThat(first.errorCode()).isEqualTo(ErrorCode.MEMBER_ID_REQUIRED.code());
     assertThat(harness.readValues(RecordType.MEMBER)).hasSize(1);
     assertThat(joinGroup(4, first.memberId(), null).resultNow().errorCode()).isZero();
+  }
+
+  @Test
+  void assignsThePartitionsThatTheClassicLeaderDidNotKnow() {
+    syncGroup(joinGroup(3, "", "instance").resultNow(), 0, 1);
+
+    assertThat(listPartitions(sendConsumerHeartbeat(0, "instance").resultNow())).hasSize(6);
+  }
+
+  @Test
+  void assignsARevokedPartitionOnlyAfterItsOwnerHasRejoined() {
+    JoinGroupResponse owner = joinGroup(3, "", null, 0, 1, 2, 3, 4, 5).resultNow();
+    syncGroup(owner, 0, 1, 2);
+
+    ConsumerGroupHeartbeatResponse joined = sendConsumerHeartbeat(0, null).resultNow();
+    assertThat(listPartitions(joined)).isEmpty();
+
+    assertThat(joinGroup(3, owner.memberId(), null, 0, 1, 2)).isCompleted();
+    assertThat(listPartitions(sendConsumerHeartbeat(joined.memberEpoch(), null).resultNow()))
+        .containsExactly(3, 4, 5);
+  }
+
+  @Test
+  void endsARebalanceThatWaitsForThePredecessorOfAJoiningMember() {
+    syncGroup(joinGroup(3, "", "instance").resultNow(), 0, 1, 2, 3, 4, 5);
+    var other = joinGroup(3, "", null);
+
+    assertThat(sendConsumerHeartbeat(0, "instance")).isCompletedExceptionally();
+
+    assertThat(other).isCompleted();
+    syncGroup(other.resultNow(), 0, 1, 2, 3, 4, 5);
+    assertThat(sendConsumerHeartbeat(0, "instance")).isCompleted();
+  }
+
+  private static List<Integer> listPartitions(ConsumerGroupHeartbeatResponse response) {
+    return response.assignment().topicPartitions().stream()
+        .flatMap(topic -> Arrays.stream(topic.partitions()).boxed())
+        .toList();
+  }
+
+  private void syncGroup(JoinGroupResponse leader, int... partitions) {
+    byte[] assignment =
+        ConsumerProtocol.writeAssignment(
+            new ConsumerAssignment(List.of(new ConsumerAssignment.Topic(TOPIC, partitions)), null));
+    var request =
+        new SyncGroupRequest(
+            GROUP,
+            leader.generationId(),
+            leader.memberId(),
+            null,
+            null,
+            null,
+            List.of(new SyncGroupRequest.Assignment(leader.memberId(), assignment)));
+    assertThat(harness.runDeferred(shard -> shard.sync(request))).isCompleted();
   }
 
   private CompletableFuture<JoinGroupResponse> joinGroup(

@@ -163,6 +163,15 @@ public final class ClassicGroup implements Group {
     evictMember(members.requireLeaving(identity), "left");
   }
 
+  /** Removes the static member with {@code instanceId}, if there is one. */
+  public void fenceInstance(@Nullable String instanceId) {
+    ClassicMember member = members.findStatic(instanceId);
+    if (member != null) {
+      members.remove(member, ErrorCode.FENCED_INSTANCE_ID);
+      startRebalance(member.id + " is replaced by a KIP-848 member");
+    }
+  }
+
   public DescribeGroupsResponse.Group describe() {
     boolean isStable = state == State.STABLE;
     List<DescribeGroupsResponse.Member> described =

@@ -20,10 +20,12 @@ import io.towline.protocol.message.group.SyncGroupRequest;
 import io.towline.protocol.message.group.SyncGroupResponse;
 import io.towline.protocol.message.group.TopicPartitions;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +43,7 @@ public final class ClassicAdapter {
   public static ConsumerGroup convertGroup(
       ShardContext context, String groupId, ClassicGroupValue classic, Runnable beforeWrite) {
     var group = new ConsumerGroup(context, groupId);
+    var ownedByMember = new LinkedHashMap<ConsumerMember, Set<PartitionKey>>();
     for (ClassicGroupValue.Member stored : classic.members()) {
       ConsumerSubscription subscription =
           ConsumerProtocol.readSubscription(stored.subscription()).orElse(null);
@@ -56,7 +59,8 @@ public final class ClassicAdapter {
                 .formatted(groupId));
       }
       long partitionCount =
-          assignment.assignedPartitions().stream()
+          Stream.concat(
+                  assignment.assignedPartitions().stream(), subscription.ownedPartitions().stream())
               .mapToLong(topic -> topic.partitions().length)
               .sum();
       context
@@ -82,7 +86,10 @@ public final class ClassicAdapter {
           resolvePartitions(assignment.assignedPartitions(), context.getMetadata()),
           null);
       member.target = new TreeSet<>(member.assignment.getAssigned());
+      ownedByMember.put(
+          member, resolvePartitions(subscription.ownedPartitions(), context.getMetadata()));
     }
+    ownedByMember.forEach((member, owned) -> member.assignment.addRevoking(owned));
     beforeWrite.run();
     group.adoptGeneration(classic.generation());
     return group;

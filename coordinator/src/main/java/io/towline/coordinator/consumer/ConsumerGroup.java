@@ -302,6 +302,11 @@ public final class ConsumerGroup implements Group {
     saveTargetEpoch();
     members.getAll().forEach(writer::saveMember);
     activateMembers();
+    // The classic leader may have assigned from older metadata, or left partitions for a second
+    // round.
+    if (targetPartitionCount != topics.countPartitions()) {
+      raiseEpoch();
+    }
   }
 
   ConsumerMember getOrAddMember(String memberId) {

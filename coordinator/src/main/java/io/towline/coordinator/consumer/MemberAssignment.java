@@ -128,6 +128,18 @@ final class MemberAssignment {
     previousEpoch = 0;
   }
 
+  /**
+   * Holds those of {@code owned} that no member was assigned: a cooperative member is revoking
+   * them.
+   */
+  void addRevoking(Set<PartitionKey> owned) {
+    for (PartitionKey partition : owned) {
+      if (heldInGroup.add(partition)) {
+        revoking.put(partition, epoch);
+      }
+    }
+  }
+
   /** Records that the target has changed within its epoch. */
   void markOutdated() {
     isAwaitingRelease = true;
