@@ -97,6 +97,6 @@ librdkafka gives up only on the authorization error. The FindCoordinator version
 
 Restart the consumers one at a time with `group.protocol=consumer`. The first converts the group as
 soon as it is stable; the others keep working as classic members, assigned by the broker. The same
-works in reverse. The group becomes a classic one again when a classic member joins it while it is
-empty. A group whose assignor attaches user data to assignments, such as Kafka Streams', cannot be
+works in reverse. The group becomes a classic one again when its last KIP-848 member
+is gone. A group whose assignor attaches user data to assignments, such as Kafka Streams', cannot be
 converted.

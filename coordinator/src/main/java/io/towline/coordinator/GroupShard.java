@@ -2,9 +2,11 @@ package io.towline.coordinator;
 
 import io.towline.coordinator.classic.ClassicGroup;
 import io.towline.coordinator.consumer.ClassicAdapter;
+import io.towline.coordinator.consumer.ClassicConversion;
 import io.towline.coordinator.consumer.ConsumerGroup;
 import io.towline.coordinator.consumer.ConsumerGroupLoader;
 import io.towline.coordinator.consumer.ConsumerHeartbeats;
+import io.towline.coordinator.record.ClassicGroupValue;
 import io.towline.coordinator.record.LatestRecords;
 import io.towline.coordinator.record.OffsetKey;
 import io.towline.coordinator.record.RecordType;
@@ -124,6 +126,10 @@ public final class GroupShard implements Shard {
   }
 
   public ErrorCode handleHeartbeat(HeartbeatRequest request) {
+    if (groups.get(request.groupId()) instanceof ConsumerGroup consumer
+        && !context.getHost().isReadOnly()) {
+      convertToClassicGroup(request.groupId(), consumer);
+    }
     return switch (groups.get(request.groupId())) {
       case ClassicGroup classic -> classic.handleHeartbeat(request);
       case ConsumerGroup consumer -> ClassicAdapter.handleHeartbeat(consumer, request);
@@ -383,6 +389,16 @@ public final class GroupShard implements Shard {
           "Group %s is converted once its rebalance ends".formatted(groupId));
     }
     return ClassicAdapter.convertGroup(context, groupId, classic.toValue(), classic::delete);
+  }
+
+  /** Converts {@code consumer} if its last KIP-848 member is gone. */
+  private void convertToClassicGroup(String groupId, ConsumerGroup consumer) {
+    ClassicGroupValue value = ClassicConversion.convertGroup(consumer);
+    if (value != null) {
+      var classic = new ClassicGroup(context, groupId, value);
+      groups.put(groupId, classic);
+      classic.persistGroup();
+    }
   }
 
   private void validateJoin(JoinGroupRequest request, Client client) {

@@ -9,10 +9,12 @@ import io.towline.coordinator.record.ConsumerProtocol;
 import io.towline.coordinator.record.ConsumerSubscription;
 import io.towline.coordinator.record.ConsumerSubscriptionCodec;
 import io.towline.coordinator.record.RecordType;
+import io.towline.coordinator.shard.Coordinator;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.WireWriter;
 import io.towline.protocol.message.group.ConsumerGroupHeartbeatRequest;
 import io.towline.protocol.message.group.ConsumerGroupHeartbeatResponse;
+import io.towline.protocol.message.group.HeartbeatRequest;
 import io.towline.protocol.message.group.JoinGroupRequest;
 import io.towline.protocol.message.group.JoinGroupResponse;
 import io.towline.protocol.message.group.SyncGroupRequest;
@@ -69,6 +71,48 @@ class GroupConversionTest {
     assertThat(other).isCompleted();
     syncGroup(other.resultNow(), 0, 1, 2, 3, 4, 5);
     assertThat(sendConsumerHeartbeat(0, "instance")).isCompleted();
+  }
+
+  @Test
+  void returnsToTheClassicProtocolAfterTheLastConsumerMemberLeaves() {
+    JoinGroupResponse classic = leaveOnlyAClassicMember();
+
+    assertThat(sendClassicHeartbeat(classic)).isCompletedWithValue(ErrorCode.REBALANCE_IN_PROGRESS);
+
+    harness.failOver();
+    assertThat(sendClassicHeartbeat(classic)).isCompletedWithValue(ErrorCode.REBALANCE_IN_PROGRESS);
+    assertThat(harness.commit(classic.memberId(), classic.generationId(), 0, 5)).isCompleted();
+    assertThat(joinGroup(3, classic.memberId(), null).resultNow().leader())
+        .isEqualTo(classic.memberId());
+    harness.failOver();
+    assertThat(harness.run(GroupShard::listGroups).resultNow().getFirst().groupType())
+        .isEqualTo("classic");
+  }
+
+  @Test
+  void writesNothingForAClassicHeartbeatBelowTheMinimumIsr() {
+    JoinGroupResponse classic = leaveOnlyAClassicMember();
+    harness.isBelowMinIsr = true;
+
+    assertThat(sendClassicHeartbeat(classic)).isCompletedWithValue(ErrorCode.NONE);
+  }
+
+  private JoinGroupResponse leaveOnlyAClassicMember() {
+    assertThat(sendConsumerHeartbeat(0, null)).isCompleted();
+    JoinGroupResponse classic = joinGroup(3, "", null).resultNow();
+    assertThat(sendConsumerHeartbeat(-1, null)).isCompleted();
+    return classic;
+  }
+
+  private CompletableFuture<ErrorCode> sendClassicHeartbeat(JoinGroupResponse member) {
+    var request = new HeartbeatRequest(GROUP, member.generationId(), member.memberId(), null);
+    CompletableFuture<ErrorCode> response =
+        harness.coordinator.runAfterLoad(
+            GROUP,
+            Coordinator.Access.READ,
+            shard -> CompletableFuture.completedFuture(shard.handleHeartbeat(request)));
+    harness.advance(0);
+    return response;
   }
 
   private static List<Integer> listPartitions(ConsumerGroupHeartbeatResponse response) {

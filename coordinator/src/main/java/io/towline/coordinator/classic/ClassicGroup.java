@@ -94,6 +94,9 @@ public final class ClassicGroup implements Group {
       addMember(member.memberId(), member.groupInstanceId())
           .restore(member, Objects.requireNonNullElse(protocolName, ""));
     }
+    if (state == State.STABLE && leaderId.isEmpty()) {
+      startRebalance("it was a KIP-848 group, and no member has assigned yet");
+    }
   }
 
   public CompletableFuture<JoinGroupResponse> join(JoinGroupRequest request, Client client) {

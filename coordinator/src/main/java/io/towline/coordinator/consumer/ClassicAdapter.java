@@ -149,6 +149,15 @@ public final class ClassicAdapter {
   public static SyncGroupResponse syncGroup(ConsumerGroup group, SyncGroupRequest request) {
     ConsumerMember member =
         renewSession(group, request.memberId(), request.groupInstanceId(), request.generationId());
+    return new SyncGroupResponse(
+        0,
+        ErrorCode.NONE.code(),
+        ConsumerProtocol.TYPE,
+        getProtocolName(member),
+        encodeAssignment(group, member));
+  }
+
+  static byte[] encodeAssignment(ConsumerGroup group, ConsumerMember member) {
     List<ConsumerAssignment.Topic> topics =
         ConsumerMember.describePartitions(
                 member.assignment.getAssigned(), group.context.getMetadata())
@@ -156,17 +165,16 @@ public final class ClassicAdapter {
             .stream()
             .map(topic -> new ConsumerAssignment.Topic(topic.topicName(), topic.partitions()))
             .toList();
-    return new SyncGroupResponse(
-        0,
-        ErrorCode.NONE.code(),
-        ConsumerProtocol.TYPE,
-        getProtocolName(member),
-        ConsumerProtocol.writeAssignment(new ConsumerAssignment(topics, new byte[0])));
+    return ConsumerProtocol.writeAssignment(new ConsumerAssignment(topics, new byte[0]));
   }
 
   public static ErrorCode handleHeartbeat(ConsumerGroup group, HeartbeatRequest request) {
     ConsumerMember member =
         renewSession(group, request.memberId(), request.groupInstanceId(), request.generationId());
+    if (group.context.getHost().isReadOnly()) {
+      // A new target could not be written, and the member could not rejoin.
+      return ErrorCode.NONE;
+    }
     group.refreshTarget();
     if (!member.assignment.canProgress(group.getTargetEpoch(), member.target)) {
       return ErrorCode.NONE;

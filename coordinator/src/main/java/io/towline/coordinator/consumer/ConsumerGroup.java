@@ -20,6 +20,7 @@ import io.towline.protocol.message.group.ListGroupsResponse;
 import io.towline.protocol.message.group.OffsetCommitRequest;
 import io.towline.protocol.message.group.OffsetFetchRequest;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -43,6 +44,10 @@ public final class ConsumerGroup implements Group {
   final RegexSubscriptions regexes;
   final GroupWriter writer;
   final PendingMemberIds pendingIds;
+
+  /** Whether a member has changed since {@link ClassicConversion} last examined all of them. */
+  boolean hasUncheckedChange = true;
+
   private final Set<PartitionKey> heldPartitions = new HashSet<>();
   private final SubscribedTopics topics;
   private int epoch = INITIAL_EPOCH;
@@ -220,6 +225,7 @@ public final class ConsumerGroup implements Group {
     if (!description.equals(previous)) {
       setDescription(member, description);
       writer.saveDescription(member);
+      hasUncheckedChange = true;
       raisesEpoch =
           previous.equals(ConsumerMember.NO_DESCRIPTION)
               || !description.subscribedTopicNames().equals(previous.subscribedTopicNames())
@@ -251,6 +257,7 @@ public final class ConsumerGroup implements Group {
     boolean hasChanged = member.assignment.reconcile(targetEpoch, member.target, owned);
     if (hasChanged) {
       writer.saveAssignment(member);
+      hasUncheckedChange = true;
       member.resetRebalanceTimer();
     }
     return hasChanged;
@@ -282,16 +289,27 @@ public final class ConsumerGroup implements Group {
 
   void evict(ConsumerMember member, String reason) {
     LOG.info("Group {} removes member {}: {}", groupId, member.id, reason);
-    members.remove(member);
-    member.assignment.releaseAll();
-    member.sessionTimer.cancel();
-    member.rebalanceTimer.cancel();
-    writer.deleteMember(member);
+    deleteMember(member);
     raiseEpoch();
     if (isEmpty()) {
       // Its record carries the time from which the offsets age.
       computeTarget();
     }
+  }
+
+  void deleteWithMembers() {
+    List.copyOf(members.getAll()).forEach(this::deleteMember);
+    topics.deleteUnusedRegexes();
+    delete();
+  }
+
+  private void deleteMember(ConsumerMember member) {
+    members.remove(member);
+    member.assignment.releaseAll();
+    member.sessionTimer.cancel();
+    member.rebalanceTimer.cancel();
+    writer.deleteMember(member);
+    hasUncheckedChange = true;
   }
 
   /** Continues a classic group whose members, with their partitions, were just added. */

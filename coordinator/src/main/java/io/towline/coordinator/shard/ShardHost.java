@@ -19,6 +19,9 @@ public interface ShardHost {
 
   RequestOrder getRequestOrder();
 
+  /** Whether the partition accepts no record, so that only reads are served. */
+  boolean isReadOnly();
+
   /**
    * Appends the records written so far, and then runs {@code append}. A refusal leaves the shard
    * loaded, so the caller changes its state only after this call.

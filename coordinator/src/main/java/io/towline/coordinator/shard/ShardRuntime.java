@@ -180,6 +180,11 @@ final class ShardRuntime<S extends Shard> implements ShardHost {
   }
 
   @Override
+  public boolean isReadOnly() {
+    return isReadOnly;
+  }
+
+  @Override
   public boolean isClosed() {
     return isClosed;
   }
