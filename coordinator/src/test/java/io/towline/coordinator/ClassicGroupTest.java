@@ -107,6 +107,17 @@ class ClassicGroupTest {
   }
 
   @Test
+  void keepsTheIdThatAStaticMemberGotDuringARebalanceAcrossAFailover() {
+    stabilizeFirstMember("instance");
+    assertThat(join("", null, "range")).isNotDone();
+    String memberId = join("", "instance", "range").resultNow().memberId();
+
+    harness.failOver();
+
+    assertThat(getError(join(memberId, "instance", "range"))).isEqualTo(ErrorCode.NONE);
+  }
+
+  @Test
   void refusesAnIncompatibleOrSurplusMember() {
     stabilizeFirstMember(null);
     assertThat(getError(join("", null, "other"))).isEqualTo(ErrorCode.INCONSISTENT_GROUP_PROTOCOL);

@@ -69,6 +69,9 @@ public final class ClassicGroup implements Group {
   private @Nullable String protocolName;
   private String leaderId = "";
 
+  /** The group's latest record, which a rebalance has not replaced yet. */
+  private @Nullable ClassicGroupValue stored;
+
   /** While the first members gather: the time at which waiting for more ends. */
   private OptionalLong initialDeadlineMs = OptionalLong.empty();
 
@@ -84,6 +87,7 @@ public final class ClassicGroup implements Group {
   /** Restores a group, whose members get a full session to find this coordinator. */
   public ClassicGroup(ShardContext context, String groupId, ClassicGroupValue stored) {
     this(context, groupId);
+    this.stored = stored;
     state = stored.members().isEmpty() ? State.EMPTY : State.STABLE;
     stateTimeMs = stored.currentStateTimestamp();
     generation = stored.generation();
@@ -205,7 +209,12 @@ public final class ClassicGroup implements Group {
 
   /** Writes the group to the log. */
   public void persistGroup() {
-    context.write(RecordType.CLASSIC_GROUP, new GroupKey(groupId), toValue());
+    writeValue(toValue());
+  }
+
+  private void writeValue(ClassicGroupValue value) {
+    stored = value;
+    context.write(RecordType.CLASSIC_GROUP, new GroupKey(groupId), value);
   }
 
   @Override
@@ -342,6 +351,12 @@ public final class ClassicGroup implements Group {
       member.completeJoin(
           createJoinResponse(member, canSkip ? leaderId : previousLeaderId, canSkip && isLeader));
     } else {
+      if (stored != null) {
+        // The next coordinator would fence the new member id in favor of the stored one.
+        stored
+            .replaceMemberId(Objects.requireNonNull(member.instanceId), member.id)
+            .ifPresent(this::writeValue);
+      }
       startRebalance(member.id + " replaced a static member");
     }
     return response;
