@@ -183,7 +183,7 @@ class TransactionCoordinatorTest implements ClusterAccess {
     harness.advance(1);
     answerMarker(ErrorCode.NONE);
     assertThat(describeState()).isEqualTo("CompleteAbort");
-    assertThat(getError(endTransaction(producer, true))).isEqualTo(ErrorCode.INVALID_TXN_STATE);
+    assertThat(getError(endTransaction(producer, true))).isEqualTo(ErrorCode.PRODUCER_FENCED);
     harness.advance(Duration.ofDays(7).toMillis());
     failOver();
     assertThat(getError(addPartition(producer))).isEqualTo(ErrorCode.INVALID_PRODUCER_ID_MAPPING);
@@ -210,6 +210,18 @@ class TransactionCoordinatorTest implements ClusterAccess {
     answerMarker(ErrorCode.NONE);
     assertThat(endTransaction(last, isCommit)).isCompletedWithValue(createIdentity(101, 0));
     assertThat(getError(addPartition(last))).isEqualTo(ErrorCode.INVALID_PRODUCER_ID_MAPPING);
+  }
+
+  @Test
+  void repeatsAnEpochIncrementAfterAFailoverOnlyForTheProducerThatAskedForIt() {
+    ProducerIdentity first = initProducer(null).resultNow();
+    ProducerIdentity second = initProducer(first).resultNow();
+    failOver();
+    assertThat(initProducer(first)).isCompletedWithValue(second);
+
+    assertThat(initProducer(null)).isCompleted();
+    failOver();
+    assertThat(getError(initProducer(second))).isEqualTo(ErrorCode.PRODUCER_FENCED);
   }
 
   @Test

@@ -173,7 +173,9 @@ public final class TransactionShard implements Shard {
     }
     if (isRepeated) {
       if (isCommit ? !id.state.isCommitted() : !id.state.isAborted()) {
-        throw new ApiException(ErrorCode.INVALID_TXN_STATE);
+        // A timeout or a successor has aborted the transaction, and has ended its epoch.
+        throw new ApiException(
+            bumpsEpoch && isCommit ? ErrorCode.PRODUCER_FENCED : ErrorCode.INVALID_TXN_STATE);
       }
       return completedFuture(id.getClientIdentity());
     }
@@ -298,7 +300,10 @@ public final class TransactionShard implements Shard {
     id.producer = producer;
     id.state = state;
     id.updateTimestamp = context.getWallClockMs();
-    boolean hasTags = getFeatureLevel() > 0 || id.transactionVersion >= EPOCH_BUMP_VERSION;
+    boolean hasTags =
+        getFeatureLevel() > 0
+            || id.continuesPreviousEpoch()
+            || id.transactionVersion >= EPOCH_BUMP_VERSION;
     context.write(
         hasTags ? RecordType.TRANSACTION : RecordType.UNTAGGED_TRANSACTION,
         new TransactionKey(id.name),

@@ -19,6 +19,12 @@ final class TransactionalId {
   /** The {@code transaction.version} from which the end of a transaction increments the epoch. */
   static final short EPOCH_BUMP_VERSION = 2;
 
+  /**
+   * As a stored {@code previousProducerId}: the id is unchanged, and its previous epoch is {@link
+   * #retryIdentity}. Stock compares that field only with real ids.
+   */
+  private static final long CONTINUED_PRODUCER_ID = -2;
+
   private static final int FIXED_BYTES = 512;
   private static final int PARTITION_BYTES = 128;
 
@@ -35,9 +41,7 @@ final class TransactionalId {
 
   ProducerIdentity producer;
 
-  /**
-   * The identity with which {@link #producer}'s own client may repeat InitProducerId. Not stored.
-   */
+  /** The identity with which {@link #producer}'s own client may repeat InitProducerId. */
   @Nullable ProducerIdentity retryIdentity;
 
   TransactionState state = TransactionState.EMPTY;
@@ -78,6 +82,10 @@ final class TransactionalId {
   void restoreValue(TransactionValue value) {
     state = TransactionState.forCode(value.state());
     previousProducerId = value.previousProducerId();
+    if (previousProducerId == CONTINUED_PRODUCER_ID) {
+      previousProducerId = producer.id();
+      retryIdentity = new ProducerIdentity(producer.id(), (short) (producer.epoch() - 1));
+    }
     nextProducerId = value.nextProducerId();
     timeoutMs = value.timeoutMs();
     startTimestamp = value.startTimestamp();
@@ -101,9 +109,17 @@ final class TransactionalId {
             : NamedPartition.groupByTopic(partitions, TransactionValue.Topic::new),
         updateTimestamp,
         startTimestamp,
-        previousProducerId,
+        continuesPreviousEpoch() ? CONTINUED_PRODUCER_ID : previousProducerId,
         nextProducerId,
         transactionVersion);
+  }
+
+  /** Whether the client of the previous epoch has asked for this one, and may not know it yet. */
+  boolean continuesPreviousEpoch() {
+    return retryIdentity != null
+        && previousProducerId == producer.id()
+        && retryIdentity.incrementEpoch().equals(producer)
+        && (state == TransactionState.EMPTY || state.isAborted());
   }
 
   /** Returns the identity with which the client starts its next transaction. */
