@@ -40,10 +40,13 @@ final class TransactionScript {
   private final String name;
   private final SplittableRandom random;
   private final boolean mayBumpEpoch;
+  private final boolean isStock;
   private int lastBumpedEpoch = -1;
   private final List<String> transcript = new ArrayList<>();
 
-  TransactionScript(WireConnection connection, Uuid topicId, short transactionVersion) {
+  TransactionScript(
+      WireConnection connection, Uuid topicId, short transactionVersion, boolean isStock) {
+    this.isStock = isStock;
     mayBumpEpoch = transactionVersion == 2;
     this.connection = connection;
     this.topicId = topicId;
@@ -131,10 +134,25 @@ final class TransactionScript {
         // fenced.
         boolean isFalseRetry =
             epoch + 1 == current.producerEpoch() && current.producerEpoch() != lastBumpedEpoch;
-        EndTxnResponse response =
-            recordResponse(
-                new EndTxnRequest(name, producerId, epoch, random.nextBoolean()),
-                random.nextBoolean() && mayBumpEpoch && !isFalseRetry ? 5 : random.nextInt(5));
+        var request = new EndTxnRequest(name, producerId, epoch, random.nextBoolean());
+        int version =
+            (random.nextBoolean() && mayBumpEpoch && !isFalseRetry) ? 5 : random.nextInt(5);
+        EndTxnResponse response = connection.send(request, version);
+        if (isStock
+            && version == 5
+            && request.committed()
+            && epoch + 1 == current.producerEpoch()
+            && current.transactionState().equals("CompleteAbort")
+            && response.errorCode() == ErrorCode.INVALID_TXN_STATE.code()) {
+          // KAFKA-20785: the abort has fenced this epoch.
+          response =
+              new EndTxnResponse(
+                  0,
+                  ErrorCode.PRODUCER_FENCED.code(),
+                  response.producerId(),
+                  response.producerEpoch());
+        }
+        recordExchange(request, version, response);
         if (response.errorCode() == ErrorCode.NONE.code()) {
           lastBumpedEpoch = response.producerEpoch();
         }
@@ -189,12 +207,13 @@ final class TransactionScript {
     return current;
   }
 
-  private <R extends Response> R recordResponse(Request<R> request, int version)
-      throws IOException {
-    R response = connection.send(request, version);
+  private void recordResponse(Request<?> request, int version) throws IOException {
+    recordExchange(request, version, connection.send(request, version));
+  }
+
+  private void recordExchange(Request<?> request, int version, Response response) {
     transcript.add(
         "%s v%d -> %s".formatted(formatMessage(request), version, formatMessage(response)));
-    return response;
   }
 
   /** Formats {@code message} with sorted partitions and without timestamps. */
