@@ -69,7 +69,7 @@ The additions were already waiting each time, and the coordinator's steps took 0
 One of about 54,000 commits in a run on 30 Towline brokers failed with INVALID_TXN_STATE. No leader had changed for 10 s. The log has the previous transaction
 complete, and neither an addition nor a record of the next. The client's sender thread reads whether batches are pending, and then takes the next request under a
 lock, so `send` and `commitTransaction` can both come between. With 5 ms of sleep there, the same exception appeared at once on an all-stock cluster and on
-Towline. That this caused the one failure is inferred, since no request was captured. A retriable answer would hide only the case without an earlier flush, and was not built.
+Towline. That this caused the one failure is inferred, since no request was captured. A retriable answer [now covers](bug-U-8-commit-before-records.md) the case without an earlier flush.
 
 ## Wrong first versions
 

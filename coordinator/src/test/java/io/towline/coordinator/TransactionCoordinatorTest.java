@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TransactionCoordinatorTest implements ClusterAccess {
@@ -222,6 +223,20 @@ class TransactionCoordinatorTest implements ClusterAccess {
     assertThat(initProducer(null)).isCompleted();
     failOver();
     assertThat(getError(initProducer(second))).isEqualTo(ErrorCode.PRODUCER_FENCED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, NONE", "false, INVALID_TXN_STATE"})
+  void letsTheRecordsFollowACommitThatOvertookThem(boolean hasRecords, ErrorCode expectedError) {
+    ProducerIdentity producer = initProducer(null).resultNow();
+    assertThat(getError(endTransaction(producer, true)))
+        .isEqualTo(ErrorCode.CONCURRENT_TRANSACTIONS);
+
+    if (hasRecords) {
+      assertThat(addPartition(producer)).isCompleted();
+    }
+
+    assertThat(getError(endTransaction(producer, true))).isEqualTo(expectedError);
   }
 
   @Test

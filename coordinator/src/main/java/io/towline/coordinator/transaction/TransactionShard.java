@@ -184,6 +184,11 @@ public final class TransactionShard implements Shard {
     }
     // A client that does not know whether a leader has added a partition may abort without one.
     if (isCommit && id.state != TransactionState.ONGOING) {
+      if (bumpsEpoch && !id.hasRefusedEmptyCommit) {
+        // The Java client can send EndTxn before the first records. It sends them before its retry.
+        id.hasRefusedEmptyCommit = true;
+        throw new ApiException(ErrorCode.CONCURRENT_TRANSACTIONS);
+      }
       throw new ApiException(ErrorCode.INVALID_TXN_STATE);
     }
     if (bumpsEpoch && id.producer.isExhausted() && unusedProducerIds.isEmpty()) {
@@ -297,6 +302,7 @@ public final class TransactionShard implements Shard {
 
   private void writeState(TransactionalId id, TransactionState state, ProducerIdentity producer) {
     id.previousProducerId = id.producer.id();
+    id.hasRefusedEmptyCommit = false;
     id.producer = producer;
     id.state = state;
     id.updateTimestamp = context.getWallClockMs();

@@ -55,6 +55,9 @@ final class TransactionalId {
   /** Whether operations are refused instead of waiting for the markers. */
   boolean areMarkersOverdue;
 
+  /** Whether a commit without an open transaction got a retriable error in the current state. */
+  boolean hasRefusedEmptyCommit;
+
   TransactionalId(
       String name,
       ProducerIdentity producer,

@@ -138,6 +138,10 @@ final class TransactionScript {
         int version =
             (random.nextBoolean() && mayBumpEpoch && !isFalseRetry) ? 5 : random.nextInt(5);
         EndTxnResponse response = connection.send(request, version);
+        if (response.errorCode() == ErrorCode.CONCURRENT_TRANSACTIONS.code()) {
+          // Towline's first answer to a commit without an open transaction.
+          response = connection.send(request, version);
+        }
         if (isStock
             && version == 5
             && request.committed()
