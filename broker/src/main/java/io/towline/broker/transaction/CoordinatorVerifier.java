@@ -104,7 +104,7 @@ final class CoordinatorVerifier implements TransactionVerifier {
       completeWaiters(waiters, _ -> ErrorCode.COORDINATOR_NOT_AVAILABLE);
     } else if (coordinatorId == brokerId) {
       Futures.handleResult(
-          additions.serveLeader(transaction),
+          additions.serveLeader(transaction, brokerId),
           (errors, _) -> completeWaiters(waiters, requireNonNull(errors)));
     } else {
       channel.sendCall(

@@ -37,8 +37,21 @@ record PartitionAdditions(TransactionCoordinator coordinator, Supplier<MetadataI
         .toList();
   }
 
-  /** Serves a partition's leader, which has authorized the producer. */
-  CompletableFuture<Function<NamedPartition, ErrorCode>> serveLeader(Transaction transaction) {
+  /**
+   * Serves a partition's leader, which has authorized the producer.
+   *
+   * @param leaderId -1 if the request does not name its broker
+   */
+  CompletableFuture<Function<NamedPartition, ErrorCode>> serveLeader(
+      Transaction transaction, int leaderId) {
+    MetadataImage image = images.get();
+    // Markers go by name. If this image has another topic of that name, they would end up there.
+    if (leaderId >= 0
+        && listPartitions(transaction).stream()
+            .map(partition -> partition.findState(image))
+            .anyMatch(state -> state != null && !state.isInIsr(leaderId))) {
+      return CompletableFuture.completedFuture(_ -> ErrorCode.COORDINATOR_NOT_AVAILABLE);
+    }
     return serveRequest(transaction, Set.of(), null);
   }
 

@@ -34,10 +34,13 @@ import io.towline.protocol.message.transaction.AddPartitionsToTxnResponseBuilder
 import io.towline.protocol.message.transaction.EndTxnRequest;
 import io.towline.protocol.message.transaction.EndTxnResponse;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +54,9 @@ record ProducerHandlers(
   private static final int FENCED_ERROR_INIT_VERSION = 4;
   private static final int FENCED_ERROR_VERSION = 2;
   private static final int EPOCH_BUMP_END_VERSION = 5;
+
+  /** The client id of a Towline broker. */
+  private static final Pattern BROKER_CLIENT_ID = Pattern.compile("broker-(\\d{1,9})-fetcher");
 
   /** The heap that a partition index in a request needs until the response is sent. */
   private static final int PARTITION_BYTES = 96;
@@ -155,11 +161,13 @@ record ProducerHandlers(
       return completedFuture(
           response.setErrorCode(ErrorCode.CLUSTER_AUTHORIZATION_FAILED.code()).build());
     }
+    Matcher sender = BROKER_CLIENT_ID.matcher(Objects.requireNonNullElse(exchange.clientId(), ""));
+    int leaderId = sender.matches() ? Integer.parseInt(sender.group(1)) : -1;
     return Responses.mapAll(
             exchange.request().transactions(),
             transaction ->
                 additions
-                    .serveLeader(transaction)
+                    .serveLeader(transaction, leaderId)
                     .thenApply(errors ->
                         new AddPartitionsToTxnResponse.Transaction(
                             transaction.transactionalId(),
