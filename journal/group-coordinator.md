@@ -23,7 +23,7 @@ unused key. Below the minimum ISR each such append failed and caused a reload: 5
 timing out. Refusals and heartbeats were not covered at all. Every response without a commit now waits for the
 [leadership confirmation](leadership-confirmation.md). Below the minimum ISR the shard is read-only, so that one
 member's refused commit does not discard the state that others read. A new coordinator whose log ends above its high
-watermark still waits: those records may or may not have been acknowledged.
+watermark serves only the groups that those records do not change: they may or may not have been acknowledged.
 
 ## Listing while coordinators move
 

@@ -52,6 +52,9 @@ final class CoordinatorHarness implements CoordinatorEnvironment, CoordinatorLog
   /** The number of committed metadata records that the image lacks. */
   int metadataLag;
 
+  /** The number of last batches that are above the high watermark below the minimum ISR. */
+  int uncertainBatchCount;
+
   private final PriorityQueue<Task> tasks =
       new PriorityQueue<>(Comparator.comparingLong(Task::timeMs).thenComparingLong(Task::sequence));
   private final RandomGenerator random = new SplittableRandom(1);
@@ -236,8 +239,11 @@ final class CoordinatorHarness implements CoordinatorEnvironment, CoordinatorLog
       return;
     }
     var records = new LatestRecords();
-    committed.forEach(records::addBatch);
-    execute(() -> callback.accept(new Contents(records, true)));
+    int certainCount = committed.size() - (isBelowMinIsr ? uncertainBatchCount : 0);
+    committed.subList(0, certainCount).forEach(records::addBatch);
+    committed.subList(certainCount, committed.size()).forEach(records::addUncertainBatch);
+    var contents = new Contents(records, certainCount == committed.size());
+    execute(() -> callback.accept(contents));
   }
 
   @Override

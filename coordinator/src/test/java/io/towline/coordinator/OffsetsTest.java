@@ -4,6 +4,9 @@ import static io.towline.coordinator.CoordinatorHarness.GROUP;
 import static io.towline.coordinator.CoordinatorHarness.getError;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.coordinator.record.OffsetKey;
+import io.towline.coordinator.record.OffsetValue;
+import io.towline.coordinator.record.RecordType;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.group.OffsetCommitRequest;
@@ -82,6 +85,27 @@ class OffsetsTest {
     harness.isBelowMinIsr = false;
     harness.advance(1000);
     assertThat(harness.commit("", -1, 0, 9)).isCompletedWithValue(List.of(ErrorCode.NONE));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"other, 8, NONE", "group, 7, NONE", "group, 8, COORDINATOR_NOT_AVAILABLE"})
+  void servesTheOffsetsThatAnUncertainLogEndDoesNotChange(
+      String groupId, long offset, ErrorCode expectedError) {
+    assertThat(harness.commit("", -1, 0, 7)).isCompleted();
+    harness.writeRecord(
+        RecordType.OFFSET,
+        new OffsetKey(groupId, CoordinatorHarness.TOPIC, 0),
+        new OffsetValue(
+            offset, -1, "", harness.getWallClockMs() + 1, -1, CoordinatorHarness.TOPIC_ID));
+    harness.uncertainBatchCount = 1;
+    harness.isBelowMinIsr = true;
+
+    harness.failOver();
+    assertThat(getError(harness.fetchOffset())).isEqualTo(expectedError);
+
+    harness.isBelowMinIsr = false;
+    harness.advance(1000);
+    assertThat(harness.fetchOffset()).isCompletedWithValue(groupId.equals(GROUP) ? offset : 7);
   }
 
   @Test

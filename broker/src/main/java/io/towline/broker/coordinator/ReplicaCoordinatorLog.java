@@ -39,15 +39,9 @@ record ReplicaCoordinatorLog(
     if (view == null) {
       return;
     }
-    if (!isBelowMinIsr()) {
-      // Only the coordinator appends, so the end does not move.
-      loader.execute(() -> readRecords(view.log(), view.log().getEndOffset(), callback));
-    } else if (view.isHighWatermarkCurrent()) {
-      loader.execute(() -> readRecords(view.log(), view.highWatermark(), callback));
-    } else {
-      // The previous leader may have acknowledged records above this high watermark.
-      scheduler.schedule(() -> load(callback), POLL_INTERVAL_MS);
-    }
+    // Only the coordinator appends, so the end does not move.
+    long endOffset = isBelowMinIsr() ? view.highWatermark() : view.log().getEndOffset();
+    loader.execute(() -> readRecords(view, endOffset, callback));
   }
 
   @Override
@@ -69,7 +63,8 @@ record ReplicaCoordinatorLog(
     replica.append(batch, new AppendRequest(leaderEpoch, true, timeoutMs, scheduler, callback));
   }
 
-  private void readRecords(PartitionLog log, long endOffset, Consumer<Contents> callback) {
+  private void readRecords(LeaderView view, long endOffset, Consumer<Contents> callback) {
+    PartitionLog log = view.log();
     var records = new LatestRecords();
     try {
       log.forEachBatch(
@@ -78,6 +73,8 @@ record ReplicaCoordinatorLog(
             RecordBatch batch = RecordBatch.wrap(bytes);
             if (batch.baseOffset() < endOffset) {
               records.addBatch(batch);
+            } else if (!view.isHighWatermarkCurrent()) {
+              records.addUncertainBatch(batch);
             }
           });
     } catch (IOException | MalformedInputException e) {

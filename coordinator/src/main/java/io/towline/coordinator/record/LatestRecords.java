@@ -5,9 +5,12 @@ import io.towline.protocol.record.RecordCursor;
 import io.towline.protocol.record.TransactionMarker;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The latest value of each key in a partition. Records are decoded only at the end, so loading does
@@ -18,6 +21,51 @@ public final class LatestRecords {
   private final Map<Integer, Map<ByteBuffer, ByteBuffer>> valuesByType = new HashMap<>();
 
   private final PendingWrites<ByteBuffer, ByteBuffer> pending = new PendingWrites<>();
+
+  private final Set<String> uncertainNames = new HashSet<>();
+
+  /**
+   * Takes the next batch above the high watermark. The previous leader may or may not have
+   * acknowledged it, so the state of the groups or transactional ids that it changes is unknown.
+   */
+  public void addUncertainBatch(RecordBatch batch) {
+    if (batch.isControl()) {
+      pending.forEach((producerId, key, _) -> {
+        if (producerId == batch.producerId()) {
+          addUncertainKey(key);
+        }
+      });
+      return;
+    }
+    for (RecordCursor record = batch.openCursor(); record.next(); ) {
+      ByteBuffer key = record.key();
+      if (key != null && key.remaining() >= Short.BYTES && !repeatsOffset(key, record.value())) {
+        addUncertainKey(key);
+      }
+    }
+  }
+
+  /** Returns the group ids or transactional ids that {@link #addUncertainBatch} has found. */
+  public Set<String> getUncertainNames() {
+    return uncertainNames;
+  }
+
+  private void addUncertainKey(ByteBuffer key) {
+    // Every key starts with that name.
+    uncertainNames.add(RecordType.CLASSIC_GROUP.decodeKey(key.duplicate()).groupId());
+  }
+
+  private boolean repeatsOffset(ByteBuffer key, @Nullable ByteBuffer value) {
+    ByteBuffer storedBytes = getOrCreateValues(key).get(key);
+    if (getTypeCode(key) != RecordType.OFFSET.code() || value == null || storedBytes == null) {
+      return false;
+    }
+    OffsetValue stored = RecordType.OFFSET.decodeValue(storedBytes.duplicate());
+    return new OffsetValueBuilder(RecordType.OFFSET.decodeValue(value))
+        .setCommitTimestamp(stored.commitTimestamp())
+        .build()
+        .equals(stored);
+  }
 
   /** Applies the next batch of the partition. */
   public void addBatch(RecordBatch batch) {

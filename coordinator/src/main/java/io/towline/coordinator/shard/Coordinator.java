@@ -11,6 +11,7 @@ import io.towline.protocol.MalformedInputException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -50,6 +51,9 @@ public class Coordinator<S extends Shard> {
     final CoordinatorLog log;
     final RequestOrder order;
     @Nullable ShardRuntime<S> runtime;
+
+    /** The keys that a read-only runtime may know in an outdated state. */
+    Set<String> uncertainKeys = Set.of();
 
     LedPartition(CoordinatorLog log, RequestOrder order) {
       this.order = order;
@@ -114,7 +118,7 @@ public class Coordinator<S extends Shard> {
   public <T> CompletableFuture<T> runDeferred(
       String key, Access access, Function<S, CompletableFuture<T>> operation) {
     var response = new CompletableFuture<T>();
-    environment.execute(() -> runOn(findPartition(key), access, operation, response));
+    environment.execute(() -> runOn(findPartition(key), key, access, operation, response));
     return response;
   }
 
@@ -131,7 +135,7 @@ public class Coordinator<S extends Shard> {
             key,
             environment.getNowMs() + LOAD_WAIT_MS,
             response,
-            partition -> runOn(partition, access, operation, response)));
+            partition -> runOn(partition, key, access, operation, response)));
     return response;
   }
 
@@ -187,7 +191,7 @@ public class Coordinator<S extends Shard> {
             : check.apply(partition.runtime.getShard(), partition.order);
     long nowMs = environment.getNowMs();
     switch (verdict) {
-      case ADMIT -> runOn(partition, Access.WRITE, operation, response);
+      case ADMIT -> runOn(partition, key, Access.WRITE, operation, response);
       case REFUSE ->
           response.completeExceptionally(
               new ApiException(origin.connection().refuseRequest(origin.api(), nowMs)));
@@ -211,6 +215,7 @@ public class Coordinator<S extends Shard> {
     environment.execute(() ->
         runOn(
             partitions.get(partitionIndex),
+            null,
             Access.WRITE,
             operation.andThen(CompletableFuture::completedFuture),
             response));
@@ -234,6 +239,7 @@ public class Coordinator<S extends Shard> {
                 var results = new CompletableFuture<List<T>>();
                 runOn(
                     led.get(index),
+                    null,
                     Access.READ,
                     shard -> CompletableFuture.completedFuture(query.apply(shard)),
                     results);
@@ -272,13 +278,24 @@ public class Coordinator<S extends Shard> {
     return topic == null ? null : partitions.get(getPartitionIndex(key, topic.partitionCount()));
   }
 
+  /** {@code key} is null for an operation on the whole partition. */
   private <T> void runOn(
       @Nullable LedPartition partition,
+      @Nullable String key,
       Access access,
       Function<S, CompletableFuture<T>> operation,
       CompletableFuture<T> response) {
     if (partition != null && partition.runtime != null) {
-      partition.runtime.run(access, operation, response);
+      if (key == null
+          ? partition.uncertainKeys.isEmpty()
+          : !partition.uncertainKeys.contains(key)) {
+        partition.runtime.run(access, operation, response);
+      } else {
+        response.completeExceptionally(
+            new ApiException(
+                ErrorCode.COORDINATOR_NOT_AVAILABLE,
+                "The previous coordinator's last change cannot be committed below min.insync.replicas"));
+      }
     } else if (partition == null) {
       response.completeExceptionally(new ApiException(ErrorCode.NOT_COORDINATOR));
     } else {
@@ -306,6 +323,7 @@ public class Coordinator<S extends Shard> {
       if (partitions.get(partitionIndex) != partition) {
         return;
       }
+      partition.uncertainKeys = contents.records().getUncertainNames();
       try {
         partition.runtime =
             new ShardRuntime<>(

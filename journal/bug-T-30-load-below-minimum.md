@@ -1,0 +1,10 @@
+# T-30: a coordinator that is elected below the minimum ISR serves no reads
+
+- **Found by:** an independent test of suspected bugs.
+- **Symptom:** OffsetFetch got COORDINATOR_LOAD_IN_PROGRESS until another replica returned, if a commit was in flight at the crash.
+- **Cause:** the load waited for the high watermark to reach the log end.
+- **Fix:** it loads up to the high watermark, and serves every group or transactional id that the later records do not change.
+- **Test:** `OffsetsTest.servesTheOffsetsThatAnUncertainLogEndDoesNotChange`.
+- **Cost:** none.
+- **Of the same kind:** a group that those records do change still waits, and so do listings. Either answer could be wrong: the change may
+  have been acknowledged, or may yet be truncated.
