@@ -1,5 +1,6 @@
 package io.towline.broker.coordinator;
 
+import io.towline.broker.manager.EventLoopScheduler;
 import io.towline.config.Config;
 import io.towline.coordinator.GroupCoordinator;
 import io.towline.coordinator.GroupSettings;
@@ -33,6 +34,11 @@ public final class CoordinatorLookup {
   private static final byte GROUP = 0;
   private static final byte TRANSACTION = 1;
   private static final int BATCHED_VERSION = 4;
+
+  /** librdkafka's admin client waits for 60 s after a few failed lookups. */
+  private static final int MAX_CREATION_POLL_COUNT = 60;
+
+  private static final long CREATION_POLL_INTERVAL_MS = 50;
 
   private final Config config;
   private final Supplier<MetadataImage> images;
@@ -70,14 +76,48 @@ public final class CoordinatorLookup {
   }
 
   public void handle(Exchange<FindCoordinatorRequest, FindCoordinatorResponse> exchange) {
-    if (exchange.version() >= BATCHED_VERSION) {
-      List<Coordinator> found =
-          exchange.request().coordinatorKeys().stream()
-              .map(key -> findCoordinator(exchange, key))
-              .toList();
-      exchange.sendResponse(new FindCoordinatorResponseBuilder().setCoordinators(found).build());
+    String topic =
+        exchange.request().keyType() == GROUP
+            ? GroupCoordinator.TOPIC
+            : TransactionCoordinator.TOPIC;
+    boolean hasTopic = images.get().getTopic(topic) != null;
+    List<Coordinator> found = findCoordinators(exchange);
+    if (!hasTopic
+        && found.stream()
+            .anyMatch(entry -> entry.errorCode() == ErrorCode.COORDINATOR_NOT_AVAILABLE.code())) {
+      waitForTopic(exchange, topic, MAX_CREATION_POLL_COUNT);
     } else {
-      Coordinator found = findCoordinator(exchange, exchange.request().key());
+      sendCoordinators(exchange, found);
+    }
+  }
+
+  private void waitForTopic(
+      Exchange<FindCoordinatorRequest, FindCoordinatorResponse> exchange,
+      String topic,
+      int remainingCount) {
+    if (remainingCount == 0 || images.get().getTopic(topic) != null) {
+      sendCoordinators(exchange, findCoordinators(exchange));
+    } else {
+      new EventLoopScheduler(exchange.eventLoop())
+          .schedule(
+              () -> waitForTopic(exchange, topic, remainingCount - 1), CREATION_POLL_INTERVAL_MS);
+    }
+  }
+
+  private List<Coordinator> findCoordinators(Exchange<FindCoordinatorRequest, ?> exchange) {
+    FindCoordinatorRequest request = exchange.request();
+    List<String> keys =
+        exchange.version() >= BATCHED_VERSION ? request.coordinatorKeys() : List.of(request.key());
+    return keys.stream().map(key -> findCoordinator(exchange, key)).toList();
+  }
+
+  private static void sendCoordinators(
+      Exchange<?, FindCoordinatorResponse> exchange, List<Coordinator> coordinators) {
+    if (exchange.version() >= BATCHED_VERSION) {
+      exchange.sendResponse(
+          new FindCoordinatorResponseBuilder().setCoordinators(coordinators).build());
+    } else {
+      Coordinator found = coordinators.getFirst();
       exchange.sendResponse(
           new FindCoordinatorResponse(
               0,

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.towline.coordinator.GroupCoordinator;
 import io.towline.coordinator.transaction.TransactionCoordinator;
 import io.towline.protocol.ErrorCode;
+import io.towline.protocol.message.group.FindCoordinatorRequest;
 import io.towline.protocol.message.group.ListGroupsRequest;
 import io.towline.protocol.message.transaction.ListTransactionsRequestBuilder;
 import io.towline.testkit.Cluster;
@@ -21,6 +22,7 @@ import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -119,6 +121,23 @@ class GroupReadTest {
       cluster.waitUntilServing();
       assertThat(addListedIds(cluster.getNode(101), GroupCoordinator.TOPIC, new ArrayList<>()))
           .isFalse();
+    }
+  }
+
+  @Test
+  void answersTheFirstLookupOnlyAfterWaitingForTheOffsetsTopic() throws Exception {
+    try (Cluster cluster = describeCluster().start();
+        var connection = new WireConnection(cluster.getNode(101))) {
+      long startNanos = System.nanoTime();
+
+      var response = connection.send(new FindCoordinatorRequest("group", (byte) 0, List.of()), 2);
+
+      // On a busy machine, the creation can outlast the wait.
+      assertThat(
+              response.errorCode() == 0
+                  || System.nanoTime() - startNanos >= TimeUnit.SECONDS.toNanos(3))
+          .as("%s", response)
+          .isTrue();
     }
   }
 
