@@ -103,16 +103,19 @@ record CommitHandlers(
     short version = exchange.version();
     CompletableFuture<OffsetCommitResponse> response =
         requests
-            .coordinator()
-            .runInOrder(
-                filtered.groupId(),
-                origin,
-                (shard, _) -> shard.checkCommitOrder(filtered, origin),
-                shard -> {
-                  List<ErrorCode> outcomes = shard.commitOffsets(filtered, version);
-                  shard.recordCommitOrder(filtered, origin);
-                  return CompletableFuture.completedFuture(commit.reportOutcomes(outcomes));
-                });
+            .waitForTopicNames(exchange)
+            .thenCompose(_ ->
+                requests
+                    .coordinator()
+                    .runInOrder(
+                        filtered.groupId(),
+                        origin,
+                        (shard, _) -> shard.checkCommitOrder(filtered, origin),
+                        shard -> {
+                          List<ErrorCode> outcomes = shard.commitOffsets(filtered, version);
+                          shard.recordCommitOrder(filtered, origin);
+                          return CompletableFuture.completedFuture(commit.reportOutcomes(outcomes));
+                        }));
     Responses.respond(
         exchange, Responses.recover(response, refused -> commit.reportRefusal(refused.error())));
   }
@@ -153,8 +156,9 @@ record CommitHandlers(
             new ProducerIdentity(request.producerId(), sharesEpoch ? request.producerEpoch() : -1));
     Supplier<CompletableFuture<List<ErrorCode>>> attempt =
         () ->
-            transactions
-                .verifyProducer(request, sharesEpoch)
+            requests
+                .waitForTopicNames(exchange)
+                .thenCompose(_ -> transactions.verifyProducer(request, sharesEpoch))
                 .thenCompose(writer ->
                     requests
                         .coordinator()

@@ -22,6 +22,7 @@ public final class GroupApis {
   private final GroupCoordinator coordinator;
   private final CoordinatorListings<GroupShard> listings;
   private final OffsetTransactions transactions;
+  private final MetadataLag lag;
 
   /** {@code metadataBarrier} waits until {@code plane} has applied all that is committed. */
   public GroupApis(
@@ -33,6 +34,7 @@ public final class GroupApis {
       MetadataCatchUp.OffsetQuery offsetQuery,
       Supplier<CompletableFuture<Void>> metadataBarrier) {
     images = thread.images();
+    lag = new MetadataLag(thread, offsetQuery);
     int timeoutMs = config.get(GroupSettings.COMMIT_TIMEOUT_MS);
     coordinator = new GroupCoordinator(config, thread, offsetQuery, pool);
     thread.attachCoordinator(coordinator, plane, timeoutMs);
@@ -45,6 +47,7 @@ public final class GroupApis {
 
   /** See {@link GroupCoordinator#handleMetadata}. */
   public void handleMetadata(MetadataImage image) {
+    lag.recordImage();
     coordinator.handleMetadata(image);
   }
 
@@ -53,7 +56,7 @@ public final class GroupApis {
   }
 
   public void registerApis(ApiRegistry registry) {
-    var requests = new GroupRequests(coordinator);
+    var requests = new GroupRequests(coordinator, lag);
     new MemberHandlers(requests, images).registerApis(registry);
     new OffsetHandlers(requests, images).registerApis(registry);
     new CommitHandlers(requests, transactions, images).registerApis(registry);

@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** The steps that all group APIs share: authorize, run on the coordinator, and map a refusal. */
-record GroupRequests(GroupCoordinator coordinator) {
+record GroupRequests(GroupCoordinator coordinator, MetadataLag lag) {
   static Client describeClient(Exchange<?, ?> exchange) {
     Caller caller = exchange.caller();
     return new Client(
@@ -57,11 +57,23 @@ record GroupRequests(GroupCoordinator coordinator) {
           refusal.apply(new ApiException(ErrorCode.INVALID_GROUP_ID)));
     }
     Coordinator.Access access = getAccess(exchange.api());
+    if (exchange.api() == ApiKey.OFFSET_FETCH && !ResolvedTopic.usesIds(exchange)) {
+      return Responses.recover(
+          lag.waitUntilCurrent().thenCompose(_ -> coordinator.runDeferred(groupId, access, action)),
+          refusal);
+    }
     return Responses.recover(
         exchange.api() == ApiKey.HEARTBEAT
             ? coordinator.runAfterLoad(groupId, access, action)
             : coordinator.runDeferred(groupId, access, action),
         refusal);
+  }
+
+  /** Delays a commit that names its topics while this broker's metadata is known to lag. */
+  CompletableFuture<Boolean> waitForTopicNames(Exchange<?, ?> exchange) {
+    return ResolvedTopic.usesIds(exchange)
+        ? CompletableFuture.completedFuture(true)
+        : lag.waitIfLagging();
   }
 
   private static Coordinator.Access getAccess(ApiKey api) {

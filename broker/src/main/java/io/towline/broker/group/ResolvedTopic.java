@@ -21,11 +21,7 @@ record ResolvedTopic(String name, @Nullable Topic topic, ErrorCode error) {
       AclOperation operation,
       String name,
       Uuid topicId) {
-    boolean usesIds =
-        exchange.version()
-            >= (exchange.api() == ApiKey.TXN_OFFSET_COMMIT
-                ? TRANSACTIONAL_TOPIC_ID_VERSION
-                : TOPIC_ID_VERSION);
+    boolean usesIds = usesIds(exchange);
     Topic topic = usesIds ? image.getTopic(topicId) : image.getTopic(name);
     if (usesIds && topic == null) {
       return new ResolvedTopic(name, null, ErrorCode.UNKNOWN_TOPIC_ID);
@@ -34,6 +30,13 @@ record ResolvedTopic(String name, @Nullable Topic topic, ErrorCode error) {
     boolean isAllowed = exchange.caller().authorize(operation, ResourceType.TOPIC, resolvedName);
     return new ResolvedTopic(
         resolvedName, topic, isAllowed ? ErrorCode.NONE : ErrorCode.TOPIC_AUTHORIZATION_FAILED);
+  }
+
+  static boolean usesIds(Exchange<?, ?> exchange) {
+    return exchange.version()
+        >= (exchange.api() == ApiKey.TXN_OFFSET_COMMIT
+            ? TRANSACTIONAL_TOPIC_ID_VERSION
+            : TOPIC_ID_VERSION);
   }
 
   ErrorCode checkPartition(int index) {
