@@ -60,10 +60,10 @@ The address is not part of the key, because brokers can see different ones.
 
 We first let a listing that got the partition from the successor cancel that id's earlier omissions. But listings can overlap, on one connection
 or between clients with a default id, and the former coordinator cannot tell which one it serves. The earlier one then missed entries, which is
-worse than a duplicate. So an omission counts for the whole 60 s, and so does the successor's start, for every id. Other ids get exact listings.
+worse than a duplicate. So an omission counts for the whole 60 s, and other ids get exact listings.
 
-A start before the coordinators' topic existed has hidden no entry, except from a client whose cached metadata still lacks the broker. There the
-successor returns nothing if the id has reached it within 2 s. The former coordinator asks again after 1 s, in case that request was on its way.
+For 60 s after a successor's start or unfencing, a client's cached metadata may lack it, so it returns its moved partitions for every id. The exception is a Java or
+librdkafka client that connected after the unfencing, and whose id has reached the successor within 2 s. The former coordinator asks again after 1 s, in case that request was on its way.
 
 ## What the comparison with stock found
 

@@ -141,6 +141,8 @@ public final class BrokerServer implements Closeable {
     groups = startCoordinators(config, network, quotas, publisher::getImage, forwarder);
     publisher.addListener(applier);
     publisher.addListener(update -> groups.handleMetadata(update.image()));
+    listings.forEach(
+        listing -> publisher.addListener(update -> listing.handleMetadata(update.image())));
   }
 
   private GroupApis startCoordinators(

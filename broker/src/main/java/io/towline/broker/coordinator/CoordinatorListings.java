@@ -13,6 +13,8 @@ import io.towline.broker.replication.Peers;
 import io.towline.coordinator.shard.Coordinator;
 import io.towline.coordinator.shard.Shard;
 import io.towline.metadata.Broker;
+import io.towline.metadata.MetadataChanges;
+import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Partition;
 import io.towline.metadata.Topic;
 import io.towline.network.Caller;
@@ -37,7 +39,6 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,6 +59,10 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
   /** Followed by the hash of the id of the client whose listing the selectors serve. */
   private static final String CLIENT_PREFIX = PARTITION_PREFIX + "client-";
 
+  // The flags of ListingHistory.mayBeOmitted.
+  private static final String RETURNED_SELECTOR = PARTITION_PREFIX + "returned";
+  private static final String CURRENT_BROKERS_SELECTOR = PARTITION_PREFIX + "current-brokers";
+
   private static final int CLIENT_HASH_BOUND = 1_000_000_000;
   private static final int BARRIER_TIMEOUT_MS = 1_000;
   private static final int PEER_TIMEOUT_MS = 2 * LeadershipConfirmer.TIMEOUT_MS;
@@ -73,6 +78,12 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
 
   /** By partition index; {@code Long.MAX_VALUE} while this broker leads. */
   private final Map<Integer, Long> resignationTimesMs = new HashMap<>();
+
+  /** By broker id, for the brokers that were unfenced while this one served. */
+  private final Map<Integer, Long> unfencingTimesMs = new HashMap<>();
+
+  /** Belongs to the caller of {@link #handleMetadata}. */
+  private MetadataImage previousImage = MetadataImage.EMPTY;
 
   private final ListingHistory history = new ListingHistory();
 
@@ -113,9 +124,22 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
 
   /** Call it when the broker starts to accept connections. */
   public void recordServingStart() {
-    scheduler.execute(() ->
-        history.recordServingStart(
-            broker.getImage().getTopic(coordinator.getTopicName()) != null, scheduler.getNowMs()));
+    scheduler.execute(() -> {
+      unfencingTimesMs.clear();
+      history.recordServingStart(scheduler.getNowMs());
+    });
+  }
+
+  /** Takes the images in order, from one thread. */
+  public void handleMetadata(MetadataImage image) {
+    for (int brokerId : new MetadataChanges(previousImage, image).getChangedBrokerIds()) {
+      Broker previous = previousImage.getBroker(brokerId);
+      Broker current = image.getBroker(brokerId);
+      if (current != null && !current.isFenced() && (previous == null || previous.isFenced())) {
+        scheduler.execute(() -> unfencingTimesMs.put(brokerId, scheduler.getNowMs()));
+      }
+    }
+    previousImage = image;
   }
 
   @Override
@@ -153,6 +177,11 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
     Futures.handleResult(metadataBarrier.get(), (_, _) -> barrier.complete(true));
     scheduler.schedule(() -> barrier.complete(false), BARRIER_TIMEOUT_MS);
     int clientHash = Math.floorMod(Objects.hashCode(exchange.clientId()), CLIENT_HASH_BOUND);
+    // These clients read the broker list when they connect or list, and ask all brokers at once.
+    long brokerListTimeMs =
+        RequestOrigins.isJavaOrLibrdkafka(exchange.connection())
+            ? exchange.connection().getOpenTimeMs()
+            : Long.MIN_VALUE;
     return barrier.thenComposeAsync(
         _ ->
             Responses.mapAll(
@@ -162,7 +191,8 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
                         return coordinator.collectAll(entry.getValue(), query);
                       }
                       List<String> selectors =
-                          createSelectors(entry.getKey(), entry.getValue(), clientHash);
+                          createSelectors(
+                              entry.getKey(), entry.getValue(), clientHash, brokerListTimeMs);
                       Supplier<CompletableFuture<List<T>>> peerQuery =
                           () ->
                               querySuccessor(
@@ -205,7 +235,9 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
             requested -> {
               Map<Boolean, List<Integer>> indexesByOmission =
                   requested.stream()
-                      .collect(Collectors.partitioningBy(index -> mayBeOmitted(clientHash, index)));
+                      .collect(
+                          Collectors.partitioningBy(
+                              index -> mayBeOmitted(clientHash, index, states)));
               // Reading the others confirms that they have no later coordinator that omitted them.
               return coordinator
                   .collectAll(requireNonNull(indexesByOmission.get(true)), query)
@@ -217,13 +249,19 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
             scheduler);
   }
 
-  private boolean mayBeOmitted(int clientHash, int index) {
+  private boolean mayBeOmitted(int clientHash, int index, List<String> states) {
     Topic topic = broker.getImage().getTopic(coordinator.getTopicName());
     boolean hasMoved =
         topic != null
             && index < topic.partitionCount()
             && topic.requirePartition(index).leaderEpoch() > 0;
-    return hasMoved && history.mayBeOmitted(clientHash, index, scheduler.getNowMs());
+    return hasMoved
+        && history.mayBeOmitted(
+            clientHash,
+            index,
+            states.contains(RETURNED_SELECTOR),
+            states.contains(CURRENT_BROKERS_SELECTOR),
+            scheduler.getNowMs());
   }
 
   /** Records a client's listing, and returns the indexes of its partitions by their leader. */
@@ -236,10 +274,13 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
     for (int index = 0; index < partitionCount; index++) {
       Partition partition = requireNonNull(topic).requirePartition(index);
       ledIndexes.set(index, partition.leader() == broker.getId());
+      if (!partition.hasLeader()) {
+        // The client retries only here, and its broker list may lack the next leader.
+        resignationTimesMs.merge(index, scheduler.getNowMs(), Math::max);
+      }
       // Before a restart, this broker may have led any of its replicas. A partition without a
       // leader fails the listing, which would otherwise omit its entries.
       if (partition.leader() == broker.getId()
-          || !partition.hasLeader()
           || resignationTimesMs.getOrDefault(index, Long.MIN_VALUE) > overlapStartMs
           || (history.hasRecentlyStarted(scheduler.getNowMs())
               && partition.hasReplica(broker.getId()))) {
@@ -254,14 +295,22 @@ public final class CoordinatorListings<S extends Shard> implements LeadershipLis
    * Returns none for stock and release 0.1.0, which know no selectors and list all their
    * partitions.
    */
-  private List<String> createSelectors(int successorId, List<Integer> indexes, int clientHash) {
+  private List<String> createSelectors(
+      int successorId, List<Integer> indexes, int clientHash, long brokerListTimeMs) {
     Broker successor = broker.getImage().getBroker(successorId);
-    return successor != null && IncarnationIds.findBuild(successor.incarnationId()).isPresent()
-        ? Stream.concat(
-                Stream.of(CLIENT_PREFIX + clientHash),
-                indexes.stream().map(index -> PARTITION_PREFIX + index))
-            .toList()
-        : List.of();
+    if (successor == null || IncarnationIds.findBuild(successor.incarnationId()).isEmpty()) {
+      return List.of();
+    }
+    var selectors = new ArrayList<>(List.of(CLIENT_PREFIX + clientHash));
+    indexes.forEach(index -> selectors.add(PARTITION_PREFIX + index));
+    long unfencingTimeMs = unfencingTimesMs.getOrDefault(successorId, Long.MIN_VALUE);
+    if (unfencingTimeMs > scheduler.getNowMs() - OVERLAP_MS) {
+      selectors.add(RETURNED_SELECTOR);
+    }
+    if (brokerListTimeMs > unfencingTimeMs) {
+      selectors.add(CURRENT_BROKERS_SELECTOR);
+    }
+    return selectors;
   }
 
   private <T> List<T> filterEntries(

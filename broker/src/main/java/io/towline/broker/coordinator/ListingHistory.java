@@ -38,16 +38,8 @@ final class ListingHistory {
   /** Up to this time, a listing that is not in {@code listings} may have omitted entries. */
   private long unknownUntilMs = Long.MIN_VALUE;
 
-  /**
-   * Records that an earlier listing has asked another process, or has skipped this broker.
-   *
-   * @param hasTopic false if the coordinators' topic does not exist yet, so that it missed no entry
-   */
-  void recordServingStart(boolean hasTopic, long nowMs) {
+  void recordServingStart(long nowMs) {
     servingStartMs = nowMs;
-    if (hasTopic) {
-      unknownUntilMs = nowMs;
-    }
   }
 
   boolean hasRecentlyStarted(long nowMs) {
@@ -75,14 +67,20 @@ final class ListingHistory {
   /**
    * Returns whether a running listing with the client id may lack partition {@code index} from this
    * broker. A later listing does not show that an earlier one has ended, since they can overlap.
+   *
+   * @param hasReturned whether the asking broker has seen this one unfenced within the overlap
+   *     period
+   * @param hasCurrentBrokers whether the client has shown signs of a broker list from after that
    */
-  boolean mayBeOmitted(int clientHash, int index, long nowMs) {
+  boolean mayBeOmitted(
+      int clientHash, int index, boolean hasReturned, boolean hasCurrentBrokers, long nowMs) {
     Listing listing = listings.get(clientHash);
     long omissionTimeMs = listing == null ? Long.MIN_VALUE : listing.getOmissionTimeMs(index);
     if (Math.max(unknownUntilMs, omissionTimeMs) > nowMs - OVERLAP_MS) {
       return true;
     }
-    // The client's cached metadata may lack this broker.
-    return hasRecentlyStarted(nowMs) && (listing == null || listing.timeMs <= nowMs - MAX_SKEW_MS);
+    // The client's cached metadata may lack this broker, or it may have asked the previous process.
+    boolean hasAsked = hasCurrentBrokers && listing != null && listing.timeMs > nowMs - MAX_SKEW_MS;
+    return (hasReturned || hasRecentlyStarted(nowMs)) && !hasAsked;
   }
 }

@@ -36,8 +36,14 @@ public final class RequestOrigins {
   private static final int NEGOTIATED_TRANSACTION_VERSION = 3;
 
   /** A connection's first ApiVersions request. */
-  private record Handshake(
-      short version, int correlationId, boolean isLibrdkafka, boolean isKafkaPython) {}
+  private record Handshake(short version, int correlationId, Software software) {}
+
+  private enum Software {
+    JAVA,
+    LIBRDKAFKA,
+    KAFKA_PYTHON,
+    OTHER
+  }
 
   private RequestOrigins() {}
 
@@ -59,8 +65,7 @@ public final class RequestOrigins {
                         new Handshake(
                             exchange.version(),
                             exchange.correlationId(),
-                            isLibrdkafka(request),
-                            request.clientSoftwareName().equals("kafka-python")));
+                            classifySoftware(request)));
               }
               handler.accept(exchange);
             });
@@ -73,7 +78,7 @@ public final class RequestOrigins {
     Connection connection = exchange.connection();
     Handshake handshake = connection.attributes().attr(HANDSHAKE).get();
     int firstCorrelationId =
-        handshake != null && handshake.isLibrdkafka
+        handshake != null && handshake.software == Software.LIBRDKAFKA
             ? handshake.correlationId
             : SenderConnection.NO_CORRELATION_ID;
     return new RequestOrder.Origin(
@@ -101,12 +106,12 @@ public final class RequestOrigins {
         handshake == null
             || (handshake.version == KAFKAJS_HANDSHAKE_VERSION && handshake.correlationId == 0);
     if (exchange.request() instanceof OffsetCommitRequest commit) {
-      return (handshake != null && handshake.isLibrdkafka)
+      return (handshake != null && handshake.software == Software.LIBRDKAFKA)
           ? !commit.memberId().isEmpty()
           : !mayBeKafkajs || exchange.version() > KAFKAJS_COMMIT_VERSION;
     }
     if (exchange.api() == ApiKey.TXN_OFFSET_COMMIT
-        && (handshake == null || handshake.isKafkaPython)) {
+        && (handshake == null || handshake.software == Software.KAFKA_PYTHON)) {
       return exchange.version() >= NEGOTIATED_TRANSACTION_VERSION;
     }
     return !mayBeKafkajs
@@ -114,8 +119,23 @@ public final class RequestOrigins {
         || exchange.version() > KAFKAJS_TRANSACTION_VERSION;
   }
 
-  private static boolean isLibrdkafka(ApiVersionsRequest request) {
-    String software = request.clientSoftwareName() + " " + request.clientSoftwareVersion();
-    return software.contains("rdkafka") || software.startsWith("confluent-kafka-");
+  static boolean isJavaOrLibrdkafka(Connection connection) {
+    Handshake handshake = connection.attributes().attr(HANDSHAKE).get();
+    return handshake != null
+        && (handshake.software == Software.JAVA || handshake.software == Software.LIBRDKAFKA);
+  }
+
+  private static Software classifySoftware(ApiVersionsRequest request) {
+    String name = request.clientSoftwareName();
+    if (name.startsWith("confluent-kafka-")
+        || name.contains("rdkafka")
+        || request.clientSoftwareVersion().contains("rdkafka")) {
+      return Software.LIBRDKAFKA;
+    }
+    return switch (name) {
+      case "apache-kafka-java" -> Software.JAVA;
+      case "kafka-python" -> Software.KAFKA_PYTHON;
+      default -> Software.OTHER;
+    };
   }
 }

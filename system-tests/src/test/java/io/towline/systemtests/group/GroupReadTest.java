@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.towline.coordinator.GroupCoordinator;
 import io.towline.coordinator.transaction.TransactionCoordinator;
 import io.towline.protocol.ErrorCode;
+import io.towline.protocol.message.client.MetadataRequestBuilder;
 import io.towline.protocol.message.group.FindCoordinatorRequest;
 import io.towline.protocol.message.group.ListGroupsRequest;
 import io.towline.protocol.message.transaction.ListTransactionsRequestBuilder;
+import io.towline.testkit.AdminOperations;
 import io.towline.testkit.Cluster;
 import io.towline.testkit.ClusterBuilder;
 import io.towline.testkit.Node;
@@ -98,9 +100,22 @@ class GroupReadTest {
       Admin admin = cluster.getAdmin();
       List<String> ids = IntStream.range(0, GROUP_COUNT).mapToObj(index -> "id-" + index).toList();
       admin.fenceProducers(ids).all().get();
+      cluster.getNode(101).terminate();
+      cluster.getNode(101).start();
+      cluster.waitUntilServing();
+      cluster.waitUntil(
+          "full ISRs",
+          () ->
+              AdminOperations.describePartitions(admin, TransactionCoordinator.TOPIC).stream()
+                  .allMatch(partition -> partition.isr().size() == 3));
+
       for (List<Integer> replicas : List.of(List.of(101, 102, 103), List.of(102, 103, 101))) {
         moveCoordinators(admin, TransactionCoordinator.TOPIC, _ -> replicas);
         admin.describeTransactions(ids).all().get();
+        // This client id lists before and after the second move, so it may get duplicates.
+        assertThat(admin.listTransactions().all().get())
+            .map(TransactionListing::transactionalId)
+            .hasSameElementsAs(ids);
         // Each lister has a new client id, so no listing of that id can span the move.
         try (Admin lister =
             Admin.create(Map.of("bootstrap.servers", cluster.getBootstrapServers()))) {
@@ -109,6 +124,30 @@ class GroupReadTest {
               .containsExactlyInAnyOrderElementsOf(ids);
         }
       }
+    }
+  }
+
+  @Test
+  void listsTheGroupsOfAReturnedBrokerThatTheClientDoesNotKnow() throws Exception {
+    try (Cluster cluster = describeCluster().start()) {
+      List<String> ids = createGroups(cluster);
+      cluster.getNode(103).pause();
+      cluster.waitUntil("the fencing of broker 103", () -> countBrokers(cluster) == 2);
+      cluster.getNode(103).resume();
+      cluster.waitUntil(
+          "a coordinator on broker 103",
+          () -> {
+            moveCoordinators(
+                cluster.getAdmin(), GroupCoordinator.TOPIC, _ -> List.of(103, 101, 102));
+            return new GroupFixture(cluster, ids.getFirst())
+                .findCoordinator()
+                .equals(cluster.getNode(103));
+          });
+
+      // Another listing with the same client id.
+      listIdsOf(cluster, GroupCoordinator.TOPIC, 103);
+
+      assertThat(listIdsOf(cluster, GroupCoordinator.TOPIC, 101, 102)).containsAll(ids);
     }
   }
 
@@ -180,6 +219,12 @@ class GroupReadTest {
           .get();
     }
     return groupIds;
+  }
+
+  private static int countBrokers(Cluster cluster) throws IOException {
+    try (var connection = new WireConnection(cluster.getNode(101))) {
+      return connection.send(new MetadataRequestBuilder().build(), 4).brokers().size();
+    }
   }
 
   private static List<String> listGroupIds(Admin admin) throws Exception {
