@@ -114,9 +114,7 @@ public final class RequestOrigins {
         && (handshake == null || handshake.software == Software.KAFKA_PYTHON)) {
       return exchange.version() >= NEGOTIATED_TRANSACTION_VERSION;
     }
-    return !mayBeKafkajs
-        || exchange.api() == ApiKey.INIT_PRODUCER_ID
-        || exchange.version() > KAFKAJS_TRANSACTION_VERSION;
+    return !mayBeKafkajs || exchange.version() > KAFKAJS_TRANSACTION_VERSION;
   }
 
   static boolean isJavaOrLibrdkafka(Connection connection) {

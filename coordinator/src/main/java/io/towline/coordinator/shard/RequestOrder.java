@@ -69,9 +69,11 @@ public final class RequestOrder {
     if (latestMs != null && minSendTimeMs < latestMs) {
       return Verdict.REFUSE;
     }
+    boolean mayHaveRetried =
+        latestMs != null || Math.max(electionTimeMs, evictedSendTimeMs) > Long.MIN_VALUE;
     if (minSendTimeMs < electionTimeMs
         || (latestMs == null && minSendTimeMs < evictedSendTimeMs)
-        || (origin.mayPrecedeAccept && !origin.connection.isConfirmed())) {
+        || (mayHaveRetried && origin.mayPrecedeAccept && !origin.connection.isConfirmed())) {
       return judgeUnknownOrder(origin);
     }
     minSendTimesMs.putLast(origin.sender, minSendTimeMs);

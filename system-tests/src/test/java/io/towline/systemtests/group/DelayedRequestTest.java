@@ -243,6 +243,13 @@ class DelayedRequestTest {
   }
 
   @Test
+  void initSucceedsAsTheOnlyRequestOfItsConnection() throws Exception {
+    try (var connection = new WireConnection(cluster.getNode(BROKER_ID))) {
+      assertThat(connection.send(createInit(), 1).errorCode()).isZero();
+    }
+  }
+
+  @Test
   void delayedAdditionsOpenNoTransaction() throws Exception {
     writeRecord("first");
     endTransaction(true);
