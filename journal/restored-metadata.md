@@ -36,6 +36,6 @@ Skipping the reset when the compared directories are a majority was rejected: th
 
 ## What `quorum recover` writes
 
-The command appends its records in an epoch at least 1,000 above any that it saw, so that every other copy yields to this
+The command appends its records in an epoch that derives from the clock and is at least 1,000 above any that it saw, so that every other copy yields to this
 log, and marks the directory as current. It also raises leader epochs, partition epochs and the next producer id above those
 that the lost records can have used. The new values derive from the system clock, which must be set.

@@ -23,15 +23,21 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes one stopped voter's log the history of its quorum, at an operator's request. */
 public final class ForcedRecovery {
-  /** The margin for epochs that only lost voters, or brokers that were not inspected, have seen. */
-  private static final int EPOCH_STRIDE = 1000;
+  /** Nodes with consecutive ids choose different epochs, in case an operator recovers several. */
+  private static final int EPOCH_STRIDE = 8;
 
   private ForcedRecovery() {}
 
-  /** Returns an epoch well above {@code highestEpoch} that other node ids do not choose. */
-  public static int chooseEpoch(int highestEpoch, int nodeId) {
-    return Math.addExact(
-        Math.multiplyExact(highestEpoch / EPOCH_STRIDE + 2, EPOCH_STRIDE), nodeId % EPOCH_STRIDE);
+  /**
+   * Returns an epoch well above {@code highestEpoch}.
+   *
+   * @param clockEpoch a value that grows with time, so that an earlier recovery that the directory
+   *     does not show has a lower epoch
+   */
+  public static int chooseEpoch(int highestEpoch, int clockEpoch, int nodeId) {
+    int minEpoch =
+        Math.max(Math.addExact(highestEpoch, ForcedRecord.MIN_EPOCH_INCREMENT), clockEpoch);
+    return Math.addExact(minEpoch, Math.floorMod(nodeId - minEpoch, EPOCH_STRIDE));
   }
 
   /**

@@ -104,7 +104,7 @@ public final class RecoverCommand implements Callable<Integer> {
         copies.add(readCopy(directory, directoryConfig, config));
       }
     }
-    var plan = new RecoveryPlan(copies);
+    var plan = new RecoveryPlan(copies, Instant.now());
     VoterSet dynamicVoters = selectVoters(copies.getFirst().summary().voterHistory(), config);
     plan.print(System.out);
     System.out.printf(

@@ -6,6 +6,7 @@ import io.towline.raft.disk.ForcedRecovery;
 import io.towline.storage.MetaProperties;
 import java.io.PrintStream;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -21,10 +22,12 @@ final class RecoveryPlan {
   }
 
   private final Copy local;
+  private final int clockEpoch;
   private final List<Copy> copies;
 
   /** Takes the directory to recover, followed by those to compare it with. */
-  RecoveryPlan(List<Copy> copies) {
+  RecoveryPlan(List<Copy> copies, Instant now) {
+    clockEpoch = ClockEpochs.computeEpoch(now);
     this.copies = copies;
     local = copies.getFirst();
   }
@@ -32,7 +35,7 @@ final class RecoveryPlan {
   int chooseEpoch() {
     int highestEpoch =
         copies.stream().mapToInt(copy -> copy.summary.electionEpoch()).max().orElseThrow();
-    return ForcedRecovery.chooseEpoch(highestEpoch, local.identity.nodeId());
+    return ForcedRecovery.chooseEpoch(highestEpoch, clockEpoch, local.identity.nodeId());
   }
 
   /** Returns a copy that would win an election against the local one, or null. */

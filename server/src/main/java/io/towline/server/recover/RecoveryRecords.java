@@ -1,6 +1,5 @@
 package io.towline.server.recover;
 
-import io.towline.config.ConfigException;
 import io.towline.metadata.BrokerIds;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Partition;
@@ -11,7 +10,6 @@ import io.towline.metadata.log.MetadataBatchBuilder;
 import io.towline.protocol.metadata.MetadataRecord;
 import io.towline.protocol.metadata.ProducerIdsRecord;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,11 +21,6 @@ import java.util.stream.Gatherers;
  * restores by comparing logs. See journal/restored-metadata.md.
  */
 final class RecoveryRecords {
-  /**
-   * Epochs become at least the seconds since this instant. A constant increment would repeat the
-   * epochs of an earlier recovery from the same backup.
-   */
-  private static final Instant EPOCH_ORIGIN = Instant.parse("2026-01-01T00:00:00Z");
 
   private static final int MIN_EPOCH_INCREMENT = 1_000;
   private static final long PRODUCER_IDS_PER_EPOCH = 1_000_000;
@@ -42,13 +35,7 @@ final class RecoveryRecords {
     this.image = image;
     this.configs = configs;
     this.now = now;
-    long elapsedSeconds = Duration.between(EPOCH_ORIGIN, now).toSeconds();
-    if (elapsedSeconds < 0 || elapsedSeconds > Integer.MAX_VALUE / 2) {
-      throw new ConfigException(
-          "Nothing was changed: the system clock shows %s, and the new leader epochs derive from it. Set the clock."
-              .formatted(now));
-    }
-    minEpoch = (int) elapsedSeconds;
+    minEpoch = ClockEpochs.computeEpoch(now);
   }
 
   List<ByteBuffer> buildBatches() {

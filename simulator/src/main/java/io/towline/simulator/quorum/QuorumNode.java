@@ -197,7 +197,7 @@ public final class QuorumNode {
           machine.getDisk(),
           cluster.createDirectoryConfig(),
           cluster.createRaftConfig(this),
-          ForcedRecovery.chooseEpoch(highestEpoch, getId()),
+          ForcedRecovery.chooseEpoch(highestEpoch, /* clockEpoch= */ 0, getId()),
           voters.isEmpty() ? null : voterSet,
           List.of(),
           machine.getWallClockMs());

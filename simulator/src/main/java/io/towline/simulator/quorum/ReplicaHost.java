@@ -7,6 +7,7 @@ import io.towline.raft.LogPosition;
 import io.towline.raft.RaftListener;
 import io.towline.raft.ReplicatedLog;
 import io.towline.raft.core.RaftCore;
+import io.towline.raft.core.fetch.RestartRequiredException;
 import io.towline.raft.core.io.DiskResult;
 import io.towline.raft.core.io.DiskTask;
 import io.towline.raft.core.io.DiskWorker;
@@ -39,6 +40,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The simulated counterpart of the driver: runs one replica in one process. */
 public final class ReplicaHost implements RaftEffects, ReplicatedLog {
+  private static final int RESTART_DELAY_MS = 1000;
+
   private record Route(int nodeId, OutboundRequest.Lane lane, String hostName) {}
 
   private final List<Runnable> leaderListeners = new ArrayList<>();
@@ -237,8 +240,14 @@ public final class ReplicaHost implements RaftEffects, ReplicatedLog {
     // An input that the application submits during this step waits for the next.
     isStepScheduled = true;
     current.setTime(scheduler.getNowMs(), node.getMachine().getWallClockMs());
-    while (!inputs.isEmpty()) {
-      inputs.remove().accept(current);
+    try {
+      while (!inputs.isEmpty()) {
+        inputs.remove().accept(current);
+      }
+    } catch (RestartRequiredException _) {
+      node.kill();
+      scheduler.scheduleMs(RESTART_DELAY_MS, node::start);
+      return;
     }
     long deadlineMs = current.poll();
     server.checkResponses();

@@ -9,6 +9,7 @@ import io.towline.protocol.message.quorum.SnapshotId;
 import io.towline.raft.LogPosition;
 import io.towline.raft.core.io.DiskTask;
 import io.towline.raft.core.log.CommitDelivery;
+import io.towline.raft.core.log.ForcedRecord;
 import io.towline.raft.core.log.SnapshotAssembler;
 import io.towline.raft.core.model.ReplicaKey;
 import io.towline.raft.core.model.SnapshotFile;
@@ -45,6 +46,14 @@ public final class SnapshotDownload {
     if (id.compareTo(context.log().getEnd()) <= 0
         || !context.log().checkTruncation(id.endOffset(), id)) {
       return false;
+    }
+    // The state machine would take the difference between two histories for changes, and delete
+    // replicas.
+    if (context.log().getHighWatermark() >= 0
+        && id.epoch() - context.log().getEnd().epoch() >= ForcedRecord.MIN_EPOCH_INCREMENT) {
+      throw new RestartRequiredException(
+          "Cannot replace the log that ends at %s with snapshot %s while running: towline quorum recover may have discarded applied records. Start this node again."
+              .formatted(context.log().getEnd(), id));
     }
     LOG.info("Downloading snapshot {}: the local log ends at {}", id, context.log().getEnd());
     assembler = new SnapshotAssembler(id);

@@ -11,6 +11,9 @@ import java.util.List;
  * node as the only voter. No election among several voters writes such a record.
  */
 public final class ForcedRecord {
+  /** The margin for epochs that only lost voters, or brokers that were not inspected, have seen. */
+  public static final int MIN_EPOCH_INCREMENT = 1000;
+
   private ForcedRecord() {}
 
   public static LeaderChangeMessage create(int nodeId) {

@@ -1,0 +1,10 @@
+# Q-11: restoring one backup twice reuses epochs
+
+- **Found by:** an independent test of the operator's procedures.
+- **Symptom:** A broker kept the first restore's records at the second one's offsets. Another deleted the only copy of a replica.
+- **Cause:** The quorum epoch derived from the backup alone. The leader epochs of two restores differ only by the seconds between them,
+  which a broker took for a reassignment.
+- **Fix:** The quorum epoch derives from the clock too, also with `--keep-leaders` and after an earlier recovery (part of U-3).
+- **Test:** `RecoveryPlanTest`.
+- **Cost:** After a recovery the quorum epoch is in the millions.
+- **Same kind:** A wrong clock within the accepted range can still repeat epochs.
