@@ -24,13 +24,16 @@ public final class RecoveryOperator {
 
   /**
    * Returns whether the quorum may be waiting for {@code towline quorum recover}: its healthy
-   * voters are no majority, and it is dynamic or one of the others has evidence of a loss.
+   * voters are no majority, and a voter has lost its log or its directory. Intact disks must need
+   * no operator.
    */
   public boolean isNeeded() {
     return cluster.findLeader() == null
         && controllers.stream()
             .map(QuorumNode::getView)
-            .filter(view -> view.voterHistory().kraftVersion() > 0 || suspectsLoss(view))
+            .filter(view ->
+                (view.voterHistory().kraftVersion() > 0 && hasVoterWithoutLog(view.voterSet()))
+                    || suspectsLoss(view))
             .anyMatch(view -> lacksHealthyMajority(view.voterSet()));
   }
 
@@ -65,6 +68,15 @@ public final class RecoveryOperator {
                 view.voterHistory().kraftVersion() > 0 || view.voterSet().contains(node.getKey())))
         .max(Comparator.comparing(node -> node.getView().log().end()))
         .orElseThrow();
+  }
+
+  private boolean hasVoterWithoutLog(VoterSet voterSet) {
+    return voterSet.listIds().stream()
+        .map(cluster::getNode)
+        .anyMatch(node ->
+            !voterSet.contains(node.getKey())
+                || (node.getView().recoveryPhase().isRecovering()
+                    && !node.getView().canReportLog()));
   }
 
   private boolean lacksHealthyMajority(VoterSet voterSet) {

@@ -12,6 +12,7 @@ import io.towline.simulator.DiskLossScenario;
 import io.towline.simulator.QuorumScenario;
 import io.towline.simulator.Scenario;
 import io.towline.simulator.check.SafetyViolation;
+import io.towline.simulator.quorum.ForgottenAcknowledgementTest;
 import io.towline.testkit.Mutation;
 import java.nio.file.Path;
 import java.util.List;
@@ -122,13 +123,6 @@ class PlantedBugTest {
                   "return isLossInMinority(answers, voterSet);",
                   "return true;")),
           new PlantedBug(
-              "trust a log end from the epoch floor",
-              "Durable: .* lacks the committed",
-              new Mutation(
-                  "io.towline.raft.core.recovery.LogSurvey",
-                  "if (epoch > epochFloor)",
-                  "if (true)")),
-          new PlantedBug(
               "acknowledge before the witness is synced",
               "Durable: .* lacks the committed",
               new Mutation("io.towline.raft.disk.WitnessFile", "opened.sync();", "")),
@@ -162,6 +156,20 @@ class PlantedBugTest {
   @Test
   void diskLossScenarioCatchesRareBugs(@TempDir Path directory) throws Exception {
     PlantedBug.assertCaught(DISK_LOSS_BUGS, DiskLossSeedSearch.class, directory);
+  }
+
+  /** The {@code disk-loss} scenario forms this history in about one seed of 10,000. */
+  @Test
+  void scriptedHistoryCatchesLogEndFromTheEpochFloor(@TempDir Path directory) throws Exception {
+    var bug =
+        new PlantedBug(
+            "trust a log end from the epoch floor",
+            "Durable: .* lacks the committed",
+            new Mutation(
+                "io.towline.raft.core.recovery.LogSurvey",
+                "if (epoch > epochFloor)",
+                "if (!logEndBounds.containsKey(voterId))"));
+    PlantedBug.assertCaught(List.of(bug), ForgottenAcknowledgementTest.History.class, directory);
   }
 
   /** Returns the first safety violation among the seeds, or an empty string. */

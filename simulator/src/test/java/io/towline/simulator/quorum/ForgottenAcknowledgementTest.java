@@ -7,15 +7,30 @@ import io.towline.protocol.message.quorum.AddRaftVoterResponse;
 import io.towline.protocol.message.quorum.EndQuorumEpochResponse;
 import io.towline.protocol.message.quorum.VoteRequest;
 import io.towline.raft.core.model.RecoveryPhase;
+import io.towline.simulator.check.SafetyViolation;
 import io.towline.simulator.disk.MemoryDisk;
 import io.towline.simulator.engine.SimulatedNetwork;
 import java.util.List;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** A leader commits on an acknowledgement that a wiped voter forgot, during that voter's survey. */
-class ForgottenAcknowledgementTest {
+public class ForgottenAcknowledgementTest {
   /** Long enough for a follower to suspect the leader and send its log end in a pre-vote. */
   private static final int SUSPICION_MS = 1000;
+
+  /** Returns the safety violation of the first test, or an empty string, for a planted bug. */
+  public static final class History implements Supplier<String> {
+    @Override
+    public String get() {
+      try {
+        new ForgottenAcknowledgementTest().recordSurvivesPowerLossOnLeaderThatHadNotSyncedIt();
+        return "";
+      } catch (SafetyViolation e) {
+        return e.getMessage();
+      }
+    }
+  }
 
   @Test
   void recordSurvivesPowerLossOnLeaderThatHadNotSyncedIt() {
