@@ -81,19 +81,8 @@ public final class Recovery {
   /** Records the address in a request from {@link QuorumRequests#buildProbeWithAddress}. */
   public void recordSenderAddress(FetchRequest request) {
     SurveyScope scope = findScope();
-    if (scope == null
-        || request.rackId().isEmpty()
-        || !context.config().clusterId().equals(request.clusterId())) {
-      return;
-    }
-    try {
-      InetSocketAddress address = VoterAddresses.parseAddress(request.rackId());
-      scope.recordEndpoint(
-          new Endpoint(
-              context.config().listenerName(), address.getHostString(), address.getPort()));
-    } catch (IllegalArgumentException e) {
-      LOG.debug("Ignoring a rack id that is not an address", e);
-    }
+    Endpoint endpoint = scope == null ? null : context.requests().readSenderAddress(request);
+ if (scope != null && endpoint != null) { scope.recordEndpoint(endpoint); }
   }
 
   public void poll() {
