@@ -11,7 +11,8 @@ import java.util.concurrent.CompletableFuture;
 public interface RequestSender extends AutoCloseable {
   /**
    * Sends {@code request} in the highest common version. The future completes on the sender's event
-   * loop, and fails only with a {@link ConnectionException}. A timeout closes the connection.
+   * loop, and fails only with a {@link ConnectionException}. A timeout closes the connection,
+   * unless that is still being set up.
    */
   default <R extends Response> CompletableFuture<R> send(Request<R> request, int timeoutMs) {
     return send(request, VersionRange.ALL, timeoutMs);
@@ -20,6 +21,14 @@ public interface RequestSender extends AutoCloseable {
   /** Sends {@code request} in the highest common version within {@code versions}. */
   <R extends Response> CompletableFuture<R> send(
       Request<R> request, VersionRange versions, int timeoutMs);
+
+  /**
+   * Returns whether bytes of an incomplete response have arrived within {@code maxAgeMs}. For the
+   * sender's event loop only.
+   */
+  default boolean isReceivingResponse(int maxAgeMs) {
+    return false;
+  }
 
   @Override
   void close();

@@ -61,7 +61,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private @Nullable FrameWriter output;
   private Map<ApiKey, VersionRange> peerVersions = Map.of(ApiKey.API_VERSIONS, VersionRange.ALL);
   private boolean isReady;
+  private boolean hasBeenReady;
   private boolean hasFailed;
+  private boolean isFrameIncomplete;
+  private long lastReadNanos;
 
   ClientConnection(
       NettyClient client,
@@ -77,10 +80,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     login = new ClientLogin(this, client.sasl(), this::releaseHeldCalls);
   }
 
-  void open() {
+  void open(int firstAddressIndex) {
     client
         .dialer()
-        .connect(eventLoop, host, port, client.options().setupTimeoutMs())
+        .connect(eventLoop, host, firstAddressIndex, port, client.options().setupTimeoutMs())
         .whenComplete((socket, failure) -> {
           if (failure instanceof ConnectionException e) {
             fail(e);
@@ -104,6 +107,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  boolean isReceivingResponse(long maxAgeNanos) {
+    return isFrameIncomplete && System.nanoTime() - lastReadNanos < maxAgeNanos;
+  }
+
   int getOutstandingCount() {
     return heldCalls.size() + sentCalls.size();
   }
@@ -112,6 +119,15 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     return Stream.concat(sentCalls.stream(), heldCalls.stream())
         .min((first, second) -> Long.signum(first.deadlineNanos() - second.deadlineNanos()))
         .orElse(null);
+  }
+
+  /** Fails {@code call} at its deadline. A setup in progress continues until its own timeout. */
+  void expireCall(Call<?> call, ConnectionException timeout) {
+    if (!hasBeenReady && heldCalls.remove(call)) {
+      call.fail(timeout.toUnsent());
+    } else {
+      fail(timeout);
+    }
   }
 
   /** Closes the connection and fails its requests. Only the first failure counts. */
@@ -162,11 +178,13 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     var bytes = (ByteBuf) message;
+    lastReadNanos = System.nanoTime();
     try {
       while (bytes.isReadable() && !hasFailed) {
         ByteBuffer frame =
             input.readFrame(
                 bytes, peerVersions.size() > 1 ? MAX_FRAME_BYTES : MAX_HANDSHAKE_FRAME_BYTES);
+        isFrameIncomplete = frame == null;
         if (frame != null && sentCalls.isEmpty()) {
           throw new MalformedInputException("a response to no request");
         } else if (frame != null) {
@@ -256,6 +274,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       write(heldCalls.removeFirst());
     }
     isReady = true;
+    hasBeenReady = true;
   }
 
   private void write(Call<?> call) {

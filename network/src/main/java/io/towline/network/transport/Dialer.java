@@ -13,18 +13,30 @@ import io.towline.network.ConnectionException;
 import io.towline.network.ConnectionException.Reason;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /** Opens outbound TCP connections. Host names are resolved each time, off the event loop. */
-record Dialer(Executor blockingExecutor) {
+record Dialer(Executor blockingExecutor, Resolver resolver) {
+  /** Blocks until it has the addresses of a host name. */
+  interface Resolver {
+    InetAddress[] resolveHost(String host) throws UnknownHostException;
+  }
+
+  Dialer(Executor blockingExecutor) {
+    this(blockingExecutor, InetAddress::getAllByName);
+  }
+
   /**
-   * Connects to the first address of {@code host} that accepts. The future completes on {@code
-   * eventLoop}, and fails with a {@link ConnectionException}.
+   * Connects to the first address of {@code host} that accepts, counting cyclically from {@code
+   * firstAddressIndex}. The future completes on {@code eventLoop}, and fails with a {@link
+   * ConnectionException}.
    */
   CompletableFuture<EpollSocketChannel> connect(
-      EventLoop eventLoop, String host, int port, long timeoutMs) {
+      EventLoop eventLoop, String host, int firstAddressIndex, int port, long timeoutMs) {
     var result = new CompletableFuture<EpollSocketChannel>();
     Bootstrap bootstrap =
         new Bootstrap()
@@ -40,16 +52,22 @@ record Dialer(Executor blockingExecutor) {
     if (literal != null) {
       connect(bootstrap, List.of(literal), port, result);
     } else {
-      blockingExecutor.execute(() -> eventLoop.execute(resolveHost(bootstrap, host, port, result)));
+      blockingExecutor.execute(
+          () -> eventLoop.execute(resolveHost(bootstrap, host, firstAddressIndex, port, result)));
     }
     return result;
   }
 
   /** Resolves {@code host} and returns the step that follows on the event loop. */
-  private static Runnable resolveHost(
-      Bootstrap bootstrap, String host, int port, CompletableFuture<EpollSocketChannel> result) {
+  private Runnable resolveHost(
+      Bootstrap bootstrap,
+      String host,
+      int firstAddressIndex,
+      int port,
+      CompletableFuture<EpollSocketChannel> result) {
     try {
-      List<InetAddress> addresses = List.of(InetAddress.getAllByName(host));
+      List<InetAddress> addresses = new ArrayList<>(List.of(resolver.resolveHost(host)));
+      Collections.rotate(addresses, -firstAddressIndex);
       return () -> connect(bootstrap, addresses, port, result);
     } catch (UnknownHostException e) {
       return () ->

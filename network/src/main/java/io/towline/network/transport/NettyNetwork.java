@@ -172,7 +172,7 @@ public final class NettyNetwork implements Network {
   public CompletableFuture<Void> probe(String host, int port, int timeoutMs) {
     var result = new CompletableFuture<Void>();
     new Dialer(blockingExecutor)
-        .connect(eventLoops.next(), host, port, timeoutMs)
+        .connect(eventLoops.next(), host, /* firstAddressIndex= */ 0, port, timeoutMs)
         .whenComplete((channel, failure) -> {
           if (failure == null) {
             channel.close();

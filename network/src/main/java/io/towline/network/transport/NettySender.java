@@ -34,6 +34,7 @@ final class NettySender implements RequestSender {
   private @Nullable ScheduledFuture<?> timer;
   private long timerDeadlineNanos;
   private boolean isClosed;
+  private int firstAddressIndex;
 
   NettySender(
       NettyClient client,
@@ -58,6 +59,11 @@ final class NettySender implements RequestSender {
       call.fail(createClosedFailure());
     }
     return call.getFuture();
+  }
+
+  @Override
+  public boolean isReceivingResponse(int maxAgeMs) {
+    return connection != null && connection.isReceivingResponse(MILLISECONDS.toNanos(maxAgeMs));
   }
 
   @Override
@@ -96,13 +102,17 @@ final class NettySender implements RequestSender {
       connection = created;
       created.submit(call);
       // A loopback connection can fail at once, which must not happen inside the caller's send.
-      Futures.tryExecute(eventLoop, created::open);
+      Futures.tryExecute(eventLoop, () -> created.open(firstAddressIndex));
     } else {
       connection.submit(call);
     }
   }
 
   private void handleFailure(ConnectionException failure) {
+    // A host can accept connections and serve none, so the next one starts at another address.
+    if (failure.getReason() != Reason.REFUSED) {
+      firstAddressIndex++;
+    }
     connection = null;
     if (!isClosed) {
       disconnectListener.accept(failure);
@@ -132,9 +142,15 @@ final class NettySender implements RequestSender {
         && timerDeadlineNanos - call.deadlineNanos() <= 0) {
       startTimer(nowNanos + PAUSE_GRACE_NANOS);
     } else {
-      connection.fail(
+      ClientConnection current = connection;
+      current.expireCall(
+          call,
           new ConnectionException(
               Reason.TIMED_OUT, "%s to %s:%d timed out".formatted(call.api(), host, port)));
+      Call<?> next = current.findEarliestDeadline();
+      if (next != null) {
+        startTimer(next.deadlineNanos());
+      }
     }
   }
 

@@ -17,7 +17,9 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -106,5 +108,51 @@ final class SenderTest {
             .isEqualTo((short) 4);
       }
     }
+  }
+
+  @Test
+  void continuesASetupThatOutlastsTheTimeoutOfItsFirstRequest() {
+    try (var node = new TestNode(Map.of()).start()) {
+      var failures = new LinkedBlockingQueue<ConnectionException>();
+      var addresses = new CompletableFuture<InetAddress[]>();
+      RequestSender sender = createSender(node, _ -> addresses.join(), failures::add);
+      ConnectionException timeout = TestNode.getFailure(sender.send(PRODUCE, 50));
+
+      addresses.complete(new InetAddress[] {InetAddress.ofLiteral(TestNode.HOST)});
+
+      assertThat(timeout.getReason()).isEqualTo(Reason.TIMED_OUT);
+      assertThat(TestNode.getPrincipal(sender)).isEqualTo("User:ANONYMOUS");
+      assertThat(failures).isEmpty();
+    }
+  }
+
+  @Test
+  void triesTheNextAddressAfterOneThatAcceptsAndDoesNotServe() throws Exception {
+    InetAddress[] addresses = {
+      InetAddress.ofLiteral("127.0.0.2"), InetAddress.ofLiteral(TestNode.HOST)
+    };
+    try (var node = new TestNode(Map.of()).start();
+        var brokenServer = new ServerSocket(node.port, 1, addresses[0])) {
+      RequestSender sender = createSender(node, _ -> addresses, _ -> {});
+      var response = sender.send(PRODUCE, TestNode.TIMEOUT_MS);
+      brokenServer.accept().close();
+      TestNode.getFailure(response);
+
+      assertThat(TestNode.getPrincipal(sender)).isEqualTo("User:ANONYMOUS");
+    }
+  }
+
+  private static RequestSender createSender(
+      TestNode node, Dialer.Resolver resolver, Consumer<ConnectionException> disconnectListener) {
+    var base = (NettyClient) node.network.createClient(Role.CONTROLLER, "test");
+    return new NettyClient(
+            base.clientId(),
+            base.nextCorrelationId(),
+            base.eventLoops(),
+            new Dialer(base.dialer().blockingExecutor(), resolver),
+            base.options(),
+            null,
+            null)
+        .createSender("node.test", node.port, base.eventLoops().next(), disconnectListener);
   }
 }
