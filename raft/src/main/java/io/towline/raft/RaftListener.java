@@ -26,6 +26,11 @@ public interface RaftListener {
    */
   void handleLeaderChange(int leaderId, int epoch);
 
+  /**
+   * Reports that the snapshot that was delivered last reaches the first high watermark of a leader.
+   */
+  default void handleCurrentSnapshot() {}
+
   /** Asks for a snapshot of the delivered state, because many observers are about to need one. */
   default void handleSnapshotRequest() {}
 

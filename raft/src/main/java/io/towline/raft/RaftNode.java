@@ -2,6 +2,7 @@ package io.towline.raft;
 
 import io.towline.network.ApiRegistry;
 import io.towline.protocol.message.quorum.DescribeQuorumResponse;
+import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.Optional;
@@ -39,6 +40,9 @@ public interface RaftNode extends ReplicatedLog, AutoCloseable {
    * buffer. The first leader of a new cluster appends their records.
    */
   ByteBuffer getBootstrapBatches();
+
+  /** Removes those batches from the bootstrap snapshot. Blocks the calling thread. */
+  void removeBootstrapBatches() throws IOException;
 
   /**
    * Raises {@code kraft.version} as the leader of {@code epoch}. The future completes once the

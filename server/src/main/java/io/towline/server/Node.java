@@ -5,6 +5,7 @@ import io.towline.broker.lifecycle.StockFeatureCheck;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
 import io.towline.config.NodeSettings.Role;
+import io.towline.controller.BootstrapCleaner;
 import io.towline.controller.ControllerServer;
 import io.towline.network.Network;
 import io.towline.network.transport.NettyNetwork;
@@ -84,6 +85,9 @@ public final class Node implements AutoCloseable {
     publisher.addListener(security);
     publisher.addListener(new NetworkReconfigurer(config, network));
     publisher.addListener(new IgnoredDynamicKeys(identity.nodeId()));
+    if (roles.contains(Role.CONTROLLER)) {
+      publisher.addListener(new BootstrapCleaner(raft));
+    }
     var adminApis =
         new LocalAdminApis(
             config, SettingCatalog.getSettings(), new LogbackLevels(), publisher::getLatestUpdate);
@@ -132,10 +136,11 @@ public final class Node implements AutoCloseable {
     }
     monitoring.close();
     raft.close();
+    // The last replayed records decide the controller's unfinished requests.
+    publisher.close();
     if (controller != null) {
       controller.close();
     }
-    publisher.close();
     network.close();
     directories.close();
     LOG.info("Stopped");

@@ -125,6 +125,14 @@ public final class LogFollower implements RaftListener {
   }
 
   @Override
+  public void handleCurrentSnapshot() {
+    if (!isCaughtUp) {
+      isCaughtUp = true;
+      listener.handleUpdate(new MetadataUpdate(image, snapshotTimestampMs, true));
+    }
+  }
+
+  @Override
   public void handleLeaderChange(int leaderId, int epoch) {
     listener.handleLeaderChange(leaderId, epoch, image);
   }

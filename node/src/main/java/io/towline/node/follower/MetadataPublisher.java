@@ -110,6 +110,11 @@ public final class MetadataPublisher implements RaftListener, AutoCloseable {
   }
 
   @Override
+  public void handleCurrentSnapshot() {
+    enqueue(0, follower::handleCurrentSnapshot);
+  }
+
+  @Override
   public void handleSnapshotRequest() {
     enqueue(0, follower::handleSnapshotRequest);
   }

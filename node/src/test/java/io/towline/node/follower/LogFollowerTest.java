@@ -76,6 +76,20 @@ class LogFollowerTest {
     assertThat(getImage().endOffset()).isEqualTo(5);
   }
 
+  @Test
+  void snapshotAtTheHighWatermarkEndsTheCatchUp() {
+    follower = createFollower(Map.of("metadata.log.max.record.bytes.between.snapshots", "1"));
+    commit(1, VERSION);
+    var id = new LogPosition(1, 1);
+    follower = createFollower(Map.of());
+    follower.handleSnapshotChunk(id, snapshots.get(id).getFirst(), true, true);
+    assertThat(updates.getLast().isCaughtUp()).isFalse();
+
+    follower.handleCurrentSnapshot();
+
+    assertThat(updates.getLast().isCaughtUp()).isTrue();
+  }
+
   // KAFKA-17713
   @Test
   void snapshotWaitsForABatchBoundaryOutsideTheTransaction() {

@@ -97,7 +97,7 @@ public final class RaftCore extends AbstractReplica {
     confirmation = new LeaderConfirmation(replica);
     health = new LeaderHealth(context, replica, leadership, observers.getContacts(), effects);
     fetchServer = new FetchServer(context, replica, observers, health::handleReport);
-    fetcher = new Fetcher(context, replica, delivery);
+    fetcher = new Fetcher(context, replica, delivery, effects);
     discovery = new LeaderDiscovery(context, replica);
     describer = new QuorumDescriber(context, replica, observers);
     voterChanges = new VoterChanges(context, replica, observers);
@@ -203,7 +203,7 @@ public final class RaftCore extends AbstractReplica {
 
   @Override
   public boolean isShutdownComplete() {
-    return resignation.isShutdownComplete();
+    return resignation.isShutdownComplete(delivery.getDeliveredOffset());
   }
 
   /** Returns the leader for the listener, which must hold all earlier epochs before it leads. */

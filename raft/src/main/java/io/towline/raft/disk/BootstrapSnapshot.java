@@ -3,6 +3,7 @@ package io.towline.raft.disk;
 import io.towline.config.ConfigException;
 import io.towline.protocol.MalformedInputException;
 import io.towline.protocol.control.ControlRecord;
+import io.towline.protocol.control.ControlRecords;
 import io.towline.protocol.control.KRaftVersionRecord;
 import io.towline.protocol.control.VotersRecord;
 import io.towline.protocol.record.RecordBatch;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /** The initial metadata records and voters that formatting stores. */
@@ -59,6 +61,25 @@ public final class BootstrapSnapshot {
       snapshot.appendContent(
           RecordBatch.wrap(dataBatch).maxTimestamp(), voterRecords, List.of(dataBatch).iterator());
       snapshot.publish();
+    }
+  }
+
+  /** Durably rewrites the bootstrap snapshot, if there is one, with its voters only. */
+  public static void removeDataBatches(Disk disk, Path metadataDirectory) throws IOException {
+    for (ByteBuffer buffer : readControlBatches(disk, metadataDirectory)) {
+      RecordBatch header = RecordBatch.wrap(buffer);
+      try (var snapshot =
+          new PartialSnapshot(
+              disk,
+              MetadataPaths.getPartitionDirectory(metadataDirectory),
+              MetadataPaths.BOOTSTRAP_ID,
+              "format")) {
+        snapshot.appendContent(
+            header.maxTimestamp(),
+            ControlRecords.readBatch(header).stream().skip(1).toList(),
+            Collections.emptyIterator());
+        snapshot.publish();
+      }
     }
   }
 

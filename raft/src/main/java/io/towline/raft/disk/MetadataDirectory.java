@@ -79,6 +79,11 @@ public final class MetadataDirectory implements RaftStore, Closeable {
     return storedState;
   }
 
+  /** See {@link BootstrapSnapshot#removeDataBatches}. Thread-safe. */
+  public void removeBootstrapBatches() throws IOException {
+    BootstrapSnapshot.removeDataBatches(disk, config.metadataDirectory());
+  }
+
   public SnapshotStore getSnapshotStore() {
     return snapshots;
   }

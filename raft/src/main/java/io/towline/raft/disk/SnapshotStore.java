@@ -1,5 +1,6 @@
 package io.towline.raft.disk;
 
+import io.towline.protocol.MalformedInputException;
 import io.towline.protocol.Records;
 import io.towline.protocol.control.ControlRecord;
 import io.towline.protocol.control.ControlRecords;
@@ -11,6 +12,7 @@ import io.towline.raft.core.model.SnapshotFile;
 import io.towline.raft.core.model.VoterHistory;
 import io.towline.storage.disk.Disk;
 import io.towline.storage.disk.DiskFile;
+import io.towline.storage.segment.CorruptLogException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -29,6 +31,8 @@ public final class SnapshotStore implements Closeable {
   /** A download whose next chunk is requested within this time keeps its snapshot. */
   private static final long PIN_MS = 10_000;
 
+  private static final long VERIFICATION_INTERVAL_MS = 10_000;
+
   /** One open snapshot. */
   static final class Entry {
     final SnapshotFile description;
@@ -36,6 +40,7 @@ public final class SnapshotStore implements Closeable {
     final ByteBuffer firstBatch;
     final long lastTimestampMs;
     private volatile long pinnedUntilMs;
+    private volatile long verifiedUntilMs = Long.MIN_VALUE;
 
     private Entry(LogPosition id, DiskFile file) throws IOException {
       this.file = file;
@@ -111,6 +116,25 @@ public final class SnapshotStore implements Closeable {
     entry.pinnedUntilMs = wallClockMs + PIN_MS;
     return entry.file.getRegion(
         position, (int) Math.min(maxBytes, entry.description.sizeBytes() - position));
+  }
+
+  /**
+   * Reads the snapshot {@code id}, unless it was deleted or found intact lately.
+   *
+   * @throws CorruptLogException if it is damaged
+   */
+  public void verifySnapshot(LogPosition id, long monotonicMs) throws IOException {
+    Entry entry = find(id);
+    if (entry == null || monotonicMs < entry.verifiedUntilMs) {
+      return;
+    }
+    Path path = MetadataPaths.getSnapshotPath(partitionDirectory, id);
+    try {
+      SnapshotReader.forEachBatch(disk, path, _ -> {});
+    } catch (MalformedInputException e) {
+      throw new CorruptLogException(path + ": " + e.getMessage());
+    }
+    entry.verifiedUntilMs = monotonicMs + VERIFICATION_INTERVAL_MS;
   }
 
   @Override

@@ -71,6 +71,11 @@ final class PeerConnections {
             });
   }
 
+  boolean isReceivingFetchResponse(int nodeId, Endpoint endpoint, int maxAgeMs) {
+    Peer peer = peers.get(new Key(nodeId, endpoint, OutboundRequest.Lane.FETCH));
+    return peer != null && peer.sender.isReceivingResponse(maxAgeMs);
+  }
+
   void close() {
     peers.values().forEach(peer -> peer.sender.close());
   }

@@ -192,7 +192,7 @@ public final class RaftDriver implements RaftNode {
 
   @Override
   public void resign(int epoch) {
-    raftThread.submit(replica -> replica.resign(epoch));
+    raftThread.resign(epoch);
   }
 
   @Override
@@ -293,6 +293,11 @@ public final class RaftDriver implements RaftNode {
   }
 
   @Override
+  public void removeBootstrapBatches() throws IOException {
+    directory.removeBootstrapBatches();
+  }
+
+  @Override
   public CompletableFuture<Void> upgradeKraftVersion(
       int epoch, short version, boolean validateOnly) {
     if (version != 1) {
@@ -343,6 +348,11 @@ public final class RaftDriver implements RaftNode {
     @Override
     public void sendRequest(OutboundRequest request) {
       peers.send(request);
+    }
+
+    @Override
+    public boolean isReceivingFetchResponse(int nodeId, Endpoint endpoint, int maxAgeMs) {
+      return peers.isReceivingFetchResponse(nodeId, endpoint, maxAgeMs);
     }
 
     @Override

@@ -70,6 +70,11 @@ final class RaftThread implements FanOut.VoterPath {
     submit(current -> current.handleRequest(new ExchangeRequest<>(exchange)));
   }
 
+  @Override
+  public void resign(int epoch) {
+    submit(current -> current.resign(epoch));
+  }
+
   /** Passes an input to the replica. Thread-safe; inputs from one other thread keep their order. */
   void submit(Consumer<QuorumReplica> input) {
     if (eventLoop.inEventLoop() && !isCallingReplica) {

@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import io.towline.network.Exchange;
 import io.towline.network.Futures;
 import io.towline.raft.MonotonicClock;
+import io.towline.storage.segment.CorruptLogException;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
@@ -33,15 +34,24 @@ final class CatchUpLoop {
     int send(int maxBytes) throws IOException;
   }
 
+  /** Reads files. */
+  @FunctionalInterface
+  interface FileTask {
+    void run() throws IOException;
+  }
+
   private record Entry(Exchange<?, ?> exchange, ObserverSession session, Transfer transfer) {}
 
   private final EventLoop eventLoop;
   private final SendBudget budget;
   private final int minRoundBytes;
+  private final DamageResponse damageResponse;
   private final ArrayDeque<Entry> queue = new ArrayDeque<>();
   private boolean isRetryScheduled;
 
-  CatchUpLoop(EventLoop eventLoop, SendBudget budget, int loopCount) {
+  CatchUpLoop(
+      EventLoop eventLoop, SendBudget budget, int loopCount, DamageResponse damageResponse) {
+    this.damageResponse = damageResponse;
     minRoundBytes = MIN_ROUND_BYTES / loopCount;
     this.eventLoop = eventLoop;
     this.budget = budget;
@@ -59,17 +69,29 @@ final class CatchUpLoop {
     });
   }
 
+  void execute(FileTask task) {
+    eventLoop.execute(() -> tryRun(task));
+  }
+
+  private boolean tryRun(FileTask task) {
+    try {
+      task.run();
+      return true;
+    } catch (CorruptLogException e) {
+      damageResponse.handleDamage(e);
+    } catch (IOException e) {
+      LOG.warn("Cannot read the metadata log or a snapshot for another node", e);
+    }
+    return false;
+  }
+
   private void sendQueued() {
     while (!queue.isEmpty() && budget.hasCapacity(MonotonicClock.getMs())) {
       long roundBytes =
           Math.max(minRoundBytes, budget.estimateSentBytes(ROUND_MS, MonotonicClock.getMs()));
       int maxBytes = Math.clamp(roundBytes / queue.size(), MIN_REPLY_BYTES, MAX_REPLY_BYTES);
       Entry entry = queue.remove();
-      try {
-        sendReply(entry, maxBytes);
-      } catch (IOException e) {
-        LOG.warn(
-            "Cannot read the metadata log or a snapshot for {}", entry.exchange.clientAddress(), e);
+      if (!tryRun(() -> sendReply(entry, maxBytes))) {
         entry.exchange.closeConnection();
       }
     }

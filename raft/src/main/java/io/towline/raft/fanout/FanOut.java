@@ -46,6 +46,9 @@ public final class FanOut {
 
     /** Passes a request to the consensus core. Thread-safe. */
     void submitRequest(Exchange<?, ?> exchange);
+
+    /** Gives up the leadership of {@code epoch}. Thread-safe. */
+    void resign(int epoch);
   }
 
   private final boolean isStrict;
@@ -55,6 +58,7 @@ public final class FanOut {
   private final MetadataDirectory directory;
   private final ObserverRegistry registry;
   private final FetchResponder responder;
+  private final DamageResponse damageResponse;
   private final List<ObserverLoop> loops = new ArrayList<>();
   private final ObserverSessions sessions;
   private final List<CatchUpLoop> catchUpLoops = new ArrayList<>();
@@ -82,6 +86,7 @@ public final class FanOut {
     this.voterPath = voterPath;
     this.directory = directory;
     this.registry = registry;
+    damageResponse = new DamageResponse(() -> view, voterPath, snapshotRequester);
     long inFlightBytes = config.get(QuorumSettings.OBSERVER_IN_FLIGHT_BYTES);
     int replyRate = config.get(QuorumSettings.OBSERVER_REPLY_RATE);
     responder =
@@ -107,7 +112,8 @@ public final class FanOut {
           new CatchUpLoop(
               catchUpEventLoops.next(),
               new SendBudget(inFlightBytes / CATCH_UP_BUDGET_DIVISOR / threadCount, replyRate),
-              threadCount));
+              threadCount,
+              damageResponse));
       loops.add(
           new ObserverLoop(
               eventLoops.next(),
@@ -207,6 +213,10 @@ public final class FanOut {
   public void handleFetchSnapshot(Exchange<FetchSnapshotRequest, FetchSnapshotResponse> exchange) {
     // A voter's download counts for check-quorum.
     if (view.voterSet().find(exchange.request().replicaId()) != null) {
+      FetchSnapshotRequest request = exchange.request();
+      if (snapshotPolicy.findError(view, request, exchange.listenerName()) == null) {
+        catchUpLoops.getFirst().execute(() -> verifySnapshot(request));
+      }
       handOverToVoterPath(exchange);
       return;
     }
@@ -241,6 +251,7 @@ public final class FanOut {
       exchange.sendResponse(error);
       return 0;
     }
+    verifySnapshot(request);
     Records chunk =
         directory
             .getSnapshotStore()
@@ -252,5 +263,13 @@ public final class FanOut {
     exchange.sendResponse(
         snapshotPolicy.buildResponse(current, request, exchange.listenerName(), chunk));
     return chunk.sizeBytes();
+  }
+
+  private void verifySnapshot(FetchSnapshotRequest request) throws IOException {
+    if (SnapshotPolicy.getPartition(request).position() == 0) {
+      directory
+          .getSnapshotStore()
+          .verifySnapshot(SnapshotPolicy.getSnapshotId(request), MonotonicClock.getMs());
+    }
   }
 }

@@ -262,6 +262,33 @@ class ReplicationTest {
         .hasMessageContaining("truncationOffset=1 < committedOffset=2");
   }
 
+  @Test
+  void haltsInsteadOfLoadingSnapshotFromAfterForcedRecovery() {
+    ScriptedReplica follower = startFollower();
+    follower.answerFetch(partition -> partition.setHighWatermark(2));
+
+    assertThatThrownBy(() ->
+            follower.answerFetch(
+                partition -> partition.setSnapshotId(new FetchResponse.SnapshotId(9, 2001))))
+        .hasMessageContaining("towline quorum recover");
+  }
+
+  @Test
+  void suspectsNoLeaderWhileItsResponseIsArriving() {
+    ScriptedReplica follower = startFollower();
+    // The second empty response selects the suspicion timeout of 500 ms.
+    follower.answerFetch(partition -> partition.setHighWatermark(2));
+    follower.answerFetch(partition -> partition.setHighWatermark(2));
+
+    follower.setReceivingResponse(true);
+    follower.runFor(1500);
+    assertThat(follower.getView().hasLeaderContact()).isTrue();
+
+    follower.setReceivingResponse(false);
+    follower.poll();
+    assertThat(follower.getView().hasLeaderContact()).isFalse();
+  }
+
   /** bitnami/charts#20403. */
   @Test
   void leaderIgnoresElectionOfNodeOutsideStaticVoterSet() {

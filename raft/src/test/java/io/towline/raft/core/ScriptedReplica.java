@@ -25,6 +25,7 @@ import io.towline.raft.core.io.OutboundRequest;
 import io.towline.raft.core.io.RaftEffects;
 import io.towline.raft.core.io.StoredState;
 import io.towline.raft.core.model.ElectionState;
+import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.LogTail;
 import io.towline.raft.core.model.LogView;
 import io.towline.raft.core.model.QuorumView;
@@ -59,6 +60,7 @@ public final class ScriptedReplica implements RaftEffects, RaftListener {
   private QuorumView view;
   private long reportedHighWatermark = -1;
   private long nowMs;
+  private boolean isReceivingResponse;
   private long wallClockMs;
 
   /** Starts a node whose witness is current and whose peers refuse the start-up check. */
@@ -224,6 +226,15 @@ public final class ScriptedReplica implements RaftEffects, RaftListener {
   @Override
   public void sendRequest(OutboundRequest request) {
     sentRequests.add(request);
+  }
+
+  public void setReceivingResponse(boolean isReceivingResponse) {
+    this.isReceivingResponse = isReceivingResponse;
+  }
+
+  @Override
+  public boolean isReceivingFetchResponse(int nodeId, Endpoint endpoint, int maxAgeMs) {
+    return isReceivingResponse;
   }
 
   @Override

@@ -22,8 +22,10 @@ import io.towline.raft.disk.BootstrapSnapshot;
 import io.towline.raft.disk.MetadataPaths;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -281,6 +283,64 @@ class RaftDriverTest {
 
     assertThat(response.topics().getFirst().partitions().getFirst().errorCode())
         .isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER.code());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void newBrokerCatchesUpAlthoughAFileOfTheLeaderIsDamaged(boolean isSnapshot) throws IOException {
+    quorum.overrides.put("towline.quorum.tail.bytes", "0");
+    quorum.startControllers();
+    quorum.commitValues("x".repeat(10_000));
+    quorum.waitUntilAllHaveCommittedValues();
+    quorum.commitValues("second");
+    quorum.commitValues("third");
+    quorum.waitUntilAllHaveCommittedValues();
+    TestNode leader = quorum.waitForLeader();
+    Path directory = MetadataPaths.getPartitionDirectory(quorum.getDirectory(leader.id));
+    Path path =
+        isSnapshot
+            ? MetadataPaths.getSnapshotPath(directory, leader.writeSnapshot(quorum.committedValues))
+            : directory.resolve("00000000000000000000.log");
+    try (var file = FileChannel.open(path, StandardOpenOption.WRITE)) {
+      file.write(ByteBuffer.allocate(1), 5000);
+    }
+
+    TestNode broker = quorum.start(10);
+
+    waitUntil(
+        "the broker has every value", () -> broker.getValues().equals(quorum.committedValues));
+  }
+
+  @Test
+  void reportsSnapshotAtTheLogEndAsCurrent() throws IOException {
+    quorum.startControllers();
+    TestNode broker = quorum.start(10);
+    quorum.commitValues("first");
+    quorum.waitUntilAllHaveCommittedValues();
+    LogPosition snapshotId = broker.writeSnapshot(quorum.committedValues);
+    quorum.stop(10);
+
+    TestNode restarted = quorum.start(10);
+
+    // An election on a busy machine appends a record, whose delivery ends the catch-up instead.
+    waitUntil(
+        "the snapshot is current",
+        () ->
+            restarted.isSnapshotCurrent
+                || !restarted.driver.getStatus().logEnd().equals(snapshotId));
+  }
+
+  @Test
+  void staticVoterThatWasFormattedToJoinKeepsKraftVersion() throws IOException {
+    for (int id = 1; id <= TestQuorum.CONTROLLER_COUNT; id++) {
+      BootstrapSnapshot.write(
+          quorum.getDirectory(id), true, List.of(), TestBatches.buildBatch(0, 0, "bootstrap"));
+    }
+
+    quorum.startControllers();
+    quorum.commitValues("first");
+
+    assertThat(quorum.waitForLeader().driver.getStatus().kraftVersion()).isZero();
   }
 
   @Test

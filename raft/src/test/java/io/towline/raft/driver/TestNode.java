@@ -35,6 +35,7 @@ final class TestNode implements RaftListener, AutoCloseable {
   private int snapshotChunkCount;
   volatile int ledEpoch = -1;
   volatile boolean isSnapshotRequested;
+  volatile boolean isSnapshotCurrent;
 
   TestNode(Config config, MetaProperties identity, Disk disk) throws IOException {
     id = identity.nodeId();
@@ -80,6 +81,11 @@ final class TestNode implements RaftListener, AutoCloseable {
   @Override
   public void handleLeaderChange(int leaderId, int epoch) {
     ledEpoch = leaderId == id ? epoch : -1;
+  }
+
+  @Override
+  public void handleCurrentSnapshot() {
+    isSnapshotCurrent = true;
   }
 
   @Override

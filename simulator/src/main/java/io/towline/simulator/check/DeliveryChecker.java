@@ -60,6 +60,11 @@ public final class DeliveryChecker implements RaftListener {
   }
 
   @Override
+  public void handleCurrentSnapshot() {
+    application.handleCurrentSnapshot();
+  }
+
+  @Override
   public void handleLeaderChange(int leaderId, int epoch) {
     if (leaderId == nodeId && deliveredEpoch != epoch) {
       throw new SafetyViolation(

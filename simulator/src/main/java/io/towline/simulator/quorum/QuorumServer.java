@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Receives the requests of one process, and checks the promises that its responses make. */
 public final class QuorumServer implements SimulatedProcess.Server {
@@ -39,6 +40,7 @@ public final class QuorumServer implements SimulatedProcess.Server {
   private final Consumer<Consumer<QuorumReplica>> replicaInputs;
   private final Map<Class<?>, Consumer<Call>> applicationHandlers = new HashMap<>();
   private final List<Runnable> pendingChecks = new ArrayList<>();
+  private Predicate<Request<?>> isUnsupported = _ -> false;
 
   QuorumServer(
       QuorumCluster cluster, QuorumNode node, Consumer<Consumer<QuorumReplica>> replicaInputs) {
@@ -53,8 +55,16 @@ public final class QuorumServer implements SimulatedProcess.Server {
     applicationHandlers.put(requestType, handler);
   }
 
+  /** Makes this process lack the version of each request that satisfies {@code isUnsupported}. */
+  public void setUnsupportedRequests(Predicate<Request<?>> isUnsupported) {
+    this.isUnsupported = isUnsupported;
+  }
+
   @Override
   public short negotiateVersion(Request<?> request) {
+    if (isUnsupported.test(request)) {
+      return -1;
+    }
     if (node.getImplementation() == Implementation.STOCK_3_9) {
       if (request instanceof VoteRequest vote && getPartition(vote).preVote()) {
         return -1;

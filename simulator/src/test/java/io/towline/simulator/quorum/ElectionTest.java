@@ -318,6 +318,18 @@ class ElectionTest {
     quorum.commitRecord();
   }
 
+  @Test
+  void stoppingLeaderLearnsTheOutcomeOfItsLastAppends() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(3));
+    ReplicaHost stopping = quorum.getLeader().getHost();
+    long epochEndOffset = quorum.commitRecord();
+
+    stopping.submit(QuorumReplica::beginShutdown);
+    quorum.waitUntil(() -> !stopping.getProcess().isAlive());
+
+    assertThat(stopping.getDeliveredOffset()).isGreaterThan(epochEndOffset);
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {-3_600_000, 3_600_000})
   void wallClockJumpCausesNoElection(long deltaMs) {

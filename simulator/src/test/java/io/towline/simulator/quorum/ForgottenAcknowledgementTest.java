@@ -24,7 +24,7 @@ public class ForgottenAcknowledgementTest {
     @Override
     public String get() {
       try {
-        new ForgottenAcknowledgementTest().recordSurvivesPowerLossOnLeaderThatHadNotSyncedIt();
+        cutPowerOfLeaderBeforeItsSync();
         return "";
       } catch (SafetyViolation e) {
         return e.getMessage();
@@ -34,6 +34,10 @@ public class ForgottenAcknowledgementTest {
 
   @Test
   void recordSurvivesPowerLossOnLeaderThatHadNotSyncedIt() {
+    cutPowerOfLeaderBeforeItsSync();
+  }
+
+  private static void cutPowerOfLeaderBeforeItsSync() {
     var quorum = new ScriptedQuorum(ClusterSpec.create(3));
     quorum.runFor(SUSPICION_MS);
     QuorumNode leader = quorum.getLeader();

@@ -7,6 +7,7 @@ import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.message.quorum.DescribeQuorumRequest;
 import io.towline.protocol.message.quorum.DescribeQuorumResponse;
+import io.towline.protocol.message.quorum.EndQuorumEpochResponse;
 import io.towline.raft.core.model.RecoveryPhase;
 import io.towline.raft.core.wire.QuorumRequests;
 import java.util.List;
@@ -60,6 +61,34 @@ class VoterAddressTest {
 
     quorum.cluster.getNode(1).forceRecovery(1, quorum.cluster.getNodes());
     quorum.cluster.startAll();
+
+    quorum.waitForConvergence();
+  }
+
+  @Test
+  void restartedBrokerReplacesOutdatedAddressOfItsLeader() {
+    var quorum =
+        new ScriptedQuorum(
+            ClusterSpec.create(3)
+                .withDynamicVoters(0, false)
+                .withObservers(List.of(Implementation.TOWLINE)));
+    QuorumNode moved = quorum.getFollowers().getFirst();
+    QuorumNode broker = quorum.cluster.getNode(4);
+    // A broker writes its log once a minute.
+    quorum.runFor(61_000);
+    moved.kill();
+    moved.changeAddress();
+    moved.start();
+    quorum.runFor(3000);
+    quorum.call(
+        quorum.getLeader(),
+        AdminRequests.buildTransfer(quorum.getEpoch(), moved.getId()),
+        EndQuorumEpochResponse.class);
+    quorum.runFor(1000);
+    assertThat(broker.getView().leaderId()).isEqualTo(moved.getId());
+
+    broker.kill();
+    broker.start();
 
     quorum.waitForConvergence();
   }

@@ -208,6 +208,24 @@ class VoterChangeTest {
     assertThat(getVoterIds(quorum)).containsExactly(1, 2, 3);
   }
 
+  @Test
+  void joinsUnderLeaderThatHasOnlyTheFirstVersionOfAddRaftVoter() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(3).withDynamicVoters(0, true));
+    QuorumNode replaced = quorum.getFollowers().getFirst();
+    quorum
+        .getLeader()
+        .getHost()
+        .getServer()
+        .setUnsupportedRequests(request ->
+            request instanceof AddRaftVoterRequest addition && !addition.ackWhenCommitted());
+
+    replaced.reformat(true);
+    replaced.start();
+    quorum.runFor(10_000);
+
+    assertThat(quorum.getLeader().getView().voterSet().contains(replaced.getKey())).isTrue();
+  }
+
   /** KAFKA-19850. */
   @Test
   void removedVoterDoesNotJoinAgainUntilItRestarts() {

@@ -35,16 +35,17 @@ public final class Resignation {
   }
 
   /**
-   * Returns whether the process may stop. A former leader stays to vote for its successor and to
-   * redirect its observers, unless too few voters are left to elect one.
+   * Returns whether the process may stop. A former leader stays to vote for its successor, to
+   * redirect its observers and to learn which of its last appends have committed, unless too few
+   * voters are left to elect one.
    */
-  public boolean isShutdownComplete() {
+  public boolean isShutdownComplete(long deliveredOffset) {
     if (!replica.isShuttingDown() || replica.getRole() instanceof Leader) {
       return false;
     }
     VoterSet voterSet = context.getVoterSet();
     return !isAwaitingSuccessor
-        || replica.isLeaderAvailable()
+        || (replica.getView().isCaughtUp() && deliveredOffset >= context.log().getHighWatermark())
         || context.clock().getNowMs() >= shutdownDeadlineMs
         || (replica.getRole() instanceof Role.Resigned resigned
             && voterSet.size() - resigned.unreachableIds().size() < voterSet.getMajoritySize());

@@ -7,6 +7,7 @@ import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.message.quorum.FetchSnapshotResponse;
 import io.towline.raft.LogPosition;
 import io.towline.raft.core.io.OutboundRequest;
+import io.towline.raft.core.io.RaftEffects;
 import io.towline.raft.core.log.CommitDelivery;
 import io.towline.raft.core.log.ReplicaLog;
 import io.towline.raft.core.model.LogView;
@@ -37,12 +38,15 @@ public final class Fetcher {
   private final ReplicaContext context;
   private final Replica replica;
   private final ReplicaLog log;
+  private final RaftEffects effects;
   private final CommitDelivery delivery;
   private final SnapshotDownload download;
   private @Nullable Follower lastFollower;
   private long lastObserverFetchMs = Long.MAX_VALUE;
 
-  public Fetcher(ReplicaContext context, Replica replica, CommitDelivery delivery) {
+  public Fetcher(
+      ReplicaContext context, Replica replica, CommitDelivery delivery, RaftEffects effects) {
+    this.effects = effects;
     this.context = context;
     this.replica = replica;
     this.delivery = delivery;
@@ -70,9 +74,21 @@ public final class Fetcher {
     }
     int timeoutMs = getSilenceTimeoutMs(follower);
     if (!follower.isLeaderSuspected()
-        && context.clock().hasExpired(follower.getSilenceDeadlineMs(timeoutMs))) {
+        && context.clock().hasExpired(follower.getSilenceDeadlineMs(timeoutMs))
+        && !isResponseInTransit(follower, timeoutMs)) {
       replica.suspectLeader(follower, "no response for " + timeoutMs + " ms");
     }
+  }
+
+  /**
+   * A large response on a slow link gets the whole fetch timeout, as long as bytes keep arriving.
+   */
+  private boolean isResponseInTransit(Follower follower, int silenceTimeoutMs) {
+    return effects.isReceivingFetchResponse(
+            follower.getLeaderId(), context.getLeaderEndpoint(follower), silenceTimeoutMs)
+        && !context
+            .clock()
+            .hasExpired(follower.getSilenceDeadlineMs(context.config().timeouts().fetchMs()));
   }
 
   private boolean canFetch() {

@@ -1,6 +1,7 @@
 package io.towline.raft.core.io;
 
 import io.towline.raft.Handovers;
+import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.QuorumView;
 
 /**
@@ -11,6 +12,11 @@ import io.towline.raft.core.model.QuorumView;
  */
 public interface RaftEffects {
   void sendRequest(OutboundRequest request);
+
+  /** Returns whether part of a response on the FETCH lane has arrived within {@code maxAgeMs}. */
+  default boolean isReceivingFetchResponse(int nodeId, Endpoint endpoint, int maxAgeMs) {
+    return false;
+  }
 
   /** Queues {@code task} for {@link DiskWorker#execute}, in call order. */
   void submitDiskTask(DiskTask task);

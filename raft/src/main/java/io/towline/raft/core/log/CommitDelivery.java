@@ -25,6 +25,9 @@ public final class CommitDelivery {
   private boolean isReading;
   private boolean isDownloading;
 
+  /** Whether the last delivery ended a snapshot that has not been reported as current. */
+  private boolean isAtSnapshotEnd;
+
   /** Counts downloads, so that a read that one has overtaken is discarded. */
   private int generation;
 
@@ -73,6 +76,10 @@ public final class CommitDelivery {
       } else if (nextOffset < log.getCommittedOffset()) {
         readLog();
       } else {
+        if (isAtSnapshotEnd && catchUpOffset >= 0 && nextOffset >= catchUpOffset) {
+          isAtSnapshotEnd = false;
+          listener.handleCurrentSnapshot();
+        }
         return;
       }
     }
@@ -108,6 +115,7 @@ public final class CommitDelivery {
           // An empty read means that retention has overtaken the listener.
           if (batches.hasRemaining()) {
             nextOffset = RecordBatch.split(batches).getLast().endOffset();
+            isAtSnapshotEnd = false;
             listener.handleCommit(batches, Math.max(log.getCommittedOffset(), catchUpOffset));
           } else if (nextOffset >= log.getView().startOffset()) {
             throw new IllegalStateException("The log lacks committed offset " + nextOffset);
@@ -148,6 +156,7 @@ public final class CommitDelivery {
     if (isLast) {
       nextOffset = id.endOffset();
     }
+    isAtSnapshotEnd = isLast;
     listener.handleSnapshotChunk(id, batches, isFirst, isLast);
   }
 

@@ -44,7 +44,8 @@ public final class VoterRecords {
         voterSet = toVoterSet(votersRecord);
       }
     }
-    if (voterSet == null && kraftVersion == history.kraftVersion()) {
+    // A bootstrap snapshot without voters says nothing about the quorum that its node joins.
+    if (voterSet == null && (kraftVersion == history.kraftVersion() || batch.leaderEpoch() == 0)) {
       return history;
     }
     return new VoterHistory(

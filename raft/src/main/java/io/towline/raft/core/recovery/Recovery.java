@@ -1,6 +1,5 @@
 package io.towline.raft.core.recovery;
 
-import io.towline.network.VoterAddresses;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.quorum.VoteRequest;
 import io.towline.raft.core.io.DiskTask;
@@ -19,7 +18,6 @@ import io.towline.raft.core.state.Replica;
 import io.towline.raft.core.state.ReplicaContext;
 import io.towline.raft.core.wire.LeaderHint;
 import io.towline.raft.core.wire.QuorumRequests;
-import java.net.InetSocketAddress;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -82,7 +80,9 @@ public final class Recovery {
   public void recordSenderAddress(FetchRequest request) {
     SurveyScope scope = findScope();
     Endpoint endpoint = scope == null ? null : context.requests().readSenderAddress(request);
- if (scope != null && endpoint != null) { scope.recordEndpoint(endpoint); }
+    if (scope != null && endpoint != null) {
+      scope.recordEndpoint(endpoint);
+    }
   }
 
   public void poll() {

@@ -225,7 +225,10 @@ public final class Replica {
       }
     } else if (follower == null) {
       becomeFollower(hint.epoch(), leaderId, endpoints);
-    } else if (endpoints.size() > follower.getLeaderEndpoints().size()) {
+    } else if (endpoints.size() > follower.getLeaderEndpoints().size()
+        || (follower.isLeaderSuspected()
+            && !hint.endpoints().isEmpty()
+            && !follower.getLeaderEndpoints().containsAll(endpoints))) {
       follower.setLeaderEndpoints(endpoints);
     }
   }

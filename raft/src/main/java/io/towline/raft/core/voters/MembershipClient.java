@@ -13,18 +13,29 @@ import io.towline.raft.core.io.OutboundRequest;
 import io.towline.raft.core.model.RaftConfig;
 import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.runtime.RequestTracker;
+import io.towline.raft.core.runtime.WarningTimer;
 import io.towline.raft.core.state.Follower;
 import io.towline.raft.core.state.Replica;
 import io.towline.raft.core.state.ReplicaContext;
 import io.towline.raft.core.wire.Listeners;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Asks the leader to update, or with auto-join to add, the local node's entry in the voter set. */
 public final class MembershipClient {
+  private static final Logger LOG = LoggerFactory.getLogger(MembershipClient.class);
+
   private final ReplicaContext context;
   private final RaftConfig config;
   private final Replica replica;
   private final RequestTracker requests;
+  private final WarningTimer warningTimer = new WarningTimer();
+
+  /**
+   * The last epoch whose leader has only version 0 of AddRaftVoter, which answers at the commit.
+   */
+  private int oldLeaderEpoch = -1;
 
   /** The last epoch whose static leader has this node's report, or cannot take one. */
   private int reportedEpoch = -1;
@@ -105,8 +116,17 @@ public final class MembershipClient {
               config.localId(),
               config.localKey().directoryId(),
               Listeners.toListeners(config.localEndpoints()),
-              /* ackWhenCommitted= */ false);
-      send(follower, request, AddRaftVoterResponse.class, _ -> {});
+              /* ackWhenCommitted= */ oldLeaderEpoch == replica.getEpoch());
+      send(follower, request, AddRaftVoterResponse.class, this::reportRefusal);
+    }
+  }
+
+  private void reportRefusal(AddRaftVoterResponse response) {
+    if (response.errorCode() != ErrorCode.NONE.code() && warningTimer.tryAcquire(context.clock())) {
+      LOG.warn(
+          "The leader has not added this node to the voters: {}: {}",
+          ErrorCode.forCode(response.errorCode()),
+          response.errorMessage());
     }
   }
 
@@ -114,6 +134,7 @@ public final class MembershipClient {
   private <R extends Response> void send(
       Follower follower, Request<R> request, Class<R> responseType, Consumer<R> onResponse) {
     int leaderId = follower.getLeaderId();
+    int epoch = replica.getEpoch();
     int periodMs = config.timeouts().fetchMs();
     requests.send(
         leaderId,
@@ -124,6 +145,11 @@ public final class MembershipClient {
           requests.delayNextRequest(leaderId, periodMs);
           onResponse.accept(response);
         },
-        _ -> requests.delayNextRequest(leaderId, periodMs));
+        failure -> {
+          requests.delayNextRequest(leaderId, periodMs);
+          if (failure == OutboundRequest.Failure.UNSUPPORTED_VERSION) {
+            oldLeaderEpoch = epoch;
+          }
+        });
   }
 }

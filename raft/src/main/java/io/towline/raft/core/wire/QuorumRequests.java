@@ -1,8 +1,5 @@
 package io.towline.raft.core.wire;
 
-import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
-import java.util.regex.Matcher;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.quorum.BeginQuorumEpochRequest;
@@ -16,6 +13,9 @@ import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.RaftConfig;
 import io.towline.raft.core.model.ReplicaKey;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Builds the requests of one replica, with the field values that stock sends. */
 public final class QuorumRequests {
@@ -40,9 +40,10 @@ public final class QuorumRequests {
                   MetadataPartition.TOPIC_NAME,
                   List.of(new DescribeQuorumRequest.Partition(MetadataPartition.INDEX)))));
 
-  private static final Pattern SENDER_ADDRESS = Pattern.compile("([\\w.:%-]{1,255}):(\\d{1,5})"); private static final int MAX_PORT = 65_535;
+  private static final Pattern SENDER_ADDRESS = Pattern.compile("([\\w.:%-]{1,255}):(\\d{1,5})");
+  private static final int MAX_PORT = 65_535;
 
-private final RaftConfig config;
+  private final RaftConfig config;
 
   public QuorumRequests(RaftConfig config) {
     this.config = config;
@@ -124,12 +125,21 @@ private final RaftConfig config;
     return buildFetch(ANONYMOUS, 0, LogPosition.ORIGIN, -1, 0, HealthReport.NONE, address);
   }
 
-  /** Returns the address in a request from {@link #buildProbeWithAddress} of this cluster, or null. */
-public @Nullable Endpoint readSenderAddress(FetchRequest request) { Matcher address = SENDER_ADDRESS.matcher(request.rackId());
- int port = address.matches() && config.clusterId().equals(request.clusterId()) ? Integer.parseInt(address.group(2)) : 0;
- return port > 0 && port <= MAX_PORT ? new Endpoint(config.listenerName(), address.group(1), port) : null; }
+  /**
+   * Returns the address in a request from {@link #buildProbeWithAddress} of this cluster, or null.
+   */
+  public @Nullable Endpoint readSenderAddress(FetchRequest request) {
+    Matcher address = SENDER_ADDRESS.matcher(request.rackId());
+    int port =
+        address.matches() && config.clusterId().equals(request.clusterId())
+            ? Integer.parseInt(address.group(2))
+            : 0;
+    return port > 0 && port <= MAX_PORT
+        ? new Endpoint(config.listenerName(), address.group(1), port)
+        : null;
+  }
 
-/** Returns a probe that names its sender. Epoch 0 has no leader, so it acknowledges nothing. */
+  /** Returns a probe that names its sender. Epoch 0 has no leader, so it acknowledges nothing. */
   public FetchRequest buildHealthProbe(HealthReport report) {
     return buildFetch(config.localKey(), 0, LogPosition.ORIGIN, -1, 0, report, "");
   }
