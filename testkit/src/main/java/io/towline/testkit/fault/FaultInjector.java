@@ -5,7 +5,6 @@ import io.towline.testkit.Node;
 import io.towline.testkit.Waits;
 import io.towline.testkit.fault.ProxyNetwork.Impairment;
 import io.towline.testkit.fault.ProxyNetwork.Link;
-import io.towline.testkit.history.Event.Exit;
 import io.towline.testkit.history.Event.Fault;
 import io.towline.testkit.history.HistoryWriter;
 import java.io.IOException;
@@ -18,7 +17,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
-import java.util.function.Consumer;
 
 /** Applies one fault at a time to the nodes of one role, and undoes it. */
 final class FaultInjector {
@@ -114,7 +112,7 @@ final class FaultInjector {
     peers.remove(faultedNode);
     switch (kind) {
       case KILL, KILL_ALL, TERMINATE -> {
-        stopNodes(faultedNodes, kind == FaultKind.TERMINATE ? Node::terminate : Node::kill);
+        control.stopNodes(faultedNodes, kind == FaultKind.TERMINATE ? Node::terminate : Node::kill);
         Waits.sleep(duration.dividedBy(2));
         control.startNodes(faultedNodes);
       }
@@ -172,11 +170,6 @@ final class FaultInjector {
     }
   }
 
-  private void stopNodes(List<Node> stoppedNodes, Consumer<Node> stop) throws IOException {
-    control.stopNodes(stoppedNodes, stop);
-    stoppedNodes.forEach(node -> history.append(new Exit(node.getId(), history.getTimeMicros())));
-  }
-
   private void flapNode(Node node) throws IOException {
     FaultKind kind = FLAPPING_KINDS.get(random.nextInt(FLAPPING_KINDS.size()));
     for (int index = 0; index < FLAP_COUNT; index++) {
@@ -191,7 +184,7 @@ final class FaultInjector {
     var impairment = new Impairment(links, Optional.empty());
     control.network().addImpairment(impairment);
     Waits.sleep(RESPONSE_HOLD);
-    stopNodes(List.of(leader), Node::kill);
+    control.stopNodes(List.of(leader), Node::kill);
     control.network().discardHeldBytes(impairment);
     control.startNodes(List.of(leader));
   }

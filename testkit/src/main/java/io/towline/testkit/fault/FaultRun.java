@@ -107,7 +107,8 @@ public record FaultRun(
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
           schedule
               .createTasks(
-                  new NodeControl(cluster, network, recorder.listReplicatedTopics()), history)
+                  new NodeControl(cluster, network, recorder.listReplicatedTopics(), history),
+                  history)
               .forEach(task -> executor.execute(() -> runTask(task, history)));
         }
         recorder.finishRecording();

@@ -5,6 +5,8 @@ import io.towline.testkit.Node;
 import io.towline.testkit.Waits;
 import io.towline.testkit.WireConnection;
 import io.towline.testkit.history.DataTopic;
+import io.towline.testkit.history.Event.Exit;
+import io.towline.testkit.history.HistoryWriter;
 import java.io.IOException;
 import java.net.URI;
 import java.util.List;
@@ -14,12 +16,14 @@ import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.common.TopicPartitionInfo;
 
 /** Stops and starts nodes together with their proxies, and queries their state. */
-record NodeControl(Cluster cluster, ProxyNetwork network, List<String> replicatedTopics) {
+record NodeControl(
+    Cluster cluster, ProxyNetwork network, List<String> replicatedTopics, HistoryWriter history) {
   private static final int QUERY_TIMEOUT_MS = 4000;
 
   void stopNodes(List<Node> nodes, Consumer<Node> stop) throws IOException {
     for (Node node : nodes) {
       stop.accept(node);
+      history.append(new Exit(node.getId(), history.getTimeMicros()));
       network.closeListeners(node);
     }
   }
