@@ -7,6 +7,8 @@
 - **Fix.** Such a batch gets OUT_OF_ORDER_SEQUENCE_NUMBER, as on stock, if it has a later timestamp than all that its producer wrote. That
   misses records with old event times. A restart begins at sequence 0, so the entry also keeps a checksum of that batch's records and base
   timestamp, and a batch at 0 must match it. Removing the late retry altogether would store records twice after an election.
+  An independent test of the fix showed that a broker's compression changes those bytes. Where that can have happened, only the base
+  timestamp and the record count are compared.
 - **Test.** `RestartedSequenceTest`. `LateRetryTest` gave its retries new timestamps, which made them the new records of this bug; they now repeat theirs.
 - **Cost.** 8 bytes of heap and 51 bytes of snapshot for each producer and partition, and one checksum for each producer epoch. The checksum
   is the first value of row -3 of the producer state, which earlier releases ignore.

@@ -85,7 +85,7 @@ public final class LeaderRole {
     long nowMs = broker.getScheduler().getNowMs();
     ProducerStates producers = getProducers();
     producers.requireKnownSequences(batch, getLog(), broker.getDiskExecutor());
-    AppendResult result = producers.validateBatch(batch);
+    AppendResult result = producers.validateBatch(batch, replica.getPolicy().compression() != null);
     if (result == null) {
       validateTransaction(batch, guard);
       if (producers.lacksPredecessor(batch)) {
@@ -98,6 +98,16 @@ public final class LeaderRole {
     }
     // A retry waits for the log end too, which keeps the waiters in order of offset.
     acknowledgeAtLogEnd(request, nowMs);
+    return result;
+  }
+
+  /** See {@link PartitionReplica#confirmRetry}. */
+  @Nullable AppendResult confirmRetry(RecordBatch received, AppendRequest request) {
+    AppendResult result = getProducers().findDuplicate(received);
+    if (result != null) {
+      requireMinIsr(request);
+      acknowledgeAtLogEnd(request, broker.getScheduler().getNowMs());
+    }
     return result;
   }
 

@@ -275,6 +275,14 @@ public final class PartitionReplica {
   }
 
   /**
+   * Acknowledges {@code received} if it is a retry. Otherwise returns null, and appends nothing.
+   */
+  public synchronized @Nullable AppendResult confirmRetry(
+      RecordBatch received, AppendRequest request) {
+    return requireLeadership(request.expectedLeaderEpoch()).confirmRetry(received, request);
+  }
+
+  /**
    * Returns null if the producer's transaction is open in this partition. Otherwise the caller
    * verifies it with the coordinator, and passes the result to {@code append}.
    *

@@ -7,9 +7,7 @@ import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.batch.EmptyBatches;
 import io.towline.storage.batch.SequenceRun;
 import io.towline.storage.stock.StockProducers;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,8 +32,6 @@ final class ProducerEntry {
   /** The object, the header of its array, and its share of a hash table that may be half empty. */
   private static final int FIXED_BYTES = 144;
 
-  static final int NO_FINGERPRINT = 0;
-
   private final short epoch;
   private int nextSequence;
 
@@ -43,7 +39,7 @@ final class ProducerEntry {
   private int writtenCount;
 
   /** Identifies the batch with sequence 0, which is where a client restarts its sequences. */
-  private int firstBatchFingerprint = NO_FINGERPRINT;
+  private long firstBatchFingerprint = BatchFingerprints.UNKNOWN;
 
   private long updateTimeMs;
   private long maxTimestamp = Long.MIN_VALUE;
@@ -61,7 +57,7 @@ final class ProducerEntry {
     this.epoch = epoch;
   }
 
-  static ProducerEntry read(WireReader reader, long maxTimestamp, int firstBatchFingerprint) {
+  static ProducerEntry read(WireReader reader, long maxTimestamp, long firstBatchFingerprint) {
     var entry = new ProducerEntry(reader.readShort());
     entry.firstBatchFingerprint = firstBatchFingerprint;
     entry.nextSequence = reader.readInt();
@@ -152,7 +148,7 @@ final class ProducerEntry {
     return maxTimestamp;
   }
 
-  int getFirstBatchFingerprint() {
+  long getFirstBatchFingerprint() {
     return firstBatchFingerprint;
   }
 
@@ -195,7 +191,7 @@ final class ProducerEntry {
   }
 
   /** Returns the outcome of an earlier append of {@code batch}, or null if it is not a retry. */
-  @Nullable AppendResult findDuplicate(RecordBatch batch) {
+  @Nullable AppendResult findDuplicate(RecordBatch batch, boolean mayBeRecompressed) {
     long sequences = packSequences(batch);
     for (int index = 0; index < batches.length; index += STRIDE) {
       if (batches[index] == sequences) {
@@ -208,7 +204,7 @@ final class ProducerEntry {
     int distance = countSequencesSince(batch.baseSequence());
     return distance <= writtenCount
             && distance - batch.lastOffsetDelta() > countSequencesSince(oldestCached)
-            && !hasNewRecords(batch)
+            && !hasNewRecords(batch, mayBeRecompressed)
         ? AppendResult.FORGOTTEN
         : null;
   }
@@ -228,7 +224,7 @@ final class ProducerEntry {
     if (earlier.epoch == epoch && distance <= writtenCount) {
       writtenCount = Math.clamp(distance + earlier.writtenCount, writtenCount, MAX_WRITTEN_COUNT);
       maxTimestamp = Math.max(maxTimestamp, earlier.maxTimestamp);
-      if (firstBatchFingerprint == NO_FINGERPRINT) {
+      if (firstBatchFingerprint == BatchFingerprints.UNKNOWN) {
         firstBatchFingerprint = earlier.firstBatchFingerprint;
       }
     }
@@ -250,7 +246,7 @@ final class ProducerEntry {
       return;
     }
     if (batch.baseSequence() == 0) {
-      firstBatchFingerprint = computeFingerprint(batch);
+      firstBatchFingerprint = BatchFingerprints.computeFingerprint(batch);
     }
     if (batch.baseSequence() != nextSequence) {
       // findDuplicate relies on the cached batches' being consecutive.
@@ -301,24 +297,11 @@ final class ProducerEntry {
   }
 
   /** Whether {@code batch} cannot be one that was written, whatever its sequences are. */
-  private boolean hasNewRecords(RecordBatch batch) {
+  boolean hasNewRecords(RecordBatch batch, boolean mayBeRecompressed) {
     long clientTimestamp = batch.isLogAppendTime() ? batch.baseTimestamp() : batch.maxTimestamp();
     return clientTimestamp > maxTimestamp
         || (batch.baseSequence() == 0
-            && firstBatchFingerprint != NO_FINGERPRINT
-            && firstBatchFingerprint != computeFingerprint(batch));
-  }
-
-  /** Covers the records and the client's timestamp, unless compaction has changed them. */
-  private static int computeFingerprint(RecordBatch batch) {
-    if (batch.hasDeleteHorizon() || batch.recordCount() != batch.lastOffsetDelta() + 1) {
-      return NO_FINGERPRINT;
-    }
-    ByteBuffer bytes = batch.toBuffer();
-    var checksum = new CRC32C();
-    checksum.update(bytes.slice(RecordBatch.BASE_TIMESTAMP_INDEX, Long.BYTES));
-    checksum.update(bytes.position(RecordBatch.HEADER_BYTES));
-    return (int) checksum.getValue();
+            && !BatchFingerprints.mayMatch(firstBatchFingerprint, batch, mayBeRecompressed));
   }
 
   private static long packSequences(RecordBatch batch) {

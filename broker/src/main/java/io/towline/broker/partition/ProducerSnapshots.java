@@ -47,12 +47,12 @@ final class ProducerSnapshots {
   static boolean decode(ByteBuffer bytes, long endOffset, ProducerStates states) {
     LongIterator markers = null;
     long maxTimestamp = Long.MIN_VALUE;
-    int fingerprint = ProducerEntry.NO_FINGERPRINT;
+    long fingerprint = BatchFingerprints.UNKNOWN;
     for (var reader = new WireReader(bytes); reader.remaining() > 0; ) {
       long id = reader.readLong();
       if (id >= 0) {
         states.putEntry(id, ProducerEntry.read(reader, maxTimestamp, fingerprint));
-        fingerprint = ProducerEntry.NO_FINGERPRINT;
+        fingerprint = BatchFingerprints.UNKNOWN;
         maxTimestamp = Long.MIN_VALUE;
         continue;
       }
@@ -62,7 +62,7 @@ final class ProducerSnapshots {
       if (id == EVICTED_ROW_ID) {
         states.addEvicted(new EvictedProducers(values[0], values[1], values[2], updateTimeMs));
       } else if (id == TIMESTAMP_ROW_ID) {
-        fingerprint = (int) values[0];
+        fingerprint = values[0];
         maxTimestamp = values[2];
       } else if (id == EXPIRED_ROW_ID) {
         states.addExpired(values);
@@ -132,8 +132,8 @@ final class ProducerSnapshots {
           evicted.maxTimestamp());
     }
     states.forEachEntry((entry, producerId) -> {
-      int fingerprint = entry.getFirstBatchFingerprint();
-      if (fingerprint != ProducerEntry.NO_FINGERPRINT
+      long fingerprint = entry.getFirstBatchFingerprint();
+      if (fingerprint != BatchFingerprints.UNKNOWN
           || entry.getMaxTimestamp() > entry.findMaxCachedTimestamp()) {
         writeRow(writer, TIMESTAMP_ROW_ID, 0, fingerprint, 0, entry.getMaxTimestamp());
       }

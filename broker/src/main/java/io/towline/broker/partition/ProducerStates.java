@@ -186,6 +186,18 @@ final class ProducerStates {
     return sizeBytes;
   }
 
+  /** Returns the earlier outcome of {@code received}, as its client sent it, or null. */
+  @Nullable AppendResult findDuplicate(RecordBatch received) {
+    ProducerEntry entry = entries.get(received.producerId());
+    return entry == null
+            || entry.getEpoch() != received.producerEpoch()
+            || received.baseSequence() < 0
+            || received.isControl()
+            || entry.hasNewRecords(received, /* mayBeRecompressed= */ false)
+        ? null
+        : entry.findDuplicate(received, /* mayBeRecompressed= */ false);
+  }
+
   /**
    * Checks the epoch and the sequence of a data batch.
    *
@@ -193,7 +205,7 @@ final class ProducerStates {
    * @throws ApiException if the batch is fenced, out of order, or may be an evicted producer's
    *     retry
    */
-  @Nullable AppendResult validateBatch(RecordBatch batch) {
+  @Nullable AppendResult validateBatch(RecordBatch batch, boolean mayBeRecompressed) {
     if (batch.producerId() < 0) {
       return null;
     }
@@ -214,7 +226,7 @@ final class ProducerStates {
       expectedSequence = 0;
     } else {
       expectedSequence = entry.getNextSequence();
-      AppendResult duplicate = entry.findDuplicate(batch);
+      AppendResult duplicate = entry.findDuplicate(batch, mayBeRecompressed);
       if (duplicate != null) {
         return duplicate;
       }

@@ -245,6 +245,9 @@ public final class ProduceHandler {
       void start() {
         try {
           if (validationFailure != null) {
+            if (confirmStoredRetry(validationFailure)) {
+              return;
+            }
             throw validationFailure;
           }
           PartitionReplica replica = requireNonNull(target);
@@ -301,21 +304,40 @@ public final class ProduceHandler {
 
       private void append(
           PartitionReplica replica, RecordBatch batch, @Nullable VerificationGuard guard) {
+        setResult(replica.append(batch, createRequest(batch), guard));
+      }
+
+      /** A stored batch can fail validation when it is retried, by its age or a changed config. */
+      private boolean confirmStoredRetry(ApiException failure) {
+        if (failure.error().isRetriable()
+            || target == null
+            || received == null
+            || received.producerId() < 0) {
+          return false;
+        }
+        AppendResult result = target.confirmRetry(received, createRequest(received));
+        if (result != null) {
+          setResult(result);
+        }
+        return result != null;
+      }
+
+      /**
+       * The callback is queued behind this request's handler, so the result is set before it runs.
+       */
+      private AppendRequest createRequest(RecordBatch batch) {
         int batchRecordCount = batch.recordCount();
         int batchBytes = batch.sizeBytes();
-        // The callback is queued behind this request's handler, so the result is set before it
-        // runs.
-        AppendResult result =
-            replica.append(
-                batch,
-                new AppendRequest(
-                    PartitionReplica.ANY_EPOCH,
-                    request.acks() == -1,
-                    // Without a response the client's timeout means nothing.
-                    request.acks() == 0 ? Integer.MAX_VALUE : request.timeoutMs(),
-                    executor,
-                    error -> complete(error, batchRecordCount, batchBytes)),
-                guard);
+        return new AppendRequest(
+            PartitionReplica.ANY_EPOCH,
+            request.acks() == -1,
+            // Without a response the client's timeout means nothing.
+            request.acks() == 0 ? Integer.MAX_VALUE : request.timeoutMs(),
+            executor,
+            error -> complete(error, batchRecordCount, batchBytes));
+      }
+
+      private void setResult(AppendResult result) {
         results[slot] =
             new ProduceResponse.Partition(
                 index,

@@ -132,6 +132,21 @@ class ProducerStateTest {
     assertThat(cluster.writeAndCommit(Batches.createIdempotentBatch(0, 2, "a", "b"))).isEqualTo(2);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "message.timestamp.before.max.ms, 1000, INVALID_TIMESTAMP",
+    "max.message.bytes, 1, MESSAGE_TOO_LARGE",
+    "cleanup.policy, compact, INVALID_RECORD"
+  })
+  void confirmsAStoredRetryThatIsNoLongerValid(String key, String value, ErrorCode expectedError) {
+    cluster.writeAndCommit(createBatch(1, 0, -60_000));
+    cluster.setTopicConfig(key, value);
+    assertThat(cluster.writeAndCommit(createBatch(1, 0, -60_000))).isZero();
+    assertThat(cluster.awaitError(first.produce(-1, createBatch(1, 1, -60_000))))
+        .isEqualTo(expectedError);
+    assertThat(first.getReplica(0).getLog().getEndOffset()).isOne();
+  }
+
   private void writeWithManyProducers() {
     ScriptedBroker leader = cluster.getBroker(cluster.getPartition().leader());
     var results =

@@ -50,6 +50,17 @@ class RestartedSequenceTest {
     assertThat(produce(createBatch(0, 0, "old"))).isEqualTo(ErrorCode.DUPLICATE_SEQUENCE_NUMBER);
   }
 
+  @ParameterizedTest
+  @CsvSource({"producer, gzip", "gzip, producer", "gzip, zstd"})
+  void comparesOnlyTheHeadersOfRecompressedBatches(String firstCodec, String secondCodec) {
+    cluster.setTopicConfig("compression.type", firstCodec);
+    writeBatches();
+    cluster.setTopicConfig("compression.type", secondCodec);
+    assertThat(produce(createBatch(0, -1, "new")))
+        .isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    assertThat(produce(createBatch(0, 0, "old"))).isEqualTo(ErrorCode.DUPLICATE_SEQUENCE_NUMBER);
+  }
+
   private void writeBatches() {
     for (int sequence = 0; sequence < BATCH_COUNT; sequence++) {
       cluster.writeAndCommit(createBatch(sequence, 0, "old"));
