@@ -6,9 +6,9 @@
 - **Cause:** a deletion only hid the offsets, by their topic id. Stock does not compare that id, and older stock and records with an expiry
   time have none.
 - **Fix:** `OffsetTopics` writes tombstones at the deletion, also for pending offsets. A load does so for unknown ids once its image has
-  caught up, and rewrites offsets without an id. A retention time is stored as a shifted commit time, in the record version that has the id.
+  caught up, and rewrites offsets without an id. A record with an expiry time
+  is followed by the id. Storing that time as a shifted commit time was tried, and lost offsets after a change of the default or a move to stock.
 - **Test:** `OffsetTopicsTest`, `TransactionalOffsetsTest.deletesThePendingOffsetOfADeletedTopic`.
-- **Cost:** one rewrite of the offsets without an id. After a move, a short retention time in a group that had members can last as long as
-  the default one.
+- **Cost:** one rewrite of the offsets without an id. Format: those 16 trailing bytes, which stock ignores.
 - **Of the same kind:** a commit that races with the deletion is refused. An offset that stock stored without an id, and whose topic was
   re-created before any Towline coordinator loaded it, cannot be told from a current one.

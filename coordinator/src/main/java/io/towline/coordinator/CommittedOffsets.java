@@ -2,7 +2,6 @@ package io.towline.coordinator;
 
 import io.towline.coordinator.record.OffsetKey;
 import io.towline.coordinator.record.OffsetValue;
-import io.towline.coordinator.record.OffsetValueBuilder;
 import io.towline.coordinator.record.PendingWrites;
 import io.towline.coordinator.record.RecordType;
 import io.towline.coordinator.shard.Group;
@@ -156,19 +155,9 @@ final class CommittedOffsets {
     }
   }
 
-  /**
-   * No version of the record has both a topic id and an expiry time, so the stored commit time is
-   * the one from which the default retention ends at that expiry time.
-   */
   private void writeOffset(OffsetKey key, OffsetValue value) {
     context.write(
-        RecordType.OFFSET,
-        key,
-        value.expireTimestamp() < 0
-            ? value
-            : new OffsetValueBuilder(value)
-                .setCommitTimestamp(Math.max(0, value.expireTimestamp() - getRetentionMs()))
-                .build());
+        value.expireTimestamp() < 0 ? RecordType.OFFSET : RecordType.EXPIRING_OFFSET, key, value);
   }
 
   private long getRetentionMs() {

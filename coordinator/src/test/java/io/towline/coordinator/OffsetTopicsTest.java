@@ -69,6 +69,8 @@ class OffsetTopicsTest {
   @ValueSource(ints = {30, 120})
   void keepsARetentionTimeAcrossAFailover(int retentionMinutes) {
     commitWithRetention(TimeUnit.MINUTES.toMillis(retentionMinutes));
+    assertThat(harness.readValues(RecordType.OFFSET).getFirst().expireTimestamp())
+        .isEqualTo(harness.getWallClockMs() + TimeUnit.MINUTES.toMillis(retentionMinutes));
     harness.failOver();
 
     harness.advance(TimeUnit.MINUTES.toMillis(retentionMinutes - 1));

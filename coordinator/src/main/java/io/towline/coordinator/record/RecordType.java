@@ -15,7 +15,11 @@ import java.nio.ByteBuffer;
  */
 public record RecordType<K, V>(int code, Codec<K> keyCodec, Codec<V> valueCodec, int version) {
   public static final RecordType<OffsetKey, OffsetValue> OFFSET =
-      new RecordType<>(1, OffsetKeyCodec.INSTANCE, OffsetValueCodec.INSTANCE, 4);
+      new RecordType<>(1, OffsetKeyCodec.INSTANCE, new StoredOffsetCodec(), 4);
+
+  /** The same record in the only version that has an expiry time. */
+  public static final RecordType<OffsetKey, OffsetValue> EXPIRING_OFFSET =
+      new RecordType<>(1, OffsetKeyCodec.INSTANCE, new StoredOffsetCodec(), 1);
 
   public static final RecordType<GroupKey, ClassicGroupValue> CLASSIC_GROUP =
       new RecordType<>(2, GroupKeyCodec.INSTANCE, ClassicGroupValueCodec.INSTANCE, 3);
