@@ -3,7 +3,7 @@
 - **Found by:** an independent test of suspected bugs.
 - **Symptom:** the first copy of a retried commit replaced a later, lower offset.
 - **Cause:** only commits that lower an offset were ordered.
-- **Fix:** any commit that changes a stored offset is.
+- **Fix:** a commit from a connection that is older than a rewind is refused. Without a known rewind, as after a move, it is held for 1 s.
 - **Test:** `DelayedRequestTest.delayedOffsetCommitDoesNotUndoARewind`.
-- **Cost:** consumers without a member id that commit the same partition of one group make each other reconnect.
+- **Cost:** that wait, once for each connection. Refusing every raising commit was tried, and failed connection pools.
 - **Of the same kind:** none found.

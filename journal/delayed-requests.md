@@ -35,7 +35,8 @@ so it distrusts all existing connections. That is a single fault too: a broker t
 still retransmits. A partition remembers 1,000 producers; an evicted one costs at most a retry.
 
 A consumer pipelines its commits, and the Java client's heartbeats follow a timer, so a second one of either proves nothing. The connection is
-closed instead, and only if the commit changes a stored offset. The order is kept for each offset, because consumers without a member id share a group.
+closed instead, and only if the commit lowers an offset or undoes a known rewind. Other changes are held once, as below, which lets a connection pool work.
+The order is kept for each offset, because consumers without a member id share a group.
 
 ## Clients that do not retry
 
@@ -44,9 +45,9 @@ known producers, and hung kafka-python. So where the order is merely unknown, th
 
 | Client | Recognized by | What remains |
 |---|---|---|
-| kafkajs | Its request versions, and ApiVersions 2 with correlation id 0, or none | Nothing for kafkajs, which keeps its connection after a timeout |
+| kafkajs | Its request versions, and ApiVersions 2 with correlation id 0, or none | It keeps its connection after a timeout, so a hold proves nothing. A TxnOffsetCommit that lowers an offset therefore closes the connection; one that raises it is applied. It cannot continue after a failed EndTxn |
 | kafka-python's TxnOffsetCommit | Its version, and its software name or no ApiVersions | A request that is delayed across a move or with its connection's setup, and whose FIN is over 1 s later still |
-| librdkafka without a member id | Its software name. A newer connection is the same client's if it continues the correlation ids | A commit that is delayed across a coordinator's move, and whose FIN is over 1 s later still |
+| librdkafka without a member id | Its software name. A newer connection is the same client's if its first correlation id is at most 16 higher. A full receive buffer hides a FIN, so pipelined commits that lower an offset are refused | A commit that is delayed across a coordinator's move, and whose FIN is over 1 s later still |
 
 ## Markers
 

@@ -110,7 +110,8 @@ final class CommittedOffsets {
   }
 
   /**
-   * Returns how each offset of {@code request} compares with the stored one, where there is one.
+   * Returns how each offset of {@code request} compares with the latest pending or committed one,
+   * where there is one.
    */
   Map<OffsetKey, Integer> compareWithStored(OffsetCommitRequest request) {
     Map<OffsetKey, OffsetValue> offsets = getOffsets(request.groupId());
@@ -118,7 +119,7 @@ final class CommittedOffsets {
     for (OffsetCommitRequest.Topic topic : request.topics()) {
       for (OffsetCommitRequest.Partition partition : topic.partitions()) {
         var key = new OffsetKey(request.groupId(), topic.name(), partition.partitionIndex());
-        OffsetValue stored = offsets.get(key);
+        OffsetValue stored = pending.findLatest(key).orElse(offsets.get(key));
         if (stored != null) {
           comparisons.put(key, Long.compare(partition.committedOffset(), stored.offset()));
         }
@@ -254,6 +255,7 @@ final class CommittedOffsets {
   }
 
   void delete(OffsetKey key) {
+    context.getHost().getRequestOrder().getCommittedKeys().remove(key);
     Map<OffsetKey, OffsetValue> offsets = offsetsByGroup.get(key.groupId());
     if (pending.getKeys().contains(key) || (offsets != null && offsets.containsKey(key))) {
       context.getHost().flushIfFull();
@@ -262,7 +264,7 @@ final class CommittedOffsets {
     }
     if (offsets != null && offsets.containsKey(key)) {
       sizeBytes -= estimateBytes(key, offsets.remove(key).metadata());
-      context.getHost().getRequestOrder().getCommittedKeys().remove(key);
+
       if (offsets.isEmpty()) {
         offsetsByGroup.remove(key.groupId());
       }

@@ -188,23 +188,29 @@ public final class GroupShard implements Shard {
   /** Checks whether {@code request} could undo a later commit of its sender. */
   public RequestOrder.Verdict checkCommitOrder(
       OffsetCommitRequest request, RequestOrder.Origin origin) {
-    Map<OffsetKey, Integer> changes = offsets.compareWithStored(request);
-    changes.values().removeIf(comparison -> comparison == 0);
     return context
         .getHost()
         .getRequestOrder()
-        .checkCommit(
-            origin,
-            changes.keySet(),
-            changes.values().stream().anyMatch(comparison -> comparison < 0));
+        .checkCommit(origin, offsets.compareWithStored(request));
   }
 
-  /** Records the origin of a request that {@link #commitOffsets} has accepted. */
-  public void recordCommitOrder(OffsetCommitRequest request, RequestOrder.Origin origin) {
-    context
-        .getHost()
-        .getRequestOrder()
-        .recordCommit(origin, offsets.compareWithStored(request).keySet());
+  /** Like {@link #commitOffsets}, and records {@code origin} for {@link #checkCommitOrder}. */
+  public List<ErrorCode> commitInOrder(
+      OffsetCommitRequest request, short version, RequestOrder.Origin origin) {
+    Map<OffsetKey, Integer> comparisons = offsets.compareWithStored(request);
+    List<ErrorCode> outcomes = commitOffsets(request, version);
+    for (OffsetKey key : offsets.compareWithStored(request).keySet()) {
+      context
+          .getHost()
+          .getRequestOrder()
+          .recordCommit(origin, key, comparisons.getOrDefault(key, 0) < 0);
+    }
+    return outcomes;
+  }
+
+  public boolean lowersOffset(OffsetCommitRequest request) {
+    return offsets.compareWithStored(request).values().stream()
+        .anyMatch(comparison -> comparison < 0);
   }
 
   /** Commits offsets and returns the outcome for each, in order. Topics need name and id. */

@@ -46,11 +46,9 @@ class CommitOrderTest {
               GROUP,
               origin,
               (shard, _) -> shard.checkCommitOrder(request, origin),
-              shard -> {
-                List<ErrorCode> outcomes = shard.commitOffsets(request, (short) 9);
-                shard.recordCommitOrder(request, origin);
-                return CompletableFuture.completedFuture(outcomes);
-              });
+              shard ->
+                  CompletableFuture.completedFuture(
+                      shard.commitInOrder(request, (short) 9, origin)));
       harness.advance(0);
       return response;
     }
@@ -88,5 +86,46 @@ class CommitOrderTest {
     harness.advance(1000);
 
     assertThat(harness.fetchOffset()).isCompletedWithValue(expectedOffset);
+  }
+
+  @Test
+  void admitsRisingOffsetsFromAConnectionPool() {
+    List<Committer> pool =
+        List.of(
+            new Committer(SenderConnection.NO_CORRELATION_ID),
+            new Committer(SenderConnection.NO_CORRELATION_ID));
+
+    for (int offset = 0; offset < 6; offset++) {
+      var response = pool.get(offset % 2).commitOffset(0, offset);
+      harness.advance(1000);
+      assertThat(response).isCompleted();
+    }
+
+    assertThat(pool)
+        .allSatisfy(committer ->
+            assertThat(committer.commitOffset(0, 7 + pool.indexOf(committer))).isCompleted());
+  }
+
+  @Test
+  void admitsARewindAfterAnotherClientThatHadReconnected() {
+    var admin = new Committer(1);
+    assertThat(new Committer(55).commitOffset(0, 5)).isCompleted();
+
+    var response = admin.commitOffset(0, 3);
+    harness.advance(1000);
+
+    assertThat(response).isCompleted();
+  }
+
+  @Test
+  void refusesAHeldRewindWithUnreadRequestsBehindIt() {
+    var older = new Committer(1);
+    assertThat(new Committer(5000).commitOffset(0, 5)).isCompleted();
+
+    var response = older.commitOffset(0, 3);
+    older.connection.recordPipelining();
+    harness.advance(1000);
+
+    assertThat(response).isCompletedExceptionally();
   }
 }

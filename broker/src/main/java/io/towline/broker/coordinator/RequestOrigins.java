@@ -81,8 +81,7 @@ public final class RequestOrigins {
         handshake != null && handshake.software == Software.LIBRDKAFKA
             ? handshake.correlationId
             : SenderConnection.NO_CORRELATION_ID;
-    return new RequestOrder.Origin(
-        sender,
+    SenderConnection senderConnection =
         connection.getOrCreateAttribute(
             CONNECTION,
             () ->
@@ -90,7 +89,16 @@ public final class RequestOrigins {
                     connection.getOpenTimeMs(),
                     firstCorrelationId,
                     connection::isOpen,
-                    connection::close)),
+                    connection::close));
+    if (handshake != null
+        && handshake.software == Software.LIBRDKAFKA
+        && exchange.api() == ApiKey.OFFSET_COMMIT) {
+      // It allows a million requests in flight.
+      connection.setNextRequestListener(senderConnection::recordPipelining);
+    }
+    return new RequestOrder.Origin(
+        sender,
+        senderConnection,
         exchange.api(),
         exchange.correlationId(),
         isRetried(exchange, handshake),

@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
@@ -111,11 +112,10 @@ record CommitHandlers(
                         filtered.groupId(),
                         origin,
                         (shard, _) -> shard.checkCommitOrder(filtered, origin),
-                        shard -> {
-                          List<ErrorCode> outcomes = shard.commitOffsets(filtered, version);
-                          shard.recordCommitOrder(filtered, origin);
-                          return CompletableFuture.completedFuture(commit.reportOutcomes(outcomes));
-                        }));
+                        shard ->
+                            CompletableFuture.completedFuture(
+                                commit.reportOutcomes(
+                                    shard.commitInOrder(filtered, version, origin)))));
     Responses.respond(
         exchange, Responses.recover(response, refused -> commit.reportRefusal(refused.error())));
   }
@@ -165,6 +165,9 @@ record CommitHandlers(
                         .runInOrder(
                             request.groupId(),
                             origin,
+                            (shard, order) ->
+                                checkTransactionalOrder(
+                                    exchange, origin, order, () -> shard.lowersOffset(filtered)),
                             shard ->
                                 CompletableFuture.completedFuture(
                                     shard.commitInTransaction(filtered, writer))));
@@ -174,6 +177,23 @@ record CommitHandlers(
             request.groupId(),
             () -> exchange.connection().isOpen() && !origin.connection().hasRefused(origin.api()),
             attempt);
+  }
+
+  private static RequestOrder.Verdict checkTransactionalOrder(
+      Exchange<?, ?> exchange,
+      RequestOrder.Origin origin,
+      RequestOrder order,
+      BooleanSupplier lowersOffset) {
+    // kafkajs keeps its connection after a timeout, and its application can send the next request
+    // there. So neither an open connection nor a repetition proves anything.
+    if (!origin.isRetried()
+        && exchange.version() < LOADING_ERROR_VERSION
+        && order.precedesElection(exchange.connection().getOpenTimeMs())
+        && lowersOffset.getAsBoolean()) {
+      exchange.connection().close();
+      return RequestOrder.Verdict.REFUSE;
+    }
+    return order.admitRequest(origin);
   }
 
   private Commit resolveCommit(Exchange<?, ?> exchange, OffsetCommitRequest request) {

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 
@@ -33,6 +34,10 @@ public final class PendingWrites<K, V> {
   /** Returns a view of the keys whose value a marker can still change. */
   public Set<K> getKeys() {
     return valuesByKey.keySet();
+  }
+
+  public Optional<V> findLatest(K key) {
+    return Optional.ofNullable(valuesByKey.get(key)).map(values -> values.lastEntry().getValue());
   }
 
   /** Drops the values of {@code key}, which a write outside a transaction has superseded. */

@@ -11,6 +11,7 @@ import io.towline.protocol.MalformedInputException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -174,7 +175,8 @@ public class Coordinator<S extends Shard> {
       BiFunction<S, RequestOrder, RequestOrder.Verdict> check,
       Function<S, CompletableFuture<T>> operation) {
     var response = new CompletableFuture<T>();
-    environment.execute(() -> checkOrder(key, origin, check, operation, response));
+    environment.execute(
+        () -> checkOrder(key, origin, check, operation, response, OptionalLong.empty()));
     return response;
   }
 
@@ -183,7 +185,12 @@ public class Coordinator<S extends Shard> {
       RequestOrder.Origin origin,
       BiFunction<S, RequestOrder, RequestOrder.Verdict> check,
       Function<S, CompletableFuture<T>> operation,
-      CompletableFuture<T> response) {
+      CompletableFuture<T> response,
+      OptionalLong holdStartMs) {
+    if (holdStartMs.isPresent() && !origin.connection().isOpen()) {
+      response.completeExceptionally(new ApiException(ErrorCode.NOT_COORDINATOR));
+      return;
+    }
     LedPartition partition = findPartition(key);
     RequestOrder.Verdict verdict =
         partition == null || partition.runtime == null
@@ -195,17 +202,16 @@ public class Coordinator<S extends Shard> {
       case REFUSE ->
           response.completeExceptionally(
               new ApiException(origin.connection().refuseRequest(origin.api(), nowMs)));
-      case HOLD ->
+      case HOLD -> {
+        if (holdStartMs.isEmpty()) {
           environment.schedule(
               HOLD_MS,
-              () -> {
-                if (origin.connection().isOpen()) {
-                  origin.connection().confirmClient(nowMs);
-                  checkOrder(key, origin, check, operation, response);
-                } else {
-                  response.completeExceptionally(new ApiException(ErrorCode.NOT_COORDINATOR));
-                }
-              });
+              () -> checkOrder(key, origin, check, operation, response, OptionalLong.of(nowMs)));
+        } else {
+          origin.connection().confirmClient(holdStartMs.getAsLong());
+          checkOrder(key, origin, check, operation, response, OptionalLong.empty());
+        }
+      }
     }
   }
 

@@ -4,11 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.towline.coordinator.record.OffsetKey;
 import io.towline.protocol.ApiKey;
-import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Detects a request that may have been overtaken by its own retry, during one uninterrupted
@@ -19,7 +20,10 @@ import java.util.Set;
 public final class RequestOrder {
   private static final int MAX_SENDER_COUNT = 1_000;
 
-  /** What to do with a request. */
+  /** A connection whose correlation ids start further above a request's is another client's. */
+  private static final int MAX_CORRELATION_ID_GAP = 16;
+
+  /** What to do with a request, the strictest last. */
   public enum Verdict {
     ADMIT,
     /** Admit it if its connection stays open for a while. */
@@ -43,7 +47,9 @@ public final class RequestOrder {
       boolean isRetried,
       boolean mayPrecedeAccept) {}
 
-  private record LatestCommit(Object sender, long minSendTimeMs, int firstCorrelationId) {}
+  /** {@code rewindSendTimeMs} is the bound on the latest commit that lowered the offset. */
+  private record LatestCommit(
+      Object sender, long minSendTimeMs, int firstCorrelationId, long rewindSendTimeMs) {}
 
   /** The bound on each producer's latest request, least recently used first. */
   private final LinkedHashMap<Object, Long> minSendTimesMs = new LinkedHashMap<>();
@@ -63,7 +69,7 @@ public final class RequestOrder {
   }
 
   /** Checks a producer's request, and records it if it is admitted. */
-  Verdict admitRequest(Origin origin) {
+  public Verdict admitRequest(Origin origin) {
     long minSendTimeMs = origin.connection.recordRequest(origin.api);
     Long latestMs = minSendTimesMs.get(origin.sender);
     if (latestMs != null && minSendTimeMs < latestMs) {
@@ -71,10 +77,10 @@ public final class RequestOrder {
     }
     boolean mayHaveRetried =
         latestMs != null || Math.max(electionTimeMs, evictedSendTimeMs) > Long.MIN_VALUE;
-    if (minSendTimeMs < electionTimeMs
+    if (precedesElection(minSendTimeMs)
         || (latestMs == null && minSendTimeMs < evictedSendTimeMs)
         || (mayHaveRetried && origin.mayPrecedeAccept && !origin.connection.isConfirmed())) {
-      return judgeUnknownOrder(origin);
+      return origin.isRetried ? Verdict.REFUSE : Verdict.HOLD;
     }
     minSendTimesMs.putLast(origin.sender, minSendTimeMs);
     if (minSendTimesMs.size() > MAX_SENDER_COUNT) {
@@ -84,54 +90,72 @@ public final class RequestOrder {
     return Verdict.ADMIT;
   }
 
-  /** Checks an OffsetCommit that changes the stored offsets of {@code changedKeys}. */
-  public Verdict checkCommit(
-      Origin origin, Collection<OffsetKey> changedKeys, boolean lowersOffset) {
-    if (changedKeys.isEmpty()) {
-      return Verdict.ADMIT;
-    }
+  /** Returns whether another coordinator may have served requests since {@code timeMs}. */
+  public boolean precedesElection(long timeMs) {
+    return timeMs < electionTimeMs;
+  }
+
+  /** Checks an OffsetCommit, given how each of its offsets compares with the stored one. */
+  public Verdict checkCommit(Origin origin, Map<OffsetKey, Integer> comparisons) {
     long minSendTimeMs = origin.connection.recordRequest(origin.api);
-    boolean isOrderUnknown = minSendTimeMs < electionTimeMs;
-    for (OffsetKey key : changedKeys) {
-      LatestCommit latest = latestCommits.get(key);
-      if (latest != null
-          && latest.sender.equals(origin.sender)
-          && minSendTimeMs < latest.minSendTimeMs) {
-        if (origin.connection.getFirstCorrelationId() == SenderConnection.NO_CORRELATION_ID
-            || origin.correlationId < latest.firstCorrelationId) {
-          return Verdict.REFUSE;
-        }
-        // The newer connection does not continue this one's correlation ids, so it is another
-        // client's.
-        isOrderUnknown = true;
+    return comparisons.entrySet().stream()
+        .filter(entry -> entry.getValue() != 0)
+        .map(entry ->
+            checkChange(
+                origin, minSendTimeMs, latestCommits.get(entry.getKey()), entry.getValue() < 0))
+        .max(Comparator.naturalOrder())
+        .orElse(Verdict.ADMIT);
+  }
+
+  private Verdict checkChange(
+      Origin origin, long minSendTimeMs, @Nullable LatestCommit latest, boolean lowersOffset) {
+    SenderConnection connection = origin.connection;
+    // Unread requests can hide the FIN for which a hold waits.
+    Verdict hold = (lowersOffset && connection.hasPipelined()) ? Verdict.REFUSE : Verdict.HOLD;
+    if (latest != null
+        && latest.sender.equals(origin.sender)
+        && minSendTimeMs < latest.minSendTimeMs) {
+      if (lowersOffset || minSendTimeMs < latest.rewindSendTimeMs) {
+        return isSameClient(origin, latest) ? Verdict.REFUSE : hold;
+      }
+      if (!connection.isConfirmed()) {
+        // It may belong to a connection pool.
+        return Verdict.HOLD;
       }
     }
-    if (isOrderUnknown) {
-      return judgeUnknownOrder(origin);
+    if (precedesElection(minSendTimeMs)) {
+      return (lowersOffset && origin.isRetried) ? Verdict.REFUSE : hold;
     }
     // After a refusal, the client's next connection would be as uncertain as this one.
-    return lowersOffset && origin.mayPrecedeAccept && !origin.connection.isConfirmed()
+    return (lowersOffset && origin.mayPrecedeAccept && !connection.isConfirmed())
         ? Verdict.HOLD
         : Verdict.ADMIT;
   }
 
-  /** Records the OffsetCommit that has stored the offsets of {@code keys}. */
-  public void recordCommit(Origin origin, Collection<OffsetKey> keys) {
-    var commit =
-        new LatestCommit(
-            origin.sender,
-            origin.connection.recordRequest(origin.api),
-            origin.connection.getFirstCorrelationId());
-    // An older connection may repeat the stored value, which does not make it the latest.
-    keys.forEach(key ->
-        latestCommits.merge(
-            key,
-            commit,
-            (previous, _) ->
-                previous.sender.equals(commit.sender)
-                        && previous.minSendTimeMs > commit.minSendTimeMs
-                    ? previous
-                    : commit));
+  private static boolean isSameClient(Origin origin, LatestCommit latest) {
+    long gap = (long) latest.firstCorrelationId - origin.correlationId;
+    return origin.connection.getFirstCorrelationId() == SenderConnection.NO_CORRELATION_ID
+        || origin.isRetried
+        || (gap > 0 && gap <= MAX_CORRELATION_ID_GAP);
+  }
+
+  /** Records the OffsetCommit that has stored the offset of {@code key}. */
+  public void recordCommit(Origin origin, OffsetKey key, boolean hasLoweredOffset) {
+    long minSendTimeMs = origin.connection.recordRequest(origin.api);
+    LatestCommit previous = latestCommits.get(key);
+    // A commit that was admitted on an older connection does not make that one the latest.
+    if (previous == null
+        || !previous.sender.equals(origin.sender)
+        || previous.minSendTimeMs <= minSendTimeMs) {
+      long rewindSendTimeMs = previous == null ? Long.MIN_VALUE : previous.rewindSendTimeMs;
+      latestCommits.put(
+          key,
+          new LatestCommit(
+              origin.sender,
+              minSendTimeMs,
+              origin.connection.getFirstCorrelationId(),
+              hasLoweredOffset ? minSendTimeMs : rewindSendTimeMs));
+    }
   }
 
   /**
@@ -140,9 +164,5 @@ public final class RequestOrder {
    */
   public Set<OffsetKey> getCommittedKeys() {
     return latestCommits.keySet();
-  }
-
-  private static Verdict judgeUnknownOrder(Origin origin) {
-    return origin.isRetried ? Verdict.REFUSE : Verdict.HOLD;
   }
 }

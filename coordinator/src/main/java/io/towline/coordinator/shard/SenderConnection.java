@@ -24,6 +24,8 @@ public final class SenderConnection {
   @GuardedBy("this")
   private boolean isConfirmed;
 
+  private volatile boolean hasPipelined;
+
   /**
    * Describes an accepted connection.
    *
@@ -37,6 +39,15 @@ public final class SenderConnection {
     this.firstCorrelationId = firstCorrelationId;
     this.isOpen = isOpen;
     this.closer = closer;
+  }
+
+  /** Records that a request has arrived while a commit was unanswered. */
+  public void recordPipelining() {
+    hasPipelined = true;
+  }
+
+  boolean hasPipelined() {
+    return hasPipelined;
   }
 
   int getFirstCorrelationId() {

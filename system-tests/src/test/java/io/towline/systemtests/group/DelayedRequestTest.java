@@ -182,6 +182,28 @@ class DelayedRequestTest {
   }
 
   @Test
+  void delayedOffsetOfKafkajsIsRefusedOnAnOpenConnection() throws Exception {
+    try (var delayed = new WireConnection(cluster.getNode(BROKER_ID))) {
+      writeOffset(2);
+      movePartition(GroupCoordinator.TOPIC, OTHER_BROKER_ID);
+      movePartition(GroupCoordinator.TOPIC, BROKER_ID);
+
+      // The refusal can precede the close.
+      assertThatThrownBy(
+              () -> {
+                for (int count = 0; count < 3; count++) {
+                  delayed.send(createOffsetCommit(1), 1);
+                }
+              })
+          .isInstanceOf(IOException.class);
+    }
+
+    endTransaction(true);
+    cluster.waitUntil("the markers", () -> readState() == TransactionState.COMPLETE_COMMIT);
+    assertThat(group.readCommittedOffsets()).isEqualTo(Map.of(0, 2L));
+  }
+
+  @Test
   void librdkafkaAdminRewindsAfterAnotherClientsCommit() throws Exception {
     try (var admin = new WireConnection(cluster.getNode(BROKER_ID))) {
       admin.send(
