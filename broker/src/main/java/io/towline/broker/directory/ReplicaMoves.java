@@ -1,5 +1,6 @@
 package io.towline.broker.directory;
 
+import io.towline.broker.partition.LeaderRetention;
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.ReplicaLog;
@@ -89,6 +90,7 @@ public final class ReplicaMoves {
     }
     var move =
         new Move(replica, replica.getReplicaLog(), replica.getReplicaLog().createMoveTarget(store));
+    LeaderRetention.attachLog(replicas, move.target.get());
     moves.put(replica.getId(), move);
     move.source.get().setCompactionPaused(true);
     startCopy(move);

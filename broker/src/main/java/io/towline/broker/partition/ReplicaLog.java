@@ -171,12 +171,6 @@ public final class ReplicaLog {
             getLastStableOffset(), producers.getTransactions().getAborted());
       }
     });
-    log.getStartState()
-        .setEncoder(startOffset -> {
-          synchronized (lock) {
-            return encodeStateBefore(startOffset);
-          }
-        });
     log.setStateSupplier(() -> {
       synchronized (lock) {
         return new StateSnapshot(

@@ -7,21 +7,21 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Applies a log's time and size limits, which remove whole segments below the last stable offset.
  */
 public final class Retention {
-  private static final Logger LOG = LoggerFactory.getLogger(Retention.class);
 
   /** The time since a segment was last written, when it ended at {@code endOffset}. */
   private record FileAge(long endOffset, long ageMs) {}
 
   private Retention() {}
 
-  /** Raises the start offset, and returns whether any segment's file can now be deleted. */
+  /**
+   * Reports the expired records to the log, and returns whether any segment's file can now be
+   * deleted.
+   */
   public static boolean apply(PartitionLog log, long nowMs) throws IOException {
     LogPolicy policy = log.getPolicy();
     if (!policy.deletes()) {
@@ -30,11 +30,10 @@ public final class Retention {
     Map<Segment, FileAge> fileAges = policy.retentionMs() < 0 ? Map.of() : readFileAges(log, nowMs);
     long lastStableOffset = log.getTransactionOutcomes().lastStableOffset();
     long startOffset;
-    long truncationCount;
+
     synchronized (log) {
-      truncationCount = log.getSegments().getTruncationCount();
       startOffset = log.getStartOffset();
-      long remainingBytes = log.getSizeBytes();
+      long remainingBytes = countCommittedBytes(log);
       for (Segment segment : log.getSegments().copySegments()) {
         if (segment.getSizeBytes() == 0
             || segment.getEndOffset() > Math.min(lastStableOffset, log.getHighWatermark())) {
@@ -52,21 +51,19 @@ public final class Retention {
         return false;
       }
     }
-    byte[] state = log.getStartState().encodeState(startOffset);
-    synchronized (log) {
-      if (startOffset <= log.getStartOffset()
-          || truncationCount != log.getSegments().getTruncationCount()) {
-        return false;
-      }
-      LOG.info(
-          "Retention deletes offsets {} to {} of {}",
-          log.getStartOffset(),
-          startOffset,
-          log.getDirectory());
-      log.getStartState().saveState(startOffset, state);
-      log.deletePrefix(startOffset);
-      return true;
-    }
+    log.expireRecords(policy, startOffset);
+    return log.getStartOffset() >= startOffset;
+  }
+
+  /** Returns a lower bound. A truncation may still remove the bytes above the high watermark. */
+  private static long countCommittedBytes(PartitionLog log) {
+    long highWatermark = log.getHighWatermark();
+    return log.getSegments().copySegments().stream()
+        .mapToLong(segment ->
+            segment.getEndOffset() <= highWatermark
+                ? segment.getSizeBytes()
+                : segment.findFloor(highWatermark).position())
+        .sum();
   }
 
   private static long getAgeMs(Segment segment, Map<Segment, FileAge> fileAges, long nowMs) {

@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,7 @@ public final class PartitionLog extends Log {
   private volatile boolean isDeleted;
   private volatile boolean isCompactionPaused;
   private volatile Runnable durabilityListener = () -> {};
+  private volatile ObjLongConsumer<LogPolicy> expiryHandler = (_, offset) -> deletePrefix(offset);
   private volatile Supplier<Map<Long, SequenceRun>> sequenceRunSupplier = Map::of;
   private volatile Supplier<FollowerOffsets> followerOffsetsSupplier = () -> FollowerOffsets.NONE;
   private volatile Supplier<TransactionOutcomes> transactionOutcomesSupplier =
@@ -176,6 +178,18 @@ public final class PartitionLog extends Log {
   /** Sets what runs, on a thread of the store, when {@link #getDurableEndOffset} has advanced. */
   public void setDurabilityListener(Runnable listener) {
     durabilityListener = listener;
+  }
+
+  /**
+   * Sets what deletes the records that a policy has expired, below an offset. Retention calls it
+   * without the store's locks.
+   */
+  public void setExpiryHandler(ObjLongConsumer<LogPolicy> handler) {
+    expiryHandler = handler;
+  }
+
+  public void expireRecords(LogPolicy appliedPolicy, long startOffset) {
+    expiryHandler.accept(appliedPolicy, startOffset);
   }
 
   /** Sets the source of state snapshots, which a thread of the store calls without its locks. */

@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Optional;
-import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,22 +18,12 @@ public final class StartState {
   private static final String FILE_NAME = "towline-start-state";
 
   private final PartitionLog log;
-  private volatile LongFunction<byte[]> encoder = _ -> new byte[0];
 
   // Guarded by the log's monitor.
   private @Nullable ByteBuffer unwrittenContent;
 
   StartState(PartitionLog log) {
     this.log = log;
-  }
-
-  public void setEncoder(LongFunction<byte[]> newEncoder) {
-    encoder = newEncoder;
-  }
-
-  /** Returns the state at {@code startOffset}. The caller must hold none of the store's locks. */
-  public byte[] encodeState(long startOffset) {
-    return encoder.apply(startOffset);
   }
 
   /** The caller holds the log's monitor until the log starts at {@code startOffset}. */

@@ -1,0 +1,71 @@
+package io.towline.simulator.dataplane;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+
+class RetentionTest {
+  private final ScriptedCluster cluster = ScriptedCluster.createWithTopic(1);
+
+  RetentionTest() throws IOException {
+    cluster.writeAndCommit("a");
+    cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
+  }
+
+  @Test
+  void deletesOnTheLeaderAndThenOnItsIdleFollowers() throws IOException {
+    applyRetention(1);
+    assertStartOffsets(1);
+  }
+
+  @Test
+  void deletesNothingOnAFollowerWithAFastClock() throws IOException {
+    applyRetention(2);
+    assertStartOffsets(0);
+  }
+
+  @Test
+  void deletesNothingOnADeposedLeader() throws IOException {
+    cluster.getBroker(1).isIsolated = true;
+    cluster.getBroker(1).isMetadataDelayed = true;
+    cluster.controller.isUnreachable = true;
+    cluster.electLeader(2, 2, 3);
+    cluster.setTopicConfig("retention.ms", "-1");
+    applyRetention(1);
+    assertStartOffsets(0);
+  }
+
+  @Test
+  void deletesNothingWithoutALease() throws IOException {
+    cluster.getBroker(1).getPlane().getReplicas().getBroker().getLease().invalidate();
+    applyRetention(1);
+    assertStartOffsets(0);
+  }
+
+  @Test
+  void countsOnlyCommittedBytes() throws IOException {
+    cluster.setTopicConfig("retention.ms", "-1");
+    cluster.setTopicConfig("retention.bytes", "1000");
+    ScriptedBroker leader = cluster.getBroker(1);
+    leader.getReplica(0).getLog().roll();
+    var _ = leader.produce(-1, Batches.createBatch("x".repeat(2_000)));
+    assertThat(leader.getReplica(0).getLog().getEndOffset()).isEqualTo(2);
+    applyRetention(1);
+    assertStartOffsets(0);
+    applyRetention(1);
+    assertStartOffsets(1);
+  }
+
+  private void applyRetention(int brokerId) throws IOException {
+    cluster.getBroker(brokerId).getReplica(0).getStore().applyRetention(Long.MAX_VALUE);
+    cluster.runFor(5 * ScriptedCluster.FETCH_TIMEOUT_MS);
+  }
+
+  private void assertStartOffsets(long expectedOffset) {
+    for (int brokerId = 1; brokerId <= 3; brokerId++) {
+      assertThat(cluster.getBroker(brokerId).getReplica(0).getLog().getStartOffset())
+          .isEqualTo(expectedOffset);
+    }
+  }
+}
