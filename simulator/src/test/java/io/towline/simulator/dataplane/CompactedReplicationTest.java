@@ -12,6 +12,7 @@ import io.towline.protocol.message.fetch.FetchRequestBuilder;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordCursor;
+import io.towline.storage.batch.EmptyBatches;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -81,13 +82,25 @@ class CompactedReplicationTest {
   }
 
   @Test
-  void sendsAConsumerTheLastEmptyBatchOfALogWithoutRecords() throws IOException {
+  void keepsRecordsWithoutAKey() throws IOException {
     cluster.setTopicConfig("cleanup.policy", "delete");
     for (int sequence = 0; sequence < 10; sequence++) {
       cluster.writeAndCommit(Batches.createIdempotentBatch(0, sequence, "without a key"));
     }
     cluster.setTopicConfig("cleanup.policy", "compact");
     compactLog(cluster.getBroker(1));
+
+    assertThat(cluster.getBroker(1).readLog()).hasSize(10);
+  }
+
+  @Test
+  void sendsAConsumerTheLastEmptyBatchOfALogWithoutRecords() {
+    // Stock and earlier releases leave this of records without a key.
+    for (int offset = 0; offset < 10; offset++) {
+      cluster.getBroker(1).getReplica(0).getLog().append(EmptyBatches.create(offset, 0));
+    }
+    cluster.electLeader(1, 1, 2, 3);
+    cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
 
     // The Java consumer needs this header to advance its position to the end offset.
     assertThat(fetchBatches(100))

@@ -165,7 +165,11 @@ public final class RecordFilter {
 
   private boolean shouldKeep(RecordCursor record) {
     ByteBuffer key = record.key();
-    if (key == null || latestOffsets.getOrDefault(key, -1L) > record.offset()) {
+    if (key == null) {
+      // It was written before the topic became compacted, and no record supersedes it.
+      return true;
+    }
+    if (latestOffsets.getOrDefault(key, -1L) > record.offset()) {
       return false;
     }
     if (record.valueSize() >= 0) {
