@@ -48,6 +48,12 @@ public final class ReplicaLog {
   /** Whether this log has not reached the leader's high watermark since it was empty. */
   private boolean isCopying;
 
+  /** The latest leader epoch in which the leader has accepted this log as a prefix of its own. */
+  private int matchedEpoch = EpochCache.NO_EPOCH;
+
+  /** The leader epoch in which the next fetch requests the leader's state at its start offset. */
+  private int startStateEpoch = EpochCache.NO_EPOCH;
+
   private ReplicaLog(
       LogStore store, PartitionLog log, MemoryPool producerPool, ProducerStates producers) {
     this.producerPool = producerPool;
@@ -221,7 +227,8 @@ public final class ReplicaLog {
         log.getPartition(),
         leaderEpoch,
         log.getEndOffset(),
-        log.getEpochs().getLastEpoch(),
+        // An epoch that the leader does not know gets OFFSET_OUT_OF_RANGE, with that state.
+        startStateEpoch == leaderEpoch ? Integer.MAX_VALUE : log.getEpochs().getLastEpoch(),
         log.getStartOffset(),
         maxBytes,
         Uuid.ZERO,
@@ -235,20 +242,7 @@ public final class ReplicaLog {
       int leaderEpoch,
       LocalBroker broker) {
     if (response.errorCode() == ErrorCode.OFFSET_OUT_OF_RANGE.code()) {
-      long leaderStartOffset = response.logStartOffset();
-      boolean isEmpty = log.getStartOffset() == log.getEndOffset();
-      boolean canRestart =
-          leaderStartOffset > log.getEndOffset() || (isEmpty && leaderStartOffset >= 0);
-      if (canRestart) {
-        clearProducers();
-        for (RecordBatch batch : batches) {
-          RecordCursor cursor = batch.openCursor();
-          cursor.next();
-          ProducerSnapshots.decode(cursor.requireValue(), leaderStartOffset, producers);
-        }
-        restartAt(leaderStartOffset);
-      }
-      return canRestart;
+      return restartAtLeaderStart(response.logStartOffset(), batches, leaderEpoch);
     }
     if (response.errorCode() != ErrorCode.NONE.code()) {
       return false;
@@ -257,6 +251,11 @@ public final class ReplicaLog {
       // The response's high watermark describes the leader's records, not the diverged ones here.
       return truncate(response.divergingEpoch(), broker.getDiskExecutor());
     }
+    if (isUnverifiable(response.logStartOffset(), leaderEpoch)) {
+      startStateEpoch = leaderEpoch;
+      return false;
+    }
+    matchedEpoch = leaderEpoch;
     if (log.getStartOffset() == log.getEndOffset()) {
       copyEpoch = leaderEpoch;
       isCopying = true;
@@ -313,6 +312,46 @@ public final class ReplicaLog {
     boolean isExempt =
         copyEpoch == leaderEpoch && (isCopying || log.getEndOffset() >= leaderHighWatermark);
     return !isExempt && batch.endOffset() - log.getEndOffset() > batch.recordCount();
+  }
+
+  /**
+   * Returns whether the leader has deleted all that it could compare with this log. The producer
+   * state may then describe records that the leader never had.
+   */
+  private boolean isUnverifiable(long leaderStartOffset, int leaderEpoch) {
+    return matchedEpoch != leaderEpoch
+        && log.getEpochs().getLastEpoch() != leaderEpoch
+        && log.getStartOffset() < log.getEndOffset()
+        && log.getEndOffset() <= leaderStartOffset;
+  }
+
+  /**
+   * Handles OFFSET_OUT_OF_RANGE. {@code batches} hold the producer state at {@code startOffset}.
+   */
+  private boolean restartAtLeaderStart(
+      long startOffset, List<RecordBatch> batches, int leaderEpoch) {
+    boolean isEmpty = log.getStartOffset() == log.getEndOffset();
+    boolean isRequested = startStateEpoch == leaderEpoch && startOffset == log.getEndOffset();
+    if (startOffset < 0) {
+      return false;
+    }
+    startStateEpoch = EpochCache.NO_EPOCH;
+    if (!isEmpty && !isRequested && startOffset <= log.getEndOffset()) {
+      return false;
+    }
+    ProducerStates previous = producers;
+    clearProducers();
+    if (isRequested && batches.isEmpty()) {
+      // A stock leader sends no state.
+      producers = previous.copyBefore(log.getHighWatermark(), producerPool);
+    }
+    for (RecordBatch batch : batches) {
+      RecordCursor cursor = batch.openCursor();
+      cursor.next();
+      ProducerSnapshots.decode(cursor.requireValue(), startOffset, producers);
+    }
+    restartAt(startOffset);
+    return true;
   }
 
   /** Returns false if segments must first be read, so that the fetch is repeated. */
