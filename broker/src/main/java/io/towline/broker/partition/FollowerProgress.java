@@ -52,7 +52,7 @@ final class FollowerProgress {
     leaderEndAtLastFetch = leaderEndOffset;
   }
 
-  /** Must precede every read for this follower. See {@code ReplicaLog.mayMissTombstone}. */
+  /** Must precede every read for this follower. See {@link LogCopy}. */
   void recordRead(FetchRequest.Partition position, long leaderHighWatermark) {
     isCopying =
         position.fetchOffset() == position.logStartOffset()

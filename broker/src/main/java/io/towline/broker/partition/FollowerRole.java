@@ -46,7 +46,8 @@ final class FollowerRole {
   boolean applyFetch(FetchResponse.Partition response, List<RecordBatch> batches) {
     PartitionLog log = replica.getLog();
     long highWatermark = log.getHighWatermark();
-    boolean isUsable = replica.getReplicaLog().applyFetch(response, batches, leaderEpoch, broker);
+    boolean isUsable =
+        replica.getReplicaLog().applyFetch(response, batches, leaderId, leaderEpoch, broker);
     matchesLeader =
         isUsable
             && response.errorCode() == ErrorCode.NONE.code()

@@ -42,11 +42,7 @@ public final class ReplicaLog {
   private @Nullable TransactionRebuild rebuild;
   private @Nullable StrayCopy strayCopy;
 
-  /** The latest leader epoch in which this log was empty. */
-  private int copyEpoch = EpochCache.NO_EPOCH;
-
-  /** Whether this log has not reached the leader's high watermark since it was empty. */
-  private boolean isCopying;
+  private final LogCopy logCopy = new LogCopy();
 
   /** The latest leader epoch in which the leader has accepted this log as a prefix of its own. */
   private int matchedEpoch = EpochCache.NO_EPOCH;
@@ -239,6 +235,7 @@ public final class ReplicaLog {
   boolean applyFetch(
       FetchResponse.Partition response,
       List<RecordBatch> batches,
+      int leaderId,
       int leaderEpoch,
       LocalBroker broker) {
     if (response.errorCode() == ErrorCode.OFFSET_OUT_OF_RANGE.code()) {
@@ -256,9 +253,17 @@ public final class ReplicaLog {
       return false;
     }
     matchedEpoch = leaderEpoch;
+    long nowMs = broker.getScheduler().getNowMs();
     if (log.getStartOffset() == log.getEndOffset()) {
-      copyEpoch = leaderEpoch;
-      isCopying = true;
+      logCopy.start(leaderEpoch, nowMs);
+    } else if (log.getPolicy().compacts()
+        && broker.isStockBroker(leaderId)
+        && logCopy.expireIfOlder(log.getPolicy().deleteRetentionMs(), nowMs)) {
+      LOG.warn(
+          "The copy of {} from stock broker {} has outlasted delete.retention.ms={}, and restarts at its next gap. If that repeats, raise the value or the throttle",
+          this,
+          leaderId,
+          log.getPolicy().deleteRetentionMs());
     }
     long wallClockMs = broker.getScheduler().getWallClockMs();
     for (RecordBatch batch : batches) {
@@ -277,7 +282,8 @@ public final class ReplicaLog {
         // The leader's log starts inside this batch.
         restartWithProducers(batch.baseOffset());
       }
-      if (mayMissTombstone(batch, leaderEpoch, response.highWatermark())) {
+      if (batch.endOffset() - log.getEndOffset() > batch.recordCount()
+          && !logCopy.allowsGap(log.getEndOffset(), leaderEpoch, response.highWatermark())) {
         // Without compaction, the gap shows that the leader has lost segments.
         if (!log.getPolicy().compacts()
             && !saveCommittedRecords(log.getStartOffset(), "its leader has a gap")) {
@@ -292,26 +298,13 @@ public final class ReplicaLog {
       }
       append(batch, response.highWatermark(), wallClockMs);
     }
-    isCopying &= log.getEndOffset() < response.highWatermark();
+    logCopy.recordProgress(log.getEndOffset(), response.highWatermark());
     long highWatermark = Math.min(response.highWatermark(), log.getEndOffset());
     if (highWatermark > log.getHighWatermark()) {
       log.setHighWatermark(highWatermark);
     }
     advanceStartOffset(Math.min(response.logStartOffset(), log.getHighWatermark()));
     return true;
-  }
-
-  /**
-   * Returns whether the leader has removed records up to the end of {@code batch} that may have
-   * deleted a value in this log. That cannot happen during a copy within one leader epoch, because
-   * the leader then keeps every tombstone after the follower's end. A gap above {@code
-   * leaderHighWatermark}, which a crash has set back, is older than that leader epoch and thus than
-   * the copy.
-   */
-  private boolean mayMissTombstone(RecordBatch batch, int leaderEpoch, long leaderHighWatermark) {
-    boolean isExempt =
-        copyEpoch == leaderEpoch && (isCopying || log.getEndOffset() >= leaderHighWatermark);
-    return !isExempt && batch.endOffset() - log.getEndOffset() > batch.recordCount();
   }
 
   /**

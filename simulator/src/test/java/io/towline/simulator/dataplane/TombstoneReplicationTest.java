@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.metadata.ConfigResource;
 import io.towline.protocol.metadata.ConfigRecord;
+import io.towline.protocol.metadata.RegisterBrokerRecordBuilder;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordBatchBuilder;
 import io.towline.protocol.record.RecordCursor;
 import io.towline.simulator.disk.MemoryDisk;
+import io.towline.storage.log.FollowerOffsets;
 import io.towline.storage.log.PartitionLog;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -134,6 +136,42 @@ class TombstoneReplicationTest {
     cluster.runFor(2 * ScriptedCluster.MAX_LAG_MS);
     assertThat(cluster.getPartition().isr()).containsExactlyInAnyOrder(1, 3);
     assertThat(readKeys(3)).containsExactly("a", "b", "c");
+  }
+
+  @Test
+  void restartsACopyFromAStockLeaderThatOutlastsTheTombstones() throws IOException {
+    third.isIsolated = true;
+    cluster.electLeader(1, 1, 2);
+    cluster.setTopicConfig("delete.retention.ms", "1000");
+    writeBatch("deleted=" + LARGE_VALUE);
+    writeBatch("kept=" + LARGE_VALUE);
+    writeBatch("deleted");
+    writeBatch("later=1");
+    // A stock leader has an incarnation id without Towline's mark, and ignores its followers in
+    // compaction.
+    cluster.applyRecord(
+        new RegisterBrokerRecordBuilder()
+            .setBrokerId(1)
+            .setBrokerEpoch(1)
+            .setFenced(false)
+            .build());
+    cluster
+        .getBroker(1)
+        .getReplica(0)
+        .getLog()
+        .setFollowerOffsetsSupplier(() -> FollowerOffsets.NONE);
+    cluster.setTopicConfig("follower.replication.throttled.replicas", "*");
+    cluster.applyRecord(
+        new ConfigRecord(
+            ConfigResource.BROKER, "3", "follower.replication.throttled.rate", "1000"));
+    third.isIsolated = false;
+    cluster.runFor(ScriptedCluster.MAX_LAG_MS);
+    assertThat(readKeys(3)).containsExactly("deleted");
+
+    expireTombstones(1);
+    cluster.setTopicConfig("follower.replication.throttled.replicas", "");
+    waitUntilInSync();
+    assertThat(readKeys(3)).containsExactly("kept", "later");
   }
 
   @Test

@@ -1,0 +1,15 @@
+# M-8: a slow copy from a stock leader revived deleted keys and aborted records
+
+**Found by:** an independent test of earlier leads.
+
+**Symptom:** A throttled new replica served a key that was deleted, or a record that was aborted, during its copy.
+
+**Cause:** A copy passed every gap, on the assumption that its leader keeps the tombstones and markers that it needs. Stock does not.
+
+**Fix:** Under a stock leader, a copy passes gaps only for `delete.retention.ms`, and then restarts at the next one.
+
+**Test:** `TombstoneReplicationTest.restartsACopyFromAStockLeaderThatOutlastsTheTombstones`.
+
+**Cost:** A copy that always takes longer never ends, until an operator raises the value or a Towline broker leads. A warning says so.
+
+**Of the same kind:** Stock counts from the start of the cleaner's pass, so a copy that begins during a pass has that much less time.
