@@ -16,6 +16,7 @@ import io.towline.storage.log.StateSnapshot;
 import io.towline.storage.log.TransactionOutcomes;
 import io.towline.storage.store.LogStore;
 import io.towline.storage.store.StrayCopy;
+import io.towline.storage.wal.Revision;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -35,12 +36,16 @@ public final class ReplicaLog {
   /** Bounds the producer state of deleted records that is saved or sent, by its size in memory. */
   private static final int MAX_START_STATE_BYTES = 32 << 20;
 
+  /** The producers of a log that was discarded for a new copy, and where that log ended. */
+  private record DiscardedState(ProducerStates producers, Revision end) {}
+
   private final LogStore store;
   private final PartitionLog log;
   private final MemoryPool producerPool;
   private ProducerStates producers;
   private @Nullable TransactionRebuild rebuild;
   private @Nullable StrayCopy strayCopy;
+  private @Nullable DiscardedState discarded;
 
   private final LogCopy logCopy = new LogCopy();
 
@@ -293,9 +298,13 @@ public final class ReplicaLog {
             "Copying {} again: its leader has compacted records after offset {}, which may have included tombstones",
             this,
             log.getEndOffset());
+        if (discarded == null) {
+          discarded = new DiscardedState(producers, log.getRevision());
+        }
         restartWithProducers(response.logStartOffset());
         return true;
       }
+      restoreProducers(batch.baseOffset());
       append(batch, response.highWatermark(), wallClockMs);
     }
     logCopy.recordProgress(log.getEndOffset(), response.highWatermark());
@@ -332,6 +341,7 @@ public final class ReplicaLog {
     if (!isEmpty && !isRequested && startOffset <= log.getEndOffset()) {
       return false;
     }
+    discarded = null;
     ProducerStates previous = producers;
     clearProducers();
     if (isRequested && batches.isEmpty()) {
@@ -345,6 +355,25 @@ public final class ReplicaLog {
     }
     restartAt(startOffset);
     return true;
+  }
+
+  /**
+   * Continues with the discarded producers once the copy has reached their offset. Stock's
+   * compaction keeps only the last batch of each.
+   */
+  private void restoreProducers(long nextOffset) {
+    if (discarded == null || nextOffset < discarded.end.endOffset()) {
+      return;
+    }
+    if (log.getEndOffset() <= discarded.end.endOffset()
+        && log.getEpochs().getLastEpoch() == discarded.end.lastEpoch()) {
+      PartitionTransactions transactions = producers.getTransactions();
+      clearProducers();
+      producers = discarded.producers;
+      producerPool.forceReserve(producers.getSizeBytes() + producers.recountTransactionBytes());
+      producers.setTransactions(transactions);
+    }
+    discarded = null;
   }
 
   /** Returns false if segments must first be read, so that the fetch is repeated. */
@@ -361,6 +390,7 @@ public final class ReplicaLog {
     if (!saveCommittedRecords(offset, "its leader lacks them")) {
       return false;
     }
+    discarded = null;
     boolean keepsRecords = offset > log.getStartOffset();
     if (keepsRecords && !tryTruncate(offset, diskExecutor)) {
       return false;

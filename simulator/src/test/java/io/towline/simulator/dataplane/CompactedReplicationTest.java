@@ -11,6 +11,7 @@ import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchRequestBuilder;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.record.RecordBatch;
+import io.towline.protocol.record.RecordBatchBuilder;
 import io.towline.protocol.record.RecordCursor;
 import io.towline.storage.batch.EmptyBatches;
 import java.io.IOException;
@@ -79,6 +80,28 @@ class CompactedReplicationTest {
     assertThat(fetchBatches(1 << 20)).map(RecordBatch::recordCount).containsExactly(1);
     // Only empty batches fit in these bytes.
     assertThat(fetchBatches(500)).map(RecordBatch::recordCount).containsExactly(1);
+  }
+
+  @Test
+  void keepsItsProducersIfItCopiesALogThatStockHasCompacted() throws IOException {
+    ScriptedBroker leader = cluster.getBroker(1);
+    // Stock keeps no empty batches for retries.
+    leader.getReplica(0).getLog().setSequenceRunSupplier(Map::of);
+    for (int sequence = 0; sequence < 4; sequence++) {
+      cluster.writeAndCommit(Batches.createKeyedBatch("key", sequence, "v"));
+    }
+    cluster.getBroker(2).isIsolated = true;
+    cluster.electLeader(1, 1, 3);
+    for (int count = 0; count < 2; count++) {
+      cluster.writeAndCommit(
+          new RecordBatchBuilder()
+              .append(Batches.TIMESTAMP, ByteBuffer.allocate(1), ByteBuffer.allocate(1))
+              .build(0, -1));
+    }
+    leader.compactLog(Duration.ofDays(2));
+    cluster.getBroker(2).isIsolated = false;
+    cluster.electLeaderOnceInSync(2);
+    assertThat(cluster.writeAndCommit(Batches.createKeyedBatch("key", 2, "v"))).isEqualTo(2);
   }
 
   @Test
