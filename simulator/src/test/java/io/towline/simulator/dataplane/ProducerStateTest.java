@@ -100,9 +100,8 @@ class ProducerStateTest {
     ScriptedBroker second = cluster.getBroker(2);
     cluster.writeAndCommit(createBatch(1, 0, 0));
     if (deletionSource.equals("retention")) {
-      // Retention stops at the high watermark, which a follower learns from its next response.
+      cluster.getBroker(1).getReplica(0).getStore().applyRetention(Long.MAX_VALUE);
       cluster.runFor(ScriptedCluster.FETCH_TIMEOUT_MS);
-      second.getReplica(0).getStore().applyRetention(Long.MAX_VALUE);
     } else {
       deleteRecords(1);
     }

@@ -9,10 +9,12 @@ import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.data.AlterReplicaLogDirsRequest;
 import io.towline.protocol.message.data.DescribeProducersResponse;
 import io.towline.protocol.record.RecordBatch;
+import io.towline.protocol.record.RecordBatchBuilder;
 import io.towline.storage.compaction.Retention;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.StateSnapshot;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -149,6 +151,7 @@ class TransactionStateTest {
     first.compactLog(Duration.ofDays(2));
     assertThat(transactions.readCommitted(0)).containsExactly("a1");
     Retention.apply(first.getReplica(0).getLog(), Long.MAX_VALUE);
+    cluster.runFor(ScriptedCluster.FETCH_TIMEOUT_MS);
     assertThat(first.getReplica(0).getLog().getStartOffset()).isEqualTo(openOffset);
   }
 
@@ -187,7 +190,15 @@ class TransactionStateTest {
   }
 
   private void writeUntilStateIsDue() {
-    var result = first.produce(-1, Batches.createBatch("x".repeat(130 << 10)));
+    var result =
+        first.produce(
+            -1,
+            new RecordBatchBuilder()
+                .append(
+                    Batches.TIMESTAMP,
+                    StandardCharsets.UTF_8.encode("a"),
+                    StandardCharsets.UTF_8.encode("x".repeat(130 << 10)))
+                .build(0, -1));
     assertThat(cluster.awaitError(result)).isEqualTo(ErrorCode.NONE);
   }
 
