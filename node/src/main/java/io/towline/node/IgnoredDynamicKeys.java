@@ -71,6 +71,6 @@ public final class IgnoredDynamicKeys implements MetadataListener {
         || ConfigProviders.isProviderKey(key)
         || NetworkReconfigurer.isDynamic(key)
         || BrokerConfigs.getDefaultSettings().stream()
-            .anyMatch(setting -> setting.name().equals(key));
+            .anyMatch(setting -> setting.name().equals(key) && !BrokerConfigs.isStaticSynonym(key));
   }
 }

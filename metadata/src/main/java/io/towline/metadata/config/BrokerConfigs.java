@@ -185,6 +185,11 @@ public final class BrokerConfigs {
     return List.copyOf(settings);
   }
 
+  /** Returns whether {@code name} supplies a topic default, but only from a properties file. */
+  public static boolean isStaticSynonym(String name) {
+    return STATIC_SYNONYMS.contains(name);
+  }
+
   /** Returns whether {@code name}, which has no listener prefix, configures a TLS store. */
   public static boolean isTlsStoreKey(String name) {
     return TLS_STORE_KEY.matcher(name).matches();
@@ -227,6 +232,9 @@ public final class BrokerConfigs {
 
   /** Throws {@link ApiException} if a known key has a value that the brokers cannot use. */
   public static void validateValue(MetadataView metadata, String name, String text) {
+    if (isStaticSynonym(name)) {
+      throw new ApiException(ErrorCode.INVALID_CONFIG, name + " cannot be changed at run time. Change the properties file and restart.");
+    }
     // Each broker resolves config providers itself.
     if (!ConfigProviders.hasReference(text)) {
       validateResolvedValue(metadata, name, text);
