@@ -39,13 +39,20 @@ public record MetaProperties(String clusterId, int nodeId, Uuid directoryId) {
       var properties = new Properties();
       properties.load(new ByteArrayInputStream(disk.readAll(path)));
       String version = getRequired(properties, "version");
-      if (!version.equals("1")) {
-        throw new IllegalArgumentException("version=%s, expected 1".formatted(version));
+      // A broker that was migrated from ZooKeeper keeps version 0.
+      String idKey =
+          switch (version) {
+            case "0" -> "broker.id";
+            case "1" -> "node.id";
+            default -> throw new IllegalArgumentException("version=%s, expected 0 or 1".formatted(version));
+          };
+      if (!properties.containsKey(idKey)) {
+        throw new IllegalArgumentException("%s is missing, which version=%s needs".formatted(idKey, version));
       }
       return Optional.of(
           new MetaProperties(
               getRequired(properties, "cluster.id"),
-              Integer.parseInt(getRequired(properties, "node.id")),
+              Integer.parseInt(getRequired(properties, idKey)),
               Uuid.parse(properties.getProperty("directory.id", Uuid.ZERO.toString()).strip())));
     } catch (IllegalArgumentException e) {
       throw new ConfigException("%s is malformed: %s".formatted(path, e.getMessage()));

@@ -33,6 +33,13 @@ class MetaPropertiesTest {
   }
 
   @Test
+  void readsTheFileOfABrokerThatWasMigratedFromZooKeeper() throws IOException {
+    Files.writeString(root.resolve("meta.properties"), "version=0\ncluster.id=cluster\nbroker.id=1\ndirectory.id=" + IDENTITY.directoryId());
+
+    assertThat(MetaProperties.read(DISK, root)).hasValue(IDENTITY);
+  }
+
+  @Test
   void assignsAndSavesAMissingDirectoryId() throws IOException {
     Files.writeString(
         root.resolve("meta.properties"), "version=1\r\ncluster.id=c \r\nnode.id=1\r\n");
