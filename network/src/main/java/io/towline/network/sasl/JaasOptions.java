@@ -18,11 +18,17 @@ import javax.security.auth.login.Configuration;
 /** Finds the options of a listener's login module, in the properties file or the JAAS file. */
 final class JaasOptions {
   private static final String SERVER_SECTION = "KafkaServer";
+
+  /** Any white space and comments between two tokens. */
+  private static final String GAP = "(?:\\s|//.*|/\\*(?s:.*?)\\*/)*+";
+
   private static final Pattern MODULE =
-      Pattern.compile("\\s*([\\w.$]+)\\s+(?i:required|requisite|sufficient|optional)\\b");
+      Pattern.compile(GAP + "([\\w.$]++)" + GAP + "(?i:required|requisite|sufficient|optional)\\b");
   private static final Pattern OPTION =
       Pattern.compile(
-          "\\s*([^\\s=;\"]+|\"[^\"]*\")\\s*=\\s*(\"(?:\\\\.|[^\"\\\\])*+\"|'(?:\\\\.|[^'\\\\])*+'|[^\\s;\"']+)");
+          GAP + "([^\\s=;\"]+|\"[^\"]*\")" + GAP + "=" + GAP
+              + "(\"(?:\\\\.|[^\"\\\\])*+\"|'(?:\\\\.|[^'\\\\])*+'|[^\\s;\"']+)");
+  private static final Pattern END = Pattern.compile(GAP + ";" + GAP);
 
   private JaasOptions() {}
 
@@ -86,7 +92,7 @@ final class JaasOptions {
         index = matcher.end()) {
       options.put(unquote(matcher.group(1)), unquote(matcher.group(2)));
     }
-    if (!text.substring(index).strip().equals(";")) {
+    if (!END.matcher(text.substring(index)).matches()) {
       throw new IllegalArgumentException(
           "expected name=\"value\" or a final ';' at index " + index);
     }
