@@ -44,10 +44,13 @@ public record MetaProperties(String clusterId, int nodeId, Uuid directoryId) {
           switch (version) {
             case "0" -> "broker.id";
             case "1" -> "node.id";
-            default -> throw new IllegalArgumentException("version=%s, expected 0 or 1".formatted(version));
+            default ->
+                throw new IllegalArgumentException(
+                    "version=%s, expected 0 or 1".formatted(version));
           };
       if (!properties.containsKey(idKey)) {
-        throw new IllegalArgumentException("%s is missing, which version=%s needs".formatted(idKey, version));
+        throw new IllegalArgumentException(
+            "%s is missing, which version=%s needs".formatted(idKey, version));
       }
       return Optional.of(
           new MetaProperties(

@@ -34,7 +34,9 @@ class MetaPropertiesTest {
 
   @Test
   void readsTheFileOfABrokerThatWasMigratedFromZooKeeper() throws IOException {
-    Files.writeString(root.resolve("meta.properties"), "version=0\ncluster.id=cluster\nbroker.id=1\ndirectory.id=" + IDENTITY.directoryId());
+    Files.writeString(
+        root.resolve("meta.properties"),
+        "version=0\ncluster.id=cluster\nbroker.id=1\ndirectory.id=" + IDENTITY.directoryId());
 
     assertThat(MetaProperties.read(DISK, root)).hasValue(IDENTITY);
   }

@@ -233,7 +233,9 @@ public final class BrokerConfigs {
   /** Throws {@link ApiException} if a known key has a value that the brokers cannot use. */
   public static void validateValue(MetadataView metadata, String name, String text) {
     if (isStaticSynonym(name)) {
-      throw new ApiException(ErrorCode.INVALID_CONFIG, name + " cannot be changed at run time. Change the properties file and restart.");
+      throw new ApiException(
+          ErrorCode.INVALID_CONFIG,
+          name + " cannot be changed at run time. Change the properties file and restart.");
     }
     // Each broker resolves config providers itself.
     if (!ConfigProviders.hasReference(text)) {

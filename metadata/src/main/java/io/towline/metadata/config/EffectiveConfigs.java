@@ -201,7 +201,8 @@ public final class EffectiveConfigs {
         };
     visitValues(
         overrides, overrideSource, List.of(new ConfigKey.Synonym(key.name(), 1)), addIfValid);
-    visitNodeValues(metadata, key.synonyms(), addIfValid); removeStoredStaticKeys(key, candidates, values);
+    visitNodeValues(metadata, key.synonyms(), addIfValid);
+    removeStoredStaticKeys(key, candidates, values);
     ConfigSource source =
         candidates.isEmpty() ? ConfigSource.DEFAULT : candidates.getFirst().source();
     if (!key.synonyms().isEmpty()) {
@@ -216,18 +217,26 @@ public final class EffectiveConfigs {
 
   /**
    * Stock brokers ignore a key such as {@code log.retention.hours} in the metadata, but releases up
-   * to 0.2.0 applied it. So that a change from neither deletes records, it can only extend retention.
+   * to 0.2.0 applied it. So that a change from neither deletes records, it can only extend
+   * retention.
    */
-  private static void removeStoredStaticKeys(ConfigKey<?> key, List<ConfigEntry.Candidate> candidates, List<String> values) {
+  private static void removeStoredStaticKeys(
+      ConfigKey<?> key, List<ConfigEntry.Candidate> candidates, List<String> values) {
     for (int index = candidates.size() - 1; index >= 0; index--) {
       ConfigEntry.Candidate candidate = candidates.get(index);
       if (!isDynamic(candidate) || !BrokerConfigs.isStaticSynonym(candidate.name())) {
         continue;
       }
-      String nextValue = index + 1 < values.size() ? values.get(index + 1) : Objects.requireNonNull(key.setting().defaultText());
+      String nextValue =
+          index + 1 < values.size()
+              ? values.get(index + 1)
+              : Objects.requireNonNull(key.setting().defaultText());
       // As an unsigned number, -1 is the longest retention.
       if (!key.equals(TopicConfigs.RETENTION_MS)
-          || Long.compareUnsigned(TopicConfigs.RETENTION_MS.parse(values.get(index)), TopicConfigs.RETENTION_MS.parse(nextValue)) <= 0) {
+          || Long.compareUnsigned(
+                  TopicConfigs.RETENTION_MS.parse(values.get(index)),
+                  TopicConfigs.RETENTION_MS.parse(nextValue))
+              <= 0) {
         candidates.remove(index);
         values.remove(index);
       }
@@ -235,7 +244,8 @@ public final class EffectiveConfigs {
   }
 
   private static boolean isDynamic(ConfigEntry.Candidate candidate) {
-    return candidate.source() == ConfigSource.DYNAMIC_BROKER || candidate.source() == ConfigSource.DYNAMIC_CLUSTER_DEFAULT;
+    return candidate.source() == ConfigSource.DYNAMIC_BROKER
+        || candidate.source() == ConfigSource.DYNAMIC_CLUSTER_DEFAULT;
   }
 
   private void visitNodeValues(

@@ -50,12 +50,18 @@ class ConfigRulesTest {
 
   @ParameterizedTest
   @CsvSource({"-1, 24, -1", "7200000, 1, 7200000", "1000, 1, 3600000", "1000, -1, -1"})
-  void storedRetentionHoursNeverShortenRetention(String fileMs, String storedHours, long expectedMs) {
-    MetadataImage image = TestRecords.replay(MetadataImage.EMPTY, new ConfigRecord(ConfigResource.BROKER, "", "log.retention.hours", storedHours));
+  void storedRetentionHoursNeverShortenRetention(
+      String fileMs, String storedHours, long expectedMs) {
+    MetadataImage image =
+        TestRecords.replay(
+            MetadataImage.EMPTY,
+            new ConfigRecord(ConfigResource.BROKER, "", "log.retention.hours", storedHours));
     var configs = new EffectiveConfigs(NODE.withOverrides(Map.of("log.retention.ms", fileMs)));
 
-    assertThat(configs.getTopicValue(image, "orders", TopicConfigs.RETENTION_MS)).isEqualTo(expectedMs);
-    assertThatThrownBy(() -> BrokerConfigs.validateValue(image, "log.retention.hours", storedHours)).isInstanceOf(ApiException.class);
+    assertThat(configs.getTopicValue(image, "orders", TopicConfigs.RETENTION_MS))
+        .isEqualTo(expectedMs);
+    assertThatThrownBy(() -> BrokerConfigs.validateValue(image, "log.retention.hours", storedHours))
+        .isInstanceOf(ApiException.class);
   }
 
   @Test

@@ -26,7 +26,11 @@ final class JaasOptions {
       Pattern.compile(GAP + "([\\w.$]++)" + GAP + "(?i:required|requisite|sufficient|optional)\\b");
   private static final Pattern OPTION =
       Pattern.compile(
-          GAP + "([^\\s=;\"]+|\"[^\"]*\")" + GAP + "=" + GAP
+          GAP
+              + "([^\\s=;\"]+|\"[^\"]*\")"
+              + GAP
+              + "="
+              + GAP
               + "(\"(?:\\\\.|[^\"\\\\])*+\"|'(?:\\\\.|[^'\\\\])*+'|[^\\s;\"']+)");
   private static final Pattern END = Pattern.compile(GAP + ";" + GAP);
 

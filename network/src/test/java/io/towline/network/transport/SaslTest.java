@@ -68,7 +68,8 @@ final class SaslTest {
       delimiter = '|',
       value = {
         "PLAIN | username=alice password='a b;c' | User:alice",
-        "PLAIN | username=alice password='a b;c' /* password=old */ | User:alice", "PLAIN | username=alice password=wrong |",
+        "PLAIN | username=alice password='a b;c' /* password=old */ | User:alice",
+        "PLAIN | username=alice password=wrong |",
         "PLAIN | username=nobody password=node-secret |",
         "SCRAM-SHA-256 | username=user password=pencil | User:user",
         "SCRAM-SHA-256 | username=user password=pen |",

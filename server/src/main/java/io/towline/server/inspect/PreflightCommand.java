@@ -138,6 +138,7 @@ public final class PreflightCommand implements Callable<Integer> {
       findings.reportWarning(
           "Towline ignores the dynamic broker keys " + String.join(", ", ignoredKeys));
     }
+    TimestampChecks.checkLimits(config, image, findings);
     NodeOverrides overrides = NodeOverrides.read(config, image);
     boolean isBroker = config.get(NodeSettings.PROCESS_ROLES).contains(NodeSettings.Role.BROKER);
     overrides.listReferencingKeys().stream()

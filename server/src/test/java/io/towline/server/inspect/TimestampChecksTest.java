@@ -1,0 +1,52 @@
+package io.towline.server.inspect;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.config.Config;
+import io.towline.metadata.ConfigResource;
+import io.towline.metadata.MetadataImage;
+import io.towline.metadata.MetadataImageBuilder;
+import io.towline.protocol.Uuid;
+import io.towline.protocol.metadata.ConfigRecord;
+import io.towline.protocol.metadata.RegisterBrokerRecordBuilder;
+import io.towline.protocol.metadata.SupportedFeature;
+import io.towline.protocol.metadata.TopicRecord;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class TimestampChecksTest {
+  @ParameterizedTest
+  @CsvSource({
+    "21, difference, false",
+    "21, difference before, false",
+    "21, difference before after, true",
+    "25, difference, true"
+  })
+  void failsIfTheSwapWouldDropATopicsLimit(
+      short brokerLevel, String limitNames, boolean isPassing) {
+    MetadataImageBuilder builder = MetadataImage.EMPTY.toBuilder();
+    builder.replay(
+        new RegisterBrokerRecordBuilder()
+            .setBrokerId(1)
+            .setFeatures(List.of(new SupportedFeature("metadata.version", (short) 1, brokerLevel)))
+            .build());
+    builder.replay(new TopicRecord("orders", new Uuid(1, 1)));
+    for (String name : limitNames.split(" ", -1)) {
+      builder.replay(
+          new ConfigRecord(
+              ConfigResource.TOPIC,
+              "orders",
+              "message.timestamp.%s.max.ms".formatted(name),
+              "60000"));
+    }
+    var config = new Config("node.properties", Map.of("node.id", "1"));
+    var findings = new Findings();
+
+    assertThat(
+            findings.runCheck(
+                "test", () -> TimestampChecks.checkLimits(config, builder.build(), findings)))
+        .isEqualTo(isPassing);
+  }
+}
