@@ -15,8 +15,10 @@ value instead.
 
 **Test:** `DynamicReferenceTest`, `BrokerConfigChecksTest`.
 
-**Cost:** A broker that cannot resolve its retention keeps all records, and its disk fills. A provider reads only regular files of up to 4
-MiB.
+**Cost:** A broker that cannot resolve its retention keeps all records, and its disk fills. A dynamic value can refer only to regular files, of 4 MiB in all.
 
 **Of the same kind:** A reference can name any file, so no response shows a resolved value that is invalid, the file's provider parameters
 outrank dynamic ones, and stock's system property limits the classes.
+
+An independent check broke the first version twice. A dynamic `allowlist.pattern` with a long variable name overflowed the stack of every node,
+so only the file's pattern applies, and a reference's parts have bounded lengths. And the node's own file could no longer refer to a named pipe.

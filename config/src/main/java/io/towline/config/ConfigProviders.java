@@ -1,5 +1,6 @@
 package io.towline.config;
 
+import java.util.function.UnaryOperator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -25,7 +26,7 @@ public final class ConfigProviders {
 
   private static final int MAX_FILE_BYTES = 4 << 20;
   private static final String CLASS_PREFIX = "org.apache.kafka.common.config.provider.";
-  private static final Pattern REFERENCE = Pattern.compile("\\$\\{([^}:]*):(?:([^}:]*):)?([^}]*)}");
+  private static final Pattern REFERENCE = Pattern.compile("\\$\\{([^}:]{0,256}+):(?:([^}:]{0,4096}+):)?([^}]{0,512}+)}");
 
   private ConfigProviders() {}
 
@@ -39,27 +40,31 @@ public final class ConfigProviders {
   }
 
   /**
-   * Resolves {@code text}, the value of {@code key}, with the providers of {@code config}, or
+   * Resolves {@code text}, a dynamic value of {@code key}, with the providers of {@code config}, or
    * throws {@link ConfigException}. A reference to an undeclared provider stays text.
    */
-  public static String resolveValue(Config config, String key, String text) {
+  public static String resolveDynamicValue(Config config, String key, String text) {
+    return resolveValue(config, key, text, new DynamicFileCheck());
+  }
+
+  static Config resolveReferences(Config config) {
+    var resolved = new HashMap<>(config.values());
+    resolved.replaceAll((key, text) -> resolveValue(config, key, text, UnaryOperator.identity()));
+    return new Config(config.source(), resolved);
+  }
+
+  private static String resolveValue(Config config, String key, String text, UnaryOperator<Path> fileCheck) {
     List<String> providerNames = config.get(PROVIDERS);
     return REFERENCE
         .matcher(text)
         .replaceAll(reference ->
             Matcher.quoteReplacement(
                 providerNames.contains(reference.group(1))
-                    ? resolveReference(config, key, reference)
+                    ? resolveReference(config, key, reference, fileCheck)
                     : reference.group()));
   }
 
-  static Config resolveReferences(Config config) {
-    var resolved = new HashMap<>(config.values());
-    resolved.replaceAll((key, text) -> resolveValue(config, key, text));
-    return new Config(config.source(), resolved);
-  }
-
-  private static String resolveReference(Config config, String key, MatchResult reference) {
+  private static String resolveReference(Config config, String key, MatchResult reference, UnaryOperator<Path> fileCheck) {
     String prefix = PROVIDERS.name() + "." + reference.group(1) + ".";
     var classSetting =
         Setting.defineString(prefix + "class", null, "It selects the config provider.");
@@ -69,10 +74,10 @@ public final class ConfigProviders {
       String value =
           switch (config.get(classSetting)) {
             case CLASS_PREFIX + "FileConfigProvider" ->
-                ConfigFile.readProperties(requireAllowedPath(config, prefix, path), UTF_8)
+                ConfigFile.readProperties(fileCheck.apply(requireAllowedPath(config, prefix, path)), UTF_8)
                     .getProperty(name);
             case CLASS_PREFIX + "DirectoryConfigProvider" ->
-                Files.readString(requireAllowedPath(config, prefix, path.resolve(name)));
+                Files.readString(fileCheck.apply(requireAllowedPath(config, prefix, path.resolve(name))));
             case CLASS_PREFIX + "EnvVarConfigProvider" ->
                 name.matches(config.values().getOrDefault(prefix + "param.allowlist.pattern", ".*"))
                     ? System.getenv(name)
@@ -97,8 +102,7 @@ public final class ConfigProviders {
     }
   }
 
-  private static Path requireAllowedPath(Config config, String prefix, Path path)
-      throws IOException {
+  private static Path requireAllowedPath(Config config, String prefix, Path path) {
     var setting = Setting.defineList(prefix + "param.allowed.paths", "", "");
     List<String> allowedPaths = config.get(setting);
     if (!allowedPaths.isEmpty()
@@ -106,11 +110,20 @@ public final class ConfigProviders {
             .noneMatch(allowed -> path.normalize().startsWith(Path.of(allowed).normalize()))) {
       throw config.createError(setting, path + " is outside these paths");
     }
-    // A dynamic value can name any path, and reading a device or a pipe might never end.
-    if (Files.exists(path) && (!Files.isRegularFile(path) || Files.size(path) > MAX_FILE_BYTES)) {
-      throw new ConfigException(
-          "%s is not a regular file of at most %d bytes".formatted(path, MAX_FILE_BYTES));
-    }
     return path;
+  }
+
+/** A client can name any path in a dynamic value, and reading a device or a pipe might never end. */
+  private static final class DynamicFileCheck implements UnaryOperator<Path> {
+    private long totalBytes;
+
+    @Override
+    public Path apply(Path path) {
+      totalBytes += path.toFile().length();
+      if (totalBytes > MAX_FILE_BYTES || (Files.exists(path) && !Files.isRegularFile(path))) {
+        throw new ConfigException("%s: a dynamic value can refer only to regular files of %d bytes in all".formatted(path, MAX_FILE_BYTES));
+      }
+      return path;
+    }
   }
 }

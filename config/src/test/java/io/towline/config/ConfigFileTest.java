@@ -135,6 +135,15 @@ class ConfigFileTest {
   }
 
   @Test
+  void readsADeviceForTheFileButNotForADynamicValue() throws IOException {
+    Config config =
+        load("config.providers=dir\nconfig.providers.dir.class=org.apache.kafka.common.config.provider.DirectoryConfigProvider\nkey=<${dir:/dev:null}>");
+
+    assertThat(config.values()).containsEntry("key", "<>");
+    assertThatThrownBy(() -> ConfigProviders.resolveDynamicValue(config, "key", "${dir:/dev:null}")).hasMessageContaining("regular files");
+  }
+
+  @Test
   void refusesUnresolvedAndDisallowedReferences() throws IOException {
     Path secrets = Files.writeString(directory.resolve("secrets"), "password=a\n");
     assertThatThrownBy(() -> load(FILE_PROVIDER + "key=${file:%s:other}\n".formatted(secrets)))

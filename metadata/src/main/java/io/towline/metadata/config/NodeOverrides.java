@@ -98,13 +98,16 @@ public final class NodeOverrides {
   /** Resolves {@code text}, a dynamic value of {@code key}, or throws {@link ConfigException}. */
   String resolveValue(String key, String text) {
     return ConfigProviders.hasReference(text)
-        ? ConfigProviders.resolveValue(mergeProviders(), key, text)
+        ? ConfigProviders.resolveDynamicValue(mergeProviders(), key, text)
         : text;
   }
 
   /** The file's keys take precedence, so that no dynamic value lifts a provider's restrictions. */
   private Config mergeProviders() {
-    var dynamic = new Config("the dynamic config", values);
+    var declared = new HashMap<>(values);
+    // Matching a client's pattern might never end, and that client could as well omit it.
+    declared.keySet().removeIf(key -> key.endsWith(".param.allowlist.pattern"));
+    var dynamic = new Config("the dynamic config", declared);
     var names = new LinkedHashSet<>(file.get(ConfigProviders.PROVIDERS));
     Config merged = dynamic.withOverrides(file.values());
     String allowedClasses = System.getProperty(ALLOWED_CLASSES_PROPERTY);

@@ -88,6 +88,22 @@ class DynamicReferenceTest {
         .isInstanceOf(ApiException.class);
   }
 
+  @Test
+  void survivesALongVariableNameAndAClientsPattern() {
+    MetadataImage image =
+        storeDefaults(
+            Map.of(
+                "config.providers", "env",
+                "config.providers.env.class", "org.apache.kafka.common.config.provider.EnvVarConfigProvider",
+                "config.providers.env.param.allowlist.pattern", "([A-Z]|_)*",
+                "log.retention.ms", "${env:%s}".formatted("A".repeat(500)),
+                "log.retention.bytes", "${env:%s}".formatted("A".repeat(30_000))));
+    var configs = new EffectiveConfigs(NODE);
+
+    assertThat(configs.getTopicValue(image, "orders", TopicConfigs.RETENTION_MS)).isEqualTo(-1);
+    assertThat(configs.getTopicValue(image, "orders", TopicConfigs.RETENTION_BYTES)).isEqualTo(-1);
+  }
+
   private String createReference(String name) {
     return "${file:%s:%s}".formatted(valueFile, name);
   }
