@@ -1,6 +1,5 @@
 package io.towline.config;
 
-import java.util.function.UnaryOperator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -9,6 +8,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -26,7 +26,8 @@ public final class ConfigProviders {
 
   private static final int MAX_FILE_BYTES = 4 << 20;
   private static final String CLASS_PREFIX = "org.apache.kafka.common.config.provider.";
-  private static final Pattern REFERENCE = Pattern.compile("\\$\\{([^}:]{0,256}+):(?:([^}:]{0,4096}+):)?([^}]{0,512}+)}");
+  private static final Pattern REFERENCE =
+      Pattern.compile("\\$\\{([^}:]{0,256}+):(?:([^}:]{0,4096}+):)?([^}]{0,512}+)}");
 
   private ConfigProviders() {}
 
@@ -53,7 +54,8 @@ public final class ConfigProviders {
     return new Config(config.source(), resolved);
   }
 
-  private static String resolveValue(Config config, String key, String text, UnaryOperator<Path> fileCheck) {
+  private static String resolveValue(
+      Config config, String key, String text, UnaryOperator<Path> fileCheck) {
     List<String> providerNames = config.get(PROVIDERS);
     return REFERENCE
         .matcher(text)
@@ -64,7 +66,8 @@ public final class ConfigProviders {
                     : reference.group()));
   }
 
-  private static String resolveReference(Config config, String key, MatchResult reference, UnaryOperator<Path> fileCheck) {
+  private static String resolveReference(
+      Config config, String key, MatchResult reference, UnaryOperator<Path> fileCheck) {
     String prefix = PROVIDERS.name() + "." + reference.group(1) + ".";
     var classSetting =
         Setting.defineString(prefix + "class", null, "It selects the config provider.");
@@ -74,10 +77,12 @@ public final class ConfigProviders {
       String value =
           switch (config.get(classSetting)) {
             case CLASS_PREFIX + "FileConfigProvider" ->
-                ConfigFile.readProperties(fileCheck.apply(requireAllowedPath(config, prefix, path)), UTF_8)
+                ConfigFile.readProperties(
+                        fileCheck.apply(requireAllowedPath(config, prefix, path)), UTF_8)
                     .getProperty(name);
             case CLASS_PREFIX + "DirectoryConfigProvider" ->
-                Files.readString(fileCheck.apply(requireAllowedPath(config, prefix, path.resolve(name))));
+                Files.readString(
+                    fileCheck.apply(requireAllowedPath(config, prefix, path.resolve(name))));
             case CLASS_PREFIX + "EnvVarConfigProvider" ->
                 name.matches(config.values().getOrDefault(prefix + "param.allowlist.pattern", ".*"))
                     ? System.getenv(name)
@@ -113,7 +118,9 @@ public final class ConfigProviders {
     return path;
   }
 
-/** A client can name any path in a dynamic value, and reading a device or a pipe might never end. */
+  /**
+   * A client can name any path in a dynamic value, and reading a device or a pipe might never end.
+   */
   private static final class DynamicFileCheck implements UnaryOperator<Path> {
     private long totalBytes;
 
@@ -121,7 +128,9 @@ public final class ConfigProviders {
     public Path apply(Path path) {
       totalBytes += path.toFile().length();
       if (totalBytes > MAX_FILE_BYTES || (Files.exists(path) && !Files.isRegularFile(path))) {
-        throw new ConfigException("%s: a dynamic value can refer only to regular files of %d bytes in all".formatted(path, MAX_FILE_BYTES));
+        throw new ConfigException(
+            "%s: a dynamic value can refer only to regular files of %d bytes in all"
+                .formatted(path, MAX_FILE_BYTES));
       }
       return path;
     }

@@ -137,10 +137,12 @@ class ConfigFileTest {
   @Test
   void readsADeviceForTheFileButNotForADynamicValue() throws IOException {
     Config config =
-        load("config.providers=dir\nconfig.providers.dir.class=org.apache.kafka.common.config.provider.DirectoryConfigProvider\nkey=<${dir:/dev:null}>");
+        load(
+            "config.providers=dir\nconfig.providers.dir.class=org.apache.kafka.common.config.provider.DirectoryConfigProvider\nkey=<${dir:/dev:null}>");
 
     assertThat(config.values()).containsEntry("key", "<>");
-    assertThatThrownBy(() -> ConfigProviders.resolveDynamicValue(config, "key", "${dir:/dev:null}")).hasMessageContaining("regular files");
+    assertThatThrownBy(() -> ConfigProviders.resolveDynamicValue(config, "key", "${dir:/dev:null}"))
+        .hasMessageContaining("regular files");
   }
 
   @Test

@@ -1,7 +1,6 @@
 package io.towline.server;
 
 import io.towline.broker.BrokerServer;
-import io.towline.broker.lifecycle.StockFeatureCheck;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
 import io.towline.config.NodeSettings.Role;
@@ -17,7 +16,7 @@ import io.towline.node.follower.MetadataPublisher;
 import io.towline.node.security.ClusterSecurity;
 import io.towline.raft.RaftNode;
 import io.towline.raft.driver.RaftDriver;
-import io.towline.server.inspect.StoredMetadata;
+import io.towline.server.inspect.ConversionCheck;
 import io.towline.server.logging.LogbackLevels;
 import io.towline.server.status.NodeComponents;
 import io.towline.storage.MetaProperties;
@@ -67,10 +66,8 @@ public final class Node implements AutoCloseable {
     directories = new NodeDirectories(config);
     if (!NodeDirectories.listStockDirectories(config).isEmpty()) {
       // A conversion would discard what stock knows about the remote segments of a tiered topic.
-      StockFeatureCheck.requireAdmission(
-          new StoredMetadata(NodeSettings.getMetadataDirectory(config)).replayAll(),
-          config.get(NodeSettings.NODE_ID),
-          network);
+      ConversionCheck.requireAdmission(
+          config, directories.getMetadataIdentity().clusterId(), network);
     }
     MetaProperties identity = directories.getMetadataIdentity();
     LOG.info(

@@ -94,7 +94,8 @@ class DynamicReferenceTest {
         storeDefaults(
             Map.of(
                 "config.providers", "env",
-                "config.providers.env.class", "org.apache.kafka.common.config.provider.EnvVarConfigProvider",
+                "config.providers.env.class",
+                    "org.apache.kafka.common.config.provider.EnvVarConfigProvider",
                 "config.providers.env.param.allowlist.pattern", "([A-Z]|_)*",
                 "log.retention.ms", "${env:%s}".formatted("A".repeat(500)),
                 "log.retention.bytes", "${env:%s}".formatted("A".repeat(30_000))));

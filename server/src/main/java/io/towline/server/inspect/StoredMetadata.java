@@ -28,6 +28,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -60,11 +61,20 @@ public final class StoredMetadata {
 
   /** Replays the latest snapshot and the log after it, as start-up would. */
   public MetadataImage replayAll() throws IOException {
+    return replayLatest(StoredMetadata::requireIntact);
+  }
+
+  /** Like {@link #replayAll}, but stops at a damaged batch, which a power loss can leave. */
+  MetadataImage replayUntilDamage() throws IOException {
+    return replayLatest(_ -> {});
+  }
+
+  private MetadataImage replayLatest(Consumer<Log> logCheck) throws IOException {
     if (!LocalDisk.INSTANCE.isDirectory(directory)) {
       return MetadataImage.EMPTY;
     }
     try (Log log = openLog()) {
-      requireIntact(log);
+      logCheck.accept(log);
       return replay(
           log,
           snapshots.isEmpty() ? MetadataPaths.BOOTSTRAP_ID : snapshots.getLast(),

@@ -55,9 +55,11 @@ class FetchMemoryTest {
         Stream.generate(ConsumerConfirmations::new).limit(5000).toList();
     long startBytes = measureLiveBytes();
 
-    // A broker's request memory would not admit all at once, and shared tables keep their peak size.
+    // A broker's request memory would not admit all at once, and shared tables keep their peak
+    // size.
     for (int start = 0; start < connections.size(); start += 100) {
-      assertThat(fetchOnEach(cluster, request, connections.subList(start, start + 100))).containsExactly(ErrorCode.NONE.code());
+      assertThat(fetchOnEach(cluster, request, connections.subList(start, start + 100)))
+          .containsExactly(ErrorCode.NONE.code());
     }
     cluster.runFor(2 * ConsumerConfirmations.MAX_IDLE_MS);
 
