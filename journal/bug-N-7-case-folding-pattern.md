@@ -16,3 +16,7 @@ reach them, so the check does not depend on parsing classes.
 
 **Of the same kind:** A class of thousands of Unicode classes or wide ranges compiles to one instruction, at a cost that nothing bounded.
 Their number is now limited.
+
+An independent check then stalled the transaction coordinator for 26 s with `(.*){400}b`. `BoundedMatcher` now limits the CPU time of a listing
+or a subscription's refresh, and ListTransactions matches only the ids that its caller may see. RE2/J exposes no count of its steps, so this is
+the one place where a coordinator reads a clock that is not an input.

@@ -1,5 +1,6 @@
 package io.towline.broker.transaction;
 
+import java.util.function.Predicate;
 import io.towline.broker.coordinator.CoordinatorListings;
 import io.towline.broker.coordinator.Responses;
 import io.towline.coordinator.transaction.TransactionFilter;
@@ -37,13 +38,13 @@ record ListTransactionsHandler(CoordinatorListings<TransactionShard> listings) {
     ListTransactionsRequest request = exchange.request();
     List<String> states = request.stateFilters();
     List<Integer> indexes = CoordinatorListings.parseSelectors(caller, states);
-    TransactionFilter filter;
+    Predicate<String> isVisible = name -> caller.isAllowed(AclOperation.DESCRIBE, ResourceType.TRANSACTIONAL_ID, name); TransactionFilter filter;
     try {
       filter =
           new TransactionFilter(
               indexes.isEmpty()
                   ? request
-                  : replaceStates(request, CoordinatorListings.removeSelectors(states)));
+                  : replaceStates(request, CoordinatorListings.removeSelectors(states)), name -> !indexes.isEmpty() || isVisible.test(name));
     } catch (ApiException e) {
       return CompletableFuture.failedFuture(e);
     }
@@ -66,10 +67,7 @@ record ListTransactionsHandler(CoordinatorListings<TransactionShard> listings) {
                 filter,
                 transactions.stream()
                     .filter(transaction ->
-                        caller.isAllowed(
-                            AclOperation.DESCRIBE,
-                            ResourceType.TRANSACTIONAL_ID,
-                            transaction.transactionalId()))
+                        isVisible.test(transaction.transactionalId()))
                     .toList()));
   }
 

@@ -1,5 +1,7 @@
 package io.towline.coordinator.transaction;
 
+import io.towline.coordinator.consumer.BoundedMatcher;
+import java.util.function.Predicate;
 import com.google.re2j.Pattern;
 import io.towline.coordinator.consumer.RegexSubscriptions;
 import io.towline.protocol.message.transaction.ListTransactionsRequest;
@@ -14,15 +16,15 @@ public final class TransactionFilter {
   private final Set<String> stateNames;
   private final long[] sortedProducerIds;
   private final long minDurationMs;
-  private final @Nullable Pattern namePattern;
+  private final @Nullable BoundedMatcher namePattern; private final Predicate<String> isVisible;
 
   /** Throws INVALID_REGULAR_EXPRESSION if the request's pattern is invalid. */
-  public TransactionFilter(ListTransactionsRequest request) {
+  public TransactionFilter(ListTransactionsRequest request, Predicate<String> isVisible) { this.isVisible = isVisible;
     stateNames = new LinkedHashSet<>(request.stateFilters());
     sortedProducerIds = Arrays.stream(request.producerIdFilters()).sorted().toArray();
     minDurationMs = request.durationFilter();
     String regex = request.transactionalIdPattern();
-    namePattern = regex == null || regex.isEmpty() ? null : RegexSubscriptions.compile(regex);
+    namePattern = regex == null || regex.isEmpty() ? null : new BoundedMatcher(regex);
   }
 
   public List<String> listUnknownStates() {
@@ -36,6 +38,6 @@ public final class TransactionFilter {
         && (sortedProducerIds.length == 0
             || Arrays.binarySearch(sortedProducerIds, id.producer.id()) >= 0)
         && (minDurationMs < 0 || wallClockMs - id.startTimestamp > minDurationMs)
-        && (namePattern == null || namePattern.matches(id.name));
+        && (namePattern == null || (isVisible.test(id.name) && namePattern.matches(id.name)));
   }
 }

@@ -1,5 +1,6 @@
 package io.towline.coordinator.consumer;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -50,6 +51,15 @@ class RegexCostTest {
       })
   void acceptsAnOrdinaryPattern(String regex, String name) {
     assertThat(RegexSubscriptions.compile(regex).matches(name)).isTrue();
+  }
+
+  @Test
+  void stopsMatchingAPatternThatKeepsHundredsOfStatesActive() {
+    var matcher = new BoundedMatcher("(.*){400}b");
+
+    assertThatThrownBy(() -> IntStream.range(0, 10_000).forEach(index -> matcher.matches("shipment-tracking-producer-" + index)))
+        .isInstanceOf(ApiException.class)
+        .hasMessageContaining("too long");
   }
 
   @Test

@@ -1,0 +1,38 @@
+package io.towline.coordinator.consumer;
+
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.ApiException;
+import java.lang.management.ManagementFactory;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import com.google.re2j.Pattern;
+import java.lang.management.ThreadMXBean;
+
+/**
+ * Matches a client's pattern against many names, within a limit of processor time. One match can
+ * take a thousand times as long as an ordinary one, which the pattern's size does not tell. Not
+ * thread-safe.
+ */
+public final class BoundedMatcher {
+  private static final long BASE_NANOS = MILLISECONDS.toNanos(250);
+  private static final long NANOS_PER_CHARACTER = 2_000;
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
+  private final Pattern pattern;
+  private long remainingNanos = BASE_NANOS;
+
+  /** Compiles {@code regex}, or throws INVALID_REGULAR_EXPRESSION. */
+  public BoundedMatcher(String regex) {
+    pattern = RegexSubscriptions.compile(regex);
+  }
+
+  /** Throws INVALID_REGULAR_EXPRESSION once the matches so far have taken too long. */
+  public boolean matches(String name) {
+    long startNanos = THREADS.getCurrentThreadCpuTime();
+    boolean isMatch = pattern.matches(name);
+    remainingNanos += NANOS_PER_CHARACTER * name.length() - (THREADS.getCurrentThreadCpuTime() - startNanos);
+    if (remainingNanos < 0) {
+      throw new ApiException(ErrorCode.INVALID_REGULAR_EXPRESSION, "The pattern takes too long to match");
+    }
+    return isMatch;
+  }
+}
