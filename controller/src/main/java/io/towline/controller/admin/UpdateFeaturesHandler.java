@@ -175,6 +175,11 @@ final class UpdateFeaturesHandler
         .getBrokers()
         .forEach(broker -> requireRange(update, "broker " + broker.id(), broker.features()));
     if (!image.metadataVersion().supportsControllerRegistration()) {
+      if (staticVoterIds.stream().anyMatch(voterId -> voterId != nodeId) && !isSupportedByAnyVoter(update)) {
+        throw createRefusal(
+            update,
+            "the other controllers register their supported levels only from metadata.version 3.7-IV0, so first upgrade to at most " + MetadataVersion.V3_9_IV0);
+      }
       return;
     }
     for (RegisterControllerRecord controller : image.cluster().controllers()) {
@@ -189,6 +194,13 @@ final class UpdateFeaturesHandler
             update, "controller %d has not registered its supported levels".formatted(voterId));
       }
     }
+  }
+
+  /** Kafka 3.9 is the oldest release that can be in a quorum with Towline. */
+  private static boolean isSupportedByAnyVoter(Update update) {
+    return update.feature().equals(Feature.METADATA.featureName())
+        ? update.maxVersionLevel() <= MetadataVersion.V3_9_IV0.level()
+        : update.feature().equals(Feature.KRAFT.featureName()) || update.maxVersionLevel() == 0;
   }
 
   private static void validateDependencies(Map<Feature, Update> updates, MetadataView image) {
