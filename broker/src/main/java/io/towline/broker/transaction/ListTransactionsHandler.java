@@ -1,6 +1,5 @@
 package io.towline.broker.transaction;
 
-import java.util.function.Predicate;
 import io.towline.broker.coordinator.CoordinatorListings;
 import io.towline.broker.coordinator.Responses;
 import io.towline.coordinator.transaction.TransactionFilter;
@@ -17,6 +16,7 @@ import io.towline.protocol.message.transaction.ListTransactionsResponse;
 import io.towline.protocol.message.transaction.ListTransactionsResponseBuilder;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Serves ListTransactions to clients and to former coordinators. */
@@ -38,13 +38,16 @@ record ListTransactionsHandler(CoordinatorListings<TransactionShard> listings) {
     ListTransactionsRequest request = exchange.request();
     List<String> states = request.stateFilters();
     List<Integer> indexes = CoordinatorListings.parseSelectors(caller, states);
-    Predicate<String> isVisible = name -> caller.isAllowed(AclOperation.DESCRIBE, ResourceType.TRANSACTIONAL_ID, name); TransactionFilter filter;
+    Predicate<String> isVisible =
+        name -> caller.isAllowed(AclOperation.DESCRIBE, ResourceType.TRANSACTIONAL_ID, name);
+    TransactionFilter filter;
     try {
       filter =
           new TransactionFilter(
               indexes.isEmpty()
                   ? request
-                  : replaceStates(request, CoordinatorListings.removeSelectors(states)), name -> !indexes.isEmpty() || isVisible.test(name));
+                  : replaceStates(request, CoordinatorListings.removeSelectors(states)),
+              name -> !indexes.isEmpty() || isVisible.test(name));
     } catch (ApiException e) {
       return CompletableFuture.failedFuture(e);
     }
@@ -66,8 +69,7 @@ record ListTransactionsHandler(CoordinatorListings<TransactionShard> listings) {
             createResponse(
                 filter,
                 transactions.stream()
-                    .filter(transaction ->
-                        isVisible.test(transaction.transactionalId()))
+                    .filter(transaction -> isVisible.test(transaction.transactionalId()))
                     .toList()));
   }
 

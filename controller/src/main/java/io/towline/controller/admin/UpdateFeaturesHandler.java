@@ -175,10 +175,12 @@ final class UpdateFeaturesHandler
         .getBrokers()
         .forEach(broker -> requireRange(update, "broker " + broker.id(), broker.features()));
     if (!image.metadataVersion().supportsControllerRegistration()) {
-      if (staticVoterIds.stream().anyMatch(voterId -> voterId != nodeId) && !isSupportedByAnyVoter(update)) {
+      if (staticVoterIds.stream().anyMatch(voterId -> voterId != nodeId)
+          && !isSupportedByAnyVoter(update)) {
         throw createRefusal(
             update,
-            "the other controllers register their supported levels only from metadata.version 3.7-IV0, so first upgrade to at most " + MetadataVersion.V3_9_IV0);
+            "the other controllers register their supported levels only from metadata.version 3.7-IV0, so first upgrade to at most "
+                + MetadataVersion.V3_9_IV0);
       }
       return;
     }

@@ -1,10 +1,11 @@
 package io.towline.coordinator.consumer;
 
-import io.towline.protocol.ErrorCode;
-import io.towline.protocol.ApiException;
-import java.lang.management.ManagementFactory;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.google.re2j.Pattern;
+import io.towline.protocol.ApiException;
+import io.towline.protocol.ErrorCode;
+import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 
 /**
@@ -29,9 +30,11 @@ public final class BoundedMatcher {
   public boolean matches(String name) {
     long startNanos = THREADS.getCurrentThreadCpuTime();
     boolean isMatch = pattern.matches(name);
-    remainingNanos += NANOS_PER_CHARACTER * name.length() - (THREADS.getCurrentThreadCpuTime() - startNanos);
+    remainingNanos +=
+        NANOS_PER_CHARACTER * name.length() - (THREADS.getCurrentThreadCpuTime() - startNanos);
     if (remainingNanos < 0) {
-      throw new ApiException(ErrorCode.INVALID_REGULAR_EXPRESSION, "The pattern takes too long to match");
+      throw new ApiException(
+          ErrorCode.INVALID_REGULAR_EXPRESSION, "The pattern takes too long to match");
     }
     return isMatch;
   }

@@ -1,14 +1,12 @@
 package io.towline.coordinator.transaction;
 
 import io.towline.coordinator.consumer.BoundedMatcher;
-import java.util.function.Predicate;
-import com.google.re2j.Pattern;
-import io.towline.coordinator.consumer.RegexSubscriptions;
 import io.towline.protocol.message.transaction.ListTransactionsRequest;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The filters of a ListTransactions request. */
@@ -16,10 +14,12 @@ public final class TransactionFilter {
   private final Set<String> stateNames;
   private final long[] sortedProducerIds;
   private final long minDurationMs;
-  private final @Nullable BoundedMatcher namePattern; private final Predicate<String> isVisible;
+  private final @Nullable BoundedMatcher namePattern;
+  private final Predicate<String> isVisible;
 
   /** Throws INVALID_REGULAR_EXPRESSION if the request's pattern is invalid. */
-  public TransactionFilter(ListTransactionsRequest request, Predicate<String> isVisible) { this.isVisible = isVisible;
+  public TransactionFilter(ListTransactionsRequest request, Predicate<String> isVisible) {
+    this.isVisible = isVisible;
     stateNames = new LinkedHashSet<>(request.stateFilters());
     sortedProducerIds = Arrays.stream(request.producerIdFilters()).sorted().toArray();
     minDurationMs = request.durationFilter();

@@ -1,11 +1,11 @@
 package io.towline.coordinator.consumer;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,7 +57,9 @@ class RegexCostTest {
   void stopsMatchingAPatternThatKeepsHundredsOfStatesActive() {
     var matcher = new BoundedMatcher("(.*){400}b");
 
-    assertThatThrownBy(() -> IntStream.range(0, 10_000).forEach(index -> matcher.matches("shipment-tracking-producer-" + index)))
+    assertThatThrownBy(() ->
+            IntStream.range(0, 10_000)
+                .forEach(index -> matcher.matches("shipment-tracking-producer-" + index)))
         .isInstanceOf(ApiException.class)
         .hasMessageContaining("too long");
   }

@@ -87,11 +87,16 @@ public final class StatusCommand implements Callable<Integer> {
     }
     var reader = new StatusValueReader(quorum.getClient());
     String reasons = reader.readValue(leader.address(), leader.id(), Suspicion.STATUS_KEY).join();
-    return ClusterStatus.create(
-        description.partition(),
-        images.getImage(),
-        Suspicion.parseReasons(reasons)::get,
-        readHandovers(reader, description)::get);
+    ClusterStatus status =
+        ClusterStatus.create(
+            description.partition(),
+            images.getImage(),
+            Suspicion.parseReasons(reasons)::get,
+            readHandovers(reader, description)::get);
+    return images.getImage().metadataVersion().supportsControllerRegistration()
+        ? status
+        : status.withVoterKinds(
+            VoterKinds.readKinds(quorum.getClient(), description, VOTER_TIMEOUT_MS));
   }
 
   /** Asks every voter, because only a former leader knows why it handed over. */

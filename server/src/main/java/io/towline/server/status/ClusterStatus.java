@@ -132,6 +132,22 @@ public record ClusterStatus(
     }
   }
 
+  /** Returns this status with the kind of each voter in {@code kindsById} replaced. */
+  public ClusterStatus withVoterKinds(Map<Integer, String> kindsById) {
+    List<Voter> next =
+        voters.stream()
+            .map(voter ->
+                new Voter(
+                    voter.id(),
+                    kindsById.getOrDefault(voter.id(), voter.kind()),
+                    voter.build(),
+                    voter.lag(),
+                    voter.handover()))
+            .toList();
+    return new ClusterStatus(
+        leaderId, epoch, highWatermark, metadataVersion, next, brokers, partitions, topicsWithMinIsrOne);
+  }
+
   /** Creates the status without suspicions, handovers and offline directories. */
   public static ClusterStatus create(DescribeQuorumResponse.Partition quorum, MetadataImage image) {
     return create(quorum, image, _ -> null, _ -> null, Map.of());
