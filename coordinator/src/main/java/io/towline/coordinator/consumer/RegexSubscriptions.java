@@ -78,9 +78,9 @@ public final class RegexSubscriptions {
                 || Math.abs(nowMs - previous.timestamp()) < REFRESH_INTERVAL_MS))) {
       return false;
     }
-    Pattern pattern = compile(regex);
+    var matcher = new BoundedMatcher(regex);
     Predicate<String> isMatch =
-        name -> pattern.matches(name) && client.mayDescribeTopic().test(name);
+        name -> matcher.matches(name) && client.mayDescribeTopic().test(name);
     var names = new TreeSet<String>();
     Optional<List<String>> createdNames =
         previous == null ? Optional.empty() : changes.findCreatedNames(previous.version());

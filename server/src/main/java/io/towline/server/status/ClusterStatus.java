@@ -145,7 +145,14 @@ public record ClusterStatus(
                     voter.handover()))
             .toList();
     return new ClusterStatus(
-        leaderId, epoch, highWatermark, metadataVersion, next, brokers, partitions, topicsWithMinIsrOne);
+        leaderId,
+        epoch,
+        highWatermark,
+        metadataVersion,
+        next,
+        brokers,
+        partitions,
+        topicsWithMinIsrOne);
   }
 
   /** Creates the status without suspicions, handovers and offline directories. */
