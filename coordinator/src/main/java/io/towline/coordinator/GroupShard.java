@@ -185,6 +185,28 @@ public final class GroupShard implements Shard {
     return ConsumerHeartbeats.handle(consumer, request, client);
   }
 
+  /**
+   * Orders a revoking member's heartbeats, because a delayed one could release a partition that it
+   * got later.
+   */
+  public RequestOrder.Verdict checkHeartbeatOrder(
+      ConsumerGroupHeartbeatRequest request, RequestOrder.Origin origin) {
+    boolean isRevoking =
+        groups.get(request.groupId()) instanceof ConsumerGroup consumer
+            && consumer.isRevoking(request.memberId());
+    return (isRevoking && request.memberEpoch() > 0)
+        ? context.getHost().getRequestOrder().admitRequest(origin)
+        : RequestOrder.Verdict.ADMIT;
+  }
+
+  /** Handles a heartbeat, and records {@code origin} if it starts a revocation. */
+  public ConsumerGroupHeartbeatResponse handleHeartbeatInOrder(
+      ConsumerGroupHeartbeatRequest request, Client client, RequestOrder.Origin origin) {
+    ConsumerGroupHeartbeatResponse response = handleHeartbeat(request, client);
+    checkHeartbeatOrder(request, origin);
+    return response;
+  }
+
   /** Checks whether {@code request} could undo a later commit of its sender. */
   public RequestOrder.Verdict checkCommitOrder(
       OffsetCommitRequest request, RequestOrder.Origin origin) {

@@ -4,8 +4,11 @@ import static io.towline.broker.coordinator.Responses.respond;
 import static io.towline.broker.group.GroupRequests.describeClient;
 import static io.towline.protocol.acl.AclOperation.READ;
 
+import io.towline.broker.coordinator.RequestOrigins;
+import io.towline.broker.coordinator.Responses;
 import io.towline.coordinator.GroupShard;
 import io.towline.coordinator.shard.Client;
+import io.towline.coordinator.shard.RequestOrder;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.feature.Feature;
 import io.towline.network.ApiRegistry;
@@ -117,14 +120,28 @@ record MemberHandlers(GroupRequests requests, Supplier<MetadataImage> images) {
             .allMatch(topic ->
                 exchange.caller().authorize(AclOperation.DESCRIBE, ResourceType.TOPIC, topic));
     Client client = describeClient(exchange);
-    respondFromShard(
+    if (!exchange.caller().authorize(READ, ResourceType.GROUP, request.groupId())) {
+      exchange.sendResponse(createRefusal(new ApiException(ErrorCode.GROUP_AUTHORIZATION_FAILED)));
+      return;
+    }
+    RequestOrder.Origin origin =
+        RequestOrigins.createOrigin(exchange, request.memberId().hashCode());
+    respond(
         exchange,
-        request.groupId(),
-        shard ->
-            maySubscribe
-                ? shard.handleHeartbeat(request, client)
-                : createRefusal(new ApiException(ErrorCode.TOPIC_AUTHORIZATION_FAILED)),
-        MemberHandlers::createRefusal);
+        Responses.recover(
+            requests
+                .coordinator()
+                .runInOrder(
+                    request.groupId(),
+                    origin,
+                    (shard, _) -> shard.checkHeartbeatOrder(request, origin),
+                    shard ->
+                        CompletableFuture.completedFuture(
+                            maySubscribe
+                                ? shard.handleHeartbeatInOrder(request, client, origin)
+                                : createRefusal(
+                                    new ApiException(ErrorCode.TOPIC_AUTHORIZATION_FAILED)))),
+            MemberHandlers::createRefusal));
   }
 
   private <R extends Response> void respondFromShard(

@@ -16,7 +16,10 @@ import io.towline.protocol.message.common.ApiVersionsRequestBuilder;
 import io.towline.protocol.message.data.InitProducerIdRequest;
 import io.towline.protocol.message.data.InitProducerIdResponse;
 import io.towline.protocol.message.data.ProduceRequest;
+import io.towline.protocol.message.group.ConsumerGroupHeartbeatRequest;
+import io.towline.protocol.message.group.ConsumerGroupHeartbeatResponse;
 import io.towline.protocol.message.group.OffsetCommitRequest;
+import io.towline.protocol.message.group.TopicPartitions;
 import io.towline.protocol.message.transaction.AddOffsetsToTxnRequest;
 import io.towline.protocol.message.transaction.AddOffsetsToTxnResponse;
 import io.towline.protocol.message.transaction.AddPartitionsToTxnRequest;
@@ -68,6 +71,7 @@ class DelayedRequestTest {
   private static final int KAFKA_PYTHON_VERSION = 2;
   private static final int EPOCH_BUMP_VERSION = 5;
   private static final int MARKER_VERSION = 1;
+  private static final int HEARTBEAT_VERSION = 1;
 
   @TempDir static Path directory;
   private static Cluster cluster;
@@ -85,6 +89,8 @@ class DelayedRequestTest {
     cluster =
         GroupFixture.describeCluster(directory)
             .setProperty("offsets.topic.replication.factor", "1")
+            .setProperty("group.consumer.assignment.interval.ms", "0")
+            .setProperty("group.consumer.session.timeout.ms", "60000")
             .setProperty("transaction.state.log.replication.factor", "1")
             .start();
     createTopic(TransactionCoordinator.TOPIC);
@@ -201,6 +207,30 @@ class DelayedRequestTest {
     endTransaction(true);
     cluster.waitUntil("the markers", () -> readState() == TransactionState.COMPLETE_COMMIT);
     assertThat(group.readCommittedOffsets()).isEqualTo(Map.of(0, 2L));
+  }
+
+  @Test
+  void delayedHeartbeatReleasesNoPartition() throws Exception {
+    int ownerEpoch =
+        sendWithRetries(
+                createHeartbeat("owner", 0, List.of()), ConsumerGroupHeartbeatResponse::errorCode)
+            .memberEpoch();
+    int otherEpoch =
+        sendWithRetries(
+                createHeartbeat("other", 0, List.of()), ConsumerGroupHeartbeatResponse::errorCode)
+            .memberEpoch();
+    sendWithRetries(
+        createHeartbeat("owner", ownerEpoch, null), ConsumerGroupHeartbeatResponse::errorCode);
+
+    abandoned.send(createHeartbeat("owner", ownerEpoch, List.of()), HEARTBEAT_VERSION);
+
+    assertThat(
+            sendWithRetries(
+                    createHeartbeat("other", otherEpoch, List.of()),
+                    ConsumerGroupHeartbeatResponse::errorCode)
+                .assignment()
+                .topicPartitions())
+        .isEmpty();
   }
 
   @Test
@@ -459,7 +489,14 @@ class DelayedRequestTest {
         Waits.retryUntilSuccess(
             request.toString(),
             () ->
-                Optional.of(connections.getLast().send(request, VERSION))
+                Optional.of(
+                        connections
+                            .getLast()
+                            .send(
+                                request,
+                                request instanceof ConsumerGroupHeartbeatRequest
+                                    ? HEARTBEAT_VERSION
+                                    : VERSION))
                     .filter(result -> !error.apply(result).isRetriable())
                     .orElseThrow());
     assertThat(error.apply(response)).as("%s", request).isEqualTo(ErrorCode.NONE);
@@ -495,6 +532,12 @@ class DelayedRequestTest {
         new OffsetCommitRequest.Topic(
             name, Uuid.ZERO, List.of(new OffsetCommitRequest.Partition(0, offset, -1, "")));
     return new OffsetCommitRequest(name, -1, "", null, -1, List.of(topic));
+  }
+
+  private ConsumerGroupHeartbeatRequest createHeartbeat(
+      String memberId, int memberEpoch, List<TopicPartitions> owned) {
+    return new ConsumerGroupHeartbeatRequest(
+        name, memberId, memberEpoch, null, null, 600_000, List.of(name), null, null, owned);
   }
 
   private EndTxnRequest createEnd(boolean isCommit) {
