@@ -24,7 +24,7 @@ limit of docs/guarantees.md, the warnings and safety options of the other pages 
 | Limit | Why it remains |
 |---|---|
 | A listing that spans a move shows an entry twice, as does a later one with its client id | One fault suffices, but every entry is current and none is missing. No field ties a request to its listing, so brokers infer that from the client id and the time |
-| A delayed commit raises an offset that its client has since lowered | Needs a delay and a deliberate rewind within it |
+| A delayed commit raises an offset that its client has since lowered | Needs a delay, a deliberate rewind and a coordinator's move within it, and a FIN that is over 1 s later |
 
 ## Limits of guarantees.md
 
@@ -56,8 +56,8 @@ limit of docs/guarantees.md, the warnings and safety options of the other pages 
 | replication.md: unread records are not checked | Damage on every replica |
 | storage.md: a transaction whose marker was in a deleted segment | One replica, and a deletion by hand |
 | slow-brokers.md: leases of a deposed controller | `acks=1` |
-| consumer-groups.md: an offset without a topic id | A client's own retention time, a failover and a re-created topic |
-| transactions.md: PRODUCER_FENCED after a lost InitProducerId response | An earlier error, a lost response and a failover. Nothing commits |
+| consumer-groups.md: a commit for a re-created topic is deleted | A coordinator whose metadata lags without a sign ([bug-T-16-lagging-coordinator.md](bug-T-16-lagging-coordinator.md)) |
+| transactions.md: PRODUCER_FENCED after a lost InitProducerId response | An earlier error, a lost response and a failover, at the last of 32,767 epochs. Nothing commits |
 | swap.md: deleting the guard directory. recovery.md: `--standalone`, `trust`, `--accept-loss`, `--keep-leaders` | An operator acts against the instruction |
 | `towline.controller.elect.last.known.leader`, `unclean.leader.election.enable` | Off by default |
 | `towline.witness.dir`, `towline.quorum.witness.sync.always`, fast fencing, suspicion and stall timeouts | Each value is safe for `acks=all` and one fault; they trade time |

@@ -3,8 +3,10 @@ package io.towline.server.inspect;
 import io.towline.config.Config;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Topic;
+import io.towline.metadata.TopicNames;
 import io.towline.metadata.config.EffectiveConfigs;
 import io.towline.metadata.config.TopicConfigs;
+import io.towline.node.IncarnationIds;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +40,12 @@ final class DurabilityChecks {
       weaknesses.add(
           "eligible.leader.replicas.version is 0, so a stock broker that was the last in-sync replica leads again even if it lost data; set the cluster default of min.insync.replicas, which then replaces the value in the brokers' files, and upgrade the feature to 1");
     }
+    List<Integer> stockIds = listStockCoordinatorIds(image);
+    if (!stockIds.isEmpty()) {
+      weaknesses.add(
+          "%,d stock brokers can coordinate transactions, such as broker %d. Stock 4.3 and 4.4.0 skip the marker of a partition without a leader (KAFKA-20734); upgrade those to 4.4.1, or reassign __transaction_state to Towline brokers"
+              .formatted(stockIds.size(), stockIds.getFirst()));
+    }
     addTopics(
         weaknesses,
         image,
@@ -58,6 +66,17 @@ final class DurabilityChecks {
             configs.getTopicValue(
                 image, topic.name(), TopicConfigs.UNCLEAN_LEADER_ELECTION_ENABLE));
     return weaknesses;
+  }
+
+  /** A registration does not name its release, so this includes unaffected ones. */
+  private static List<Integer> listStockCoordinatorIds(MetadataImage image) {
+    Topic topic = image.getTopic(TopicNames.TRANSACTION_STATE);
+    return IncarnationIds.listStockBrokerIds(image).stream()
+        .filter(brokerId ->
+            topic != null
+                && IntStream.range(0, topic.partitionCount())
+                    .anyMatch(index -> topic.requirePartition(index).hasReplica(brokerId)))
+        .toList();
   }
 
   private static void addTopics(
