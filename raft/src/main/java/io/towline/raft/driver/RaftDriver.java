@@ -221,7 +221,10 @@ public final class RaftDriver implements RaftNode {
 
   @Override
   public Optional<InetSocketAddress> getLeaderAddress() {
-    return Optional.ofNullable(Endpoint.find(view.leaderEndpoints(), raftConfig.listenerName()))
+    QuorumView current = view;
+    return Optional.ofNullable(
+            raftConfig.findLeaderEndpoint(
+                current.leaderId(), current.leaderEndpoints(), current.voterHistory()))
         .map(endpoint -> InetSocketAddress.createUnresolved(endpoint.host(), endpoint.port()));
   }
 

@@ -1,6 +1,7 @@
 package io.towline.raft.core.model;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The fixed inputs of one replica.
@@ -26,6 +27,17 @@ public record RaftConfig(
     int fetchSnapshotMaxBytes,
     long tailMaxBytes,
     Timeouts timeouts) {
+
+  /**
+   * Returns the address on which this node reaches a leader that advertises {@code endpoints}. In a
+   * static quorum that is the configured one, because stock before 4.4 can advertise a host that
+   * only the leader resolves.
+   */
+  public @Nullable Endpoint findLeaderEndpoint(
+      int leaderId, List<Endpoint> endpoints, VoterHistory history) {
+    Voter voter = history.kraftVersion() == 0 ? staticVoters.find(leaderId) : null;
+    return Endpoint.find(voter == null ? endpoints : voter.endpoints(), listenerName);
+  }
 
   /**
    * Timer lengths. The first five are stock's {@code controller.quorum.*} settings.

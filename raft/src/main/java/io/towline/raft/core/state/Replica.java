@@ -363,23 +363,13 @@ public final class Replica {
     setRole(new Follower(leaderId, endpoints, context.createTracker(OutboundRequest.Lane.FETCH)));
   }
 
-  /**
-   * Returns the leader's endpoints; empty if unusable. In a static quorum the configured address
-   * precedes the hint's, where stock before 4.4 can name a host that only the leader resolves.
-   */
+  /** Returns the leader's endpoints from the hint or else the voter set; empty if unusable. */
   private List<Endpoint> resolveEndpoints(LeaderHint hint) {
-    Voter voter = context.getVoterSet().find(hint.leaderId());
-    Endpoint known = voter == null ? null : context.findPeerEndpoint(voter);
-    Endpoint hinted = Endpoint.find(hint.endpoints(), config.listenerName());
-    if (hint.leaderId() < 0 || hinted == null) {
-      return voter == null || known == null ? List.of() : voter.endpoints();
-    }
-    if (known == null || log.getVoterHistory().kraftVersion() > 0) {
+    if (hint.leaderId() >= 0 && Endpoint.find(hint.endpoints(), config.listenerName()) != null) {
       return hint.endpoints();
     }
-    return hint.endpoints().stream()
-        .map(endpoint -> endpoint.equals(hinted) ? known : endpoint)
-        .toList();
+    Voter voter = context.getVoterSet().find(hint.leaderId());
+    return voter == null || context.findPeerEndpoint(voter) == null ? List.of() : voter.endpoints();
   }
 
   private VoteTally createTally() {

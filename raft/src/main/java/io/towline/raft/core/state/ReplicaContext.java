@@ -68,7 +68,9 @@ public record ReplicaContext(
 
   /** Returns the address on which this node reaches the leader of {@code follower}. */
   public Endpoint getLeaderEndpoint(Follower follower) {
-    return requireNonNull(Endpoint.find(follower.getLeaderEndpoints(), config.listenerName()));
+    return requireNonNull(
+        config.findLeaderEndpoint(
+            follower.getLeaderId(), follower.getLeaderEndpoints(), log.getVoterHistory()));
   }
 
   /** Returns the local node as an entry of a dynamic voter set. */
