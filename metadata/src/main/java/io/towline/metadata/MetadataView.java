@@ -154,4 +154,6 @@ public abstract sealed class MetadataView permits MetadataImage, MetadataImageBu
   public final int countPartitions(PartitionCondition condition) {
     return topicTable.countPartitions(condition);
   }
+
+public final int countPartitionsOfBroker(int brokerId) { return topicTable.countPartitions(brokerId); }
 }

@@ -102,7 +102,9 @@ final class TopicTable {
     return getIndex(keysByCondition, condition.getCode()).size();
   }
 
-  List<PartitionEntry> listPartitions(int brokerId) {
+  int countPartitions(int brokerId) { return getIndex(keysByBroker, brokerId).size(); }
+
+List<PartitionEntry> listPartitions(int brokerId) {
     return listPartitions(
         getIndex(keysByBroker, brokerId).toArray(key -> hasReplica(key, brokerId)));
   }

@@ -351,7 +351,7 @@ public final class ControllerEngine {
       long previousBytes = changes.getImage().estimateSizeBytes();
       queued.step().accept(changes);
       if (operation instanceof RequestOperation<?, ?> request) {
-        request.checkGrowth(metadataLimit, previousBytes, changes.getImage());
+        request.checkGrowth(metadataLimit, previousBytes, changes);
       }
     } catch (ApiException e) {
       refuseOperation(active, operation, e);

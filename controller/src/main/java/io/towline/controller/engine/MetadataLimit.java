@@ -1,5 +1,9 @@
 package io.towline.controller.engine;
 
+import io.towline.controller.operation.ChangeSet;
+import java.util.stream.Stream;
+import io.towline.metadata.TopicNames;
+import io.towline.metadata.Broker;
 import io.towline.config.Config;
 import io.towline.metadata.MetadataView;
 import io.towline.network.Envelopes;
@@ -24,6 +28,10 @@ final class MetadataLimit {
   private static final int TOKEN_SHARE_DIVISOR = 4;
 
   private static final int REQUESTER_SHARE_DIVISOR = 16;
+
+/** A broker needs about 3 KiB for each of its replicas. This admits one per 8,000 bytes of heap. */
+private static final int LIMIT_BYTES_PER_HOSTED_REPLICA = 1_600;
+
   private static final Set<ApiKey> CREATION_APIS =
       EnumSet.of(ApiKey.CREATE_TOPICS, ApiKey.CREATE_PARTITIONS, ApiKey.CREATE_DELEGATION_TOKEN);
 
@@ -36,16 +44,17 @@ final class MetadataLimit {
             .orElse(Runtime.getRuntime().maxMemory() / HEAP_SHARE_DIVISOR);
   }
 
-  /** Throws POLICY_VIOLATION if a request of {@code api} must not lead to {@code next}. */
-  void checkGrowth(ApiKey api, Principal requester, long previousBytes, MetadataView next) {
+  /** Throws POLICY_VIOLATION if a request of {@code api} must not make {@code changes}. */
+  void checkGrowth(ApiKey api, Principal requester, long previousBytes, ChangeSet changes) {
     if (!Envelopes.isForwardable(api)) {
       return;
     }
-    // The reserve lets an operator move replicas, and change configs and ACLs, in a full cluster.
+    MetadataView next = changes.getImage(); MetadataView committed = changes.getCommittedImage();
+// The reserve lets an operator move replicas, and change configs and ACLs, in a full cluster.
     long reserveBytes =
-        CREATION_APIS.contains(api) ? 0 : Math.min(limitBytes / 4, Long.MAX_VALUE - limitBytes);
+        CREATION_APIS.contains(api) && !addsCoordinatorTopic(committed, next) ? 0 : Math.min(limitBytes / 4, Long.MAX_VALUE - limitBytes);
     if (next.estimateSizeBytes() > previousBytes) {
-      requireAtMost("The cluster's metadata", next.estimateSizeBytes(), limitBytes + reserveBytes);
+      requireAtMost("The cluster's metadata", next.estimateSizeBytes(), limitBytes + reserveBytes); checkReplicaCounts(committed, next, (limitBytes + reserveBytes) / LIMIT_BYTES_PER_HOSTED_REPLICA);
     }
     if (api == ApiKey.CREATE_DELEGATION_TOKEN) {
       requireAtMost(
@@ -57,13 +66,30 @@ final class MetadataLimit {
     }
   }
 
+  private static boolean addsCoordinatorTopic(MetadataView committed, MetadataView next) {
+    return Stream.of(TopicNames.CONSUMER_OFFSETS, TopicNames.TRANSACTION_STATE)
+        .anyMatch(name -> committed.getTopic(name) == null && next.getTopic(name) != null);
+  }
+
+  private static void checkReplicaCounts(MetadataView committed, MetadataView next, long maxCount) {
+    if (next.partitionCount() <= maxCount) {
+      return;
+    }
+    for (Broker broker : next.cluster().brokers()) {
+      int count = next.countPartitionsOfBroker(broker.id());
+      if (count > maxCount && count > committed.countPartitionsOfBroker(broker.id())) {
+        throw createRefusal("Broker %d would have %d replicas".formatted(broker.id(), count), maxCount);
+      }
+    }
+  }
+
   private static void requireAtMost(String subject, long sizeBytes, long maxBytes) {
     if (sizeBytes > maxBytes) {
-      String message =
-          "%s would need %d bytes of heap, but the limit is %d. Delete some, or raise the heap of every node and %s."
-              .formatted(subject, sizeBytes, maxBytes, EngineSettings.METADATA_MEMORY_BYTES.name());
-      LOG.warn("Refused a request: {}", message);
-      throw new ApiException(ErrorCode.POLICY_VIOLATION, message);
-    }
+      throw createRefusal("%s would need %d bytes of heap".formatted(subject, sizeBytes), maxBytes); } }
+
+  private static ApiException createRefusal(String demand, long limit) {
+    String message = "%s, but the limit is %d. Delete some, or raise the heap of every node and %s.".formatted(demand, limit, EngineSettings.METADATA_MEMORY_BYTES.name());
+    LOG.warn("Refused a request: {}", message);
+    return new ApiException(ErrorCode.POLICY_VIOLATION, message);
   }
 }

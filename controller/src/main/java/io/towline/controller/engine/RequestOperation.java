@@ -95,10 +95,10 @@ public final class RequestOperation<Q extends Request<R>, R extends Response> im
     response = handler.handle(request, context, changes);
   }
 
-  /** Throws {@code ApiException} if this request must not grow the metadata to {@code next}. */
-  void checkGrowth(MetadataLimit limit, long previousBytes, MetadataView next) {
+  /** Throws {@code ApiException} if this request must not grow the metadata by {@code changes}. */
+  void checkGrowth(MetadataLimit limit, long previousBytes, ChangeSet changes) {
     limit.checkGrowth(
-        Api.forRequest(request).key(), context.caller().principal(), previousBytes, next);
+        Api.forRequest(request).key(), context.caller().principal(), previousBytes, changes);
   }
 
   @Override

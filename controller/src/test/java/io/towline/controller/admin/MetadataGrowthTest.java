@@ -1,5 +1,6 @@
 package io.towline.controller.admin;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.config.Config;
@@ -48,7 +49,7 @@ class MetadataGrowthTest {
 
   @Test
   void refusesTopicsAtTheLimitButStillMovesAndDeletesThem() {
-    int topicCount = repeatUntilRefused(this::createTopic);
+    controller.startBrokers(IntStream.rangeClosed(3, 20).toArray()); int topicCount = repeatUntilRefused(this::createTopic);
 
     assertThat(controller.getImage().topicCount()).isEqualTo(topicCount);
     controller.reassignPartition("topic-0", 1, 2);
@@ -58,7 +59,13 @@ class MetadataGrowthTest {
             .setTopics(List.of(new DeleteTopicsRequest.Topic("topic-0", Uuid.ZERO)))
             .build());
     assertThat(createTopic(0)).isZero();
-    assertThat(createAcl(0)).isZero();
+    assertThat(createAcl(0)).isZero(); assertThat(createTopic("__consumer_offsets", 5)).isZero();
+  }
+
+  @Test
+  void refusesMoreReplicasThanABrokersHeapHolds() {
+    assertThat(createTopic("large", 200)).isEqualTo(ErrorCode.POLICY_VIOLATION.code());
+    assertThat(createTopic("small", 60)).isZero();
   }
 
   @Test
@@ -87,11 +94,12 @@ class MetadataGrowthTest {
     return count;
   }
 
-  private int createTopic(int index) {
+  private int createTopic(int index) { return createTopic("topic-" + index, 1); }
+
+private int createTopic(String name, int partitionCount) {
     var topic =
         new CreateTopicsRequestBuilder.Topic()
-            .setName("topic-" + index)
-            .setNumPartitions(1)
+            .setName(name).setNumPartitions(partitionCount)
             .setReplicationFactor((short) 1)
             .build();
     return controller
