@@ -1,5 +1,6 @@
 package io.towline.broker.admin;
 
+import io.towline.network.NetworkSettings;
 import io.towline.broker.lifecycle.LifecycleSettings;
 import io.towline.config.Config;
 import io.towline.config.ConfigException;
@@ -67,11 +68,16 @@ final class BrokerConfigChecks {
                 stored.get(ConfigResource.ofBroker(config.get(NodeSettings.NODE_ID))))
             : new NodeOverrides(config, stored.get(ConfigResource.CLUSTER_DEFAULT), result);
     Set<String> unresolvedKeys = checkReferences(image, overrides, changes.keySet());
+    var touchedKeys = new HashSet<>(stored.get(new ConfigResource(ConfigResource.BROKER, name)).keySet());
+    touchedKeys.removeAll(result.keySet());
+    touchedKeys.addAll(changes.keySet());
+    // Stored limits that this broker ignores as invalid must not block other changes.
+    boolean checksLimits = touchedKeys.stream().anyMatch(BrokerConfigChecks::isConnectionLimit);
     Predicate<String> isChecked =
-        key ->
-            (NetworkReconfigurer.isDynamic(key) || key.equals(BrokerConfigs.CORDONED_LOG_DIRS))
-                && !(name.isEmpty() && BrokerConfigs.isPerBroker(key))
-                && !unresolvedKeys.contains(key);
+        key -> (NetworkReconfigurer.isDynamic(key) || key.equals(BrokerConfigs.CORDONED_LOG_DIRS))
+            && !(name.isEmpty() && BrokerConfigs.isPerBroker(key))
+            && (checksLimits || !isConnectionLimit(key))
+            && !unresolvedKeys.contains(key);
     try {
       Config next = overrides.resolveConfig(isChecked);
       network.validate(next);
@@ -145,7 +151,9 @@ final class BrokerConfigChecks {
     }
   }
 
-  private static void checkCordonedDirectories(Config next) {
+  private static boolean isConnectionLimit(String key) { return BrokerConfigs.removeListenerPrefix(key).startsWith(NetworkSettings.MAX_CONNECTIONS.name()); }
+
+private static void checkCordonedDirectories(Config next) {
     List<String> directories =
         NodeSettings.getLogDirectories(next).stream().map(Path::toString).toList();
     List<String> cordoned = next.get(LifecycleSettings.CORDONED_LOG_DIRS);

@@ -1,5 +1,8 @@
 package io.towline.broker.admin;
 
+import io.towline.protocol.metadata.ConfigRecord;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -107,5 +110,14 @@ class BrokerConfigChecksTest {
 
     assertThat(failure == null ? ErrorCode.NONE : ((ApiException) failure).error())
         .isEqualTo(isValid ? ErrorCode.NONE : ErrorCode.INVALID_REQUEST);
+  }
+
+@Test
+  void acceptsAnUnrelatedChangeBesideAnIgnoredLimit() {
+    MetadataImageBuilder builder = MetadataImage.EMPTY.toBuilder();
+    builder.replay(new ConfigRecord(ConfigResource.BROKER, "", "max.connections.per.ip", "0"));
+    Map<String, String> values = Map.of("leader.replication.throttled.rate", "1000");
+
+    assertThatCode(() -> checks.validateChanges(builder.build(), "1", values, values)).doesNotThrowAnyException();
   }
 }
