@@ -11,6 +11,6 @@ every config change of that topic.
 
 **Test:** `ConfigRulesTest.newerTopicKeyNeedsABrokerAndAllControllersToKnowIt`.
 
-**Cost:** The registration of a retired stock controller blocks these five keys until it is removed.
+**Cost:** The registration of a retired stock controller blocks these keys until it is removed.
 
-**Of the same kind:** A registration does not tell patch releases apart, so 4.2.0 counts as 4.2.2. Group keys have no such rule yet.
+**Of the same kind:** A registration does not tell patch releases apart, so 4.2.0 counts as 4.2.2. Newer group keys get the same rule.

@@ -155,5 +155,7 @@ public abstract sealed class MetadataView permits MetadataImage, MetadataImageBu
     return topicTable.countPartitions(condition);
   }
 
-public final int countPartitionsOfBroker(int brokerId) { return topicTable.countPartitions(brokerId); }
+  public final int countPartitionsOfBroker(int brokerId) {
+    return topicTable.countPartitions(brokerId);
+  }
 }

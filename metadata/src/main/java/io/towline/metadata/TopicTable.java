@@ -102,9 +102,11 @@ final class TopicTable {
     return getIndex(keysByCondition, condition.getCode()).size();
   }
 
-  int countPartitions(int brokerId) { return getIndex(keysByBroker, brokerId).size(); }
+  int countPartitions(int brokerId) {
+    return getIndex(keysByBroker, brokerId).size();
+  }
 
-List<PartitionEntry> listPartitions(int brokerId) {
+  List<PartitionEntry> listPartitions(int brokerId) {
     return listPartitions(
         getIndex(keysByBroker, brokerId).toArray(key -> hasReplica(key, brokerId)));
   }

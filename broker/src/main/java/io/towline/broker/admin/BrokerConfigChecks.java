@@ -1,6 +1,5 @@
 package io.towline.broker.admin;
 
-import io.towline.network.NetworkSettings;
 import io.towline.broker.lifecycle.LifecycleSettings;
 import io.towline.config.Config;
 import io.towline.config.ConfigException;
@@ -12,6 +11,7 @@ import io.towline.metadata.MetadataImage;
 import io.towline.metadata.config.BrokerConfigs;
 import io.towline.metadata.config.NodeOverrides;
 import io.towline.network.Network;
+import io.towline.network.NetworkSettings;
 import io.towline.node.NetworkReconfigurer;
 import io.towline.node.admin.ConfigAccess;
 import io.towline.protocol.ApiException;
@@ -68,16 +68,18 @@ final class BrokerConfigChecks {
                 stored.get(ConfigResource.ofBroker(config.get(NodeSettings.NODE_ID))))
             : new NodeOverrides(config, stored.get(ConfigResource.CLUSTER_DEFAULT), result);
     Set<String> unresolvedKeys = checkReferences(image, overrides, changes.keySet());
-    var touchedKeys = new HashSet<>(stored.get(new ConfigResource(ConfigResource.BROKER, name)).keySet());
+    var touchedKeys =
+        new HashSet<>(stored.get(new ConfigResource(ConfigResource.BROKER, name)).keySet());
     touchedKeys.removeAll(result.keySet());
     touchedKeys.addAll(changes.keySet());
     // Stored limits that this broker ignores as invalid must not block other changes.
     boolean checksLimits = touchedKeys.stream().anyMatch(BrokerConfigChecks::isConnectionLimit);
     Predicate<String> isChecked =
-        key -> (NetworkReconfigurer.isDynamic(key) || key.equals(BrokerConfigs.CORDONED_LOG_DIRS))
-            && !(name.isEmpty() && BrokerConfigs.isPerBroker(key))
-            && (checksLimits || !isConnectionLimit(key))
-            && !unresolvedKeys.contains(key);
+        key ->
+            (NetworkReconfigurer.isDynamic(key) || key.equals(BrokerConfigs.CORDONED_LOG_DIRS))
+                && !(name.isEmpty() && BrokerConfigs.isPerBroker(key))
+                && (checksLimits || !isConnectionLimit(key))
+                && !unresolvedKeys.contains(key);
     try {
       Config next = overrides.resolveConfig(isChecked);
       network.validate(next);
@@ -151,9 +153,12 @@ final class BrokerConfigChecks {
     }
   }
 
-  private static boolean isConnectionLimit(String key) { return BrokerConfigs.removeListenerPrefix(key).startsWith(NetworkSettings.MAX_CONNECTIONS.name()); }
+  private static boolean isConnectionLimit(String key) {
+    return BrokerConfigs.removeListenerPrefix(key)
+        .startsWith(NetworkSettings.MAX_CONNECTIONS.name());
+  }
 
-private static void checkCordonedDirectories(Config next) {
+  private static void checkCordonedDirectories(Config next) {
     List<String> directories =
         NodeSettings.getLogDirectories(next).stream().map(Path::toString).toList();
     List<String> cordoned = next.get(LifecycleSettings.CORDONED_LOG_DIRS);

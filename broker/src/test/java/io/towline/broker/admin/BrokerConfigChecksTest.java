@@ -1,9 +1,7 @@
 package io.towline.broker.admin;
 
-import io.towline.protocol.metadata.ConfigRecord;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.towline.config.Config;
@@ -15,6 +13,7 @@ import io.towline.network.transport.NettyNetwork;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.admin.IncrementalAlterConfigsRequest;
+import io.towline.protocol.metadata.ConfigRecord;
 import io.towline.protocol.metadata.RegisterBrokerRecordBuilder;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,6 +21,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -112,12 +112,13 @@ class BrokerConfigChecksTest {
         .isEqualTo(isValid ? ErrorCode.NONE : ErrorCode.INVALID_REQUEST);
   }
 
-@Test
+  @Test
   void acceptsAnUnrelatedChangeBesideAnIgnoredLimit() {
     MetadataImageBuilder builder = MetadataImage.EMPTY.toBuilder();
     builder.replay(new ConfigRecord(ConfigResource.BROKER, "", "max.connections.per.ip", "0"));
     Map<String, String> values = Map.of("leader.replication.throttled.rate", "1000");
 
-    assertThatCode(() -> checks.validateChanges(builder.build(), "1", values, values)).doesNotThrowAnyException();
+    assertThatCode(() -> checks.validateChanges(builder.build(), "1", values, values))
+        .doesNotThrowAnyException();
   }
 }

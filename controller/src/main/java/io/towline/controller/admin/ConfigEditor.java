@@ -209,7 +209,7 @@ final class ConfigEditor {
         TieredTopics.validateChange(image, previous, next);
         Lookups.requireTopic(image, resource.name());
       }
-      case ConfigResource.GROUP -> validator.validateGroup(next);
+      case ConfigResource.GROUP -> validator.validateGroup(image, previous, next);
       case ConfigResource.CLIENT_METRICS -> validator.validateClientMetrics(image, previous, next);
       default -> {
         if (!resource.name().isEmpty()) {

@@ -1,11 +1,10 @@
 package io.towline.controller.engine;
 
-import io.towline.controller.operation.ChangeSet;
-import java.util.stream.Stream;
-import io.towline.metadata.TopicNames;
-import io.towline.metadata.Broker;
 import io.towline.config.Config;
+import io.towline.controller.operation.ChangeSet;
+import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataView;
+import io.towline.metadata.TopicNames;
 import io.towline.network.Envelopes;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ApiKey;
@@ -13,6 +12,7 @@ import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Principal;
 import java.util.EnumSet;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,8 +29,10 @@ final class MetadataLimit {
 
   private static final int REQUESTER_SHARE_DIVISOR = 16;
 
-/** A broker needs about 3 KiB for each of its replicas. This admits one per 8,000 bytes of heap. */
-private static final int LIMIT_BYTES_PER_HOSTED_REPLICA = 1_600;
+  /**
+   * A broker needs about 3 KiB for each of its replicas. This admits one per 8,000 bytes of heap.
+   */
+  private static final int LIMIT_BYTES_PER_HOSTED_REPLICA = 1_600;
 
   private static final Set<ApiKey> CREATION_APIS =
       EnumSet.of(ApiKey.CREATE_TOPICS, ApiKey.CREATE_PARTITIONS, ApiKey.CREATE_DELEGATION_TOKEN);
@@ -49,12 +51,17 @@ private static final int LIMIT_BYTES_PER_HOSTED_REPLICA = 1_600;
     if (!Envelopes.isForwardable(api)) {
       return;
     }
-    MetadataView next = changes.getImage(); MetadataView committed = changes.getCommittedImage();
-// The reserve lets an operator move replicas, and change configs and ACLs, in a full cluster.
+    MetadataView next = changes.getImage();
+    MetadataView committed = changes.getCommittedImage();
+    // The reserve lets an operator move replicas, and change configs and ACLs, in a full cluster.
     long reserveBytes =
-        CREATION_APIS.contains(api) && !addsCoordinatorTopic(committed, next) ? 0 : Math.min(limitBytes / 4, Long.MAX_VALUE - limitBytes);
+        CREATION_APIS.contains(api) && !addsCoordinatorTopic(committed, next)
+            ? 0
+            : Math.min(limitBytes / 4, Long.MAX_VALUE - limitBytes);
     if (next.estimateSizeBytes() > previousBytes) {
-      requireAtMost("The cluster's metadata", next.estimateSizeBytes(), limitBytes + reserveBytes); checkReplicaCounts(committed, next, (limitBytes + reserveBytes) / LIMIT_BYTES_PER_HOSTED_REPLICA);
+      requireAtMost("The cluster's metadata", next.estimateSizeBytes(), limitBytes + reserveBytes);
+      checkReplicaCounts(
+          committed, next, (limitBytes + reserveBytes) / LIMIT_BYTES_PER_HOSTED_REPLICA);
     }
     if (api == ApiKey.CREATE_DELEGATION_TOKEN) {
       requireAtMost(
@@ -78,17 +85,22 @@ private static final int LIMIT_BYTES_PER_HOSTED_REPLICA = 1_600;
     for (Broker broker : next.cluster().brokers()) {
       int count = next.countPartitionsOfBroker(broker.id());
       if (count > maxCount && count > committed.countPartitionsOfBroker(broker.id())) {
-        throw createRefusal("Broker %d would have %d replicas".formatted(broker.id(), count), maxCount);
+        throw createRefusal(
+            "Broker %d would have %d replicas".formatted(broker.id(), count), maxCount);
       }
     }
   }
 
   private static void requireAtMost(String subject, long sizeBytes, long maxBytes) {
     if (sizeBytes > maxBytes) {
-      throw createRefusal("%s would need %d bytes of heap".formatted(subject, sizeBytes), maxBytes); } }
+      throw createRefusal("%s would need %d bytes of heap".formatted(subject, sizeBytes), maxBytes);
+    }
+  }
 
   private static ApiException createRefusal(String demand, long limit) {
-    String message = "%s, but the limit is %d. Delete some, or raise the heap of every node and %s.".formatted(demand, limit, EngineSettings.METADATA_MEMORY_BYTES.name());
+    String message =
+        "%s, but the limit is %d. Delete some, or raise the heap of every node and %s."
+            .formatted(demand, limit, EngineSettings.METADATA_MEMORY_BYTES.name());
     LOG.warn("Refused a request: {}", message);
     return new ApiException(ErrorCode.POLICY_VIOLATION, message);
   }

@@ -6,7 +6,6 @@ import io.towline.controller.operation.ChangeSet;
 import io.towline.controller.operation.Priority;
 import io.towline.controller.operation.RequestContext;
 import io.towline.controller.operation.RequestHandler;
-import io.towline.metadata.MetadataView;
 import io.towline.network.Envelopes;
 import io.towline.node.EpochFence;
 import io.towline.protocol.Api;

@@ -74,6 +74,15 @@ public final class ConfigValidator {
     GroupConfigs.validate(values, config, defaults);
   }
 
+  /** Also checks that the cluster's releases have the keys that change. */
+  public void validateGroup(
+      MetadataView metadata, Map<String, String> previous, Map<String, String> values) {
+    validateGroup(values);
+    selectChanges(previous, values)
+        .keySet()
+        .forEach(name -> ReleaseRules.validateGroupKey(metadata, name));
+  }
+
   public void validateClientMetrics(
       MetadataView metadata, Map<String, String> previous, Map<String, String> values) {
     ClientMetricsConfigs.validate(values);

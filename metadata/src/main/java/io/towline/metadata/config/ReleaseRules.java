@@ -11,6 +11,7 @@ import io.towline.protocol.metadata.RegisterControllerRecord;
 import io.towline.protocol.metadata.SupportedFeature;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The checks in which stock's releases differ. A key's parser accepts what any supported release
@@ -31,7 +32,48 @@ final class ReleaseRules {
           "remote.copy.lag.bytes", MetadataVersion.V4_3_IV0,
           "remote.copy.lag.ms", MetadataVersion.V4_3_IV0);
 
+  /** The newer group keys, by the highest level of the last release that lacks them. */
+  private static final Map<MetadataVersion, Set<String>> NEWER_GROUP_KEYS =
+      Map.of(
+          LAST_OF_4_0,
+          Set.of(
+              "share.isolation.level",
+              "streams.heartbeat.interval.ms",
+              "streams.num.standby.replicas",
+              "streams.session.timeout.ms"),
+          MetadataVersion.V4_1_IV1,
+          Set.of("streams.initial.rebalance.delay.ms"),
+          MetadataVersion.V4_2_IV1,
+          Set.of(
+              "consumer.assignment.interval.ms",
+              "consumer.assignor.offload.enable",
+              "share.assignment.interval.ms",
+              "share.assignor.offload.enable",
+              "share.delivery.count.limit",
+              "share.partition.max.record.locks",
+              "share.renew.acknowledge.enable",
+              "streams.assignment.interval.ms",
+              "streams.assignor.offload.enable"),
+          MetadataVersion.V4_3_IV0,
+          Set.of(
+              "errors.deadletterqueue.copy.record.enable",
+              "errors.deadletterqueue.topic.name",
+              "streams.acceptable.recovery.lag",
+              "streams.assignor.name",
+              "streams.num.warmup.replicas",
+              "streams.rack.aware.assignment.tags",
+              "streams.task.offset.interval.ms"));
+
   private ReleaseRules() {}
+
+  /** Throws {@link ApiException} unless a group may get the key {@code name}. */
+  static void validateGroupKey(MetadataView metadata, String name) {
+    NEWER_GROUP_KEYS.forEach((lastVersion, names) -> {
+      if (names.contains(name)) {
+        validateNewerKey(metadata, name, lastVersion);
+      }
+    });
+  }
 
   /** Throws {@link ApiException} unless a topic may get the already parsed value. */
   static void validateTopicValue(MetadataView metadata, String name, String text) {
@@ -66,7 +108,9 @@ final class ReleaseRules {
     }
   }
 
-  /** A stock controller refuses every change of a topic that has a key which it does not know. */
+  /**
+   * A stock controller refuses every change of a resource that has a key which it does not know.
+   */
   private static void validateNewerKey(
       MetadataView metadata, String name, MetadataVersion lastVersionWithoutKey) {
     requireValidConfig(

@@ -175,6 +175,23 @@ class ConfigRulesTest {
   }
 
   @Test
+  void newerGroupKeyIsRefusedBesideAnOlderController() {
+    MetadataImage image =
+        TestRecords.replay(
+            MetadataImage.EMPTY,
+            new RegisterControllerRecordBuilder()
+                .setControllerId(2)
+                .setFeatures(
+                    List.of(new SupportedFeature("metadata.version", (short) 7, (short) 25)))
+                .build());
+
+    assertThatThrownBy(() ->
+            new ConfigValidator(NODE)
+                .validateGroup(image, Map.of(), Map.of("share.isolation.level", "read_committed")))
+        .hasMessageContaining("controller 2 lacks the key");
+  }
+
+  @Test
   void controllerFileSetsTheBoundsOfGroupConfigs() {
     Map<String, String> values = Map.of("streams.num.standby.replicas", "3");
 
