@@ -16,4 +16,4 @@ Tokens have a smaller share, in all and per requester.
 **Cost:** 1.2 million partitions need controllers with 1 GiB of heap in 12,000 topics, and 1.1 GiB in 100,000. A cluster above the bound runs, but creates nothing until its heap or
 the bound is raised.
 
-**Of the same kind:** Configs, quotas, SCRAM credentials and added replicas count too. An independent check then ended a combined node with 72,000 replicas, so each broker's replicas are bounded too, and found that a full cluster refused the coordinators' topics, which now use the reserve. A controller does not know the heap of other nodes, and assumes that they have its own.
+**Of the same kind:** Configs, quotas, SCRAM credentials and added replicas count too. An independent check then ended a combined node with 72,000 replicas, so each broker's replicas are bounded too, and found that a full cluster refused the coordinators' topics, which are now exempt. A controller does not know the heap of other nodes, and assumes that they have its own.

@@ -61,7 +61,7 @@ class MetadataGrowthTest {
             .build());
     assertThat(createTopic(0)).isZero();
     assertThat(createAcl(0)).isZero();
-    assertThat(createTopic("__consumer_offsets", 5)).isZero();
+    assertThat(createTopic("__consumer_offsets", 500)).isZero();
   }
 
   @Test
