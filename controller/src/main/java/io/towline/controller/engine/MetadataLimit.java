@@ -53,12 +53,12 @@ final class MetadataLimit {
     }
     MetadataView next = changes.getImage();
     MetadataView committed = changes.getCommittedImage();
-    if (api == ApiKey.CREATE_TOPICS && addsOnlyCoordinatorTopics(committed, next)) { return; }
-// The reserve lets an operator move replicas, and change configs and ACLs, in a full cluster.
+    if (api == ApiKey.CREATE_TOPICS && addsOnlyCoordinatorTopics(committed, next)) {
+      return;
+    }
+    // The reserve lets an operator move replicas, and change configs and ACLs, in a full cluster.
     long reserveBytes =
-        CREATION_APIS.contains(api) 
-            ? 0
-            : Math.min(limitBytes / 4, Long.MAX_VALUE - limitBytes);
+        CREATION_APIS.contains(api) ? 0 : Math.min(limitBytes / 4, Long.MAX_VALUE - limitBytes);
     if (next.estimateSizeBytes() > previousBytes) {
       requireAtMost("The cluster's metadata", next.estimateSizeBytes(), limitBytes + reserveBytes);
       checkReplicaCounts(
@@ -75,8 +75,10 @@ final class MetadataLimit {
   }
 
   private static boolean addsOnlyCoordinatorTopics(MetadataView committed, MetadataView next) {
-    long addedCount = Stream.of(TopicNames.CONSUMER_OFFSETS, TopicNames.TRANSACTION_STATE)
-        .filter(name -> committed.getTopic(name) == null && next.getTopic(name) != null).count();
+    long addedCount =
+        Stream.of(TopicNames.CONSUMER_OFFSETS, TopicNames.TRANSACTION_STATE)
+            .filter(name -> committed.getTopic(name) == null && next.getTopic(name) != null)
+            .count();
     return addedCount > 0 && addedCount == next.topicCount() - committed.topicCount();
   }
 
