@@ -9,6 +9,4 @@
 - **Test:** `LogComparisonTest.restoredDivergedTailLosesToTwoCompleteReplicas`, `.waitsIfEitherOfTwoDivergedTailsMayBeCommitted`
 - **Cost:** An operator must choose if the logs diverge above every saved high watermark and neither tail is ruled out.
   That happened in 6 of 4,000 simulated runs, some without a lost disk. The simulation's `DivergenceOperator` then sends the unclean election.
-- **Same kind:** A response does not name its broker, so a replica at another one's former address counted twice. The earlier of two
-  registrations with one endpoint is no longer asked (`replicaAtAnotherReplicasAddressDoesNotCountTwice`). Two names for one address are not
-  detected.
+- **Same kind:** One replica could count twice: [R-28](bug-R-28-comparison-asks-other-broker.md).

@@ -34,6 +34,8 @@ replica leaves the ELR when it registers as unverified, and the metadata then fo
 | In `lastKnownElr` | Online | A stock controller takes a single id there for the last leader, and elects nobody if there are several |
 | **In the active controller's memory** | Online, unless a failover comes between the registration and the comparison | |
 
+While every controller is Towline, a leaderless partition [also has them in `lastKnownElr`](bug-R-21-offline-after-power-loss.md).
+
 The first version still left every partition of an absent broker offline after a power loss of all nodes. The two returning brokers
 left the ISR one at a time, and the first left while the ISR was at its minimum, so it did not count. The absent one is fenced last,
 and is always one of the two that count. Deferring all fencing until the last lease ends would have delayed the whole cluster by 9 s.

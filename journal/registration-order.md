@@ -23,8 +23,7 @@ Without the ELR feature, a stock broker stayed the last in-sync replica after it
 election, because the replica's directory counted as offline. Real 4.4.0 and 3.9.1 brokers then assign the replica to the new directory,
 lead with an empty log, and the records are lost. Such a replica now leaves the ISR, and a log comparison elects.
 
-A stock broker that keeps its directory id still stays. Removing it after every crash would make the partition wait for all its replicas,
-and for good after a rollback to stock controllers.
+A stock broker that keeps its directory id stays in the ISR, but [also needs a comparison](bug-M-7-restored-stock-broker.md).
 
 ## The rules as built
 

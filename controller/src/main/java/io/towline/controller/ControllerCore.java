@@ -94,7 +94,7 @@ public final class ControllerCore {
             new BrokerHeartbeatHandler(sessions, fencing, elections, engine, failureDetector),
             new UnregisterBrokerHandler(sessions, elections),
             new AllocateProducerIdsHandler(),
-            new ControllerRegistrationHandler(),
+            new ControllerRegistrationHandler(() -> engine.submit(elections.createMissingLeaderTask())),
             new UnregisterControllerHandler(nodeId),
             new CreateTopicsHandler(config, configs, quotas),
             new CreatePartitionsHandler(quotas),
@@ -197,7 +197,14 @@ public final class ControllerCore {
           });
       // The predecessor may have committed an unfencing without the elections that follow it.
       engine.submit(elections.createMissingLeaderTask());
+      // A stock predecessor can leave a reassignment open after a new target.
+      engine.submit(elections.createReassignmentTask());
     }
+  }
+
+  /** Notes that {@link #handleBrokerExit} will follow, so that the broker counts as silent. */
+  public void handleImminentExit(int brokerId, long brokerEpoch) {
+    sessions.recordExit(brokerId, brokerEpoch);
   }
 
   /** Fences a broker whose process is known to have ended. */

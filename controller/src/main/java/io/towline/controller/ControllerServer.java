@@ -93,7 +93,7 @@ public final class ControllerServer implements AutoCloseable {
                 publisher::addPendingImage,
                 raft::getBootstrapBatches,
                 () -> raft.getStatus().kraftVersion()),
-            new NetworkBrokerChannel(network, this::executeOnControllerThread),
+            new NetworkBrokerChannel(network, identity.clusterId(), publisher::getImage, this::executeOnControllerThread),
             random);
     thread = new ControllerThread(core.getEngine());
     queueTimeMs = core.getEngine().getStatistics().queueTimeMs.getIntervalHistogram();
@@ -104,8 +104,7 @@ public final class ControllerServer implements AutoCloseable {
             ? new BrokerExitDetector(
                 identity.nodeId(),
                 network::probe,
-                network.eventLoops(),
-                (brokerId, brokerEpoch) ->
+                network.eventLoops(), (brokerId, brokerEpoch) -> thread.execute(() -> core.handleImminentExit(brokerId, brokerEpoch)), (brokerId, brokerEpoch) ->
                     thread.execute(() -> core.handleBrokerExit(brokerId, brokerEpoch)))
             : null;
 

@@ -1,4 +1,6 @@
 package io.towline.systemtests;
+import java.nio.file.Files;
+import java.util.stream.Stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -34,6 +36,11 @@ class InterruptedRegistrationTest {
       assertThat(broker.readLog()).doesNotContain("Registered broker");
 
       broker.kill();
+      try (Stream<Path> files = Files.walk(directory)) {
+        assertThat(files.filter(file -> file.getFileName().toString().startsWith("towline-registration")))
+            .as("pending registrations that a backup of a log directory would contain")
+            .noneMatch(file -> Files.exists(file.resolveSibling("meta.properties")));
+      }
       followers.forEach(Node::resume);
       broker.start();
       cluster.waitUntilServing();

@@ -51,6 +51,12 @@ public final class ConsumerConfirmations {
   private @Nullable Scheduler timerScheduler;
 
   /** Counts the confirmed partitions in {@code memory} while the request waits. */
+  private final ConsumerRedirects redirects = new ConsumerRedirects();
+
+  ConsumerRedirects getRedirects() {
+    return redirects;
+  }
+
   synchronized void recordRequest(long nowMs, RequestMemory memory) {
     forgetIfIdle(nowMs);
     hasWaitingRequest = true;

@@ -246,7 +246,8 @@ public final class ResponseReader {
       long startOffset = log.getStartOffset();
       replica.confirmRead(log, plan.bounds().leaderEpoch());
       if (offset < startOffset) {
-        throw new ApiException(ErrorCode.OFFSET_OUT_OF_RANGE);
+        // Only a leader may make a consumer reset its position.
+        throw new ApiException(isConsumer && !replica.isLeader() ? ErrorCode.NOT_LEADER_OR_FOLLOWER : ErrorCode.OFFSET_OUT_OF_RANGE);
       }
       remainingBytes = Math.max(0, remainingBytes - records.sizeBytes());
       hasRecords |= records.sizeBytes() > 0;
@@ -285,6 +286,9 @@ public final class ResponseReader {
 
     private void addPartition(ReadPlan plan, ReadBounds bounds, Records records) {
       traffic.recordFetch(plan.replica(), isConsumer, bounds.error(), records.sizeBytes());
+      if (plan.preferredReplicaId() >= 0) {
+        fetcher.confirmations().getRedirects().recordRedirect(requireNonNull(plan.replica()).getId(), plan.position().fetchOffset(), fetcher.scheduler());
+      }
       SessionEntry.Key key = plan.key();
       ErrorCode error =
           bounds.error() == ErrorCode.KAFKA_STORAGE_ERROR

@@ -1,4 +1,5 @@
 package io.towline.broker.lifecycle;
+import io.towline.storage.witness.WitnessLocation;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.config.Config;
@@ -65,6 +66,10 @@ public final class BrokerLifecycle {
     long getPreviousEpoch();
 
     LeadershipLease getLease();
+
+    default WitnessLocation getWitnessLocation(Config config, Path logDirectory) throws IOException {
+      return WitnessLocation.choose(config, logDirectory);
+    }
 
     /**
      * Throws if the cluster that {@code image} describes needs what this broker lacks. It may
@@ -164,8 +169,10 @@ public final class BrokerLifecycle {
       member.requireAdmission(applier.getReceivedImage().getImage());
     }
     Map<Path, Uuid> directoryIds = member.getDirectoryIds();
+    Map.Entry<Path, Uuid> first = Collections.min(directoryIds.entrySet(), Map.Entry.comparingByKey());
+    environment.disk().delete(first.getKey().resolve(PendingRegistration.FILE_NAME));
     var pending =
-        new PendingRegistration(environment.disk(), Collections.min(directoryIds.keySet()));
+        new PendingRegistration(environment.disk(), member.getWitnessLocation(config, first.getKey()).directory(), first.getValue());
     CompletableFuture<Long> epoch =
         registrar.register(
             pending.reserveIncarnationId(previousEpoch, environment.random()),

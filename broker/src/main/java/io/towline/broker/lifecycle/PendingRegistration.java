@@ -15,17 +15,20 @@ import java.util.random.RandomGenerator;
  * Keeps the incarnation id until the new broker epoch is stored. If the registration commits and
  * the process dies before the response, the next one repeats it as a retry. Under a new id, its
  * outdated previous epoch would look like lost records, and cost the broker its eligibility.
+ *
+ * <p>The file is beside the witness. In a backup of a log directory, it would make the restored logs
+ * pass for those of the incarnation that followed.
  */
 final class PendingRegistration {
-  /** An earlier release wrote the body alone: the previous epoch, then the incarnation id. */
-  private static final int UNCHECKSUMMED_SIZE_BYTES = 3 * Long.BYTES;
+  /** Earlier releases kept a file of this name in a log directory. */
+  static final String FILE_NAME = "towline-registration";
 
   private final Disk disk;
   private final Path path;
 
-  PendingRegistration(Disk disk, Path logDirectory) {
+  PendingRegistration(Disk disk, Path witnessDirectory, Uuid directoryId) {
     this.disk = disk;
-    path = logDirectory.resolve("towline-registration");
+    path = witnessDirectory.resolve(FILE_NAME + "-" + directoryId);
   }
 
   /** Returns the id to register with. If {@code previousEpoch} is -1, it is always a new one. */
@@ -36,7 +39,7 @@ final class PendingRegistration {
       delete();
       return id;
     }
-    WireReader stored = disk.exists(path) ? readBody().orElse(null) : null;
+    WireReader stored = disk.exists(path) ? ChecksummedFile.read(disk, path).orElse(null) : null;
     if (stored != null && stored.readLong() == previousEpoch) {
       return stored.readUuid();
     }
@@ -53,10 +56,5 @@ final class PendingRegistration {
     disk.delete(path);
   }
 
-  private Optional<WireReader> readBody() throws IOException {
-    byte[] content = disk.readAll(path);
-    return content.length == UNCHECKSUMMED_SIZE_BYTES
-        ? Optional.of(new WireReader(ByteBuffer.wrap(content)))
-        : ChecksummedFile.read(disk, path);
-  }
+  
 }

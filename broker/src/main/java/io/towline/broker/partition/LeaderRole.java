@@ -64,7 +64,7 @@ public final class LeaderRole {
 
   /** See {@link PartitionReplica#startVerification}. */
   @Nullable VerificationGuard startVerification(long producerId, short producerEpoch) {
-    if (getProducers().hasOpenTransaction(producerId, producerEpoch)) {
+    requireClusterContact(); if (getProducers().hasOpenTransaction(producerId, producerEpoch)) {
       return null;
     }
     leadership.requireTransactionSupport();
@@ -81,6 +81,9 @@ public final class LeaderRole {
 
   /** See {@link PartitionReplica#append}. */
   AppendResult append(RecordBatch batch, AppendRequest request, @Nullable VerificationGuard guard) {
+    if (request.expectedLeaderEpoch() == PartitionReplica.ANY_EPOCH) {
+      requireClusterContact();
+    }
     requireMinIsr(request);
     long nowMs = broker.getScheduler().getNowMs();
     ProducerStates producers = getProducers();
@@ -264,6 +267,23 @@ public final class LeaderRole {
     }
     waiters.completeCommitted(getAcknowledgeableOffset());
     completeDurableWaiters();
+  }
+
+  /** Whether clients depend on a periodic confirmation to leave this leader once it is deposed. */
+  boolean needsConfirmation() {
+    return leadership.hasServedConsumer || leadership.isUnconfirmed || (leadership.hasServedProducer && !hasLease());
+  }
+
+  /** A producer refreshes its metadata for this error, but not for a timeout. */
+  private void requireClusterContact() {
+    leadership.hasServedProducer = true;
+    if (leadership.isUnconfirmed && !hasLease()) {
+      throw new ApiException(ErrorCode.NOT_LEADER_OR_FOLLOWER);
+    }
+  }
+
+  private boolean hasLease() {
+    return broker.getLease().isValid(broker.getScheduler().getNowMs());
   }
 
   private boolean isHighWatermarkCurrent() {

@@ -25,6 +25,9 @@ final class Leadership {
   /** How long the high watermark waits for a follower that has caught up but is outside the ISR. */
   private static final long JOIN_WINDOW_MS = 1_000;
 
+  /** How long a member may take to learn of a new leader epoch before its wait counts as a stall. */
+  private static final long FIRST_FETCH_TIMEOUT_MS = 5_000;
+
   private static final long MIN_PROPOSAL_BACKOFF_MS = 100;
   private static final long MAX_PROPOSAL_BACKOFF_MS = 1_000;
 
@@ -54,7 +57,7 @@ final class Leadership {
   /** Whether the latest attempt to confirm this leadership has failed. */
   boolean isUnconfirmed;
 
-  boolean hasServedConsumer;
+  boolean hasServedConsumer; boolean hasServedProducer;
   private int partitionEpoch = -1;
   private @Nullable IsrProposal proposal;
   private long nextProposalMs = Long.MIN_VALUE;
@@ -326,6 +329,13 @@ final class Leadership {
 
   /** Returns a proposal to remove stalled or slow members that the ISR does not need, or null. */
   @Nullable IsrProposal proposeExclusion(int minIsrSize, long nowMs) {
+    for (FollowerProgress follower : followers) {
+      if (follower.endOffset == FollowerProgress.UNKNOWN
+          && isInIsr(follower.brokerId)
+          && nowMs - follower.caughtUpMs > FIRST_FETCH_TIMEOUT_MS) {
+        follower.probe.recordAppend(0, nowMs);
+      }
+    }
     for (int member : isr) {
       if (isExcluded(member, minIsrSize, nowMs) && canPropose(nowMs)) {
         return createProposal(

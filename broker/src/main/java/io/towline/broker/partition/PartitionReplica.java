@@ -493,8 +493,7 @@ public final class PartitionReplica {
     return leader != null && leader.getLeadership().isUnconfirmed;
   }
 
-  synchronized boolean hasServedConsumer() {
-    return leader != null && leader.getLeadership().hasServedConsumer;
+  synchronized boolean needsConfirmation() { return leader != null && leader.needsConfirmation();
   }
 
   int getMinIsrSize() {

@@ -41,13 +41,13 @@ public final class Replicas {
   }
 
   /**
-   * Confirms the leaders that consumers read from. A Fetch waits for no confirmation, so this is
-   * what redirects the consumers of a leader that is cut off from the cluster.
+   * Confirms the leaders that clients use. Fetch and Produce wait for no confirmation, so this is
+   * what redirects the clients of a leader that is cut off from the cluster.
    */
   public void confirmConsumedLeaders() {
     confirmer.confirm(
         replicas.values().stream()
-            .filter(PartitionReplica::hasServedConsumer)
+            .filter(PartitionReplica::needsConfirmation)
             .collect(Collectors.toCollection(LinkedHashSet::new)),
         broker.getScheduler(),
         _ -> {});

@@ -27,7 +27,7 @@ class PendingRegistrationTest {
   @Test
   void usesANewIdForAnOldEpochOnceRegistered() throws IOException {
     Uuid id = reserveId(7);
-    new PendingRegistration(LocalDisk.INSTANCE, directory).delete();
+    new PendingRegistration(LocalDisk.INSTANCE, directory, Uuid.ZERO).delete();
 
     assertThat(reserveId(7)).isNotEqualTo(id);
   }
@@ -44,11 +44,7 @@ class PendingRegistrationTest {
     assertThat(directory).isEmptyDirectory();
   }
 
-  @Test
-  void readsAFileWithoutAChecksum() throws IOException {
-    Files.write(getFile(), ByteBuffer.allocate(24).putLong(7).putLong(1).putLong(2).array());
-    assertThat(reserveId(7)).isEqualTo(new Uuid(1, 2));
-  }
+  
 
   @Test
   void replacesADamagedId() throws IOException {
@@ -60,11 +56,11 @@ class PendingRegistrationTest {
   }
 
   private Path getFile() {
-    return directory.resolve("towline-registration");
+    return directory.resolve("towline-registration-" + Uuid.ZERO);
   }
 
   private Uuid reserveId(long previousEpoch) throws IOException {
-    return new PendingRegistration(LocalDisk.INSTANCE, directory)
+    return new PendingRegistration(LocalDisk.INSTANCE, directory, Uuid.ZERO)
         .reserveIncarnationId(previousEpoch, random);
   }
 }

@@ -66,6 +66,12 @@ public final class BrokerExitDetector implements MetadataListener {
   /** A stock broker needs up to 2 s to find the new leader, and 2 s until its next heartbeat. */
   private static final long STOCK_FAILOVER_DELAY_MS = 5_120;
 
+  /**
+   * A stock broker that crashes needs a log comparison, in which it counts only if the exits of its
+   * ISR's other members were known at its fencing.
+   */
+  private static final long STOCK_EXIT_DELAY_MS = 100;
+
   /** Delays double up to this. A stock broker opens its listeners only after it is unfenced. */
   private static final long MAX_RETRY_DELAY_MS = 10_240;
 
@@ -119,11 +125,20 @@ public final class BrokerExitDetector implements MetadataListener {
       var _ =
           allRefuse.thenAccept(hasExited -> {
             if (hasExited) {
-              listener.handleBrokerExit(broker.id(), broker.epoch());
+              reportExit();
             } else {
               retry.run();
             }
           });
+    }
+
+    private void reportExit() {
+      if (IncarnationIds.isFromTowline(broker.incarnationId())) {
+        listener.handleBrokerExit(broker.id(), broker.epoch());
+      } else {
+        earlyListener.handleBrokerExit(broker.id(), broker.epoch());
+        scheduleRetry(STOCK_EXIT_DELAY_MS, _ -> listener.handleBrokerExit(broker.id(), broker.epoch()));
+      }
     }
 
     private CompletableFuture<Void> probeEndpoint(RegisteredEndpoint endpoint) {
@@ -150,6 +165,9 @@ public final class BrokerExitDetector implements MetadataListener {
   private final ScheduledExecutorService timer;
   private final ExitListener listener;
 
+  /** Learns of an exit at once if {@code listener} learns of it after a delay. */
+  private final ExitListener earlyListener;
+
   /** The unfenced brokers, by id. */
   private final Map<Integer, Watch> watches = new ConcurrentHashMap<>();
 
@@ -158,7 +176,7 @@ public final class BrokerExitDetector implements MetadataListener {
   private volatile int previousLeaderId = -1;
 
   public BrokerExitDetector(
-      int nodeId, Prober prober, ScheduledExecutorService timer, ExitListener listener) {
+      int nodeId, Prober prober, ScheduledExecutorService timer, ExitListener earlyListener, ExitListener listener) { this.earlyListener = earlyListener;
     this.nodeId = nodeId;
     this.prober = prober;
     this.timer = timer;

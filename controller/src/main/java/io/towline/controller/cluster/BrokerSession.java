@@ -17,6 +17,8 @@ final class BrokerSession {
   /** The offset that the other brokers must have applied before this one may shut down. */
   long shutdownOffset = -1;
 
+  boolean hasExited;
+
   private final AtomicLong lastContactMs = new AtomicLong(NO_LEASE);
 
   BrokerSession(long brokerEpoch) {

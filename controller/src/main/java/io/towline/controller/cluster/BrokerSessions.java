@@ -57,6 +57,13 @@ public final class BrokerSessions {
     return requireNonNull(sessions.get(brokerId)).appliedOffset;
   }
 
+  public void recordExit(int brokerId, long brokerEpoch) {
+    BrokerSession session = sessions.get(brokerId);
+    if (session != null && session.brokerEpoch == brokerEpoch) {
+      session.hasExited = true;
+    }
+  }
+
   long getSessionTimeoutMs() {
     return sessionTimeoutMs;
   }
@@ -87,7 +94,7 @@ public final class BrokerSessions {
   boolean isSilent(int brokerId, long nowMs) {
     BrokerSession session = sessions.get(brokerId);
     return session == null
-        || session.appliedOffset < 0
+        || session.hasExited || session.appliedOffset < 0
         || session.getHeartbeatAgeMs(nowMs) > sessionTimeoutMs * 3 / 4;
   }
 

@@ -17,6 +17,13 @@ import org.jspecify.annotations.Nullable;
 /** Records a controller's addresses and supported feature levels. */
 public final class ControllerRegistrationHandler
     implements RequestHandler<ControllerRegistrationRequest, ControllerRegistrationResponse> {
+  private final Runnable registrationListener;
+
+  /** Takes what updates the state that depends on whether a stock controller is registered. */
+  public ControllerRegistrationHandler(Runnable registrationListener) {
+    this.registrationListener = registrationListener;
+  }
+
   @Override
   public Class<ControllerRegistrationRequest> getRequestType() {
     return ControllerRegistrationRequest.class;
@@ -34,7 +41,7 @@ public final class ControllerRegistrationHandler
     RegisteredEndpoints.validateEndpoints(endpoints);
     changes.append(
         new RegisterControllerRecord(
-            request.controllerId(), request.incarnationId(), false, endpoints, request.features()));
+            request.controllerId(), request.incarnationId(), false, endpoints, request.features())); registrationListener.run();
     return new ControllerRegistrationResponse(0, ErrorCode.NONE.code(), "");
   }
 

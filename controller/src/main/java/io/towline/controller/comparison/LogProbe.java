@@ -39,6 +39,8 @@ final class LogProbe {
   /** Whether segments before the log's last one were deleted by hand. */
   boolean lacksSegments;
 
+  long startOffset;
+
   /** The highest epoch that the broker has not refused. */
   private int maxEpoch;
 

@@ -1,4 +1,6 @@
 package io.towline.controller.comparison;
+import java.util.function.Supplier;
+import io.towline.metadata.MetadataImage;
 
 import static java.util.Objects.requireNonNull;
 
@@ -26,9 +28,9 @@ public final class NetworkBrokerChannel implements BrokerChannel {
 
   private final Map<Short, Client> clientsByProtocolId = new HashMap<>();
   private final String interBrokerListenerName;
-  private final Executor controllerThread;
+  private final Executor controllerThread; private final String clusterId; private final Supplier<MetadataImage> images;
 
-  public NetworkBrokerChannel(Network network, Executor controllerThread) {
+  public NetworkBrokerChannel(Network network, String clusterId, Supplier<MetadataImage> images, Executor controllerThread) { this.clusterId = clusterId; this.images = images;
     this.controllerThread = controllerThread;
     interBrokerListenerName = network.listeners().getOutboundName(NodeSettings.Role.BROKER);
     for (SecurityProtocol protocol : SecurityProtocol.values()) {
@@ -64,6 +66,22 @@ public final class NetworkBrokerChannel implements BrokerChannel {
     RequestSender sender =
         requireNonNull(clientsByProtocolId.get(endpoint.securityProtocol()))
             .createSender(endpoint.host(), endpoint.port());
-    return sender.send(request, TIMEOUT_MS).whenComplete((_, _) -> sender.close());
+    return new BrokerIdentityCheck(sender, clusterId, broker.id(), TIMEOUT_MS)
+        .verifyPeer(isAddressShared(broker, endpoint))
+        .thenCompose(isVerified ->
+            isVerified
+                ? sender.send(request, TIMEOUT_MS)
+                : CompletableFuture.failedFuture(
+                    new IOException(
+                        "the process at %s:%d has not identified itself as broker %d"
+                            .formatted(endpoint.host(), endpoint.port(), broker.id()))))
+        .whenComplete((_, _) -> sender.close());
+  }
+
+  private boolean isAddressShared(Broker broker, RegisteredEndpoint endpoint) {
+    return images.get().getBrokers().stream()
+        .filter(other -> other.id() != broker.id() && (!other.isFenced() || other.epoch() > broker.epoch()))
+        .flatMap(other -> other.endpoints().stream())
+        .anyMatch(other -> other.host().equals(endpoint.host()) && other.port() == endpoint.port());
   }
 }

@@ -36,7 +36,7 @@ final class PartitionComparison {
       Broker broker = image.getBroker(brokerId);
       if (broker != null
           && broker.canLeadReplica(partition.getDirectory(brokerId))
-          && !hasReusedAddress(image, partition, broker)) {
+          ) {
         updated.add(getOrCreateProbe(image, partition, broker));
       }
     }
@@ -72,18 +72,7 @@ final class PartitionComparison {
         : Partition.NO_LEADER;
   }
 
-  /** A response does not name its broker, so another replica at this address would count twice. */
-  private static boolean hasReusedAddress(MetadataView image, Partition partition, Broker broker) {
-    for (int otherId : partition.replicas()) {
-      Broker other = image.getBroker(otherId);
-      if (other != null
-          && other.epoch() > broker.epoch()
-          && !Collections.disjoint(other.endpoints(), broker.endpoints())) {
-        return true;
-      }
-    }
-    return false;
-  }
+  
 
   private LogProbe getOrCreateProbe(MetadataView image, Partition partition, Broker broker) {
     for (LogProbe probe : probes) {

@@ -1,4 +1,6 @@
 package io.towline.controller.partition;
+import java.util.Set;
+import java.util.HashSet;
 
 import io.towline.config.Config;
 import io.towline.metadata.Configs;
@@ -20,6 +22,7 @@ public final class ElectionRules {
   private final LongAdder uncleanElectionCount = new LongAdder();
   private final LongAdder elrElectionCount = new LongAdder();
   private final UnverifiedReplicas unverifiedReplicas = new UnverifiedReplicas();
+  private final Set<Integer> silentBrokerIds = new HashSet<>();
   private ToIntBiFunction<PartitionKey, MetadataView> latestLogFinder =
       (_, _) -> Partition.NO_LEADER;
   private IntFunction<Responsiveness> responsiveness = _ -> Responsiveness.NORMAL;
@@ -65,6 +68,11 @@ public final class ElectionRules {
 
   UnverifiedReplicas getUnverifiedReplicas() {
     return unverifiedReplicas;
+  }
+
+  /** Returns the modifiable set of brokers that no clean election chooses before their next heartbeat. */
+  Set<Integer> getSilentBrokerIds() {
+    return silentBrokerIds;
   }
 
   void countUncleanElection() {

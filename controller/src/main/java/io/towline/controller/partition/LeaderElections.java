@@ -55,6 +55,9 @@ public final class LeaderElections {
    * Takes each ISR of {@code brokerId} whose members are all silent below its minimum in one
    * record, so that all of them stay eligible. Removing them one by one would keep only the last
    * {@code min.insync.replicas}, and a broker that does not return is always among those.
+   *
+   * <p>Without the ELR feature, or with a minimum of 1, a leader may commit alone. The partition then
+   * stays leaderless until a member sends a heartbeat, so that all of them count in a log comparison.
    */
   public void moveSilentIsrsToElrs(
       ChangeSet changes, int brokerId, int[] departingIds, IntPredicate isSilent) {
@@ -65,19 +68,22 @@ public final class LeaderElections {
             .mapToInt(Broker::id)
             .filter(isSilent)
             .toArray();
-    if (silentIds.length < 2 || !image.features().isElrEnabled()) {
+    if (silentIds.length < 2) {
       return;
     }
     for (PartitionEntry entry : image.getPartitionsOfBroker(brokerId)) {
       int[] isr = entry.partition().isr();
-      // With a minimum of 1, the next leader commits alone, so no other replica may stay eligible.
-      if (entry.partition().isInIsr(brokerId)
-          && ReplicaLists.filter(isr, id -> Arrays.binarySearch(silentIds, id) < 0).length == 0
-          && rules.getMinIsr(image, entry.topic()) > 1) {
+      if (!entry.partition().isInIsr(brokerId)
+          || ReplicaLists.filter(isr, id -> Arrays.binarySearch(silentIds, id) < 0).length > 0) {
+        continue;
+      }
+      if (image.features().isElrEnabled() && rules.getMinIsr(image, entry.topic()) > 1) {
         new PartitionChange(rules, changes, entry)
             .setIsr(BrokerIds.NONE)
             .setDepartingBrokers(departingIds)
             .append(Election.CONFIGURED);
+      } else {
+        Arrays.stream(ReplicaLists.remove(isr, brokerId)).forEach(rules.getSilentBrokerIds()::add);
       }
     }
   }
@@ -108,6 +114,13 @@ public final class LeaderElections {
             .removeBroker(brokerId)
             .append(Election.CONFIGURED);
       }
+    }
+  }
+
+  /** Runs the elections that have waited for a heartbeat of {@code brokerId}. */
+  public void recordHeartbeat(ChangeSet changes, int brokerId) {
+    if (rules.getSilentBrokerIds().remove(brokerId)) {
+      electAfterUnfencing(changes, brokerId);
     }
   }
 
@@ -143,7 +156,7 @@ public final class LeaderElections {
 
   /** Drops the state that describes uncommitted records. */
   public void deactivate() {
-    rules.getUnverifiedReplicas().clear();
+    rules.getUnverifiedReplicas().clear(); rules.getSilentBrokerIds().clear();
   }
 
   /** Returns a task that elects for the partitions that are leaderless at its first step. */
@@ -152,6 +165,11 @@ public final class LeaderElections {
         "elect missing leaders",
         Priority.FAILOVER,
         new PartitionScan(PartitionCondition.LEADERLESS, Election.CONFIGURED)::runStep);
+  }
+
+  /** Returns a task that completes the reassignments that need no further replica. */
+  public Task createReassignmentTask() {
+    return new Task("complete reassignments", Priority.BULK, new PartitionScan(PartitionCondition.REASSIGNING, Election.CLEAN)::runStep);
   }
 
   /** Returns a task that returns partitions to their first replica. */

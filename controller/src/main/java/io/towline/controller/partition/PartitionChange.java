@@ -1,4 +1,6 @@
 package io.towline.controller.partition;
+import io.towline.node.IncarnationIds;
+import java.util.Set;
 
 import static java.util.Objects.requireNonNull;
 
@@ -164,6 +166,7 @@ final class PartitionChange {
             || !BrokerIds.containsAll(replicas, current.replicas())
             || (image.metadataVersion().bumpsLeaderEpochOnIsrShrink()
                 && !BrokerIds.containsAll(isr, current.isr()));
+    int[] unverifiedIds = listUnverifiedReplicas(leader);
     var record =
         new PartitionChangeRecord(
             index,
@@ -177,11 +180,13 @@ final class PartitionChange {
                 ? PartitionChangeRecord.NO_RECOVERY_STATE_CHANGE
                 : recoveryState,
             getIfChanged(elr, current.elr()),
-            getIfChanged(getLastKnownLeader(leader), current.lastKnownElr()),
+            getIfChanged(getLastKnownElr(leader, unverifiedIds), current.lastKnownElr()),
             getChangedDirectories());
     if (!isEmpty(record)) {
       changes.append(record);
-      updateUnverifiedReplicas(leader);
+      if (unverifiedIds.length > 0 || !rules.getUnverifiedReplicas().isEmpty()) {
+        rules.getUnverifiedReplicas().setBrokerIds(new PartitionKey(topic.id(), index), requireNonNull(image.getPartition(topic.id(), index)), unverifiedIds);
+      }
     }
   }
 
@@ -196,22 +201,17 @@ final class PartitionChange {
         && partition.leaderRecoveryState() == Partition.RECOVERING;
   }
 
-  private void updateUnverifiedReplicas(int leader) {
-    UnverifiedReplicas unverified = rules.getUnverifiedReplicas();
+  private int[] listUnverifiedReplicas(int leader) {
     // Without the ELR feature, the brokers' files may have a lower minimum ISR than this node's.
     boolean isCommitBlocked = leader == Partition.NO_LEADER || (isElrEnabled && isBelowMinIsr());
-    if (!isCommitBlocked && unverified.isEmpty()) {
-      return;
+    if (!isCommitBlocked || isUncleanElection) {
+      return BrokerIds.NONE;
     }
-    var key = new PartitionKey(topic.id(), index);
-    int[] brokerIds = BrokerIds.NONE;
-    if (isCommitBlocked && !isUncleanElection) {
-      brokerIds =
-          ReplicaLists.filter(
-              ReplicaLists.union(unverified.getBrokerIds(key, current), getPreviousMembers()),
-              brokerId -> isOutsideIsr(brokerId) && !BrokerIds.contains(elr, brokerId));
-    }
-    unverified.setBrokerIds(key, requireNonNull(image.getPartition(topic.id(), index)), brokerIds);
+    int[] completeIds =
+        rules.getUnverifiedReplicas().getCompleteReplicas(new PartitionKey(topic.id(), index), current, isElrEnabled && !current.hasLeader());
+    return ReplicaLists.filter(
+        ReplicaLists.union(completeIds, getPreviousMembers()),
+        brokerId -> current.hasReplica(brokerId) && isOutsideIsr(brokerId) && !BrokerIds.contains(elr, brokerId));
   }
 
   /**
@@ -238,7 +238,8 @@ final class PartitionChange {
   }
 
   private boolean canCompleteReassignment() {
-    if ((adding.length == 0 && removing.length == 0) || !BrokerIds.containsAll(isr, adding)) {
+    if ((adding.length == 0 && removing.length == 0) // After a new target, a stock controller can list a replica as both adding and removing.
+        || !BrokerIds.containsAll(isr, ReplicaLists.subtract(adding, removing))) {
       return false;
     }
     int[] keptIsr = ReplicaLists.subtract(isr, removing);
@@ -271,6 +272,10 @@ final class PartitionChange {
   /** Returns the leader, and adjusts the ISR, the ELR and the recovery state to it. */
   private int electLeader(Election election) {
     int[] candidates = isr.length > 0 ? isr : elr;
+    Set<Integer> silentIds = rules.getSilentBrokerIds();
+    if (!silentIds.isEmpty() && !allowsAnyReplica(election)) {
+      candidates = ReplicaLists.filter(candidates, brokerId -> !silentIds.contains(brokerId) || keepsLeadership(brokerId));
+    }
     int leader;
     int preferredId = preferredLeaderId == NO_BROKER ? replicas[0] : preferredLeaderId;
     if (election == Election.PREFERRED
@@ -292,10 +297,19 @@ final class PartitionChange {
     return leader;
   }
 
+  /** A silent leader may still hold its lease, so it is deposed only if the whole ISR is silent. */
+  private boolean keepsLeadership(int brokerId) {
+    return brokerId == current.leader()
+        && Arrays.stream(isr).anyMatch(id -> !rules.getSilentBrokerIds().contains(id));
+  }
+
+  private boolean allowsAnyReplica(Election election) {
+    return election == Election.UNCLEAN
+        || (election == Election.CONFIGURED && rules.allowsUncleanElection(image, topic));
+  }
+
   private int electUncleanly(Election election) {
-    boolean allowsAnyReplica =
-        election == Election.UNCLEAN
-            || (election == Election.CONFIGURED && rules.allowsUncleanElection(image, topic));
+    boolean allowsAnyReplica = allowsAnyReplica(election);
 
     int leader =
         allowsAnyReplica
@@ -357,16 +371,19 @@ final class PartitionChange {
 
   /**
    * Returns the new {@code lastKnownElr}, which holds the last leader of a leaderless partition.
+   * Its {@code unverifiedIds} follow unless a stock controller may lead, which would then elect nobody.
    */
-  private int[] getLastKnownLeader(int leader) {
+  private int[] getLastKnownElr(int leader, int[] unverifiedIds) {
     if (!isElrEnabled || leader != Partition.NO_LEADER) {
       return BrokerIds.NONE;
     }
     int[] lastLeader = current.hasLeader() ? new int[] {current.leader()} : current.lastKnownElr();
     // A stock leader fails on a last known leader that is not a replica.
-    return ReplicaLists.filter(
-        lastLeader,
-        brokerId -> current.hasReplica(brokerId) && BrokerIds.contains(replicas, brokerId));
+    int[] brokerIds = ReplicaLists.filter(lastLeader, brokerId -> current.hasReplica(brokerId) && BrokerIds.contains(replicas, brokerId));
+    if (!allowsLastLeader() && IncarnationIds.hasOnlyTowlineControllers(image.cluster())) {
+      return ReplicaLists.union(brokerIds, unverifiedIds);
+    }
+    return brokerIds.length > 1 ? new int[] {brokerIds[0]} : brokerIds;
   }
 
   private Uuid getDirectory(int brokerId) {

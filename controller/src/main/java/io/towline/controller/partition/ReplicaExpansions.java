@@ -1,4 +1,5 @@
 package io.towline.controller.partition;
+import io.towline.node.IncarnationIds;
 
 import io.towline.controller.operation.ChangeSet;
 import io.towline.controller.operation.RequestContext;
@@ -49,7 +50,8 @@ final class ReplicaExpansions {
    */
   static void recordReassignment(ChangeSet changes, String topicName, int[] target) {
     MetadataView image = changes.getImage();
-    if (TopicNames.isInternal(topicName)
+    // Only Towline brokers expand, and on a stock one the key breaks the kafka-configs of Kafka 3.9.
+    if (TopicNames.isInternal(topicName) && IncarnationIds.listStockBrokerIds(image).size() < image.cluster().brokers().size()
         && target.length < image.cluster().getSafeReplicationFactor()) {
       var topicNames = new TreeSet<>(BrokerConfigs.listFixedReplicationTopics(image));
       if (topicNames.add(topicName)) {

@@ -1,4 +1,7 @@
 package io.towline.controller.partition;
+import io.towline.metadata.Configs;
+import io.towline.metadata.config.TopicConfigs;
+import io.towline.metadata.ConfigResource;
 
 import io.towline.controller.operation.ChangeSet;
 import io.towline.metadata.Broker;
@@ -124,9 +127,19 @@ public final class SuspectPartitions {
     Broker leader = image.getBroker(leaderId);
     return leader != null
         && IncarnationIds.isFromTowline(leader.incarnationId())
-        && isElectable(image, partition, leaderId)
+        && isMinIsrKnown(image, topic, leaderId) && isElectable(image, partition, leaderId)
         && state.isExcludedFrom(
             partition.isr(), rules.getMinIsr(image, topic), suspects::getResponsiveness);
+  }
+
+  /** Without the ELR feature a leader may have a minimum of its own, and then removes members itself. */
+  private static boolean isMinIsrKnown(MetadataView image, Topic topic, int leaderId) {
+    String key = TopicConfigs.MIN_INSYNC_REPLICAS.name();
+    Configs configs = image.configs();
+    return image.features().isElrEnabled()
+        || configs.get(ConfigResource.ofTopic(topic.name())).containsKey(key)
+        || (configs.get(ConfigResource.CLUSTER_DEFAULT).containsKey(key)
+            && !configs.get(ConfigResource.ofBroker(leaderId)).containsKey(key));
   }
 
   /** Returns the first ISR member that responds best, or the current leader if none is better. */

@@ -12,9 +12,8 @@ import java.util.function.Predicate;
  * their broker could not verify its disk. Each has every committed record unless its disk lost
  * some.
  *
- * <p>Only the active controller's memory holds this: a stock controller would treat any id in
- * {@code lastKnownElr} as the last leader. After a failover, a comparison needs more replicas
- * instead.
+ * <p>The metadata holds them only in the {@code lastKnownElr} of a leaderless partition, while every
+ * controller is Towline. Otherwise a comparison needs more replicas after a failover.
  */
 final class UnverifiedReplicas {
   /** Valid while the partition equals {@code state}. */

@@ -51,7 +51,7 @@ final class BrokerHealth {
   /** Whether the broker may hold a long lease from a controller that suspects no one. */
   boolean mayHoldLongLease;
 
-  /** Whether the broker was fenced at its last heartbeat, or has restarted since. */
+  /** Whether the broker has been fenced or has restarted since its last heartbeat. */
   boolean isFenced;
 
   BrokerCondition condition = BrokerCondition.NORMAL;

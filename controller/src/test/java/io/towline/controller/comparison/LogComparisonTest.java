@@ -1,4 +1,7 @@
 package io.towline.controller.comparison;
+import io.towline.protocol.metadata.RegisteredEndpoint;
+import io.towline.protocol.message.cluster.ControllerRegistrationRequest;
+import io.towline.metadata.feature.Feature;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -88,6 +91,8 @@ class LogComparisonTest {
         new ConfigRecord(ConfigResource.TOPIC, "a", "min.insync.replicas", "1"));
     controller.startNewEpoch();
     controller.killBrokers(2);
+    controller.runFor(100, 3);
+    assertThat(controller.getPartition("a").leader()).isEqualTo(3);
     assertThat(controller.getPartition("a").isr()).containsExactly(1, 3);
     assertThat(controller.getPartition("a").elr()).isEmpty();
   }
@@ -146,14 +151,55 @@ class LogComparisonTest {
   }
 
   @Test
-  void replicaAtAnotherReplicasAddressDoesNotCountTwice() {
-    controller.killBrokers(3, 2, 1);
-    startBroker(1, 1, 7);
-    controller.brokerLogs.setLog(2, 0, 1, 7);
-    controller.startBroker(
-        controller.beginRegistration(2).setListeners(controller.getBroker(1).endpoints()).build());
+  void higherStartOffsetWinsAmongEqualLogs() {
+    controller.killBrokers(1, 3, 2);
+    startBroker(1, 3, 7, 7, 7);
+    controller.brokerLogs.setLog(2, 2, 3, 7);
+    controller.brokerLogs.setLog(3, 2, 3, 7);
+    controller.startBrokers(2, 3);
 
-    assertThat(compareLogs()).isEqualTo(-1);
+    assertThat(compareLogs()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 1", "false, 2", "false, 3", "true, 1", "true, 2", "true, 3"})
+  void electsAfterAPowerLossWithOneBrokerAbsentIfALeaderMayCommitAlone(boolean hasElr, int absentId) {
+    controller = createController(hasElr ? MetadataVersion.LATEST : MetadataVersion.V4_0_IV3);
+    controller.startNewEpoch(new ConfigRecord(ConfigResource.TOPIC, "a", "min.insync.replicas", "1"));
+    int[] returningIds = IntStream.of(1, 2, 3).filter(id -> id != absentId).toArray();
+    for (int brokerId : returningIds) {
+      controller.killBrokers(brokerId);
+      startBroker(brokerId, 1, Collections.nCopies(brokerId, 7).toArray(Integer[]::new));
+    }
+    controller.runFor(10_000, returningIds);
+
+    assertThat(compareLogs()).isEqualTo(returningIds[1]);
+  }
+
+  @Test
+  void brokersThatExitTogetherAllStayComplete() {
+    IntStream.of(1, 2, 3).forEach(id -> controller.core.handleImminentExit(id, controller.getBroker(id).epoch()));
+    controller.killBrokers(1, 2, 3);
+    startBroker(1, 1, 7);
+    startBroker(2, 1, 7, 7);
+
+    assertThat(compareLogs()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void completeReplicasSurviveAFailoverUnlessAStockControllerRegisters(boolean hasStockController) {
+    registerController(IncarnationIds.generate(new SplittableRandom(1)));
+    controller.killBrokers(3, 2, 1);
+    startBroker(2, 1, 7, 7);
+    if (hasStockController) {
+      registerController(new Uuid(1, 2));
+      assertThat(controller.getPartition("a").lastKnownElr()).containsExactly(1);
+    }
+    controller.startNewEpoch();
+    startBroker(1, 1, 7);
+
+    assertThat(compareLogs()).isEqualTo(hasStockController ? -1 : 2);
   }
 
   @Test
@@ -327,6 +373,11 @@ class LogComparisonTest {
   private void startBroker(int brokerId, long highWatermark, Integer... recordEpochs) {
     controller.brokerLogs.setLog(brokerId, 0, highWatermark, recordEpochs);
     controller.startBrokers(brokerId);
+  }
+
+  private void registerController(Uuid incarnationId) {
+    var endpoint = new RegisteredEndpoint("CONTROLLER", "localhost", 9000, (short) 0);
+    controller.call(new ControllerRegistrationRequest(1001, incarnationId, false, List.of(endpoint), Feature.getSupportedRanges()));
   }
 
   private int compareLogs() {

@@ -200,4 +200,13 @@ class ReassignmentTest {
     controller.reassignPartition("b", 4);
     assertThat(controller.getPartition("b").elr()).containsExactly(1);
   }
+
+  @Test
+  void completesAnInheritedReassignmentThatAddsAndRemovesOneReplica() {
+    reassign(1, 2, 3, 4);
+    controller.startNewEpoch(
+        new PartitionChangeRecordBuilder().setTopicId(controller.getTopic("a").id()).setPartitionId(0).setRemovingReplicas(new int[] {4}).build());
+
+    assertThat(describePartition()).isEqualTo("replicas=[1, 2, 3] adding=[] removing=[] leader=1");
+  }
 }

@@ -1,4 +1,7 @@
 package io.towline.controller.partition;
+import io.towline.metadata.config.BrokerConfigs;
+import io.towline.node.IncarnationIds;
+import java.util.SplittableRandom;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,11 +20,11 @@ import org.junit.jupiter.api.Test;
 class ReplicaExpansionTest {
   private static final String TOPIC = "__consumer_offsets";
 
-  private final ControllerFixture controller = new ControllerFixture().startBrokers(1, 2);
+  private final ControllerFixture controller = new ControllerFixture().startBrokers(2);
 
   @BeforeEach
   void createTopic() {
-    controller.createTopic(TOPIC, 1);
+    controller.startBroker(controller.beginRegistration(1).setIncarnationId(IncarnationIds.generate(new SplittableRandom(1))).build()); controller.createTopic(TOPIC, 1);
     controller.createTopic("events", 1);
   }
 
@@ -57,6 +60,15 @@ class ReplicaExpansionTest {
     controller.startBrokers(3);
     assertThat(expandPartition(TOPIC, 2, 1, 3)).isEqualTo(ErrorCode.NONE);
     assertThat(controller.getPartition(TOPIC).addingReplicas()).containsExactly(3);
+  }
+
+  @Test
+  void storesNoKeyInAClusterOfStockBrokers() {
+    var stockCluster = new ControllerFixture().startBrokers(1, 2, 3);
+    stockCluster.createTopic(TOPIC, 1, 2);
+    stockCluster.reassignPartition(TOPIC, 1, 3);
+
+    assertThat(BrokerConfigs.listFixedReplicationTopics(stockCluster.getImage())).isEmpty();
   }
 
   private void reassignPartition(String topicName, int... target) {

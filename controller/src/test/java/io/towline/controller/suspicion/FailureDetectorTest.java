@@ -1,4 +1,6 @@
 package io.towline.controller.suspicion;
+import io.towline.protocol.metadata.FeatureLevelRecord;
+import io.towline.metadata.feature.Feature;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -63,6 +65,26 @@ class FailureDetectorTest {
     assertPartition("followed", 2, 2, 3);
     assertThat(Suspicion.formatReasons(detector.getSuspicions()))
         .isEqualTo("1 no heartbeat for 600 ms");
+  }
+
+  @Test
+  void shrinksNoIsrWhoseMinimumIsOnlyInTheBrokersFiles() {
+    controller.commitRecords(
+        new FeatureLevelRecord(Feature.ELR.featureName(), (short) 0),
+        new ConfigRecord(ConfigResource.BROKER, "", "min.insync.replicas", null));
+    controller.runFor(SILENCE_MS, OTHER_IDS);
+
+    assertPartition("led", 2, 1, 2, 3);
+  }
+
+  @Test
+  void returnsLeadershipsToABrokerThatWasFencedDuringAPause() {
+    controller.runFor(10_000, 2, 3);
+    controller.runFor(100, ALL_IDS);
+    controller.alterIsr(controller.buildIsrChange("led", 1, 2, 3));
+    controller.runFor(1_000, ALL_IDS);
+
+    assertPartition("led", 1, 1, 2, 3);
   }
 
   @Test

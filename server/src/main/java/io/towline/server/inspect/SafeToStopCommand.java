@@ -1,4 +1,7 @@
 package io.towline.server.inspect;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 import io.towline.config.ConfigException;
 import io.towline.metadata.MetadataImage;
@@ -23,7 +26,7 @@ import picocli.CommandLine.Parameters;
     name = "safe-to-stop",
     description = {
       "Checks whether the cluster stays writable without a node.",
-      "Exits with 0 if the other voters that are caught up form a majority and no partition falls below its minimum ISR. Exits with 4 if waiting cannot help, because a partition needs all of its replicas. Exits with 1 otherwise, or if the answer is unknown."
+      "Exits with 0 if the other voters that are caught up form a majority and no partition falls below its minimum ISR. Exits with 4 if waiting cannot help, because a partition needs all of its replicas or the quorum all of its voters. Exits with 1 otherwise, or if the answer is unknown."
     },
     footer = {
       "",
@@ -32,7 +35,7 @@ import picocli.CommandLine.Parameters;
     })
 public final class SafeToStopCommand implements Callable<Integer> {
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(3);
-  private static final int MAX_LISTED_PARTITIONS = 5;
+  private static final int MAX_LISTED_PARTITIONS = 5; private static final int MIN_REDUNDANT_VOTER_COUNT = 3;
 
   /** The JVM uses 3 when it is out of heap. */
   private static final int EXIT_NEVER_SAFE = 4;
@@ -53,13 +56,19 @@ public final class SafeToStopCommand implements Callable<Integer> {
         throw new ConfigException(
             "Node %d is neither a voter nor a registered broker.".formatted(nodeId));
       }
+      int voterCount = start.partition().currentVoters().size();
+      if (isVoter && voterCount < MIN_REDUNDANT_VOTER_COUNT) {
+        System.out.printf(
+            "Not safe to stop node %d, and waiting does not help. The quorum needs each of its %d voters.%n", nodeId, voterCount);
+        return EXIT_NEVER_SAFE;
+      }
       List<String> dependentPartitions;
       try {
         if (isVoter) {
           Retry.runUntilSuccess(
               FETCH_TIMEOUT, () -> requireMajority(start, quorum.describeQuorum()));
         }
-        dependentPartitions = listDependentPartitions(image);
+        dependentPartitions = Retry.runUntilSuccess(FETCH_TIMEOUT, () -> listDependentPartitions(image, listFetchingIds(start, quorum.describeQuorum())));
       } catch (RequestException e) {
         System.out.printf("Not safe to stop node %d. %s%n", nodeId, e.getMessage());
         return Main.EXIT_FAILURE;
@@ -101,22 +110,31 @@ public final class SafeToStopCommand implements Callable<Integer> {
     return caughtUpIds;
   }
 
+  /** Returns the nodes that have fetched since {@code start}. A hung broker stays in its ISRs for a while. */
+  private static Set<Integer> listFetchingIds(Description start, Description current) {
+    long startMs = start.getLeaderState().lastFetchTimestamp();
+    return Stream.concat(current.partition().currentVoters().stream(), current.partition().observers().stream())
+        .filter(replica -> replica.lastFetchTimestamp() > startMs)
+        .map(ReplicaState::replicaId)
+        .collect(Collectors.toSet());
+  }
+
   /**
    * Returns the partitions that need this broker although all of their replicas are in sync.
    *
    * @throws RequestException if a partition needs it while another replica is not in sync
    */
-  private List<String> listDependentPartitions(MetadataImage image) throws RequestException {
+  private List<String> listDependentPartitions(MetadataImage image, Set<Integer> fetchingIds) throws RequestException {
     var minimumIsr = new MinimumIsr(image, quorumOptions.findNodeConfig());
     var dependentNames = new ArrayList<String>();
     var underReplicatedNames = new ArrayList<String>();
     for (var entry : image.getPartitionsOfBroker(nodeId)) {
       if (entry.partition().isInIsr(nodeId)) {
         int[] remainingIds =
-            IntStream.of(entry.partition().isr()).filter(id -> id != nodeId).toArray();
+            IntStream.of(entry.partition().isr()).filter(id -> id != nodeId && fetchingIds.contains(id)).toArray();
         if (!minimumIsr.isReachedBy(entry.topic().name(), remainingIds)) {
           boolean isFullyReplicated =
-              entry.partition().isr().length == entry.partition().replicas().length;
+              remainingIds.length == entry.partition().replicas().length - 1;
           (isFullyReplicated ? dependentNames : underReplicatedNames)
               .add(entry.topic().name() + "-" + entry.index());
         }

@@ -305,6 +305,11 @@ final class SimulatedBroker implements MetadataListener, Peers {
     }
 
     @Override
+    public WitnessLocation getWitnessLocation(Config config, Path logDirectory) {
+      return SimulatedBroker.this.getWitnessLocation();
+    }
+
+    @Override
     public long getPreviousEpoch() {
       return directories.getPreviousBrokerEpoch();
     }

@@ -1,4 +1,6 @@
 package io.towline.simulator.dataplane;
+import java.util.function.Supplier;
+import io.towline.broker.fetch.ConsumerConfirmations;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -101,6 +103,32 @@ class FollowerReadTest {
         .recordResponse(3, follower.getScheduler().getNowMs());
     cluster.electLeader(3, 2, 3);
     assertRefused(fetchPartition(2, "rack-2", 1));
+  }
+
+  @Test
+  void leaderServesAConsumerThatReturnsAtTheOffsetOfItsRedirect() {
+    var connection = new ConsumerConfirmations();
+    FetchRequest request = Batches.buildFetch(cluster.getTopicId(), Batches.createPosition(0, 0)).setRackId("rack-2").build();
+    Supplier<FetchResponse.Partition> fetch =
+        () -> cluster.awaitResponse(cluster.getBroker(1).fetch(request, ScriptedBroker.CALLER, connection)).responses().getFirst().partitions().getFirst();
+
+    assertThat(fetch.get().preferredReadReplica()).isEqualTo(2);
+    assertThat(Batches.readValues(fetch.get())).containsExactly("a");
+    cluster.runFor(61_000);
+    assertThat(fetch.get().preferredReadReplica()).isEqualTo(2);
+  }
+
+  @Test
+  void resetsNoPositionIfItsStartOffsetAdvancesDuringARead() throws IOException {
+    cluster.getBroker(2).losePower();
+    cluster.restartSecondBroker(false);
+    cluster.runFor(5 * ScriptedCluster.MAX_LAG_MS);
+
+    var poll = startPoll(2, "rack-2", 0);
+    assertThat(poll).as("a read that needs the disk").isNotDone();
+    cluster.getBroker(2).getReplica(0).getLog().deletePrefix(1);
+
+    assertRefused(cluster.awaitResponse(poll));
   }
 
   private static void assertRefused(FetchResponse.Partition response) {

@@ -1,0 +1,48 @@
+package io.towline.controller.comparison;
+import java.util.concurrent.CompletableFuture;
+import java.util.List;
+import io.towline.metadata.ConfigResource;
+import io.towline.protocol.message.admin.DescribeConfigsRequest;
+import io.towline.protocol.message.common.ApiVersionsResponse;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.message.common.ApiVersionsRequest;
+import io.towline.protocol.ApiKey;
+import io.towline.network.RequestSender;
+
+/** Verifies which broker answers on a connection, since no response of a comparison names it. */
+record BrokerIdentityCheck(RequestSender sender, String clusterId, int brokerId, int timeoutMs) {
+  private static final int FIRST_VERSION_WITH_NODE_ID = 5;
+
+  /**
+   * Returns a future of whether the peer may be taken for broker {@code brokerId}.
+   *
+   * @param isAddressShared whether another broker has registered the same address, which decides if
+   *     the peer is older than stock 4.4.0 and denies DescribeConfigs
+   */
+  CompletableFuture<Boolean> verifyPeer(boolean isAddressShared) {
+    ApiVersionsRequest defaults = ApiVersionsRequest.DEFAULT;
+    var request = new ApiVersionsRequest(defaults.clientSoftwareName(), defaults.clientSoftwareVersion(), clusterId, brokerId);
+    return sender
+        .send(request, timeoutMs)
+        .thenCompose(response ->
+            response.errorCode() != ErrorCode.NONE.code() || hasCheckedNodeId(response)
+                ? CompletableFuture.completedFuture(response.errorCode() == ErrorCode.NONE.code())
+                : describeOwnConfigs(isAddressShared));
+  }
+
+  private static boolean hasCheckedNodeId(ApiVersionsResponse response) {
+    return response.apiKeys().stream()
+        .anyMatch(api -> api.apiKey() == ApiKey.API_VERSIONS.id() && api.maxVersion() >= FIRST_VERSION_WITH_NODE_ID);
+  }
+
+  /** A broker answers INVALID_REQUEST for the configs of another one. */
+  private CompletableFuture<Boolean> describeOwnConfigs(boolean isAddressShared) {
+    var resource = new DescribeConfigsRequest.Resource(ConfigResource.BROKER, Integer.toString(brokerId), List.of("node.id"));
+    return sender
+        .send(new DescribeConfigsRequest(List.of(resource), false, false), timeoutMs)
+        .thenApply(response ->
+            response.results().stream()
+                .map(result -> ErrorCode.forCode(result.errorCode()))
+                .anyMatch(error -> error == ErrorCode.NONE || (error == ErrorCode.CLUSTER_AUTHORIZATION_FAILED && !isAddressShared)));
+  }
+}

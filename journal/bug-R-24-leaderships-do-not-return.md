@@ -1,0 +1,8 @@
+# R-24: Leaderships do not return after two brokers pause
+
+- **Found by:** an independent test of replication
+- **Symptom:** None was back after 75 s.
+- **Cause:** Only a heartbeat noted a fence, and the first one after a pause unfences the broker.
+- **Fix:** The periodic check notes it.
+- **Test:** `FailureDetectorTest.returnsLeadershipsToABrokerThatWasFencedDuringAPause`
+- **Cost:** None.

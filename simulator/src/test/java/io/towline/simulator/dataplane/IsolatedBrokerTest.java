@@ -1,0 +1,40 @@
+package io.towline.simulator.dataplane;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import java.io.IOException;
+import static org.assertj.core.api.Assertions.assertThat;
+import io.towline.protocol.ErrorCode;
+
+/** Producers continue while one broker is cut off from the other nodes. */
+class IsolatedBrokerTest {
+  private final ScriptedCluster cluster = new ScriptedCluster(1, Map.of("replica.lag.time.max.ms", "30000"));
+
+  IsolatedBrokerTest() throws IOException {
+    cluster.createTopic(1, 1, 2, 3);
+    cluster.writeAndCommit("a");
+  }
+
+  @Test
+  void newLeaderExcludesAFollowerThatNeverFetches() {
+    cluster.getBroker(3).isIsolated = true;
+    cluster.electLeader(2, 1, 2, 3);
+    var write = cluster.getBroker(2).produce(-1, Batches.createBatch("b"));
+    cluster.runFor(ScriptedCluster.PRODUCE_TIMEOUT_MS);
+
+    assertThat(cluster.awaitError(write)).isEqualTo(ErrorCode.NONE);
+  }
+
+  @Test
+  void leaderWithoutALeaseOrAConfirmationRedirectsProducers() {
+    ScriptedBroker leader = cluster.getBroker(1);
+    leader.isIsolated = true;
+    cluster.controller.isUnreachable = true;
+    leader.getPlane().getReplicas().getBroker().getLease().invalidate();
+    cluster.runFor(4_000);
+    assertThat(cluster.awaitError(leader.produce(-1, Batches.createBatch("b")))).isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER);
+
+    leader.isIsolated = false;
+    cluster.runFor(4_000);
+    cluster.writeAndCommit("b");
+  }
+}
