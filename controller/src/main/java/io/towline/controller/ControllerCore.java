@@ -94,7 +94,8 @@ public final class ControllerCore {
             new BrokerHeartbeatHandler(sessions, fencing, elections, engine, failureDetector),
             new UnregisterBrokerHandler(sessions, elections),
             new AllocateProducerIdsHandler(),
-            new ControllerRegistrationHandler(() -> engine.submit(elections.createMissingLeaderTask())),
+            new ControllerRegistrationHandler(
+                () -> engine.submit(elections.createMissingLeaderTask())),
             new UnregisterControllerHandler(nodeId),
             new CreateTopicsHandler(config, configs, quotas),
             new CreatePartitionsHandler(quotas),

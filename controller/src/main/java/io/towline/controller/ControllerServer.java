@@ -93,7 +93,11 @@ public final class ControllerServer implements AutoCloseable {
                 publisher::addPendingImage,
                 raft::getBootstrapBatches,
                 () -> raft.getStatus().kraftVersion()),
-            new NetworkBrokerChannel(network, identity.clusterId(), publisher::getImage, this::executeOnControllerThread),
+            new NetworkBrokerChannel(
+                network,
+                identity.clusterId(),
+                publisher::getImage,
+                this::executeOnControllerThread),
             random);
     thread = new ControllerThread(core.getEngine());
     queueTimeMs = core.getEngine().getStatistics().queueTimeMs.getIntervalHistogram();
@@ -104,7 +108,10 @@ public final class ControllerServer implements AutoCloseable {
             ? new BrokerExitDetector(
                 identity.nodeId(),
                 network::probe,
-                network.eventLoops(), (brokerId, brokerEpoch) -> thread.execute(() -> core.handleImminentExit(brokerId, brokerEpoch)), (brokerId, brokerEpoch) ->
+                network.eventLoops(),
+                (brokerId, brokerEpoch) ->
+                    thread.execute(() -> core.handleImminentExit(brokerId, brokerEpoch)),
+                (brokerId, brokerEpoch) ->
                     thread.execute(() -> core.handleBrokerExit(brokerId, brokerEpoch)))
             : null;
 

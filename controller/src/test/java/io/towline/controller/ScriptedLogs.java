@@ -103,7 +103,8 @@ public final class ScriptedLogs implements BrokerChannel {
     int lastEpoch =
         log.recordEpochs.isEmpty() ? -1 : prefix.isEmpty() ? queryEpoch : prefix.getLast();
     return result
-        .setLogStartOffset(lacksSegments ? FetchResponse.MISSING_SEGMENTS_START_OFFSET : log.startOffset)
+        .setLogStartOffset(
+            lacksSegments ? FetchResponse.MISSING_SEGMENTS_START_OFFSET : log.startOffset)
         .setHighWatermark(log.highWatermark)
         .setDivergingEpoch(
             new FetchResponse.DivergingEpoch(lastEpoch, log.startOffset + prefix.size()))

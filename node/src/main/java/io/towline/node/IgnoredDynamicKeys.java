@@ -23,6 +23,7 @@ public final class IgnoredDynamicKeys implements MetadataListener {
       Set.of(
           BrokerConfigs.CORDONED_LOG_DIRS,
           BrokerConfigs.FIXED_REPLICATION_TOPICS,
+          BrokerConfigs.EXPANDABLE_TOPIC_IDS,
           BrokerConfigs.TWO_REPLICA_MIN_ISR_ENABLE,
           "follower.replication.throttled.rate",
           "leader.replication.throttled.rate",

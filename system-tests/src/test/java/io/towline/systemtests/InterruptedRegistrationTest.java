@@ -1,6 +1,4 @@
 package io.towline.systemtests;
-import java.nio.file.Files;
-import java.util.stream.Stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,8 +6,10 @@ import io.towline.testkit.Cluster;
 import io.towline.testkit.ClusterBuilder;
 import io.towline.testkit.Distribution;
 import io.towline.testkit.Node;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -37,7 +37,9 @@ class InterruptedRegistrationTest {
 
       broker.kill();
       try (Stream<Path> files = Files.walk(directory)) {
-        assertThat(files.filter(file -> file.getFileName().toString().startsWith("towline-registration")))
+        assertThat(
+                files.filter(
+                    file -> file.getFileName().toString().startsWith("towline-registration")))
             .as("pending registrations that a backup of a log directory would contain")
             .noneMatch(file -> Files.exists(file.resolveSibling("meta.properties")));
       }

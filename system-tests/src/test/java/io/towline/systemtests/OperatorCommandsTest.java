@@ -107,6 +107,9 @@ class OperatorCommandsTest {
     assertThat(run("preflight", configFile.toString()).requireSuccess())
         .contains("3 brokers, 1 topics, 4 partitions", "fdatasync", "leads epoch", "0 failures");
 
+    assertThat(run("preflight", configFile.toString()).output())
+        .contains("can query all 3 active brokers");
+
     Path otherNodeFile =
         Files.writeString(
             directory.resolve("wrong-node.properties"),

@@ -70,7 +70,7 @@ public final class AdminApis implements AutoCloseable {
     brokerId = config.get(NodeSettings.NODE_ID);
     this.forwarder = forwarder;
     expander = new ReplicaExpander(config, images, forwarder);
-    topicCreator = new TopicCreator(config, forwarder, images, expander);
+    topicCreator = new TopicCreator(config, forwarder);
     raft.addLeaderListener(forwarder::refreshControllerVersions);
     forwarder.refreshControllerVersions();
   }

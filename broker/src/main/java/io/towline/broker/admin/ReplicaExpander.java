@@ -15,10 +15,10 @@ import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Partition;
 import io.towline.metadata.Topic;
 import io.towline.metadata.config.BrokerConfigs;
+import io.towline.metadata.config.ExpandableTopics;
 import io.towline.network.Futures;
 import io.towline.protocol.ControllerResponse;
 import io.towline.protocol.ErrorCode;
-import io.towline.protocol.Uuid;
 import io.towline.protocol.message.topic.AlterPartitionReassignmentsRequest;
 import io.towline.protocol.message.topic.AlterPartitionReassignmentsResponse;
 import java.util.ArrayList;
@@ -50,7 +50,6 @@ final class ReplicaExpander implements AutoCloseable {
   private final List<String> coordinatorTopics = new ArrayList<>();
   private final Supplier<MetadataImage> images;
   private final Forwarder forwarder;
-  private final UnderReplicatedTopics createdTopics = new UnderReplicatedTopics();
 
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
@@ -67,13 +66,6 @@ final class ReplicaExpander implements AutoCloseable {
       coordinatorTopics.add(TransactionCoordinator.TOPIC);
     }
     scheduleCheck(CHECK_INTERVAL_SECONDS);
-  }
-
-  /** Watches a new topic whose {@code replicationFactor} was limited by the broker count. */
-  void addTopic(Uuid topicId, int replicationFactor) {
-    if (replicationFactor < Cluster.SAFE_REPLICATION_FACTOR) {
-      createdTopics.addTopic(topicId);
-    }
   }
 
   @Override
@@ -130,19 +122,20 @@ final class ReplicaExpander implements AutoCloseable {
     var topics = new ArrayList<Topic>();
     for (String name : coordinatorTopics) {
       Topic topic = image.getTopic(name);
-      // One broker decides for the whole topic, whichever broker created it.
-      if (topic != null
-          && topic.requirePartition(0).leader() == brokerId
-          && !BrokerConfigs.listFixedReplicationTopics(image).contains(name)) {
+
+      if (topic != null && !BrokerConfigs.listFixedReplicationTopics(image).contains(name)) {
+
         topics.add(topic);
       }
     }
-    topics.addAll(createdTopics.pollTopics(image));
+    topics.addAll(ExpandableTopics.listTopics(image));
+    // One broker decides for the whole topic, whichever broker created it.
+    topics.removeIf(topic -> topic.requirePartition(0).leader() != brokerId);
     return topics;
   }
 
   private static boolean canExpand(Partition partition, List<Broker> brokers) {
-    return UnderReplicatedTopics.lacksReplicas(partition)
+    return ExpandableTopics.lacksReplicas(partition)
         && partition.hasLeader()
         && !partition.isReassigning()
         && brokers.stream().anyMatch(broker -> !partition.hasReplica(broker.id()));

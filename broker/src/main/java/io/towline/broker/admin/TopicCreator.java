@@ -3,7 +3,6 @@ package io.towline.broker.admin;
 import io.towline.broker.forward.Forwarder;
 import io.towline.config.Config;
 import io.towline.config.Setting;
-import io.towline.metadata.MetadataImage;
 import io.towline.network.Exchange;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.topic.CreateTopicsRequest;
@@ -14,7 +13,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,19 +31,12 @@ public final class TopicCreator {
       Setting.defineInt("default.replication.factor", -1, -1, "");
 
   private final Forwarder forwarder;
-  private final Supplier<MetadataImage> images;
-  private final ReplicaExpander expander;
+
   private final int partitionCount;
   private final short replicationFactor;
   private final Set<String> pendingNames = ConcurrentHashMap.newKeySet();
 
-  TopicCreator(
-      Config config,
-      Forwarder forwarder,
-      Supplier<MetadataImage> images,
-      ReplicaExpander expander) {
-    this.images = images;
-    this.expander = expander;
+  TopicCreator(Config config, Forwarder forwarder) {
     this.forwarder = forwarder;
     partitionCount = config.get(PARTITION_COUNT);
     replicationFactor = (short) Math.min(Short.MAX_VALUE, config.get(REPLICATION_FACTOR));
@@ -87,7 +78,7 @@ public final class TopicCreator {
     if (topics.isEmpty()) {
       return;
     }
-    int brokerCount = images.get().getBrokers().size();
+
     sender
         .apply(new CreateTopicsRequest(topics, TIMEOUT_MS, false))
         .whenComplete((response, failure) -> {
@@ -99,13 +90,7 @@ public final class TopicCreator {
           }
           for (CreateTopicsResponse.Topic result : response.topics()) {
             ErrorCode error = ErrorCode.forCode(result.errorCode());
-            if (error == ErrorCode.NONE) {
-              // A default factor below the broker count was configured on the controller.
-              if (result.replicationFactor() >= brokerCount
-                  && topics.getFirst().replicationFactor() < 0) {
-                expander.addTopic(result.topicId(), result.replicationFactor());
-              }
-            } else if (error != ErrorCode.TOPIC_ALREADY_EXISTS) {
+            if (error != ErrorCode.NONE && error != ErrorCode.TOPIC_ALREADY_EXISTS) {
               LOG.warn(
                   "Cannot create topic {} automatically: {}: {}",
                   result.name(),

@@ -50,13 +50,13 @@ public final class ConsumerConfirmations {
   @GuardedBy("this")
   private @Nullable Scheduler timerScheduler;
 
-  /** Counts the confirmed partitions in {@code memory} while the request waits. */
   private final ConsumerRedirects redirects = new ConsumerRedirects();
 
   ConsumerRedirects getRedirects() {
     return redirects;
   }
 
+  /** Counts the confirmed partitions in {@code memory} while the request waits. */
   synchronized void recordRequest(long nowMs, RequestMemory memory) {
     forgetIfIdle(nowMs);
     hasWaitingRequest = true;

@@ -1,11 +1,10 @@
 package io.towline.broker.fetch;
-import java.util.Map;
-import java.util.HashMap;
-import io.towline.broker.partition.Scheduler;
-import java.util.LinkedHashMap;
+
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.broker.partition.PartitionId;
-import java.util.SequencedMap;
+import io.towline.broker.partition.Scheduler;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * The latest redirects of one connection's consumer to followers. If it returns at the same offset,
@@ -14,9 +13,8 @@ import java.util.SequencedMap;
 final class ConsumerRedirects {
   private static final long RETENTION_MS = 60_000;
 
-  private record Redirect(long offset,  boolean hasFailed) {}
+  private record Redirect(long offset, boolean hasFailed) {}
 
-  
   @GuardedBy("this")
   private Map<PartitionId, Redirect> redirects = new HashMap<>();
 
@@ -33,9 +31,11 @@ final class ConsumerRedirects {
     if (last == null || (!last.hasFailed && last.offset != offset)) {
       return true;
     }
-    redirects.put(id, new Redirect(last.offset,  true));
+    redirects.put(id, new Redirect(last.offset, true));
     return false;
   }
 
-private synchronized void clearRedirects() { redirects = new HashMap<>(); }
+  private synchronized void clearRedirects() {
+    redirects = new HashMap<>();
+  }
 }

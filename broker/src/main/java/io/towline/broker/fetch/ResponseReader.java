@@ -247,7 +247,10 @@ public final class ResponseReader {
       replica.confirmRead(log, plan.bounds().leaderEpoch());
       if (offset < startOffset) {
         // Only a leader may make a consumer reset its position.
-        throw new ApiException(isConsumer && !replica.isLeader() ? ErrorCode.NOT_LEADER_OR_FOLLOWER : ErrorCode.OFFSET_OUT_OF_RANGE);
+        throw new ApiException(
+            isConsumer && !replica.isLeader()
+                ? ErrorCode.NOT_LEADER_OR_FOLLOWER
+                : ErrorCode.OFFSET_OUT_OF_RANGE);
       }
       remainingBytes = Math.max(0, remainingBytes - records.sizeBytes());
       hasRecords |= records.sizeBytes() > 0;
@@ -287,7 +290,13 @@ public final class ResponseReader {
     private void addPartition(ReadPlan plan, ReadBounds bounds, Records records) {
       traffic.recordFetch(plan.replica(), isConsumer, bounds.error(), records.sizeBytes());
       if (plan.preferredReplicaId() >= 0) {
-        fetcher.confirmations().getRedirects().recordRedirect(requireNonNull(plan.replica()).getId(), plan.position().fetchOffset(), fetcher.scheduler());
+        fetcher
+            .confirmations()
+            .getRedirects()
+            .recordRedirect(
+                requireNonNull(plan.replica()).getId(),
+                plan.position().fetchOffset(),
+                fetcher.scheduler());
       }
       SessionEntry.Key key = plan.key();
       ErrorCode error =

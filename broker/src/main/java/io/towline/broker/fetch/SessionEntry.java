@@ -168,7 +168,11 @@ final class SessionEntry implements ReplicaWatcher {
         int preferredId =
             current.findPreferredReplica(
                 request.rackId(), fetcher.listenerName(), position.fetchOffset());
-        if (preferredId >= 0 && fetcher.confirmations().getRedirects().allowsRedirect(current.getId(), position.fetchOffset())) {
+        if (preferredId >= 0
+            && fetcher
+                .confirmations()
+                .getRedirects()
+                .allowsRedirect(current.getId(), position.fetchOffset())) {
           return new ReadPlan(key, current, position, bounds, true, true, null, preferredId);
         }
       }

@@ -1,5 +1,4 @@
 package io.towline.broker.lifecycle;
-import io.towline.storage.witness.WitnessLocation;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.config.Config;
@@ -16,6 +15,7 @@ import io.towline.node.ControllerChannel;
 import io.towline.node.LeadershipLease;
 import io.towline.node.QuorumLink;
 import io.towline.protocol.Uuid;
+import io.towline.storage.witness.WitnessLocation;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -67,7 +67,8 @@ public final class BrokerLifecycle {
 
     LeadershipLease getLease();
 
-    default WitnessLocation getWitnessLocation(Config config, Path logDirectory) throws IOException {
+    default WitnessLocation getWitnessLocation(Config config, Path logDirectory)
+        throws IOException {
       return WitnessLocation.choose(config, logDirectory);
     }
 
@@ -169,10 +170,14 @@ public final class BrokerLifecycle {
       member.requireAdmission(applier.getReceivedImage().getImage());
     }
     Map<Path, Uuid> directoryIds = member.getDirectoryIds();
-    Map.Entry<Path, Uuid> first = Collections.min(directoryIds.entrySet(), Map.Entry.comparingByKey());
+    Map.Entry<Path, Uuid> first =
+        Collections.min(directoryIds.entrySet(), Map.Entry.comparingByKey());
     environment.disk().delete(first.getKey().resolve(PendingRegistration.FILE_NAME));
     var pending =
-        new PendingRegistration(environment.disk(), member.getWitnessLocation(config, first.getKey()).directory(), first.getValue());
+        new PendingRegistration(
+            environment.disk(),
+            member.getWitnessLocation(config, first.getKey()).directory(),
+            first.getValue());
     CompletableFuture<Long> epoch =
         registrar.register(
             pending.reserveIncarnationId(previousEpoch, environment.random()),

@@ -6,9 +6,7 @@ import io.towline.protocol.WireReader;
 import io.towline.storage.disk.ChecksummedFile;
 import io.towline.storage.disk.Disk;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.Optional;
 import java.util.random.RandomGenerator;
 
 /**
@@ -16,8 +14,8 @@ import java.util.random.RandomGenerator;
  * the process dies before the response, the next one repeats it as a retry. Under a new id, its
  * outdated previous epoch would look like lost records, and cost the broker its eligibility.
  *
- * <p>The file is beside the witness. In a backup of a log directory, it would make the restored logs
- * pass for those of the incarnation that followed.
+ * <p>The file is beside the witness. In a backup of a log directory, it would make the restored
+ * logs pass for those of the incarnation that followed.
  */
 final class PendingRegistration {
   /** Earlier releases kept a file of this name in a log directory. */
@@ -55,6 +53,4 @@ final class PendingRegistration {
   void delete() throws IOException {
     disk.delete(path);
   }
-
-  
 }

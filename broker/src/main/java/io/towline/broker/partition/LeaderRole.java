@@ -64,7 +64,8 @@ public final class LeaderRole {
 
   /** See {@link PartitionReplica#startVerification}. */
   @Nullable VerificationGuard startVerification(long producerId, short producerEpoch) {
-    requireClusterContact(); if (getProducers().hasOpenTransaction(producerId, producerEpoch)) {
+    requireClusterContact();
+    if (getProducers().hasOpenTransaction(producerId, producerEpoch)) {
       return null;
     }
     leadership.requireTransactionSupport();
@@ -271,7 +272,9 @@ public final class LeaderRole {
 
   /** Whether clients depend on a periodic confirmation to leave this leader once it is deposed. */
   boolean needsConfirmation() {
-    return leadership.hasServedConsumer || leadership.isUnconfirmed || (leadership.hasServedProducer && !hasLease());
+    return leadership.hasServedConsumer
+        || leadership.isUnconfirmed
+        || (leadership.hasServedProducer && !hasLease());
   }
 
   /** A producer refreshes its metadata for this error, but not for a timeout. */

@@ -25,7 +25,9 @@ final class Leadership {
   /** How long the high watermark waits for a follower that has caught up but is outside the ISR. */
   private static final long JOIN_WINDOW_MS = 1_000;
 
-  /** How long a member may take to learn of a new leader epoch before its wait counts as a stall. */
+  /**
+   * How long a member may take to learn of a new leader epoch before its wait counts as a stall.
+   */
   private static final long FIRST_FETCH_TIMEOUT_MS = 5_000;
 
   private static final long MIN_PROPOSAL_BACKOFF_MS = 100;
@@ -57,7 +59,8 @@ final class Leadership {
   /** Whether the latest attempt to confirm this leadership has failed. */
   boolean isUnconfirmed;
 
-  boolean hasServedConsumer; boolean hasServedProducer;
+  boolean hasServedConsumer;
+  boolean hasServedProducer;
   private int partitionEpoch = -1;
   private @Nullable IsrProposal proposal;
   private long nextProposalMs = Long.MIN_VALUE;

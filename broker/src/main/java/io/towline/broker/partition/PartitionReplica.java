@@ -493,7 +493,8 @@ public final class PartitionReplica {
     return leader != null && leader.getLeadership().isUnconfirmed;
   }
 
-  synchronized boolean needsConfirmation() { return leader != null && leader.needsConfirmation();
+  synchronized boolean needsConfirmation() {
+    return leader != null && leader.needsConfirmation();
   }
 
   int getMinIsrSize() {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.towline.protocol.Uuid;
 import io.towline.storage.disk.LocalDisk;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.SplittableRandom;
@@ -43,8 +42,6 @@ class PendingRegistrationTest {
     assertThat(reserveId(-1)).isNotEqualTo(id);
     assertThat(directory).isEmptyDirectory();
   }
-
-  
 
   @Test
   void replacesADamagedId() throws IOException {

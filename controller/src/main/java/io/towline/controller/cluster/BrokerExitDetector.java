@@ -137,7 +137,8 @@ public final class BrokerExitDetector implements MetadataListener {
         listener.handleBrokerExit(broker.id(), broker.epoch());
       } else {
         earlyListener.handleBrokerExit(broker.id(), broker.epoch());
-        scheduleRetry(STOCK_EXIT_DELAY_MS, _ -> listener.handleBrokerExit(broker.id(), broker.epoch()));
+        scheduleRetry(
+            STOCK_EXIT_DELAY_MS, _ -> listener.handleBrokerExit(broker.id(), broker.epoch()));
       }
     }
 
@@ -176,7 +177,12 @@ public final class BrokerExitDetector implements MetadataListener {
   private volatile int previousLeaderId = -1;
 
   public BrokerExitDetector(
-      int nodeId, Prober prober, ScheduledExecutorService timer, ExitListener earlyListener, ExitListener listener) { this.earlyListener = earlyListener;
+      int nodeId,
+      Prober prober,
+      ScheduledExecutorService timer,
+      ExitListener earlyListener,
+      ExitListener listener) {
+    this.earlyListener = earlyListener;
     this.nodeId = nodeId;
     this.prober = prober;
     this.timer = timer;

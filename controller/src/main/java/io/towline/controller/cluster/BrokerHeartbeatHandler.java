@@ -82,7 +82,9 @@ public final class BrokerHeartbeatHandler
         Lookups.requireBroker(changes.getImage(), request.brokerId(), request.brokerEpoch());
     BrokerSession session = sessions.getSession(broker);
     session.renewLease(changes.getMonotonicMs());
-    session.appliedOffset = request.currentMetadataOffset(); session.hasExited = false; elections.recordHeartbeat(changes, broker.id());
+    session.appliedOffset = request.currentMetadataOffset();
+    session.hasExited = false;
+    elections.recordHeartbeat(changes, broker.id());
     if (!broker.isFenced()) {
       engine.recordAppliedOffset(broker.id(), request.currentMetadataOffset() + 1);
     }

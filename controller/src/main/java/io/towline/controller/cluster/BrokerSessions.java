@@ -94,7 +94,8 @@ public final class BrokerSessions {
   boolean isSilent(int brokerId, long nowMs) {
     BrokerSession session = sessions.get(brokerId);
     return session == null
-        || session.hasExited || session.appliedOffset < 0
+        || session.hasExited
+        || session.appliedOffset < 0
         || session.getHeartbeatAgeMs(nowMs) > sessionTimeoutMs * 3 / 4;
   }
 

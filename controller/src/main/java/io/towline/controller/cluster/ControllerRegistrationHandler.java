@@ -41,7 +41,8 @@ public final class ControllerRegistrationHandler
     RegisteredEndpoints.validateEndpoints(endpoints);
     changes.append(
         new RegisterControllerRecord(
-            request.controllerId(), request.incarnationId(), false, endpoints, request.features())); registrationListener.run();
+            request.controllerId(), request.incarnationId(), false, endpoints, request.features()));
+    registrationListener.run();
     return new ControllerRegistrationResponse(0, ErrorCode.NONE.code(), "");
   }
 

@@ -1,13 +1,14 @@
 package io.towline.controller.comparison;
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
+
 import io.towline.metadata.ConfigResource;
-import io.towline.protocol.message.admin.DescribeConfigsRequest;
-import io.towline.protocol.message.common.ApiVersionsResponse;
-import io.towline.protocol.ErrorCode;
-import io.towline.protocol.message.common.ApiVersionsRequest;
-import io.towline.protocol.ApiKey;
 import io.towline.network.RequestSender;
+import io.towline.protocol.ApiKey;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.message.admin.DescribeConfigsRequest;
+import io.towline.protocol.message.common.ApiVersionsRequest;
+import io.towline.protocol.message.common.ApiVersionsResponse;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** Verifies which broker answers on a connection, since no response of a comparison names it. */
 record BrokerIdentityCheck(RequestSender sender, String clusterId, int brokerId, int timeoutMs) {
@@ -21,7 +22,9 @@ record BrokerIdentityCheck(RequestSender sender, String clusterId, int brokerId,
    */
   CompletableFuture<Boolean> verifyPeer(boolean isAddressShared) {
     ApiVersionsRequest defaults = ApiVersionsRequest.DEFAULT;
-    var request = new ApiVersionsRequest(defaults.clientSoftwareName(), defaults.clientSoftwareVersion(), clusterId, brokerId);
+    var request =
+        new ApiVersionsRequest(
+            defaults.clientSoftwareName(), defaults.clientSoftwareVersion(), clusterId, brokerId);
     return sender
         .send(request, timeoutMs)
         .thenCompose(response ->
@@ -32,17 +35,23 @@ record BrokerIdentityCheck(RequestSender sender, String clusterId, int brokerId,
 
   private static boolean hasCheckedNodeId(ApiVersionsResponse response) {
     return response.apiKeys().stream()
-        .anyMatch(api -> api.apiKey() == ApiKey.API_VERSIONS.id() && api.maxVersion() >= FIRST_VERSION_WITH_NODE_ID);
+        .anyMatch(api ->
+            api.apiKey() == ApiKey.API_VERSIONS.id()
+                && api.maxVersion() >= FIRST_VERSION_WITH_NODE_ID);
   }
 
   /** A broker answers INVALID_REQUEST for the configs of another one. */
   private CompletableFuture<Boolean> describeOwnConfigs(boolean isAddressShared) {
-    var resource = new DescribeConfigsRequest.Resource(ConfigResource.BROKER, Integer.toString(brokerId), List.of("node.id"));
+    var resource =
+        new DescribeConfigsRequest.Resource(
+            ConfigResource.BROKER, Integer.toString(brokerId), List.of("node.id"));
     return sender
         .send(new DescribeConfigsRequest(List.of(resource), false, false), timeoutMs)
         .thenApply(response ->
             response.results().stream()
                 .map(result -> ErrorCode.forCode(result.errorCode()))
-                .anyMatch(error -> error == ErrorCode.NONE || (error == ErrorCode.CLUSTER_AUTHORIZATION_FAILED && !isAddressShared)));
+                .anyMatch(error ->
+                    error == ErrorCode.NONE
+                        || (error == ErrorCode.CLUSTER_AUTHORIZATION_FAILED && !isAddressShared)));
   }
 }

@@ -72,7 +72,10 @@ final class LogRanking {
   private @Nullable LogProbe findLatestProbe(List<LogProbe> candidates) {
     var ranked = new ArrayList<>(candidates);
     // A replica that was down during a DeleteRecords can have the same end.
-    ranked.sort(Comparator.comparing(LogProbe::getEnd).thenComparingLong(probe -> probe.startOffset).reversed());
+    ranked.sort(
+        Comparator.comparing(LogProbe::getEnd)
+            .thenComparingLong(probe -> probe.startOffset)
+            .reversed());
     for (int index = 0; index < ranked.size(); index++) {
       Verdict verdict = Verdict.SUPERSEDES;
       for (int next = index + 1; next < ranked.size() && verdict == Verdict.SUPERSEDES; next++) {

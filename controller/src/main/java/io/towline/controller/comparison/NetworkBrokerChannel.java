@@ -1,11 +1,10 @@
 package io.towline.controller.comparison;
-import java.util.function.Supplier;
-import io.towline.metadata.MetadataImage;
 
 import static java.util.Objects.requireNonNull;
 
 import io.towline.config.NodeSettings;
 import io.towline.metadata.Broker;
+import io.towline.metadata.MetadataImage;
 import io.towline.network.Client;
 import io.towline.network.Network;
 import io.towline.network.RequestSender;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 
 /** Opens one connection for each request, since comparisons are rare and their requests large. */
 public final class NetworkBrokerChannel implements BrokerChannel {
@@ -28,9 +28,17 @@ public final class NetworkBrokerChannel implements BrokerChannel {
 
   private final Map<Short, Client> clientsByProtocolId = new HashMap<>();
   private final String interBrokerListenerName;
-  private final Executor controllerThread; private final String clusterId; private final Supplier<MetadataImage> images;
+  private final Executor controllerThread;
+  private final String clusterId;
+  private final Supplier<MetadataImage> images;
 
-  public NetworkBrokerChannel(Network network, String clusterId, Supplier<MetadataImage> images, Executor controllerThread) { this.clusterId = clusterId; this.images = images;
+  public NetworkBrokerChannel(
+      Network network,
+      String clusterId,
+      Supplier<MetadataImage> images,
+      Executor controllerThread) {
+    this.clusterId = clusterId;
+    this.images = images;
     this.controllerThread = controllerThread;
     interBrokerListenerName = network.listeners().getOutboundName(NodeSettings.Role.BROKER);
     for (SecurityProtocol protocol : SecurityProtocol.values()) {
@@ -80,7 +88,8 @@ public final class NetworkBrokerChannel implements BrokerChannel {
 
   private boolean isAddressShared(Broker broker, RegisteredEndpoint endpoint) {
     return images.get().getBrokers().stream()
-        .filter(other -> other.id() != broker.id() && (!other.isFenced() || other.epoch() > broker.epoch()))
+        .filter(other ->
+            other.id() != broker.id() && (!other.isFenced() || other.epoch() > broker.epoch()))
         .flatMap(other -> other.endpoints().stream())
         .anyMatch(other -> other.host().equals(endpoint.host()) && other.port() == endpoint.port());
   }

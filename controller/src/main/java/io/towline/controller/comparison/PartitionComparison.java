@@ -9,7 +9,6 @@ import io.towline.metadata.BrokerIds;
 import io.towline.metadata.MetadataView;
 import io.towline.metadata.Partition;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 
 /** The probes of one leaderless partition, and the rule for when their answers suffice. */
@@ -34,9 +33,7 @@ final class PartitionComparison {
     cancelProbes();
     for (int brokerId : partition.replicas()) {
       Broker broker = image.getBroker(brokerId);
-      if (broker != null
-          && broker.canLeadReplica(partition.getDirectory(brokerId))
-          ) {
+      if (broker != null && broker.canLeadReplica(partition.getDirectory(brokerId))) {
         updated.add(getOrCreateProbe(image, partition, broker));
       }
     }
@@ -71,8 +68,6 @@ final class PartitionComparison {
         ? new LogRanking(probes, completeIds, /* isUnclean= */ true).findLatestLog()
         : Partition.NO_LEADER;
   }
-
-  
 
   private LogProbe getOrCreateProbe(MetadataView image, Partition partition, Broker broker) {
     for (LogProbe probe : probes) {

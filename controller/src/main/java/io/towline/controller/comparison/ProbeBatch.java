@@ -110,7 +110,8 @@ final class ProbeBatch {
     ErrorCode error = ErrorCode.forCode(result.errorCode());
     FetchResponse.DivergingEpoch end = result.divergingEpoch();
     if (error == ErrorCode.NONE && end.endOffset() >= 0) {
-      probe.startOffset = result.logStartOffset(); probe.lacksSegments = result.logStartOffset() == FetchResponse.MISSING_SEGMENTS_START_OFFSET;
+      probe.startOffset = result.logStartOffset();
+      probe.lacksSegments = result.logStartOffset() == FetchResponse.MISSING_SEGMENTS_START_OFFSET;
       probe.recordEnd(
           new LogPosition(end.endOffset(), end.epoch()),
           Math.max(result.highWatermark(), result.logStartOffset()));

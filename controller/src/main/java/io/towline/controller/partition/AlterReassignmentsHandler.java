@@ -16,6 +16,7 @@ import io.towline.protocol.message.topic.AlterPartitionReassignmentsRequest;
 import io.towline.protocol.message.topic.AlterPartitionReassignmentsResponse;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 
 /** Starts, changes and cancels partition reassignments. */
 public final class AlterReassignmentsHandler
@@ -48,6 +49,7 @@ public final class AlterReassignmentsHandler
       AlterPartitionReassignmentsRequest request, RequestContext context, ChangeSet changes) {
     context.requireClusterAccess(AclOperation.ALTER);
     boolean isExpansion = ReplicaExpansions.isExpansion(context);
+    var fixedNames = new HashSet<String>();
     var topics = new ArrayList<AlterPartitionReassignmentsResponse.Topic>(request.topics().size());
     for (AlterPartitionReassignmentsRequest.Topic topic : request.topics()) {
 
@@ -70,6 +72,10 @@ public final class AlterReassignmentsHandler
             }
           }
 
+          if (!isExpansion
+              && ReplicaExpansions.endsExpansion(changes.getImage(), partition.replicas())) {
+            fixedNames.add(topic.name());
+          }
           results.add(
               new AlterPartitionReassignmentsResponse.Partition(
                   index, ErrorCode.NONE.code(), null));
@@ -82,6 +88,7 @@ public final class AlterReassignmentsHandler
 
       topics.add(new AlterPartitionReassignmentsResponse.Topic(topic.name(), results));
     }
+    ReplicaExpansions.removeTopics(changes, fixedNames);
     return new AlterPartitionReassignmentsResponse(
         0, request.allowReplicationFactorChange(), ErrorCode.NONE.code(), null, topics);
   }

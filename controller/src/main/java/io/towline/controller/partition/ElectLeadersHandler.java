@@ -1,4 +1,5 @@
 package io.towline.controller.partition;
+
 import static java.util.Objects.requireNonNull;
 
 import io.towline.controller.operation.ChangeSet;
@@ -114,7 +115,9 @@ public final class ElectLeadersHandler
     }
     int previousRecordCount = changes.getRecordCount();
     new PartitionChange(rules, changes, entry).append(election);
-    if (changes.getRecordCount() == previousRecordCount || !requireNonNull(changes.getImage().getPartition(entry.topic().id(), entry.index())).hasLeader()) {
+    if (changes.getRecordCount() == previousRecordCount
+        || !requireNonNull(changes.getImage().getPartition(entry.topic().id(), entry.index()))
+            .hasLeader()) {
       throw new ApiException(
           election == Election.PREFERRED
               ? ErrorCode.PREFERRED_LEADER_NOT_AVAILABLE

@@ -1,6 +1,4 @@
 package io.towline.controller.partition;
-import java.util.Set;
-import java.util.HashSet;
 
 import io.towline.config.Config;
 import io.towline.metadata.Configs;
@@ -10,6 +8,8 @@ import io.towline.metadata.Topic;
 import io.towline.metadata.config.EffectiveConfigs;
 import io.towline.metadata.config.TopicConfigs;
 import io.towline.node.Responsiveness;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
 import java.util.function.ToIntBiFunction;
@@ -70,7 +70,10 @@ public final class ElectionRules {
     return unverifiedReplicas;
   }
 
-  /** Returns the modifiable set of brokers that no clean election chooses before their next heartbeat. */
+  /**
+   * Returns the modifiable set of brokers that no clean election chooses before their next
+   * heartbeat.
+   */
   Set<Integer> getSilentBrokerIds() {
     return silentBrokerIds;
   }

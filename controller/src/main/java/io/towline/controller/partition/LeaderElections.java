@@ -56,8 +56,9 @@ public final class LeaderElections {
    * record, so that all of them stay eligible. Removing them one by one would keep only the last
    * {@code min.insync.replicas}, and a broker that does not return is always among those.
    *
-   * <p>Without the ELR feature, or with a minimum of 1, a leader may commit alone. The partition then
-   * stays leaderless until a member sends a heartbeat, so that all of them count in a log comparison.
+   * <p>Without the ELR feature, or with a minimum of 1, a leader may commit alone. The partition
+   * then stays leaderless until a member sends a heartbeat, so that all of them count in a log
+   * comparison.
    */
   public void moveSilentIsrsToElrs(
       ChangeSet changes, int brokerId, int[] departingIds, IntPredicate isSilent) {
@@ -156,7 +157,8 @@ public final class LeaderElections {
 
   /** Drops the state that describes uncommitted records. */
   public void deactivate() {
-    rules.getUnverifiedReplicas().clear(); rules.getSilentBrokerIds().clear();
+    rules.getUnverifiedReplicas().clear();
+    rules.getSilentBrokerIds().clear();
   }
 
   /** Returns a task that elects for the partitions that are leaderless at its first step. */
@@ -169,7 +171,10 @@ public final class LeaderElections {
 
   /** Returns a task that completes the reassignments that need no further replica. */
   public Task createReassignmentTask() {
-    return new Task("complete reassignments", Priority.BULK, new PartitionScan(PartitionCondition.REASSIGNING, Election.CLEAN)::runStep);
+    return new Task(
+        "complete reassignments",
+        Priority.BULK,
+        new PartitionScan(PartitionCondition.REASSIGNING, Election.CLEAN)::runStep);
   }
 
   /** Returns a task that returns partitions to their first replica. */

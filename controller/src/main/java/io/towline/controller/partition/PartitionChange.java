@@ -1,6 +1,4 @@
 package io.towline.controller.partition;
-import io.towline.node.IncarnationIds;
-import java.util.Set;
 
 import static java.util.Objects.requireNonNull;
 
@@ -12,11 +10,13 @@ import io.towline.metadata.MetadataView;
 import io.towline.metadata.Partition;
 import io.towline.metadata.PartitionEntry;
 import io.towline.metadata.Topic;
+import io.towline.node.IncarnationIds;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.metadata.PartitionChangeRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -185,7 +185,12 @@ final class PartitionChange {
     if (!isEmpty(record)) {
       changes.append(record);
       if (unverifiedIds.length > 0 || !rules.getUnverifiedReplicas().isEmpty()) {
-        rules.getUnverifiedReplicas().setBrokerIds(new PartitionKey(topic.id(), index), requireNonNull(image.getPartition(topic.id(), index)), unverifiedIds);
+        rules
+            .getUnverifiedReplicas()
+            .setBrokerIds(
+                new PartitionKey(topic.id(), index),
+                requireNonNull(image.getPartition(topic.id(), index)),
+                unverifiedIds);
       }
     }
   }
@@ -208,10 +213,16 @@ final class PartitionChange {
       return BrokerIds.NONE;
     }
     int[] completeIds =
-        rules.getUnverifiedReplicas().getCompleteReplicas(new PartitionKey(topic.id(), index), current, isElrEnabled && !current.hasLeader());
+        rules
+            .getUnverifiedReplicas()
+            .getCompleteReplicas(
+                new PartitionKey(topic.id(), index), current, isElrEnabled && !current.hasLeader());
     return ReplicaLists.filter(
         ReplicaLists.union(completeIds, getPreviousMembers()),
-        brokerId -> current.hasReplica(brokerId) && isOutsideIsr(brokerId) && !BrokerIds.contains(elr, brokerId));
+        brokerId ->
+            current.hasReplica(brokerId)
+                && isOutsideIsr(brokerId)
+                && !BrokerIds.contains(elr, brokerId));
   }
 
   /**
@@ -238,7 +249,10 @@ final class PartitionChange {
   }
 
   private boolean canCompleteReassignment() {
-    if ((adding.length == 0 && removing.length == 0) // After a new target, a stock controller can list a replica as both adding and removing.
+    if ((adding.length == 0
+            && removing.length
+                == 0) // After a new target, a stock controller can list a replica as both adding
+        // and removing.
         || !BrokerIds.containsAll(isr, ReplicaLists.subtract(adding, removing))) {
       return false;
     }
@@ -274,7 +288,9 @@ final class PartitionChange {
     int[] candidates = isr.length > 0 ? isr : elr;
     Set<Integer> silentIds = rules.getSilentBrokerIds();
     if (!silentIds.isEmpty() && !allowsAnyReplica(election)) {
-      candidates = ReplicaLists.filter(candidates, brokerId -> !silentIds.contains(brokerId) || keepsLeadership(brokerId));
+      candidates =
+          ReplicaLists.filter(
+              candidates, brokerId -> !silentIds.contains(brokerId) || keepsLeadership(brokerId));
     }
     int leader;
     int preferredId = preferredLeaderId == NO_BROKER ? replicas[0] : preferredLeaderId;
@@ -371,7 +387,8 @@ final class PartitionChange {
 
   /**
    * Returns the new {@code lastKnownElr}, which holds the last leader of a leaderless partition.
-   * Its {@code unverifiedIds} follow unless a stock controller may lead, which would then elect nobody.
+   * Its {@code unverifiedIds} follow unless a stock controller may lead, which would then elect
+   * nobody.
    */
   private int[] getLastKnownElr(int leader, int[] unverifiedIds) {
     if (!isElrEnabled || leader != Partition.NO_LEADER) {
@@ -379,7 +396,10 @@ final class PartitionChange {
     }
     int[] lastLeader = current.hasLeader() ? new int[] {current.leader()} : current.lastKnownElr();
     // A stock leader fails on a last known leader that is not a replica.
-    int[] brokerIds = ReplicaLists.filter(lastLeader, brokerId -> current.hasReplica(brokerId) && BrokerIds.contains(replicas, brokerId));
+    int[] brokerIds =
+        ReplicaLists.filter(
+            lastLeader,
+            brokerId -> current.hasReplica(brokerId) && BrokerIds.contains(replicas, brokerId));
     if (!allowsLastLeader() && IncarnationIds.hasOnlyTowlineControllers(image.cluster())) {
       return ReplicaLists.union(brokerIds, unverifiedIds);
     }

@@ -1,5 +1,4 @@
 package io.towline.controller.partition;
-import io.towline.node.IncarnationIds;
 
 import io.towline.controller.operation.ChangeSet;
 import io.towline.controller.operation.RequestContext;
@@ -8,21 +7,59 @@ import io.towline.metadata.ConfigResource;
 import io.towline.metadata.MetadataView;
 import io.towline.metadata.Partition;
 import io.towline.metadata.PartitionEntry;
+import io.towline.metadata.Topic;
 import io.towline.metadata.TopicNames;
 import io.towline.metadata.config.BrokerConfigs;
+import io.towline.metadata.config.ExpandableTopics;
 import io.towline.node.EpochFence;
+import io.towline.node.IncarnationIds;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Uuid;
 import io.towline.protocol.metadata.ConfigRecord;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a broker's automatic request for more replicas from replacing an operator's reassignment,
- * which the broker's image may lack. See journal/replica-expansion.md.
+ * Records which topics brokers expand, and keeps a broker's automatic request for more replicas
+ * from replacing an operator's reassignment, which the broker's image may lack. See
+ * journal/replica-expansion.md.
  */
-final class ReplicaExpansions {
+public final class ReplicaExpansions {
+  /** Keeps the list of ids within the 32,767 bytes of a config value. */
+  private static final int MAX_TOPIC_COUNT = 1_400;
+
   private ReplicaExpansions() {}
+
+  /** Lists the new topics {@code topicIds}, whose default factor the broker count has limited. */
+  public static void addTopics(ChangeSet changes, List<Uuid> topicIds) {
+    if (!topicIds.isEmpty() && hasTowlineBroker(changes.getImage())) {
+      storeTopicIds(
+          changes,
+          Stream.concat(
+              ExpandableTopics.listTopics(changes.getImage()).stream().map(Topic::id),
+              topicIds.stream()));
+    }
+  }
+
+  /** Unlists the topics that are expanded, deleted or among {@code fixedNames}. */
+  static void removeTopics(ChangeSet changes, Set<String> fixedNames) {
+    storeTopicIds(
+        changes,
+        ExpandableTopics.listTopics(changes.getImage()).stream()
+            .filter(topic -> !fixedNames.contains(topic.name()))
+            .map(Topic::id));
+  }
+
+  /** Whether an operator's {@code target}, or a cancellation if it is null, ends an expansion. */
+  static boolean endsExpansion(MetadataView image, int @Nullable [] target) {
+    return target == null || target.length < image.cluster().getSafeReplicationFactor();
+  }
 
   /** Returns whether a broker has made the request. It forwards a client's inside an Envelope. */
   static boolean isExpansion(RequestContext context) {
@@ -36,7 +73,7 @@ final class ReplicaExpansions {
     if (partition.isReassigning()
         || target.length <= partition.replicas().length
         || !BrokerIds.containsAll(target, partition.replicas())
-        || BrokerConfigs.listFixedReplicationTopics(image).contains(entry.topic().name())) {
+        || !isExpandable(image, entry.topic())) {
       throw new ApiException(
           ErrorCode.REASSIGNMENT_IN_PROGRESS,
           "Expanding replicas=%s to target=%s would replace another reassignment."
@@ -50,9 +87,9 @@ final class ReplicaExpansions {
    */
   static void recordReassignment(ChangeSet changes, String topicName, int[] target) {
     MetadataView image = changes.getImage();
-    // Only Towline brokers expand, and on a stock one the key breaks the kafka-configs of Kafka 3.9.
-    if (TopicNames.isInternal(topicName) && IncarnationIds.listStockBrokerIds(image).size() < image.cluster().brokers().size()
-        && target.length < image.cluster().getSafeReplicationFactor()) {
+    if (TopicNames.isInternal(topicName)
+        && endsExpansion(image, target)
+        && hasTowlineBroker(image)) {
       var topicNames = new TreeSet<>(BrokerConfigs.listFixedReplicationTopics(image));
       if (topicNames.add(topicName)) {
         changes.append(
@@ -62,6 +99,32 @@ final class ReplicaExpansions {
                 BrokerConfigs.FIXED_REPLICATION_TOPICS,
                 String.join(",", topicNames)));
       }
+    }
+  }
+
+  private static boolean isExpandable(MetadataView image, Topic topic) {
+    return TopicNames.isInternal(topic.name())
+        ? !BrokerConfigs.listFixedReplicationTopics(image).contains(topic.name())
+        : ExpandableTopics.getValue(image).contains(topic.id().toString());
+  }
+
+  /**
+   * Only Towline brokers expand, and on a stock one the keys break the kafka-configs of Kafka 3.9.
+   */
+  private static boolean hasTowlineBroker(MetadataView image) {
+    return IncarnationIds.listStockBrokerIds(image).size() < image.cluster().brokers().size();
+  }
+
+  private static void storeTopicIds(ChangeSet changes, Stream<Uuid> topicIds) {
+    String value =
+        topicIds.limit(MAX_TOPIC_COUNT).map(Uuid::toString).collect(Collectors.joining(","));
+    if (!value.equals(ExpandableTopics.getValue(changes.getImage()))) {
+      changes.append(
+          new ConfigRecord(
+              ConfigResource.BROKER,
+              "",
+              BrokerConfigs.EXPANDABLE_TOPIC_IDS,
+              value.isEmpty() ? null : value));
     }
   }
 }

@@ -1,15 +1,15 @@
 package io.towline.controller.partition;
-import io.towline.metadata.Configs;
-import io.towline.metadata.config.TopicConfigs;
-import io.towline.metadata.ConfigResource;
 
 import io.towline.controller.operation.ChangeSet;
 import io.towline.metadata.Broker;
 import io.towline.metadata.BrokerIds;
+import io.towline.metadata.ConfigResource;
+import io.towline.metadata.Configs;
 import io.towline.metadata.MetadataView;
 import io.towline.metadata.Partition;
 import io.towline.metadata.PartitionEntry;
 import io.towline.metadata.Topic;
+import io.towline.metadata.config.TopicConfigs;
 import io.towline.node.IncarnationIds;
 import io.towline.node.Responsiveness;
 import io.towline.protocol.Uuid;
@@ -127,12 +127,16 @@ public final class SuspectPartitions {
     Broker leader = image.getBroker(leaderId);
     return leader != null
         && IncarnationIds.isFromTowline(leader.incarnationId())
-        && isMinIsrKnown(image, topic, leaderId) && isElectable(image, partition, leaderId)
+        && isMinIsrKnown(image, topic, leaderId)
+        && isElectable(image, partition, leaderId)
         && state.isExcludedFrom(
             partition.isr(), rules.getMinIsr(image, topic), suspects::getResponsiveness);
   }
 
-  /** Without the ELR feature a leader may have a minimum of its own, and then removes members itself. */
+  /**
+   * Without the ELR feature a leader may have a minimum of its own, and then removes members
+   * itself.
+   */
   private static boolean isMinIsrKnown(MetadataView image, Topic topic, int leaderId) {
     String key = TopicConfigs.MIN_INSYNC_REPLICAS.name();
     Configs configs = image.configs();

@@ -12,8 +12,8 @@ import java.util.function.Predicate;
  * their broker could not verify its disk. Each has every committed record unless its disk lost
  * some.
  *
- * <p>The metadata holds them only in the {@code lastKnownElr} of a leaderless partition, while every
- * controller is Towline. Otherwise a comparison needs more replicas after a failover.
+ * <p>The metadata holds them only in the {@code lastKnownElr} of a leaderless partition, while
+ * every controller is Towline. Otherwise a comparison needs more replicas after a failover.
  */
 final class UnverifiedReplicas {
   /** Valid while the partition equals {@code state}. */

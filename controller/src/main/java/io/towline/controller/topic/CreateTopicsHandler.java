@@ -6,7 +6,9 @@ import io.towline.controller.operation.Priority;
 import io.towline.controller.operation.RequestContext;
 import io.towline.controller.operation.RequestHandler;
 import io.towline.controller.operation.RequestItems;
+import io.towline.controller.partition.ReplicaExpansions;
 import io.towline.controller.partition.ReplicaTargets;
+import io.towline.metadata.Cluster;
 import io.towline.metadata.ConfigResource;
 import io.towline.metadata.MetadataView;
 import io.towline.metadata.TopicNames;
@@ -99,13 +101,24 @@ public final class CreateTopicsHandler
       }
     }
     NewPartitions.checkRequestSize(permittedTopics.stream().mapToLong(this::countPartitions).sum());
+    boolean isDefaultLimited =
+        defaultReplicationFactor.isEmpty()
+            && partitions.getDefaultReplicationFactor() < Cluster.SAFE_REPLICATION_FACTOR;
+    var expandableIds = new ArrayList<Uuid>();
     for (CreateTopicsRequest.Topic topic : permittedTopics) {
       try {
         results.add(createTopic(topic, context, changes, partitions, account, descriptions));
+        if (isDefaultLimited
+            && topic.assignments().isEmpty()
+            && topic.replicationFactor() == USE_DEFAULT
+            && !TopicNames.isInternal(topic.name())) {
+          expandableIds.add(results.getLast().topicId());
+        }
       } catch (ApiException e) {
         results.add(createError(topic.name(), e.error(), e.getMessage()));
       }
     }
+    ReplicaExpansions.addTopics(changes, expandableIds);
     if (request.validateOnly()) {
       changes.discardRecords();
     }

@@ -84,13 +84,21 @@ class BrokerExitDetectorTest {
 
   private final EmbeddedChannel clock = new EmbeddedChannel();
   private final FakeConnection connection = new FakeConnection();
-  private final Set<Integer> exitedIds = new HashSet<>(); private final List<Integer> fencedIds = new ArrayList<>();
+  private final Set<Integer> exitedIds = new HashSet<>();
+  private final List<Integer> fencedIds = new ArrayList<>();
   private final Set<String> probedAddresses = new HashSet<>();
   private int refusingPort;
   private ConnectionException.@Nullable Reason probeFailure;
   private final BrokerExitDetector detector =
       new BrokerExitDetector(
-          NODE_ID, this::probe, clock.eventLoop(), (brokerId, _) -> exitedIds.add(brokerId), (brokerId, _) -> { exitedIds.add(brokerId); fencedIds.add(brokerId); });
+          NODE_ID,
+          this::probe,
+          clock.eventLoop(),
+          (brokerId, _) -> exitedIds.add(brokerId),
+          (brokerId, _) -> {
+            exitedIds.add(brokerId);
+            fencedIds.add(brokerId);
+          });
 
   private CompletableFuture<Void> probe(String host, int port, int timeoutMs) {
     probedAddresses.add(host + ":" + port);
@@ -137,7 +145,8 @@ class BrokerExitDetectorTest {
     probeFailure = ConnectionException.Reason.REFUSED;
     runAllRetries();
     assertThat(exitedIds).containsExactly(1);
-    assertThat(probedAddresses).containsExactly("localhost:9092"); assertThat(fencedIds).containsExactly(1);
+    assertThat(probedAddresses).containsExactly("localhost:9092");
+    assertThat(fencedIds).containsExactly(1);
   }
 
   @Test

@@ -1,7 +1,4 @@
 package io.towline.controller.comparison;
-import io.towline.protocol.metadata.RegisteredEndpoint;
-import io.towline.protocol.message.cluster.ControllerRegistrationRequest;
-import io.towline.metadata.feature.Feature;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,15 +6,18 @@ import io.towline.controller.ControllerFixture;
 import io.towline.metadata.ConfigResource;
 import io.towline.metadata.Partition;
 import io.towline.metadata.PartitionCondition;
+import io.towline.metadata.feature.Feature;
 import io.towline.metadata.feature.MetadataVersion;
 import io.towline.node.IncarnationIds;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.cluster.AssignReplicasToDirsRequest;
+import io.towline.protocol.message.cluster.ControllerRegistrationRequest;
 import io.towline.protocol.message.topic.ElectLeadersRequest;
 import io.towline.protocol.metadata.ConfigRecord;
 import io.towline.protocol.metadata.MetadataRecord;
 import io.towline.protocol.metadata.PartitionChangeRecordBuilder;
+import io.towline.protocol.metadata.RegisteredEndpoint;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -163,9 +163,11 @@ class LogComparisonTest {
 
   @ParameterizedTest
   @CsvSource({"false, 1", "false, 2", "false, 3", "true, 1", "true, 2", "true, 3"})
-  void electsAfterAPowerLossWithOneBrokerAbsentIfALeaderMayCommitAlone(boolean hasElr, int absentId) {
+  void electsAfterAPowerLossWithOneBrokerAbsentIfALeaderMayCommitAlone(
+      boolean hasElr, int absentId) {
     controller = createController(hasElr ? MetadataVersion.LATEST : MetadataVersion.V4_0_IV3);
-    controller.startNewEpoch(new ConfigRecord(ConfigResource.TOPIC, "a", "min.insync.replicas", "1"));
+    controller.startNewEpoch(
+        new ConfigRecord(ConfigResource.TOPIC, "a", "min.insync.replicas", "1"));
     int[] returningIds = IntStream.of(1, 2, 3).filter(id -> id != absentId).toArray();
     for (int brokerId : returningIds) {
       controller.killBrokers(brokerId);
@@ -178,7 +180,8 @@ class LogComparisonTest {
 
   @Test
   void brokersThatExitTogetherAllStayComplete() {
-    IntStream.of(1, 2, 3).forEach(id -> controller.core.handleImminentExit(id, controller.getBroker(id).epoch()));
+    IntStream.of(1, 2, 3)
+        .forEach(id -> controller.core.handleImminentExit(id, controller.getBroker(id).epoch()));
     controller.killBrokers(1, 2, 3);
     startBroker(1, 1, 7);
     startBroker(2, 1, 7, 7);
@@ -377,7 +380,9 @@ class LogComparisonTest {
 
   private void registerController(Uuid incarnationId) {
     var endpoint = new RegisteredEndpoint("CONTROLLER", "localhost", 9000, (short) 0);
-    controller.call(new ControllerRegistrationRequest(1001, incarnationId, false, List.of(endpoint), Feature.getSupportedRanges()));
+    controller.call(
+        new ControllerRegistrationRequest(
+            1001, incarnationId, false, List.of(endpoint), Feature.getSupportedRanges()));
   }
 
   private int compareLogs() {

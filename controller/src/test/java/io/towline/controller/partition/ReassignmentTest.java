@@ -205,7 +205,11 @@ class ReassignmentTest {
   void completesAnInheritedReassignmentThatAddsAndRemovesOneReplica() {
     reassign(1, 2, 3, 4);
     controller.startNewEpoch(
-        new PartitionChangeRecordBuilder().setTopicId(controller.getTopic("a").id()).setPartitionId(0).setRemovingReplicas(new int[] {4}).build());
+        new PartitionChangeRecordBuilder()
+            .setTopicId(controller.getTopic("a").id())
+            .setPartitionId(0)
+            .setRemovingReplicas(new int[] {4})
+            .build());
 
     assertThat(describePartition()).isEqualTo("replicas=[1, 2, 3] adding=[] removing=[] leader=1");
   }

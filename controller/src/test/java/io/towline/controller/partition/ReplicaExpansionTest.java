@@ -1,15 +1,17 @@
 package io.towline.controller.partition;
-import io.towline.metadata.config.BrokerConfigs;
-import io.towline.node.IncarnationIds;
-import java.util.SplittableRandom;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.controller.ControllerFixture;
+import io.towline.metadata.ConfigResource;
+import io.towline.metadata.config.BrokerConfigs;
 import io.towline.node.EpochFence;
+import io.towline.node.IncarnationIds;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.topic.AlterPartitionReassignmentsRequest;
 import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -24,7 +26,12 @@ class ReplicaExpansionTest {
 
   @BeforeEach
   void createTopic() {
-    controller.startBroker(controller.beginRegistration(1).setIncarnationId(IncarnationIds.generate(new SplittableRandom(1))).build()); controller.createTopic(TOPIC, 1);
+    controller.startBroker(
+        controller
+            .beginRegistration(1)
+            .setIncarnationId(IncarnationIds.generate(new SplittableRandom(1)))
+            .build());
+    controller.createTopic(TOPIC, 1);
     controller.createTopic("events", 1);
   }
 
@@ -69,6 +76,27 @@ class ReplicaExpansionTest {
     stockCluster.reassignPartition(TOPIC, 1, 3);
 
     assertThat(BrokerConfigs.listFixedReplicationTopics(stockCluster.getImage())).isEmpty();
+  }
+
+  @Test
+  void expandsATopicWithALimitedDefaultFactorUntilAnOperatorRemovesAReplica() {
+    controller.call(ControllerFixture.buildCreation("default", 1, -1));
+    controller.startNewEpoch();
+    controller.startBrokers(3);
+    assertThat(getClusterDefaults())
+        .containsEntry(
+            "towline.expandable.topic.ids", controller.getTopic("default").id().toString());
+    assertThat(expandPartition("default", 1, 2, 3)).isEqualTo(ErrorCode.NONE);
+    controller.alterIsr(controller.buildIsrChange("default", 1, 2, 3));
+
+    reassignPartition("default", 1);
+
+    assertThat(expandPartition("default", 1, 2)).isEqualTo(ErrorCode.REASSIGNMENT_IN_PROGRESS);
+    assertThat(getClusterDefaults()).doesNotContainKey("towline.expandable.topic.ids");
+  }
+
+  private Map<String, String> getClusterDefaults() {
+    return controller.getImage().configs().get(ConfigResource.CLUSTER_DEFAULT);
   }
 
   private void reassignPartition(String topicName, int... target) {

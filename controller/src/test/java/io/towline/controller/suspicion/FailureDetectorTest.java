@@ -1,6 +1,4 @@
 package io.towline.controller.suspicion;
-import io.towline.protocol.metadata.FeatureLevelRecord;
-import io.towline.metadata.feature.Feature;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,6 +7,7 @@ import io.towline.controller.ControllerFixture;
 import io.towline.controller.cluster.ClusterSettings;
 import io.towline.metadata.ConfigResource;
 import io.towline.metadata.PartitionCondition;
+import io.towline.metadata.feature.Feature;
 import io.towline.metadata.feature.MetadataVersion;
 import io.towline.node.BrokerCondition;
 import io.towline.node.IncarnationIds;
@@ -17,6 +16,7 @@ import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.cluster.BrokerHeartbeatResponse;
 import io.towline.protocol.metadata.ConfigRecord;
+import io.towline.protocol.metadata.FeatureLevelRecord;
 import io.towline.protocol.metadata.PartitionChangeRecord;
 import io.towline.protocol.metadata.PartitionChangeRecordBuilder;
 import io.towline.protocol.metadata.RegisterControllerRecord;

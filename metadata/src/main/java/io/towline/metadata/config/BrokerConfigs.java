@@ -29,6 +29,9 @@ public final class BrokerConfigs {
   /** The coordinators' topics to which no broker adds replicas automatically. */
   public static final String FIXED_REPLICATION_TOPICS = "towline.fixed.replication.topics";
 
+  /** The ids of the topics whose default replication factor the broker count has limited. */
+  public static final String EXPANDABLE_TOPIC_IDS = "towline.expandable.topic.ids";
+
   private static final String LISTENER_PREFIX = "listener.name.";
   private static final Set<String> STATIC_SYNONYMS =
       Set.of(
@@ -140,6 +143,7 @@ public final class BrokerConfigs {
         """);
     addKeys(Setting.Type.BOOLEAN, TWO_REPLICA_MIN_ISR_ENABLE);
     addKeys(Setting.Type.LIST, FIXED_REPLICATION_TOPICS);
+    addKeys(Setting.Type.LIST, EXPANDABLE_TOPIC_IDS);
     addKeys(Setting.Type.CLASS, "principal.builder.class ssl.engine.factory.class");
     addKeys(
         Setting.Type.STRING,

@@ -1,5 +1,7 @@
 package io.towline.server.inspect;
 
+import static java.util.Objects.requireNonNull;
+
 import io.towline.broker.lifecycle.StockFeatureCheck;
 import io.towline.config.Config;
 import io.towline.config.ConfigFile;
@@ -67,9 +69,18 @@ public final class PreflightCommand implements Callable<Integer> {
       }
       findings.runCheck("witness", () -> checkWitness(config));
       if (findings.runCheck("security", () -> checkSecurity(config))) {
-        if (findings.runCheck("peers", () -> checkPeers(config))
-            && config.get(NodeSettings.PROCESS_ROLES).contains(NodeSettings.Role.BROKER)) {
-          findings.runCheck("brokers", () -> checkBrokers(config));
+        if (findings.runCheck("peers", () -> checkPeers(config))) {
+          if (config.get(NodeSettings.PROCESS_ROLES).contains(NodeSettings.Role.BROKER)) {
+            findings.runCheck("brokers", () -> checkBrokers(config));
+          }
+          if (config.get(NodeSettings.PROCESS_ROLES).contains(NodeSettings.Role.CONTROLLER)
+              && clusterId != null) {
+            findings.runCheck(
+                "comparison",
+                () ->
+                    ComparisonCheck.checkBrokers(
+                        config, requireNonNull(clusterId), image, findings));
+          }
         }
       }
       findings.runCheck("durability", () -> checkDurability(config));

@@ -1,7 +1,4 @@
 package io.towline.server.inspect;
-import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 import io.towline.config.ConfigException;
 import io.towline.metadata.MetadataImage;
@@ -15,8 +12,11 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -35,7 +35,8 @@ import picocli.CommandLine.Parameters;
     })
 public final class SafeToStopCommand implements Callable<Integer> {
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(3);
-  private static final int MAX_LISTED_PARTITIONS = 5; private static final int MIN_REDUNDANT_VOTER_COUNT = 3;
+  private static final int MAX_LISTED_PARTITIONS = 5;
+  private static final int MIN_REDUNDANT_VOTER_COUNT = 3;
 
   /** The JVM uses 3 when it is out of heap. */
   private static final int EXIT_NEVER_SAFE = 4;
@@ -59,7 +60,8 @@ public final class SafeToStopCommand implements Callable<Integer> {
       int voterCount = start.partition().currentVoters().size();
       if (isVoter && voterCount < MIN_REDUNDANT_VOTER_COUNT) {
         System.out.printf(
-            "Not safe to stop node %d, and waiting does not help. The quorum needs each of its %d voters.%n", nodeId, voterCount);
+            "Not safe to stop node %d, and waiting does not help. The quorum needs each of its %d voters.%n",
+            nodeId, voterCount);
         return EXIT_NEVER_SAFE;
       }
       List<String> dependentPartitions;
@@ -68,7 +70,12 @@ public final class SafeToStopCommand implements Callable<Integer> {
           Retry.runUntilSuccess(
               FETCH_TIMEOUT, () -> requireMajority(start, quorum.describeQuorum()));
         }
-        dependentPartitions = Retry.runUntilSuccess(FETCH_TIMEOUT, () -> listDependentPartitions(image, listFetchingIds(start, quorum.describeQuorum())));
+        dependentPartitions =
+            Retry.runUntilSuccess(
+                FETCH_TIMEOUT,
+                () ->
+                    listDependentPartitions(
+                        image, listFetchingIds(start, quorum.describeQuorum())));
       } catch (RequestException e) {
         System.out.printf("Not safe to stop node %d. %s%n", nodeId, e.getMessage());
         return Main.EXIT_FAILURE;
@@ -110,10 +117,14 @@ public final class SafeToStopCommand implements Callable<Integer> {
     return caughtUpIds;
   }
 
-  /** Returns the nodes that have fetched since {@code start}. A hung broker stays in its ISRs for a while. */
+  /**
+   * Returns the nodes that have fetched since {@code start}. A hung broker stays in its ISRs for a
+   * while.
+   */
   private static Set<Integer> listFetchingIds(Description start, Description current) {
     long startMs = start.getLeaderState().lastFetchTimestamp();
-    return Stream.concat(current.partition().currentVoters().stream(), current.partition().observers().stream())
+    return Stream.concat(
+            current.partition().currentVoters().stream(), current.partition().observers().stream())
         .filter(replica -> replica.lastFetchTimestamp() > startMs)
         .map(ReplicaState::replicaId)
         .collect(Collectors.toSet());
@@ -124,14 +135,17 @@ public final class SafeToStopCommand implements Callable<Integer> {
    *
    * @throws RequestException if a partition needs it while another replica is not in sync
    */
-  private List<String> listDependentPartitions(MetadataImage image, Set<Integer> fetchingIds) throws RequestException {
+  private List<String> listDependentPartitions(MetadataImage image, Set<Integer> fetchingIds)
+      throws RequestException {
     var minimumIsr = new MinimumIsr(image, quorumOptions.findNodeConfig());
     var dependentNames = new ArrayList<String>();
     var underReplicatedNames = new ArrayList<String>();
     for (var entry : image.getPartitionsOfBroker(nodeId)) {
       if (entry.partition().isInIsr(nodeId)) {
         int[] remainingIds =
-            IntStream.of(entry.partition().isr()).filter(id -> id != nodeId && fetchingIds.contains(id)).toArray();
+            IntStream.of(entry.partition().isr())
+                .filter(id -> id != nodeId && fetchingIds.contains(id))
+                .toArray();
         if (!minimumIsr.isReachedBy(entry.topic().name(), remainingIds)) {
           boolean isFullyReplicated =
               remainingIds.length == entry.partition().replicas().length - 1;

@@ -190,6 +190,10 @@ public final class ClusterScenario implements Scenario {
     forwarding.start((int) scheduler.drawLogUniform(50, 500));
     var brokerFaults = new BrokerFaults(cluster, losesDisks);
     brokerFaults.start((int) scheduler.drawLogUniform(400, 4_000));
+    var replicationFaults = new ReplicationFaults(cluster, losesDisks);
+    if (random.nextBoolean()) {
+      replicationFaults.start((int) scheduler.drawLogUniform(300, 2_000));
+    }
     var slowMachines = new SlowMachines(cluster.getQuorum(), cluster::getBrokerNodes);
     if (random.nextBoolean()) {
       slowMachines.start((int) scheduler.drawLogUniform(2_000, 20_000));
@@ -204,6 +208,7 @@ public final class ClusterScenario implements Scenario {
     scheduler.trace(() -> "faults stop");
     faults.stop();
     brokerFaults.stop();
+    replicationFaults.stop();
     slowMachines.stop();
     admin.stop();
     forwarding.stop();

@@ -8,11 +8,15 @@ import io.towline.controller.cluster.ControllerRegistrar;
 import io.towline.controller.comparison.BrokerChannel;
 import io.towline.controller.engine.RequestOperation;
 import io.towline.controller.engine.Responder;
+import io.towline.controller.engine.Task;
 import io.towline.controller.operation.Instants;
+import io.towline.controller.operation.Priority;
 import io.towline.controller.operation.RequestContext;
 import io.towline.controller.operation.RequestHandler;
 import io.towline.metadata.Broker;
+import io.towline.metadata.ConfigResource;
 import io.towline.metadata.MetadataImage;
+import io.towline.metadata.config.TopicConfigs;
 import io.towline.network.Endpoint;
 import io.towline.network.Envelopes;
 import io.towline.network.SecurityProtocol;
@@ -29,6 +33,7 @@ import io.towline.protocol.Uuid;
 import io.towline.protocol.WireReader;
 import io.towline.protocol.message.common.EnvelopeRequest;
 import io.towline.protocol.message.common.EnvelopeResponse;
+import io.towline.protocol.metadata.ConfigRecord;
 import io.towline.raft.RaftListener;
 import io.towline.simulator.check.SafetyViolation;
 import io.towline.simulator.engine.Call;
@@ -96,6 +101,24 @@ final class SimulatedController implements MetadataListener, BrokerChannel {
 
   RaftListener getRaftListener() {
     return replay;
+  }
+
+  /** Sets the data topic's minimum ISR, as a config request does, if this controller is active. */
+  void setMinIsr(int value) {
+    var record =
+        new ConfigRecord(
+            ConfigResource.TOPIC,
+            SimulatedCluster.DATA_TOPIC_NAME,
+            TopicConfigs.MIN_INSYNC_REPLICAS.name(),
+            Integer.toString(value));
+    thread.execute(() ->
+        core.getEngine()
+            .submit(
+                Task.ofSingleStep(
+                    "set minimum ISR",
+                    Priority.NORMAL,
+                    changes ->
+                        core.getMinIsrChanges().appendConfigRecords(changes, List.of(record)))));
   }
 
   /** Reports a broker's exit, as the probe of its listener does. */

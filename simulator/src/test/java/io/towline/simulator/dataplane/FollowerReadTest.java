@@ -1,15 +1,15 @@
 package io.towline.simulator.dataplane;
-import java.util.function.Supplier;
-import io.towline.broker.fetch.ConsumerConfirmations;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.broker.fetch.ConsumerConfirmations;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchResponse;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** Consumers with {@code client.rack}. Broker N is in {@code rack-N}. */
@@ -108,9 +108,19 @@ class FollowerReadTest {
   @Test
   void leaderServesAConsumerThatReturnsAtTheOffsetOfItsRedirect() {
     var connection = new ConsumerConfirmations();
-    FetchRequest request = Batches.buildFetch(cluster.getTopicId(), Batches.createPosition(0, 0)).setRackId("rack-2").build();
+    FetchRequest request =
+        Batches.buildFetch(cluster.getTopicId(), Batches.createPosition(0, 0))
+            .setRackId("rack-2")
+            .build();
     Supplier<FetchResponse.Partition> fetch =
-        () -> cluster.awaitResponse(cluster.getBroker(1).fetch(request, ScriptedBroker.CALLER, connection)).responses().getFirst().partitions().getFirst();
+        () ->
+            cluster
+                .awaitResponse(
+                    cluster.getBroker(1).fetch(request, ScriptedBroker.CALLER, connection))
+                .responses()
+                .getFirst()
+                .partitions()
+                .getFirst();
 
     assertThat(fetch.get().preferredReadReplica()).isEqualTo(2);
     assertThat(Batches.readValues(fetch.get())).containsExactly("a");

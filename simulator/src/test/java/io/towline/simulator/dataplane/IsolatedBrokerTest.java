@@ -1,13 +1,16 @@
 package io.towline.simulator.dataplane;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.protocol.ErrorCode;
+import java.io.IOException;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import java.io.IOException;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.towline.protocol.ErrorCode;
 
 /** Producers continue while one broker is cut off from the other nodes. */
 class IsolatedBrokerTest {
-  private final ScriptedCluster cluster = new ScriptedCluster(1, Map.of("replica.lag.time.max.ms", "30000"));
+  private final ScriptedCluster cluster =
+      new ScriptedCluster(1, Map.of("replica.lag.time.max.ms", "30000"));
 
   IsolatedBrokerTest() throws IOException {
     cluster.createTopic(1, 1, 2, 3);
@@ -31,7 +34,8 @@ class IsolatedBrokerTest {
     cluster.controller.isUnreachable = true;
     leader.getPlane().getReplicas().getBroker().getLease().invalidate();
     cluster.runFor(4_000);
-    assertThat(cluster.awaitError(leader.produce(-1, Batches.createBatch("b")))).isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER);
+    assertThat(cluster.awaitError(leader.produce(-1, Batches.createBatch("b"))))
+        .isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER);
 
     leader.isIsolated = false;
     cluster.runFor(4_000);

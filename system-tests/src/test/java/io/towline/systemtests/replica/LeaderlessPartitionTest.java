@@ -142,8 +142,10 @@ class LeaderlessPartitionTest {
 
   @ParameterizedTest
   @EnumSource(names = {"TOWLINE", "STOCK_3_9"})
-  void comparisonSkipsAListenerAtWhichAnotherBrokerAnswers(Distribution distribution) throws Exception {
-    try (Cluster cluster = describeCluster(distribution).addFormatArguments("--release-version", "3.9-IV0").start()) {
+  void comparisonSkipsAListenerAtWhichAnotherBrokerAnswers(Distribution distribution)
+      throws Exception {
+    try (Cluster cluster =
+        describeCluster(distribution).addFormatArguments("--release-version", "3.9-IV0").start()) {
       var topic = TopicFixture.create(cluster, "events");
       Node lagging = cluster.getNode(101);
       lagging.terminate();
@@ -154,7 +156,9 @@ class LeaderlessPartitionTest {
       }
       // The controller tries the listener with this name first.
       String listeners = "BROKER://%s,PLAINTEXT://".formatted(lagging.getAddress());
-      lagging.setProperty("listener.security.protocol.map", "CONTROLLER:PLAINTEXT,BROKER:PLAINTEXT,PLAINTEXT:PLAINTEXT");
+      lagging.setProperty(
+          "listener.security.protocol.map",
+          "CONTROLLER:PLAINTEXT,BROKER:PLAINTEXT,PLAINTEXT:PLAINTEXT");
       lagging.setProperty("listeners", listeners + "127.0.0.1:0");
       lagging.setProperty("advertised.listeners", listeners + cluster.getNode(102).getAddress());
 

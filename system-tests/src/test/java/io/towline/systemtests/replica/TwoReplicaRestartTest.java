@@ -41,9 +41,13 @@ class TwoReplicaRestartTest {
           new ConfigResource(ConfigResource.Type.TOPIC, "mirrored"),
           "min.insync.replicas",
           "1");
-      assertThat(runSafeToStop(cluster.getControllers().getFirst()).exitStatus()).as("the only voter").isEqualTo(4);
+      assertThat(runSafeToStop(cluster.getControllers().getFirst()).exitStatus())
+          .as("the only voter")
+          .isEqualTo(4);
       cluster.getNode(102).pause();
-      assertThat(runSafeToStop(cluster.getNode(101)).exitStatus()).as("beside a hung replica").isEqualTo(1);
+      assertThat(runSafeToStop(cluster.getNode(101)).exitStatus())
+          .as("beside a hung replica")
+          .isEqualTo(1);
       cluster.getNode(102).resume();
       for (Node broker : cluster.getBrokers()) {
         cluster.waitUntil("safe-to-stop " + broker, () -> runSafeToStop(broker).exitStatus() == 0);
