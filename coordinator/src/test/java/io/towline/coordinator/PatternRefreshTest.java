@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 
 class PatternRefreshTest {
   private final CoordinatorHarness harness = new CoordinatorHarness();
+  private int memberEpoch;
 
   @Test
   void matchesOnlyTheTopicsThatWereCreatedSinceTheLastMatch() {
@@ -43,6 +44,15 @@ class PatternRefreshTest {
     assertThat(listMatchedNames()).containsExactly("events");
   }
 
+  @Test
+  void matchesAllTopicsForAJoiningMember() {
+    listMatchedNames();
+
+    memberEpoch = 0;
+
+    assertThat(listMatchedNames()).containsExactly("events");
+  }
+
   /** Returns the topics that a heartbeat matches and authorizes after the refresh interval. */
   private List<String> listMatchedNames() {
     harness.advance(5_000);
@@ -51,7 +61,7 @@ class PatternRefreshTest {
         new ConsumerGroupHeartbeatRequest(
             CoordinatorHarness.GROUP,
             "member",
-            0,
+            memberEpoch,
             null,
             null,
             30_000,
@@ -59,11 +69,12 @@ class PatternRefreshTest {
             "ev.*",
             null,
             List.of());
-    assertThat(
-            harness.run(shard ->
-                shard.handleHeartbeat(
-                    request, new Client("client", "host", (short) 1, names::add))))
-        .isCompleted();
+    memberEpoch =
+        harness
+            .run(shard ->
+                shard.handleHeartbeat(request, new Client("client", "host", (short) 1, names::add)))
+            .resultNow()
+            .memberEpoch();
     return names;
   }
 }

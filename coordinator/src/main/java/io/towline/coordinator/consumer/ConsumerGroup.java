@@ -190,6 +190,7 @@ public final class ConsumerGroup implements Group {
    * predecessor.
    */
   ConsumerMember admitMember(String memberId, @Nullable String instanceId) {
+    regexes.invalidateMatches();
     ConsumerMember predecessor = members.findStatic(instanceId);
     ConsumerMember sameId = members.find(memberId, null);
     if (sameId != null && !Objects.equals(sameId.description.instanceId(), instanceId)) {
@@ -309,6 +310,7 @@ public final class ConsumerGroup implements Group {
   }
 
   private void deleteMember(ConsumerMember member) {
+    regexes.invalidateMatches();
     members.remove(member);
     member.assignment.releaseAll();
     member.sessionTimer.cancel();

@@ -123,4 +123,9 @@ public final class RegexSubscriptions {
   private static long estimateBytes(List<String> topics) {
     return topics.stream().mapToLong(GroupMemory::estimateBytes).sum();
   }
+
+  /** Makes the next refresh match all topics, since the members' principals may have changed. */
+  void invalidateMatches() {
+    matches.replaceAll((_, match) -> new RegexValue(match.topics(), -1, match.timestamp()));
+  }
 }
