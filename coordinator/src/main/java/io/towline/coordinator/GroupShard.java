@@ -225,7 +225,7 @@ public final class GroupShard implements Shard {
       context
           .getHost()
           .getRequestOrder()
-          .recordCommit(origin, key, comparisons.getOrDefault(key, 0) < 0);
+          .recordCommit(origin, key, comparisons.getOrDefault(key, 0) < 0, context.getNowMs());
     }
     return outcomes;
   }

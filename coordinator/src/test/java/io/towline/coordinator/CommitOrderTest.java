@@ -128,4 +128,18 @@ class CommitOrderTest {
 
     assertThat(response).isCompletedExceptionally();
   }
+
+  @Test
+  void refusesALoweringCommitOnAnyConnectionOfAPool() {
+    List<Committer> pool =
+        List.of(
+            new Committer(SenderConnection.NO_CORRELATION_ID),
+            new Committer(SenderConnection.NO_CORRELATION_ID));
+    for (int offset = 0; offset < 7; offset++) {
+      var _ = pool.get(offset % 2).commitOffset(0, offset);
+      harness.advance(1001);
+    }
+
+    assertThat(pool.getLast().commitOffset(0, 5)).isCompletedExceptionally();
+  }
 }

@@ -188,7 +188,7 @@ record CommitHandlers(
     // there. So neither an open connection nor a repetition proves anything.
     if (!origin.isRetried()
         && exchange.version() < LOADING_ERROR_VERSION
-        && order.precedesElection(exchange.connection().getOpenTimeMs())
+        && order.precedesElection(origin)
         && lowersOffset.getAsBoolean()) {
       exchange.connection().close();
       return RequestOrder.Verdict.REFUSE;

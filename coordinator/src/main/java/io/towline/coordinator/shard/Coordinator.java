@@ -11,7 +11,6 @@ import io.towline.protocol.MalformedInputException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -176,7 +175,7 @@ public class Coordinator<S extends Shard> {
       Function<S, CompletableFuture<T>> operation) {
     var response = new CompletableFuture<T>();
     environment.execute(
-        () -> checkOrder(key, origin, check, operation, response, OptionalLong.empty()));
+        () -> checkOrder(key, origin, check, operation, response, /* wasHeld= */ false));
     return response;
   }
 
@@ -186,8 +185,8 @@ public class Coordinator<S extends Shard> {
       BiFunction<S, RequestOrder, RequestOrder.Verdict> check,
       Function<S, CompletableFuture<T>> operation,
       CompletableFuture<T> response,
-      OptionalLong holdStartMs) {
-    if (holdStartMs.isPresent() && !origin.connection().isOpen()) {
+      boolean wasHeld) {
+    if (wasHeld && !origin.connection().isOpen()) {
       response.completeExceptionally(new ApiException(ErrorCode.NOT_COORDINATOR));
       return;
     }
@@ -203,13 +202,13 @@ public class Coordinator<S extends Shard> {
           response.completeExceptionally(
               new ApiException(origin.connection().refuseRequest(origin.api(), nowMs)));
       case HOLD -> {
-        if (holdStartMs.isEmpty()) {
+        if (!wasHeld) {
           environment.schedule(
               HOLD_MS,
-              () -> checkOrder(key, origin, check, operation, response, OptionalLong.of(nowMs)));
+              () -> checkOrder(key, origin, check, operation, response, /* wasHeld= */ true));
         } else {
-          origin.connection().confirmClient(holdStartMs.getAsLong());
-          checkOrder(key, origin, check, operation, response, OptionalLong.empty());
+          origin.connection().confirmClient(nowMs);
+          checkOrder(key, origin, check, operation, response, /* wasHeld= */ false);
         }
       }
     }

@@ -77,7 +77,7 @@ public final class RequestOrder {
     }
     boolean mayHaveRetried =
         latestMs != null || Math.max(electionTimeMs, evictedSendTimeMs) > Long.MIN_VALUE;
-    if (precedesElection(minSendTimeMs)
+    if (precedesElection(origin)
         || (latestMs == null && minSendTimeMs < evictedSendTimeMs)
         || (mayHaveRetried && origin.mayPrecedeAccept && !origin.connection.isConfirmed())) {
       return origin.isRetried ? Verdict.REFUSE : Verdict.HOLD;
@@ -90,9 +90,9 @@ public final class RequestOrder {
     return Verdict.ADMIT;
   }
 
-  /** Returns whether another coordinator may have served requests since {@code timeMs}. */
-  public boolean precedesElection(long timeMs) {
-    return timeMs < electionTimeMs;
+  /** Returns whether another coordinator may have served a retry of the request. */
+  public boolean precedesElection(Origin origin) {
+    return origin.connection.recordRequest(origin.api) < electionTimeMs;
   }
 
   /** Checks an OffsetCommit, given how each of its offsets compares with the stored one. */
@@ -123,7 +123,7 @@ public final class RequestOrder {
         return Verdict.HOLD;
       }
     }
-    if (precedesElection(minSendTimeMs)) {
+    if (precedesElection(origin)) {
       return (lowersOffset && origin.isRetried) ? Verdict.REFUSE : hold;
     }
     // After a refusal, the client's next connection would be as uncertain as this one.
@@ -140,22 +140,25 @@ public final class RequestOrder {
   }
 
   /** Records the OffsetCommit that has stored the offset of {@code key}. */
-  public void recordCommit(Origin origin, OffsetKey key, boolean hasLoweredOffset) {
+  public void recordCommit(Origin origin, OffsetKey key, boolean hasLoweredOffset, long nowMs) {
     long minSendTimeMs = origin.connection.recordRequest(origin.api);
+    int firstCorrelationId = origin.connection.getFirstCorrelationId();
     LatestCommit previous = latestCommits.get(key);
-    // A commit that was admitted on an older connection does not make that one the latest.
-    if (previous == null
-        || !previous.sender.equals(origin.sender)
-        || previous.minSendTimeMs <= minSendTimeMs) {
-      long rewindSendTimeMs = previous == null ? Long.MIN_VALUE : previous.rewindSendTimeMs;
-      latestCommits.put(
-          key,
-          new LatestCommit(
-              origin.sender,
-              minSendTimeMs,
-              origin.connection.getFirstCorrelationId(),
-              hasLoweredOffset ? minSendTimeMs : rewindSendTimeMs));
+    if (previous != null
+        && previous.sender.equals(origin.sender)
+        && previous.minSendTimeMs > minSendTimeMs) {
+      // The sender uses several connections, so this commit may have overtaken one on any of them.
+      minSendTimeMs = nowMs;
+      firstCorrelationId = Math.max(firstCorrelationId, previous.firstCorrelationId);
     }
+    long rewindSendTimeMs = previous == null ? Long.MIN_VALUE : previous.rewindSendTimeMs;
+    latestCommits.put(
+        key,
+        new LatestCommit(
+            origin.sender,
+            minSendTimeMs,
+            firstCorrelationId,
+            hasLoweredOffset ? minSendTimeMs : rewindSendTimeMs));
   }
 
   /**
