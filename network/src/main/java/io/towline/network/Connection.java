@@ -42,6 +42,12 @@ public interface Connection {
    */
   void setNextRequestListener(Runnable listener);
 
+  /**
+   * Keeps reading behind the current request, so that the client's FIN can arrive. If too many
+   * requests wait for that, it stops and runs {@code listener}. Call it from a handler.
+   */
+  default void readAhead(Runnable listener) {}
+
   /** Stops reading requests for {@code durationMs}, to enforce a quota. Thread-safe. */
   void throttle(int durationMs);
 

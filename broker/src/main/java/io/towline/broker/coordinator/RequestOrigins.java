@@ -94,7 +94,7 @@ public final class RequestOrigins {
         && handshake.software == Software.LIBRDKAFKA
         && exchange.api() == ApiKey.OFFSET_COMMIT) {
       // It allows a million requests in flight.
-      connection.setNextRequestListener(senderConnection::recordPipelining);
+      connection.readAhead(senderConnection::recordPipelining);
     }
     return new RequestOrder.Origin(
         sender,

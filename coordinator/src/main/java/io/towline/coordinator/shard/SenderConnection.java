@@ -41,7 +41,7 @@ public final class SenderConnection {
     this.closer = closer;
   }
 
-  /** Records that a request has arrived while a commit was unanswered. */
+  /** Records that requests have stayed unread behind an unanswered commit. */
   public void recordPipelining() {
     hasPipelined = true;
   }

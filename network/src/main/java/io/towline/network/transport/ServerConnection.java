@@ -68,6 +68,8 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
   /** A broker copies a forwarded frame into the Envelope, the encoder and the socket's buffer. */
   private static final int FORWARDING_COPY_COUNT = 4;
 
+  private static final int MAX_READ_AHEAD_FRAMES = 1_000;
+
   private final EpollSocketChannel channel;
   private final Listener listener;
 
@@ -95,6 +97,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
   private int pauseCount;
 
   private @Nullable Runnable nextRequestListener;
+  private @Nullable Runnable backlogListener;
 
   ServerConnection(EpollSocketChannel channel, Listener listener) {
     this.channel = channel;
@@ -246,6 +249,11 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
   }
 
   @Override
+  public void readAhead(Runnable overflowListener) {
+    backlogListener = overflowListener;
+  }
+
+  @Override
   public void throttle(int durationMs) {
     if (!eventLoop().inEventLoop()) {
       execute(() -> throttle(durationMs));
@@ -386,6 +394,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
         requestListener.run();
       }
       while (!waitingFrames.isEmpty() && canDispatch(waitingFrames.getFirst()) && continueTurn()) {
+        backlogListener = null;
         nextRequestListener = null;
         dispatchFrame(waitingFrames.removeFirst());
       }
@@ -396,8 +405,13 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
       turnRequestCount = isReading ? turnRequestCount : 0;
     }
 
+    if (backlogListener != null && waitingFrames.size() >= MAX_READ_AHEAD_FRAMES) {
+      backlogListener.run();
+      backlogListener = null;
+    }
+    boolean isReadingAhead = backlogListener != null && hasUnansweredRequests();
     // Netty closes a channel that resumes reading after the end of its input.
-    boolean shouldRead = waitingFrames.isEmpty() && !isInputClosed;
+    boolean shouldRead = (waitingFrames.isEmpty() || isReadingAhead) && !isInputClosed;
     if (isInputClosed && !hasOneWayRequests()) {
       close();
     } else if (channel.config().isAutoRead() != shouldRead) {
