@@ -4,7 +4,8 @@
 - **Symptom:** after one KIP-848 member had joined and left, the classic members' range assignor stayed ignored, and DescribeGroups reported
   the group as dead.
 - **Cause:** only an empty group was converted.
-- **Fix:** a classic heartbeat converts a group whose members are all classic and in one generation. Its record has no leader, so it
+- **Fix:** a classic heartbeat converts a group whose members are all classic and have reached its
+  latest target, which shows that none is down. Its record has no leader, so it
   rebalances, also after a failover.
 - **Test:** `GroupConversionTest.returnsToTheClassicProtocolAfterTheLastConsumerMemberLeaves`.
 - **Cost:** one classic rebalance, as on stock.

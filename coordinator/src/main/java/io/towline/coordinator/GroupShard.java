@@ -6,7 +6,6 @@ import io.towline.coordinator.consumer.ClassicConversion;
 import io.towline.coordinator.consumer.ConsumerGroup;
 import io.towline.coordinator.consumer.ConsumerGroupLoader;
 import io.towline.coordinator.consumer.ConsumerHeartbeats;
-import io.towline.coordinator.record.ClassicGroupValue;
 import io.towline.coordinator.record.LatestRecords;
 import io.towline.coordinator.record.OffsetKey;
 import io.towline.coordinator.record.RecordType;
@@ -421,9 +420,10 @@ public final class GroupShard implements Shard {
 
   /** Converts {@code consumer} if its last KIP-848 member is gone. */
   private void convertToClassicGroup(String groupId, ConsumerGroup consumer) {
-    ClassicGroupValue value = ClassicConversion.convertGroup(consumer);
-    if (value != null) {
-      var classic = new ClassicGroup(context, groupId, value);
+    ClassicConversion.Result result = ClassicConversion.convertGroup(consumer);
+    if (result != null) {
+      var classic = new ClassicGroup(context, groupId, result.value());
+      result.protocolsByMemberId().forEach(classic::setProtocols);
       groups.put(groupId, classic);
       classic.persistGroup();
     }

@@ -2,6 +2,7 @@ package io.towline.coordinator;
 
 import static io.towline.coordinator.CoordinatorHarness.GROUP;
 import static io.towline.coordinator.CoordinatorHarness.TOPIC;
+import static io.towline.coordinator.CoordinatorHarness.getError;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.coordinator.record.ConsumerAssignment;
@@ -29,6 +30,7 @@ class GroupConversionTest {
   private static final int TIMEOUT_MS = 30_000;
 
   private final CoordinatorHarness harness = new CoordinatorHarness();
+  private List<String> protocolNames = List.of("range", "sticky");
 
   @Test
   void admitsADynamicClassicMemberOnlyWithItsMemberId() {
@@ -75,7 +77,8 @@ class GroupConversionTest {
 
   @Test
   void returnsToTheClassicProtocolAfterTheLastConsumerMemberLeaves() {
-    JoinGroupResponse classic = leaveOnlyAClassicMember();
+    JoinGroupResponse classic =
+        joinGroup(3, leaveOnlyAClassicMember().memberId(), null).resultNow();
 
     assertThat(sendClassicHeartbeat(classic)).isCompletedWithValue(ErrorCode.REBALANCE_IN_PROGRESS);
 
@@ -95,6 +98,31 @@ class GroupConversionTest {
     harness.isBelowMinIsr = true;
 
     assertThat(sendClassicHeartbeat(classic)).isCompletedWithValue(ErrorCode.NONE);
+  }
+
+  @Test
+  void staysAConsumerGroupWhileAClassicMemberIsDown() {
+    assertThat(sendConsumerHeartbeat(0, null)).isCompleted();
+    String liveId = joinGroup(3, "", null).resultNow().memberId();
+    assertThat(joinGroup(3, "", "down")).isCompleted();
+    JoinGroupResponse live = joinGroup(3, liveId, null).resultNow();
+    assertThat(sendConsumerHeartbeat(-1, null)).isCompleted();
+
+    assertThat(sendClassicHeartbeat(live)).isCompleted();
+
+    assertThat(joinGroup(3, liveId, null)).isCompleted();
+    assertThat(sendConsumerHeartbeat(0, null)).isCompleted();
+  }
+
+  @Test
+  void keepsAllProtocolsOfAMemberInTheConversionToClassic() {
+    JoinGroupResponse classic =
+        joinGroup(3, leaveOnlyAClassicMember().memberId(), null).resultNow();
+    assertThat(sendClassicHeartbeat(classic)).isCompleted();
+
+    protocolNames = List.of("sticky");
+
+    assertThat(getError(joinGroup(3, "", null))).isEqualTo(ErrorCode.NONE);
   }
 
   private JoinGroupResponse leaveOnlyAClassicMember() {
@@ -161,7 +189,9 @@ class GroupConversionTest {
             memberId,
             instanceId,
             "consumer",
-            List.of(new JoinGroupRequest.Protocol("range", subscription)),
+            protocolNames.stream()
+                .map(name -> new JoinGroupRequest.Protocol(name, subscription))
+                .toList(),
             null);
     return harness.runDeferred(
         shard -> shard.join(request, CoordinatorHarness.createClient(version)));

@@ -170,6 +170,10 @@ public final class ClassicGroup implements Group {
     evictMember(members.requireLeaving(identity), "left");
   }
 
+  public void setProtocols(String memberId, List<JoinGroupRequest.Protocol> protocols) {
+    members.require(memberId, null).setProtocols(protocols);
+  }
+
   /** Removes the static member with {@code instanceId}, if there is one. */
   public void fenceInstance(@Nullable String instanceId) {
     ClassicMember member = members.findStatic(instanceId);

@@ -126,6 +126,10 @@ final class ClassicMember implements MemberIndex.Member {
         + GroupMemory.estimateBytes(protocols);
   }
 
+  void setProtocols(List<Protocol> protocols) {
+    this.protocols = protocols;
+  }
+
   boolean isJoining() {
     return join != null;
   }

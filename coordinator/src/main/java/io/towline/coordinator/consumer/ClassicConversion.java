@@ -5,8 +5,10 @@ import io.towline.coordinator.record.ConsumerProtocol;
 import io.towline.coordinator.record.MemberValue;
 import io.towline.protocol.message.group.JoinGroupRequest;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,20 +16,24 @@ import org.jspecify.annotations.Nullable;
  * assignor applies.
  */
 public final class ClassicConversion {
+  /** The record has only one protocol of each member, and {@code protocolsByMemberId} all. */
+  public record Result(
+      ClassicGroupValue value, Map<String, List<JoinGroupRequest.Protocol>> protocolsByMemberId) {}
+
   private ClassicConversion() {}
 
   /**
    * Deletes {@code group} and returns its classic form. Returns null, and changes nothing, unless
    * all members have one generation and a common protocol.
    */
-  public static @Nullable ClassicGroupValue convertGroup(ConsumerGroup group) {
-    if (!group.hasUncheckedChange || group.isEmpty()) {
+  public static @Nullable Result convertGroup(ConsumerGroup group) {
+    if (!group.hasUncheckedChange || group.isEmpty() || group.isAssigning()) {
       return null;
     }
     group.hasUncheckedChange = false;
     List<ConsumerMember> members = List.copyOf(group.members.getAll());
-    int generation = members.getFirst().assignment.getEpoch();
-    // A member of another generation would lose its partitions without a commit.
+    int generation = group.getTargetEpoch();
+    // A member of an older generation may be down, and a classic rebalance would wait for it.
     if (!members.stream()
         .allMatch(member -> member.isClassic() && member.assignment.getEpoch() == generation)) {
       return null;
@@ -46,7 +52,12 @@ public final class ClassicConversion {
                     .map(member -> convertMember(group, member, protocol.name()))
                     .toList());
         group.deleteWithMembers();
-        return value;
+        return new Result(
+            value,
+            members.stream()
+                .collect(
+                    Collectors.toMap(
+                        member -> member.id, member -> getClassic(member).protocols())));
       }
     }
     return null;
