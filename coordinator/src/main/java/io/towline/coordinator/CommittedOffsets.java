@@ -170,10 +170,11 @@ final class CommittedOffsets {
     var values = new LinkedHashMap<OffsetKey, OffsetValue>();
     List<ErrorCode> outcomes = createRecords(request, values::put);
     if (!values.isEmpty()) {
+      // Stock's compaction fails on a producer's batch without a sequence.
       RecordBatchBuilder builder =
           new RecordBatchBuilder()
               .setTransactional(true)
-              .setProducer(writer.producerId(), writer.producerEpoch(), RecordBatch.NO_SEQUENCE);
+              .setProducer(writer.producerId(), writer.producerEpoch(), 0);
       values.forEach((key, value) ->
           builder.append(
               value.commitTimestamp(),

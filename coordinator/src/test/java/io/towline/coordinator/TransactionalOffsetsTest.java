@@ -84,6 +84,13 @@ class TransactionalOffsetsTest {
   }
 
   @Test
+  void writesTheSequenceThatStocksCompactionNeeds() {
+    assertThat(writeOffset(7, 1)).isCompleted();
+
+    assertThat(harness.getBatches().getLast().baseSequence()).isZero();
+  }
+
+  @Test
   void deletesThePendingOffsetOfADeletedTopic() {
     assertThat(writeOffset(7, 1)).isCompleted();
 

@@ -3,6 +3,7 @@ package io.towline.broker.partition;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.metadata.Partition;
+import io.towline.metadata.TopicNames;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.cluster.AlterPartitionResponse;
@@ -88,8 +89,12 @@ public final class LeaderRole {
     requireMinIsr(request);
     long nowMs = broker.getScheduler().getNowMs();
     ProducerStates producers = getProducers();
-    producers.requireKnownSequences(batch, getLog(), broker.getDiskExecutor());
-    AppendResult result = producers.validateBatch(batch, replica.getPolicy().compression() != null);
+    AppendResult result = null;
+    // The group coordinator resends no batch, and starts each at sequence 0, as stock does.
+    if (!batch.isTransactional() || !replica.getTopic().equals(TopicNames.CONSUMER_OFFSETS)) {
+      producers.requireKnownSequences(batch, getLog(), broker.getDiskExecutor());
+      result = producers.validateBatch(batch, replica.getPolicy().compression() != null);
+    }
     if (result == null) {
       validateTransaction(batch, guard);
       if (producers.lacksPredecessor(batch)) {
