@@ -5,6 +5,7 @@
 - **Cause:** The quorum epoch derived from the backup alone. The leader epochs of two restores differ only by the seconds between them,
   which a broker took for a reassignment.
 - **Fix:** The quorum epoch derives from the clock too, also with `--keep-leaders` and after an earlier recovery (part of U-3).
-- **Test:** `RecoveryPlanTest`.
-- **Cost:** After a recovery the quorum epoch is in the millions.
+  At its start, a broker deletes no replica of a partition with such an epoch.
+- **Test:** `RecoveryPlanTest`, `ManualDirectoryChangesTest.keepsAnUnassignedReplicaAfterASecondRestoreOfOneBackup`.
+- **Cost:** After a recovery the quorum epoch is in the millions, and a replica that is moved while its broker is down becomes a stray.
 - **Same kind:** A wrong clock within the accepted range can still repeat epochs.

@@ -44,6 +44,12 @@ public final class LogDirectories {
    */
   private static final int MAX_REDUNDANT_EPOCH_GAP = 500;
 
+  /**
+   * That command derives epochs above this one from the clock, so two restores of one backup can be
+   * any gap apart.
+   */
+  private static final int MIN_CLOCK_EPOCH = 1_000_000;
+
   /** A copy of a directory under another topic name has the same {@code id}. */
   private record LogName(PartitionId id, String topic) {
     LogName(PartitionLog log) {
@@ -243,7 +249,8 @@ public final class LogDirectories {
         log.getOrigin() == LogOrigin.OWN
             && partition.hasLeader()
             && epochGap >= 0
-            && epochGap <= MAX_REDUNDANT_EPOCH_GAP;
+            && epochGap <= MAX_REDUNDANT_EPOCH_GAP
+            && (knownEpoch != EpochCache.NO_EPOCH || partition.leaderEpoch() < MIN_CLOCK_EPOCH);
     if (!isRedundant && log.getSizeBytes() > 0) {
       LOG.error("{} is assigned to other brokers, which may lack its records", replicaLog);
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.broker.directory.DataDirectory;
 import io.towline.metadata.DirectoryIds;
+import io.towline.protocol.metadata.PartitionRecordBuilder;
 import io.towline.protocol.metadata.RemoveTopicRecord;
 import io.towline.simulator.disk.MemoryDisk;
 import io.towline.storage.store.LogStore;
@@ -321,6 +322,32 @@ class ManualDirectoryChangesTest {
     stopBroker(true);
     assertThat(disk.exists(FIRST)).isFalse();
     assertThat(readStrayValues()).hasSize(hasLeader ? 0 : 4);
+  }
+
+  @Test
+  void keepsAnUnassignedReplicaAfterASecondRestoreOfOneBackup() throws IOException {
+    restorePartition(1, 30_000_000);
+    cluster.runFor(100);
+    cluster.writeAndCommit("e");
+    stopBroker(true);
+    restorePartition(2, 30_000_060);
+    cluster.start(1);
+    stopBroker(true);
+    assertThat(readStrayValues()).hasSize(5);
+  }
+
+  private void restorePartition(int brokerId, int epoch) {
+    cluster.applyRecord(
+        new PartitionRecordBuilder()
+            .setTopicId(cluster.buildChange().build().topicId())
+            .setPartitionId(0)
+            .setReplicas(new int[] {brokerId})
+            .setIsr(new int[] {brokerId})
+            .setLeader(brokerId)
+            .setLeaderEpoch(epoch)
+            .setPartitionEpoch(epoch)
+            .setDirectories(List.of(DirectoryIds.UNASSIGNED))
+            .build());
   }
 
   @Test
