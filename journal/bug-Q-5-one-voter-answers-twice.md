@@ -6,6 +6,8 @@
 - **Fix:** It does now, and counts for that node. An answer without a name, from stock or release 0.2.0, gives no log end; such a voter
   reports that in a pre-vote, which names it.
   A connection on which another node or cluster has answered is closed, so that its address is resolved again.
+  The name includes the directory id: with the node id alone, the former host of a replaced voter answered for its successor
+  (`DynamicRecoveryTest.formerHostOfAReplacedVoterDoesNotAnswerForItsSuccessor`).
 - **Test:** `VoterAddressTest.voterAtTwoAddressesCountsOnce`.
 - **Cost:** The answer uses three more fields of a Fetch error response.
 - **Same kind:** Q-18. An answer without a name still counts for the epoch of the voter whose address it has.

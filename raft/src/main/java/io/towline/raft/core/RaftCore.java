@@ -120,7 +120,9 @@ public final class RaftCore extends AbstractReplica {
       role = replica.getRole();
       recovery.poll();
       observerIdCheck.poll();
-      fetcher.poll();
+      if (!observerIdCheck.isFetchDelayed()) {
+        fetcher.poll();
+      }
       campaign.poll();
       leadership.updateHighWatermark();
       confirmation.poll(this::dispatchRequest);

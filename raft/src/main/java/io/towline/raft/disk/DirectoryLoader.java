@@ -10,6 +10,7 @@ import io.towline.raft.LogPosition;
 import io.towline.raft.core.io.StoredState;
 import io.towline.raft.core.io.WitnessCheck;
 import io.towline.raft.core.log.VoterRecords;
+import io.towline.raft.core.model.LogMark;
 import io.towline.raft.core.model.LogTail;
 import io.towline.raft.core.model.LogView;
 import io.towline.raft.core.model.RaftConfig;
@@ -108,7 +109,8 @@ final class DirectoryLoader {
                 snapshotId),
             snapshotControlBatches,
             logControlBatches,
-            CommitPointFile.readOffset(disk, partitionDirectory, log),
+            LogMarkFiles.readOffset(disk, partitionDirectory, LogMark.COMMIT_POINT, log),
+            LogMarkFiles.readOffset(disk, partitionDirectory, LogMark.OWN_ADDITION, log),
             witness);
     advanceWitness(witness, stored.log().end());
     return new MetadataDirectory(disk, config, log, snapshots, witnesses, stored);

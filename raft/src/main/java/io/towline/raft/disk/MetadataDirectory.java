@@ -4,6 +4,7 @@ import io.towline.raft.LogPosition;
 import io.towline.raft.core.io.RaftStore;
 import io.towline.raft.core.io.StoredState;
 import io.towline.raft.core.model.ElectionState;
+import io.towline.raft.core.model.LogMark;
 import io.towline.raft.core.model.RaftConfig;
 import io.towline.raft.core.model.SnapshotFile;
 import io.towline.raft.core.model.VoterSet;
@@ -207,8 +208,8 @@ public final class MetadataDirectory implements RaftStore, Closeable {
   }
 
   @Override
-  public void writeCommitPoint(LogPosition position) throws IOException {
-    CommitPointFile.write(disk, config.getPartitionDirectory(), position);
+  public void writeMark(LogMark mark, LogPosition position) throws IOException {
+    LogMarkFiles.write(disk, config.getPartitionDirectory(), mark, position);
   }
 
   @Override

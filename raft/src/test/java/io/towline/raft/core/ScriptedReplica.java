@@ -92,6 +92,7 @@ public final class ScriptedReplica implements RaftEffects, RaftListener {
             bootstrapBatches,
             controlBatches,
             /* committedOffset= */ 0,
+            /* ownAdditionOffset= */ 0,
             new Witness(0, -1, LogPosition.ORIGIN, Witness.Status.CURRENT));
     core = new RaftCore(config, stored, this, this, new ObserverRegistry(), 0, 0, 0);
     // The snapshots are descriptions without content, so they must not be loaded.

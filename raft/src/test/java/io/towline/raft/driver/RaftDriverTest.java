@@ -36,6 +36,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RaftDriverTest {
@@ -224,8 +225,9 @@ class RaftDriverTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void brokerWithIdOfVoterCompletesNoMajority(boolean isDynamic) throws IOException {
+  @CsvSource({"false, false", "false, true", "true, false"})
+  void brokerWithIdOfVoterCompletesNoMajority(boolean isDynamic, boolean listsOtherVoters)
+      throws IOException {
     quorum.startControllers();
     quorum.commitValues("first");
     quorum.waitUntilAllHaveCommittedValues();
@@ -249,7 +251,9 @@ class RaftDriverTest {
             "listeners",
             "PLAINTEXT://127.0.0.1:0",
             "controller.quorum.voters",
-            "",
+            listsOtherVoters
+                ? "1@127.0.0.1:%d,2@127.0.0.1:%d".formatted(quorum.getPort(1), quorum.getPort(2))
+                : "",
             "controller.quorum.bootstrap.servers",
             "127.0.0.1:%d,127.0.0.1:%d".formatted(quorum.getPort(1), quorum.getPort(2))));
     quorum.start(3);

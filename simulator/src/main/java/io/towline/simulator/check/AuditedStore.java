@@ -4,6 +4,7 @@ import io.towline.protocol.record.RecordBatch;
 import io.towline.raft.LogPosition;
 import io.towline.raft.core.io.RaftStore;
 import io.towline.raft.core.model.ElectionState;
+import io.towline.raft.core.model.LogMark;
 import io.towline.raft.core.model.VoterSet;
 import io.towline.raft.core.model.Witness;
 import io.towline.simulator.engine.Machine;
@@ -91,8 +92,8 @@ public final class AuditedStore implements RaftStore {
   }
 
   @Override
-  public void writeCommitPoint(LogPosition position) throws IOException {
-    store.writeCommitPoint(position);
+  public void writeMark(LogMark mark, LogPosition position) throws IOException {
+    store.writeMark(mark, position);
   }
 
   @Override

@@ -104,6 +104,7 @@ public final class QuorumChecker {
         stored.snapshotControlBatches(),
         stored.logControlBatches(),
         stored.committedOffset(),
+        stored.ownAdditionOffset(),
         witness == null ? null : witness.withStatus(Witness.Status.UNVERIFIED));
   }
 

@@ -41,6 +41,7 @@ record DiskImage(ElectionState election, List<ByteBuffer> batches, @Nullable Wit
         List.of(),
         batches.stream().filter(batch -> RecordBatch.wrap(batch).isControl()).toList(),
         /* committedOffset= */ 0,
+        /* ownAdditionOffset= */ 0,
         witness);
   }
 }

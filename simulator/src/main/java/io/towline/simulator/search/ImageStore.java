@@ -4,6 +4,7 @@ import io.towline.protocol.record.RecordBatch;
 import io.towline.raft.LogPosition;
 import io.towline.raft.core.io.RaftStore;
 import io.towline.raft.core.model.ElectionState;
+import io.towline.raft.core.model.LogMark;
 import io.towline.raft.core.model.VoterSet;
 import io.towline.raft.core.model.Witness;
 import io.towline.simulator.check.SafetyViolation;
@@ -84,7 +85,7 @@ final class ImageStore implements RaftStore {
   }
 
   @Override
-  public void writeCommitPoint(LogPosition position) {
+  public void writeMark(LogMark mark, LogPosition position) {
     // A static voter writes it only before it halts.
     throw new SafetyViolation("Durable: a leader lacks the committed " + position);
   }

@@ -7,7 +7,9 @@ import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.message.quorum.AddRaftVoterResponse;
 import io.towline.protocol.message.quorum.EndQuorumEpochResponse;
 import io.towline.protocol.message.quorum.RemoveRaftVoterResponse;
+import io.towline.raft.disk.MetadataPaths;
 import io.towline.simulator.disk.MemoryDisk;
+import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -161,6 +163,77 @@ class DynamicRecoveryTest {
     quorum.cluster.getNode(3).start();
 
     quorum.commitRecord();
+  }
+
+  @Test
+  void additionCommitsUnderNoLeaderWhileHalfOfThePreviousVotersAreDown() {
+    ScriptedQuorum quorum = startQuorum(4, 1);
+    QuorumNode leader = quorum.getLeader();
+    long commitOffset = quorum.getCommitOffset();
+    quorum.getFollowers().subList(1, 3).forEach(QuorumNode::kill);
+
+    addVoter(quorum, 5);
+    quorum.runFor(ABSTENTION_MS);
+    leader.kill();
+    quorum.runFor(1000);
+    leader.start();
+    quorum.runFor(ABSTENTION_MS);
+
+    assertThat(quorum.getCommitOffset()).isEqualTo(commitOffset);
+    quorum.cluster.startAll();
+    quorum.waitForConvergence();
+  }
+
+  @Test
+  void addedVoterCompletesAMajorityThatHasNotLearnedOfTheCommit() {
+    ScriptedQuorum quorum = startQuorum(2, 1);
+    QuorumNode leader = quorum.getLeader();
+    long commitOffset = quorum.getCommitOffset();
+    quorum.network.block(message ->
+        message.sourceId() == leader.getId()
+            && message.body() instanceof FetchResponse response
+            && response.responses().getFirst().partitions().getFirst().highWatermark()
+                > commitOffset);
+    assertThat(addVoter(quorum, 3).errorCode()).isZero();
+
+    leader.kill();
+
+    quorum.commitRecord();
+  }
+
+  @Test
+  void formerHostOfAReplacedVoterDoesNotAnswerForItsSuccessor() {
+    ScriptedQuorum quorum = startQuorum(3, 0);
+    QuorumNode replaced = quorum.cluster.getNode(3);
+    quorum.cluster.getNodes().forEach(QuorumNode::losePower);
+
+    // The node has the voter's id, but neither its address nor its directory id.
+    replaced.reformat(true);
+    replaced.changeAddress();
+    quorum.cluster.startAll();
+    quorum.runFor(ABSTENTION_MS);
+
+    assertThat(quorum.cluster.getNode(1).getView().recoveryStatus())
+        .contains("epochs of voters [3]");
+  }
+
+  @Test
+  void twoVotersOnDisksOfAnEarlierReleaseWaitForAThirdController() {
+    ScriptedQuorum quorum = startQuorum(2, 1);
+    quorum.cluster.getNodes().forEach(QuorumNode::losePower);
+    Path commitPoint =
+        MetadataPaths.getPartitionDirectory(QuorumNode.METADATA_DIRECTORY)
+            .resolve("towline-commit-point");
+
+    for (QuorumNode voter : quorum.cluster.getNodes().subList(0, 2)) {
+      voter.changeDisk("delete the commit point", disk -> disk.delete(commitPoint));
+      voter.start();
+    }
+    quorum.runFor(ABSTENTION_MS);
+
+    assertThat(quorum.cluster.findLeader()).isNull();
+    quorum.cluster.startAll();
+    quorum.waitForConvergence();
   }
 
   @Test

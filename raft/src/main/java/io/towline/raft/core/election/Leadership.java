@@ -111,7 +111,7 @@ public final class Leadership {
   public void updateHighWatermark() {
     if (replica.getRole() instanceof Leader leader) {
       leader.setVoterSet(context.getVoterSet(), context.clock().getNowMs());
-      leader.updateHighWatermark(log.getDurableOffset(), findUncountedVoterId());
+      leader.updateHighWatermark(log.getDurableOffset(), log.findUncountedVoterId());
       log.advanceHighWatermark(leader.getHighWatermark());
     }
   }
@@ -126,7 +126,7 @@ public final class Leadership {
     Leader.Handover handover = leader.getHandover();
     int checkQuorumMs = timeouts.fetchMs() * 3 / 2;
     // A leader that cannot commit resigns once. Its successor accepts no writes until it can.
-    int uncountedId = leader.getHighWatermark() < 0 ? -1 : findUncountedVoterId();
+    int uncountedId = leader.getHighWatermark() < 0 ? -1 : log.findUncountedVoterId();
     long contactMs = leader.getMajorityContactMs(context.clock().getNowMs(), uncountedId);
     if (context.clock().hasExpired(contactMs + checkQuorumMs)) {
       replica.resign(leader, -1, "no Fetch from a majority for " + checkQuorumMs + " ms");
@@ -137,10 +137,6 @@ public final class Leadership {
         announceWhenDue(voter);
       }
     }
-  }
-
-  private int findUncountedVoterId() {
-    return log.isVoterSetCommitted() ? -1 : log.getVoterHistory().findUnconfirmedVoterId();
   }
 
   private boolean isHandoverDue(Leader leader, Leader.Handover handover) {

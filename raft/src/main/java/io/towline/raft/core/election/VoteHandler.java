@@ -118,6 +118,9 @@ public final class VoteHandler {
     }
     var candidateEnd = new LogPosition(vote.lastOffset(), vote.lastOffsetEpoch());
     int comparison = candidateEnd.compareTo(context.log().getEnd());
+    if (comparison == 0 && context.log().findUncountedVoterId() >= 0) {
+      comparison = -1;
+    }
     return vote.preVote()
         ? decidePreVote(vote.replicaId(), comparison)
         : decideVote(new ReplicaKey(vote.replicaId(), vote.replicaDirectoryId()), comparison);

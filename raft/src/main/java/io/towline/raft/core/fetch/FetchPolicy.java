@@ -168,7 +168,7 @@ public final class FetchPolicy {
     ErrorCode reported = isRecovering ? ErrorCode.BROKER_NOT_AVAILABLE : error;
     FetchResponse response = assembleResponse(view, call, reported, Records.EMPTY, null, null);
     return new FetchDecision.Reply(
-        ProbeAnswer.describeSender(response, config.localId(), view, call.listenerName()), false);
+        ProbeAnswer.describeSender(response, config.localKey(), view, call.listenerName()), false);
   }
 
   /** Returns the snapshot id or divergence that the sender needs, or null if it needs records. */

@@ -2,6 +2,7 @@ package io.towline.raft.core.io;
 
 import io.towline.raft.LogPosition;
 import io.towline.raft.core.model.ElectionState;
+import io.towline.raft.core.model.LogMark;
 import io.towline.raft.core.model.VoterSet;
 import io.towline.raft.core.model.Witness;
 import java.nio.ByteBuffer;
@@ -20,8 +21,8 @@ public sealed interface DiskTask {
 
   record InstallSnapshot(LogPosition id) implements DiskTask {}
 
-  /** Syncs the log, and stores that it is committed up to {@code position}. */
-  record WriteCommitPoint(LogPosition position) implements DiskTask {}
+  /** Syncs the log, and stores {@code position} as {@code mark}. */
+  record WriteMark(LogMark mark, LogPosition position) implements DiskTask {}
 
   record SetWitnessStatus(Witness.Status status) implements DiskTask {}
 

@@ -2,6 +2,7 @@ package io.towline.raft.core.io;
 
 import io.towline.raft.LogPosition;
 import io.towline.raft.core.model.ElectionState;
+import io.towline.raft.core.model.LogMark;
 import io.towline.raft.core.model.Witness;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -78,9 +79,9 @@ public final class DiskWorker {
           // epoch of the next append.
           updateWitness(witness.withLogEnd(id));
         }
-        case DiskTask.WriteCommitPoint(LogPosition position) -> {
+        case DiskTask.WriteMark(LogMark mark, LogPosition position) -> {
           store.syncLog();
-          store.writeCommitPoint(position);
+          store.writeMark(mark, position);
         }
         case DiskTask.SetWitnessStatus(Witness.Status status) -> {
           syncLog();

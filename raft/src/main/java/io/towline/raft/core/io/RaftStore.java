@@ -2,6 +2,7 @@ package io.towline.raft.core.io;
 
 import io.towline.raft.LogPosition;
 import io.towline.raft.core.model.ElectionState;
+import io.towline.raft.core.model.LogMark;
 import io.towline.raft.core.model.VoterSet;
 import io.towline.raft.core.model.Witness;
 import java.io.IOException;
@@ -47,8 +48,8 @@ public interface RaftStore {
    */
   long applyRetention(long wallClockMs) throws IOException;
 
-  /** Durably replaces the source of {@link StoredState#committedOffset}. */
-  void writeCommitPoint(LogPosition position) throws IOException;
+  /** Durably replaces the position of {@code mark}. */
+  void writeMark(LogMark mark, LogPosition position) throws IOException;
 
   /** Replaces the witness, as durably as its location allows. */
   void writeWitness(Witness witness) throws IOException;

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *     snapshot; empty if there is none
  * @param logControlBatches the control batches after that snapshot, in order
  * @param committedOffset the end of the records that a previous run stored as committed, or 0
+ * @param ownAdditionOffset the offset of {@code LogMark.OWN_ADDITION}, or 0
  * @param witness null if it is missing or invalid, or if stock has run on the directory since it
  *     was written
  */
@@ -24,4 +25,5 @@ public record StoredState(
     List<ByteBuffer> snapshotControlBatches,
     List<ByteBuffer> logControlBatches,
     long committedOffset,
+    long ownAdditionOffset,
     @Nullable Witness witness) {}

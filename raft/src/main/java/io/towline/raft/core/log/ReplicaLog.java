@@ -5,6 +5,7 @@ import io.towline.protocol.record.RecordBatch;
 import io.towline.raft.LogPosition;
 import io.towline.raft.core.io.DiskTask;
 import io.towline.raft.core.io.StoredState;
+import io.towline.raft.core.model.LogMark;
 import io.towline.raft.core.model.LogTail;
 import io.towline.raft.core.model.LogView;
 import io.towline.raft.core.model.RaftConfig;
@@ -44,6 +45,7 @@ public final class ReplicaLog {
   private VoterHistory voterHistory;
   private long highWatermark = -1;
   private long storedCommittedOffset;
+  private long ownAdditionOffset;
   private long durableOffset;
   private int pendingWriteCount;
   private long nextExpiryMs;
@@ -60,6 +62,7 @@ public final class ReplicaLog {
     this.clock = clock;
     view = stored.log();
     storedCommittedOffset = stored.committedOffset();
+    ownAdditionOffset = stored.ownAdditionOffset();
     durableOffset = view.endOffset();
     voterHistory = readSnapshotVoters(stored.snapshotControlBatches());
     for (ByteBuffer buffer : stored.logControlBatches()) {
@@ -106,8 +109,27 @@ public final class ReplicaLog {
     return pendingWriteCount > 0;
   }
 
+  /**
+   * Returns whether a release after 0.2.0 has run on this log as a controller of a dynamic quorum.
+   */
+  public boolean hasCommitPoint() {
+    return storedCommittedOffset > 0;
+  }
+
   public boolean isVoterSetCommitted() {
     return voterHistory.offset() < getKnownCommittedOffset();
+  }
+
+  /**
+   * Returns the voter that this node has added to an even number and has not seen commit, or -1.
+   * Half of the previous voters are a majority with it, so a commit could be unknown to the other
+   * half. This node therefore does not count that voter, and votes for no equal log. Any other
+   * leader is elected by that half without this node, so more than half have the record.
+   */
+  public int findUncountedVoterId() {
+    return voterHistory.offset() + 1 == ownAdditionOffset && !isVoterSetCommitted()
+        ? voterHistory.findUnconfirmedVoterId()
+        : -1;
   }
 
   public void advanceHighWatermark(long offset) {
@@ -116,9 +138,10 @@ public final class ReplicaLog {
     long voterSetEndOffset = voterHistory.offset() + 1;
     if (config.canVote()
         && voterSetEndOffset <= highWatermark
-        && voterSetEndOffset > Math.max(storedCommittedOffset, getSnapshotEndOffset())) {
+        && voterSetEndOffset > storedCommittedOffset) {
       storedCommittedOffset = voterSetEndOffset;
-      disk.submit(new DiskTask.WriteCommitPoint(view.getPositionAt(voterSetEndOffset)));
+      disk.submit(
+          new DiskTask.WriteMark(LogMark.COMMIT_POINT, view.getPositionAt(voterSetEndOffset)));
     }
   }
 
@@ -135,7 +158,7 @@ public final class ReplicaLog {
     }
     pendingWriteCount++;
     disk.write(
-        new DiskTask.WriteCommitPoint(view.getPositionAt(committedOffset)),
+        new DiskTask.WriteMark(LogMark.COMMIT_POINT, view.getPositionAt(committedOffset)),
         () -> {
           throw new IllegalStateException(
               "Cannot truncate committed records: truncationOffset=%d < committedOffset=%d (leader's %s). The log is unchanged. See docs/recovery.md."
@@ -150,6 +173,10 @@ public final class ReplicaLog {
     batch.setBaseOffset(view.endOffset());
     batch.setLeaderEpoch(epoch);
     addBatch(batch);
+    if (voterHistory.offset() == batch.lastOffset() && voterHistory.findUnconfirmedVoterId() >= 0) {
+      ownAdditionOffset = batch.endOffset();
+      disk.submit(new DiskTask.WriteMark(LogMark.OWN_ADDITION, view.end()));
+    }
     write(new DiskTask.Append(batch.toBuffer(), view.end()));
   }
 

@@ -25,11 +25,7 @@ public record VoterHistory(
     return history;
   }
 
-  /**
-   * Returns the node that the latest record has added to an even number of voters, or -1. Half of
-   * those are a majority with it, so a commit could be unknown to the other half. The leader
-   * therefore does not count that node until the record has committed.
-   */
+  /** Returns the node that the latest record has added to an even number of voters, or -1. */
   public int findUnconfirmedVoterId() {
     if (previous == null
         || previous.kraftVersion == 0

@@ -21,6 +21,10 @@ public record VoterSet(List<Voter> voters) {
     return voters.stream().map(Voter::nodeId).toList();
   }
 
+  public List<ReplicaKey> listKeys() {
+    return voters.stream().map(Voter::key).toList();
+  }
+
   public int getMajoritySize() {
     return voters.size() / 2 + 1;
   }

@@ -1,5 +1,6 @@
 package io.towline.raft.core.recovery;
 
+import io.towline.raft.core.model.ReplicaKey;
 import io.towline.raft.core.recovery.Coverage.Evidence;
 import io.towline.raft.core.state.Follower;
 import io.towline.raft.core.state.Replica;
@@ -12,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the epoch floor from the epochs that the voters report after the recovery has begun. */
 final class EpochSurvey {
-  private record Answer(Evidence evidence, int epoch) {
-    static final Answer NONE = new Answer(Evidence.NO_ANSWER, 0);
+  private record Answer(Evidence evidence, int epoch, @Nullable ReplicaKey sender) {
+    static final Answer NONE = new Answer(Evidence.NO_ANSWER, 0, null);
   }
 
   private final ReplicaContext context;
@@ -122,11 +123,20 @@ final class EpochSurvey {
     }
 
     if (evidence.compareTo(getEvidence(voterId)) > 0) {
-      answers.put(voterId, new Answer(evidence, answer.hint().epoch()));
+      answers.put(
+          voterId,
+          new Answer(
+              evidence,
+              answer.hint().epoch(),
+              answer.senderId() < 0 ? null : answer.getSenderKey()));
     }
   }
 
   private Evidence getEvidence(int voterId) {
-    return answers.getOrDefault(voterId, Answer.NONE).evidence();
+    Answer answer = answers.getOrDefault(voterId, Answer.NONE);
+    // A later log may have shown that another directory has replaced the sender.
+    return answer.sender == null || scope.getAllVoters().contains(answer.sender)
+        ? answer.evidence
+        : Evidence.NO_ANSWER;
   }
 }

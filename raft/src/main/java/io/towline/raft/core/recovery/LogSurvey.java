@@ -6,6 +6,7 @@ import io.towline.protocol.message.quorum.VoteResponse;
 import io.towline.raft.LogPosition;
 import io.towline.raft.core.io.OutboundRequest;
 import io.towline.raft.core.model.Endpoint;
+import io.towline.raft.core.model.ReplicaKey;
 import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.model.VoterSet;
 import io.towline.raft.core.recovery.Coverage.Evidence;
@@ -47,7 +48,7 @@ final class LogSurvey {
   private final Coverage coverage;
   private final int epochFloor;
   private final SurveyScope scope;
-  private final List<List<Integer>> voterIdsBySet;
+  private final List<List<ReplicaKey>> voterKeysBySet;
   private final List<Integer> voterIds;
   private final long electionGraceEndMs;
   private final SmallQuorumCheck smallQuorumCheck;
@@ -78,7 +79,7 @@ final class LogSurvey {
     this.epochFloor = epochFloor;
     coverage = epochs.getCoverage();
     scope = epochs.getScope();
-    voterIdsBySet = listVoterIdsBySet();
+    voterKeysBySet = listVoterKeysBySet();
     voterIds = scope.getAllVoters().listIds();
     electionGraceEndMs = context.clock().getNowMs() + ELECTION_GRACE_MS;
     smallQuorumCheck = new SmallQuorumCheck(context, replica, scope, coverage);
@@ -99,7 +100,7 @@ final class LogSurvey {
 
   /** Returns whether the scope now has other voters than those that were surveyed. */
   boolean hasOtherVoters() {
-    return !listVoterIdsBySet().equals(voterIdsBySet);
+    return !listVoterKeysBySet().equals(voterKeysBySet);
   }
 
   /** Returns whether any later voter set must be known to one of the surveyed voters. */
@@ -137,7 +138,13 @@ final class LogSurvey {
   }
 
   void recordVoteRequest(VoteRequest.Partition vote) {
-    if (!voterIds.contains(vote.replicaId())) {
+    boolean isFromOtherLog =
+        vote.lastOffset() > 0
+            && !vote.replicaDirectoryId().equals(QuorumRequests.FORCED_LOG_DIRECTORY_ID)
+            && !scope
+                .getAllVoters()
+                .contains(new ReplicaKey(vote.replicaId(), vote.replicaDirectoryId()));
+    if (!voterIds.contains(vote.replicaId()) || isFromOtherLog) {
       return;
     }
     recordLogEndBound(vote.replicaId(), vote.replicaEpoch(), new Bound(getLogEnd(vote), false));
@@ -199,8 +206,8 @@ final class LogSurvey {
     preVotes.cancel();
   }
 
-  private List<List<Integer>> listVoterIdsBySet() {
-    return scope.listVoterSets().stream().map(VoterSet::listIds).toList();
+  private List<List<ReplicaKey>> listVoterKeysBySet() {
+    return scope.listVoterSets().stream().map(VoterSet::listKeys).toList();
   }
 
   /** Returns the nodes whose campaign shows a voter set that no surveyed log has. */

@@ -56,15 +56,7 @@ final class Prober {
       }
     }
     targets.forEach((targetId, endpoint) ->
-        probeNode(
-            targetId,
-            endpoint,
-            answer -> {
-              int senderId = answer.senderId() < 0 ? targetId : answer.senderId();
-              if (senderId >= 0 && senderId != context.config().localId()) {
-                onAnswer.accept(senderId, answer);
-              }
-            }));
+        probeNode(targetId, endpoint, answer -> attributeAnswer(targetId, answer, onAnswer)));
   }
 
   /** Sends a probe unless one is in flight or was answered within {@link #RETRY_INTERVAL_MS}. */
@@ -84,6 +76,20 @@ final class Prober {
 
   void cancel() {
     requests.cancel();
+  }
+
+  private void attributeAnswer(
+      int targetId, ProbeAnswer answer, BiConsumer<Integer, ProbeAnswer> onAnswer) {
+    int senderId = answer.senderId() < 0 ? targetId : answer.senderId();
+    if (senderId < 0 || senderId == context.config().localId()) {
+      return;
+    }
+    if (answer.senderId() < 0 || scope.getAllVoters().contains(answer.getSenderKey())) {
+      onAnswer.accept(senderId, answer);
+    } else if (senderId == targetId) {
+      // Another directory has replaced the voter's at its address, and knows none of its promises.
+      onAnswer.accept(senderId, answer.withoutHistory());
+    }
   }
 
   private void handleResponse(int nodeId, FetchResponse response, Consumer<ProbeAnswer> onAnswer) {

@@ -19,7 +19,7 @@ final class SmallQuorumCheck {
   private final Replica replica;
   private final Coverage coverage;
   private final Prober prober;
-  private final int voterCount;
+  private final int maxUnconfirmedCount;
   private final boolean isSmall;
 
   /** By request id, the bootstrap servers that have not confirmed the voter set. */
@@ -30,7 +30,9 @@ final class SmallQuorumCheck {
     this.replica = replica;
     this.coverage = coverage;
     prober = new Prober(context, replica, scope);
-    voterCount = scope.listVoterSets().getLast().size();
+    int voterCount = scope.listVoterSets().getLast().size();
+    // This node commits no addition to two voters without the other one, but stock and 0.2.0 did.
+    maxUnconfirmedCount = voterCount == 2 && context.log().hasCommitPoint() ? 1 : 0;
     isSmall =
         context.log().getVoterHistory().kraftVersion() > 0
             && voterCount <= 2
@@ -45,13 +47,13 @@ final class SmallQuorumCheck {
   }
 
   /**
-   * Fewer than {@code voterCount} unconfirmed servers cannot be half of a later quorum. The absence
-   * timeout gives a leader outside {@code bootstrapServers} time to send BeginQuorumEpoch.
+   * The absence timeout gives a leader outside {@code bootstrapServers} time to send
+   * BeginQuorumEpoch.
    */
   boolean hasPassed() {
     return !isSmall
         || (replica.isLogIntact()
-            && unconfirmedServers.size() < voterCount
+            && unconfirmedServers.size() <= maxUnconfirmedCount
             && coverage.hasAbsenceTimeoutExpired());
   }
 
@@ -60,7 +62,7 @@ final class SmallQuorumCheck {
     if (!replica.isLogIntact()) {
       return "waiting for a leader, because this node has lost data that may have added a voter; if no other controller can lead, run towline quorum recover";
     }
-    if (unconfirmedServers.size() < voterCount) {
+    if (unconfirmedServers.size() <= maxUnconfirmedCount) {
       return "waiting briefly for a leader outside the voters " + context.getVoterSet().listIds();
     }
     unconfirmedServers.forEach((requestId, server) ->

@@ -45,25 +45,25 @@ final class SurveyScope {
     return context.log().getVoterHistory().kraftVersion() > 0;
   }
 
-  /** Returns the local voter set, followed by that of the latest reported log if its ids differ. */
+  /**
+   * Returns the local voter set, followed by that of the latest reported log if its keys differ.
+   */
   List<VoterSet> listVoterSets() {
     VoterSet local = context.getVoterSet();
     return reports.values().stream()
         .max(Comparator.comparing(Report::logEnd))
         .filter(latest ->
             latest.logEnd.compareTo(context.log().getEnd()) > 0
-                && !latest.voterSet.listIds().equals(local.listIds()))
+                && !latest.voterSet.listKeys().equals(local.listKeys()))
         .map(latest -> List.of(local, latest.voterSet))
         .orElse(List.of(local));
   }
 
-  /** Returns the members of all {@link #listVoterSets}. */
+  /** Returns the members of all {@link #listVoterSets}, with the latest entry for each id. */
   VoterSet getAllVoters() {
     VoterSet all = context.getVoterSet();
     for (Voter voter : listVoterSets().getLast().voters()) {
-      if (all.find(voter.nodeId()) == null) {
-        all = all.with(voter);
-      }
+      all = all.with(voter);
     }
     return all;
   }

@@ -32,6 +32,8 @@ public final class ObserverIdCheck {
   /** Whether a leader has listed the local id among its voters; null until one has answered. */
   private @Nullable Boolean isListedByLeader;
 
+  private boolean hasRequestFailed;
+  private boolean isFetchDelayed;
   private int retryMs = MIN_RETRY_MS;
 
   public ObserverIdCheck(ReplicaContext context, Replica replica) {
@@ -40,20 +42,27 @@ public final class ObserverIdCheck {
     requests = context.createTracker(OutboundRequest.Lane.CONTROL);
   }
 
+  /** Returns whether a broker with a local voter list awaits its first DescribeQuorum. */
+  public boolean isFetchDelayed() {
+    return isFetchDelayed;
+  }
+
   /** Must run before each Fetch is built. */
   public void poll() {
     if (context.config().canVote()) {
       return;
     }
     VoterSet voterSet = context.getVoterSet();
+    boolean isStatic = context.log().getVoterHistory().kraftVersion() == 0;
     boolean hasVoterId =
-        voterSet.size() > 0
-            ? voterSet.contains(context.config().localKey())
-            : Objects.equals(isListedByLeader, true);
-    // The log of a static quorum does not name its voters. An empty log acknowledges nothing.
-    boolean isUnknown =
-        voterSet.size() == 0 && isListedByLeader == null && context.log().getEnd().endOffset() > 0;
-    replica.setAnonymous(hasVoterId || isUnknown);
+        voterSet.contains(context.config().localKey())
+            || (isStatic && Objects.equals(isListedByLeader, true));
+    // The log of a static quorum does not name its voters, and the local list may lack this node.
+    boolean isUnknown = isStatic && isListedByLeader == null;
+    // An empty log acknowledges nothing.
+    boolean mayCount = isUnknown && context.log().getEnd().endOffset() > 0;
+    replica.setAnonymous(hasVoterId || (mayCount && voterSet.size() == 0));
+    isFetchDelayed = mayCount && voterSet.size() > 0 && !hasRequestFailed;
     Follower follower = replica.findAvailableLeader();
     if (isUnknown && follower != null && requests.isReady(follower.getLeaderId())) {
       QuorumDescription.requestDescription(
@@ -72,6 +81,7 @@ public final class ObserverIdCheck {
 
   private void handleDescription(int leaderId, @Nullable QuorumDescription description) {
     if (description == null) {
+      hasRequestFailed = true;
       requests.delayNextRequest(leaderId, retryMs);
       retryMs = Math.min(2 * retryMs, MAX_RETRY_MS);
     } else {

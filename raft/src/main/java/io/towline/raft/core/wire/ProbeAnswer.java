@@ -1,10 +1,12 @@
 package io.towline.raft.core.wire;
 
 import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Uuid;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.raft.LogPosition;
 import io.towline.raft.core.model.Endpoint;
 import io.towline.raft.core.model.QuorumView;
+import io.towline.raft.core.model.ReplicaKey;
 import io.towline.raft.core.model.Voter;
 import io.towline.raft.core.model.VoterSet;
 import java.util.ArrayList;
@@ -16,14 +18,15 @@ import org.jspecify.annotations.Nullable;
  * uses the fields in which a Towline controller describes itself.
  *
  * @param senderId -1 from stock and from releases up to 0.2.0
+ * @param senderDirectoryId zero if {@code senderId} is -1
  * @param isEpochDurable whether the sender states that it has stored the epoch of {@code hint}
  * @param logEnd null if the sender's log is not intact, or if the sender does not describe it
  * @param voterSetHash the hash of the voter ids at {@code logEnd}, or -1
- * @param dynamicVoters the voters at {@code logEnd}, without directory ids; empty if they are
- *     static or not described
+ * @param dynamicVoters the voters at {@code logEnd}; empty if they are static or not described
  */
 public record ProbeAnswer(
     int senderId,
+    Uuid senderDirectoryId,
     LeaderHint hint,
     boolean isRecovering,
     boolean isEpochDurable,
@@ -43,20 +46,27 @@ public record ProbeAnswer(
     }
     FetchResponse.Partition partition = response.responses().getFirst().partitions().getFirst();
     FetchResponse.DivergingEpoch end = partition.divergingEpoch();
+    var voters = new ArrayList<Voter>();
+    for (FetchResponse.NodeEndpoint node : response.nodeEndpoints()) {
+      if (VOTER_RACK.equals(node.rack())) {
+        var key = new ReplicaKey(node.nodeId(), readDirectoryId(partition, voters.size() + 1));
+        voters.add(
+            new Voter(
+                key,
+                List.of(new Endpoint(listenerName, node.host(), node.port())),
+                (short) 0,
+                (short) 1));
+      }
+    }
     return new ProbeAnswer(
         readSenderId(partition),
+        readDirectoryId(partition, 0),
         hint,
         partition.errorCode() == ErrorCode.BROKER_NOT_AVAILABLE.code(),
         partition.highWatermark() == hint.epoch(),
         end.epoch() < 0 ? null : new LogPosition(end.endOffset(), end.epoch()),
         partition.lastStableOffset(),
-        new VoterSet(
-            response.nodeEndpoints().stream()
-                .filter(node -> VOTER_RACK.equals(node.rack()))
-                .map(node ->
-                    Voter.createStatic(
-                        node.nodeId(), new Endpoint(listenerName, node.host(), node.port())))
-                .toList()));
+        new VoterSet(voters));
   }
 
   /** Returns {@link #senderId}, which is -1 in the response to any other Fetch. */
@@ -66,25 +76,11 @@ public record ProbeAnswer(
 
   /** Returns the error {@code response} with the id of its sender and the state in {@code view}. */
   public static FetchResponse describeSender(
-      FetchResponse response, int senderId, QuorumView view, String listenerName) {
+      FetchResponse response, ReplicaKey sender, QuorumView view, String listenerName) {
     FetchResponse.Topic topic = response.responses().getFirst();
     FetchResponse.Partition partition = topic.partitions().getFirst();
-    var described =
-        new FetchResponse.Partition(
-            partition.partitionIndex(),
-            partition.errorCode(),
-            /* highWatermark= */ view.isEpochDurable() ? view.epoch() : -1,
-            /* lastStableOffset= */ view.canReportLog() ? hashVoterIds(view.voterSet()) : -1,
-            partition.logStartOffset(),
-            partition.abortedTransactions(),
-            /* preferredReadReplica= */ senderId,
-            partition.records(),
-            view.canReportLog()
-                ? new FetchResponse.DivergingEpoch(view.log().end().epoch(), view.log().endOffset())
-                : FetchResponse.DivergingEpoch.NONE,
-            partition.currentLeader(),
-            partition.snapshotId());
     var nodes = new ArrayList<>(response.nodeEndpoints());
+    var directoryIds = new ArrayList<>(List.of(sender.directoryId()));
     if (view.canReportLog() && view.voterHistory().kraftVersion() > 0) {
       for (Voter voter : view.voterSet().voters()) {
         Endpoint endpoint = Endpoint.find(voter.endpoints(), listenerName);
@@ -92,15 +88,42 @@ public record ProbeAnswer(
           nodes.add(
               new FetchResponse.NodeEndpoint(
                   voter.nodeId(), endpoint.host(), endpoint.port(), VOTER_RACK));
+          directoryIds.add(voter.key().directoryId());
         }
       }
     }
+    var described =
+        new FetchResponse.Partition(
+            partition.partitionIndex(),
+            partition.errorCode(),
+            /* highWatermark= */ view.isEpochDurable() ? view.epoch() : -1,
+            /* lastStableOffset= */ view.canReportLog() ? hashVoterIds(view.voterSet()) : -1,
+            partition.logStartOffset(),
+            directoryIds.stream()
+                .map(id -> new FetchResponse.AbortedTransaction(id.high(), id.low()))
+                .toList(),
+            /* preferredReadReplica= */ sender.nodeId(),
+            partition.records(),
+            view.canReportLog()
+                ? new FetchResponse.DivergingEpoch(view.log().end().epoch(), view.log().endOffset())
+                : FetchResponse.DivergingEpoch.NONE,
+            partition.currentLeader(),
+            partition.snapshotId());
     return new FetchResponse(
         response.throttleTimeMs(),
         response.errorCode(),
         response.sessionId(),
         List.of(new FetchResponse.Topic(topic.topic(), topic.topicId(), List.of(described))),
         nodes);
+  }
+
+  public ReplicaKey getSenderKey() {
+    return new ReplicaKey(senderId, senderDirectoryId);
+  }
+
+  /** Returns this answer as that of an unnamed node which has lost its log. */
+  public ProbeAnswer withoutHistory() {
+    return new ProbeAnswer(-1, Uuid.ZERO, hint, true, isEpochDurable, null, -1, VoterSet.EMPTY);
   }
 
   /** Returns whether the sender's log names the same node ids as {@code voterSet}. */
@@ -111,6 +134,16 @@ public record ProbeAnswer(
   /** Returns whether {@code dynamicVoters} has every voter of the sender's log. */
   public boolean listsVoters() {
     return dynamicVoters.size() > 0 && hasVoterIds(dynamicVoters);
+  }
+
+  /**
+   * {@code abortedTransactions} holds the directory id of the sender, and then those of the voters.
+   */
+  private static Uuid readDirectoryId(FetchResponse.Partition partition, int index) {
+    List<FetchResponse.AbortedTransaction> ids = partition.abortedTransactions();
+    return ids == null || index >= ids.size()
+        ? Uuid.ZERO
+        : new Uuid(ids.get(index).producerId(), ids.get(index).firstOffset());
   }
 
   private static long hashVoterIds(VoterSet voterSet) {

@@ -1,0 +1,10 @@
+package io.towline.raft.core.model;
+
+/** A position in the log about which a node knows something that the log does not show. */
+public enum LogMark {
+  /** The records up to it are committed. */
+  COMMIT_POINT,
+
+  /** The end of a voter's addition to an even number, which this node appended as the leader. */
+  OWN_ADDITION
+}

@@ -1,0 +1,59 @@
+package io.towline.raft.disk;
+
+import io.towline.raft.LogPosition;
+import io.towline.raft.core.model.LogMark;
+import io.towline.storage.disk.Disk;
+import io.towline.storage.log.Log;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads and writes one file for each {@link LogMark}. The file is in the log's directory and is
+ * deleted with it. Stock ignores it.
+ */
+final class LogMarkFiles {
+  private static final Logger LOG = LoggerFactory.getLogger(LogMarkFiles.class);
+
+  private static final Pattern CONTENT = Pattern.compile("(\\d{1,18}) (1?\\d{1,9})\n");
+
+  private LogMarkFiles() {}
+
+  /** Returns the stored end offset if {@code log} has or had that position, and otherwise 0. */
+  static long readOffset(Disk disk, Path partitionDirectory, LogMark mark, Log log)
+      throws IOException {
+    Path path = getPath(partitionDirectory, mark);
+    if (!disk.exists(path)) {
+      return 0;
+    }
+    Matcher matcher = CONTENT.matcher(new String(disk.readAll(path), StandardCharsets.US_ASCII));
+    if (!matcher.matches()) {
+      LOG.warn("Ignoring {}: expected an offset and an epoch", path);
+      return 0;
+    }
+    var position =
+        new LogPosition(Long.parseLong(matcher.group(1)), Integer.parseInt(matcher.group(2)));
+    return position.endOffset() < log.getStartOffset()
+            || MetadataDirectory.continuesSnapshot(log, position)
+        ? position.endOffset()
+        : 0;
+  }
+
+  static void write(Disk disk, Path partitionDirectory, LogMark mark, LogPosition position)
+      throws IOException {
+    String line = position.endOffset() + " " + position.epoch() + "\n";
+    disk.replace(getPath(partitionDirectory, mark), line.getBytes(StandardCharsets.US_ASCII));
+  }
+
+  private static Path getPath(Path partitionDirectory, LogMark mark) {
+    return partitionDirectory.resolve(
+        switch (mark) {
+          case COMMIT_POINT -> "towline-commit-point";
+          case OWN_ADDITION -> "towline-own-addition";
+        });
+  }
+}
