@@ -41,7 +41,6 @@ limit of docs/guarantees.md, the warnings and safety options of the other pages 
 | Tombstones expire | A consumer that lags by a day, which the topic's setting allows |
 | Strays take space | No loss |
 | A listing of over 60 s | A raised client timeout, or a client that retries one broker for that long |
-| Two undetected rollbacks among five voters | Four reboots, two rollbacks, two lagging voters and an absent one |
 | Two lost disks of a partition; a witness restored with its data | Two faults; a configured witness and two restored devices |
 | Retriable errors without a proof of leadership; all limits under Availability | Time only |
 

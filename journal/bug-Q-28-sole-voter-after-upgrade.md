@@ -1,0 +1,9 @@
+# Q-28: a sole voter waits for an absent bootstrap server after the upgrade from 0.1.0 (open)
+
+- **Found by:** an independent test of the operator's procedures.
+- **Symptom:** It had no leader until `towline quorum trust`, and `preflight` gave no warning.
+- **Cause:** Its witness is not trusted, so it equals the restored copy of Q-4.
+- **Fix:** The wait stays, with an upgrade step. `preflight` still does not report it.
+- **Test:** None.
+- **Cost:** None.
+- **Same kind:** A swap from stock.
