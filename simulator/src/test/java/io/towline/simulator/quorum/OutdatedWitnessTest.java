@@ -103,8 +103,8 @@ class OutdatedWitnessTest {
     quorum.runFor(100);
     moved.kill();
     MemoryDisk.Backup formerWitness = moved.createBackup(QuorumNode.WITNESS_DIRECTORY);
-    quorum.network.heal();
     quorum.commitRecord();
+    quorum.network.heal();
     moved.deleteWitness();
     moved.start();
     quorum.waitForConvergence();
