@@ -3,7 +3,8 @@
 - **Found by:** an independent test of replication
 - **Symptom:** Both eligible replicas returned, and the partition waited for the third.
 - **Cause:** Every ConfigRecord of the key cleared the ELR.
-- **Fix:** Only a change of the effective value does. The former members of a leaderless partition then still count as complete in a
+- **Fix:** Only a change of a topic's effective value does, unless a new default affects the ELRs of over 1,000 topics.
+  The former members of a leaderless partition then still count as complete in a
   comparison.
 - **Test:** `MinIsrChangeTest.unchangedMinimumKeepsTheElr`, `.formerElrOfALeaderlessPartitionSufficesForAComparison`
 - **Cost:** None.

@@ -8,5 +8,5 @@
   Otherwise the partition waits for an unclean election.
 - **Test:** `LogComparisonTest.restoredDivergedTailLosesToTwoCompleteReplicas`, `.waitsIfEitherOfTwoDivergedTailsMayBeCommitted`
 - **Cost:** An operator must choose if the logs diverge above every saved high watermark and neither tail is ruled out.
-  That happened in 6 of 4,000 simulated runs, some without a lost disk. The simulation's `DivergenceOperator` then sends the unclean election.
+  That happens in a few of 4,000 simulated runs, also without a lost disk. The simulation's `DivergenceOperator` then sends the unclean election.
 - **Same kind:** One replica could count twice: [R-28](bug-R-28-comparison-asks-other-broker.md).

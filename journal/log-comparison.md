@@ -65,6 +65,7 @@ uncommitted if
 - the other log has a record of the last leader's epoch, so that no later leader can have committed the tail; or
 - two complete replicas lack it.
 
+A tail is also ignored if the active controller saw its replica leave the ISR no later than the other log's last epoch.
 If neither tail is ruled out, the partition waits for an unclean election, which prefers a complete replica and then the later epoch. Syncing
 each replica's latest accepted leader epoch would decide these cases too, at the cost of a storage format and a sync in each election.
 

@@ -51,7 +51,7 @@ limit of docs/guarantees.md, the warnings and safety options of the other pages 
 | quorum.md, Limits: a rolled-back witness, half of the voters, a 3.9 candidate, a LeaderChange's epoch | That fault, a lagging voter and absent holders |
 | quorum.md: a quorum of one or two | That size, and a restored or damaged disk |
 | controller.md: a delayed registration | A stock node. It costs a restart |
-| replication.md: an automatically created topic keeps too few replicas | Creation before three brokers exist, a restart or a stock controller, and then a lost disk |
+| replication.md: an automatically created topic keeps too few replicas | Creation before three brokers exist, over 1,400 such topics or a stock controller, and then a lost disk |
 | replication.md: unread records are not checked | Damage on every replica |
 | storage.md: a transaction whose marker was in a deleted segment | One replica, and a deletion by hand |
 | slow-brokers.md: leases of a deposed controller | `acks=1` |

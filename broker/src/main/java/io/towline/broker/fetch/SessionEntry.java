@@ -164,6 +164,14 @@ final class SessionEntry implements ReplicaWatcher {
           followerId < 0
               ? current.startConsumerRead(position, request.isolationLevel() != 0, acceptsFollower)
               : current.startRead(followerId, position);
+      if (bounds.error() == ErrorCode.OFFSET_NOT_AVAILABLE) {
+        // The end can stay unknown for long, and kafkajs discards a whole response with an error.
+        // The response that opens a session must list every partition.
+        if (request.sessionEpoch() != 0 && request.maxWaitMs() > 0) {
+          return null;
+        }
+        bounds = ReadBounds.ofError(ErrorCode.NOT_LEADER_OR_FOLLOWER);
+      }
       if (acceptsFollower && !bounds.isRefusal()) {
         int preferredId =
             current.findPreferredReplica(

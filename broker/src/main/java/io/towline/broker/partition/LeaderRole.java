@@ -160,12 +160,17 @@ public final class LeaderRole {
         LogBounds.computeReadBounds(
                 replica.getReplicaLog(), position, leaderEpoch, /* isFollower= */ false)
             .applyIsolation(readsCommitted);
-    // A successor may have further records, and a predecessor may have acknowledged some.
-    boolean isEndUnknown =
-        leadership.isUnconfirmed || (!bounds.isRefusal() && !isHighWatermarkCurrent());
-    return isEndUnknown && position.fetchOffset() >= bounds.maxOffset()
-        ? ReadBounds.ofError(ErrorCode.NOT_LEADER_OR_FOLLOWER)
-        : bounds;
+    if (position.fetchOffset() < bounds.maxOffset()) {
+      return bounds;
+    }
+    if (leadership.isUnconfirmed) {
+      // A successor may have further records.
+      return ReadBounds.ofError(ErrorCode.NOT_LEADER_OR_FOLLOWER);
+    }
+    // A predecessor may have acknowledged records above the high watermark.
+    return bounds.isRefusal() || isHighWatermarkCurrent()
+        ? bounds
+        : ReadBounds.ofError(ErrorCode.OFFSET_NOT_AVAILABLE);
   }
 
   /** Records a fetch for which {@link #startRead} gives no refusal. */

@@ -212,9 +212,12 @@ final class Leadership {
     if (requiresAcknowledgedRecords(minIsrSize)) {
       long nowMs = broker.getScheduler().getNowMs();
       for (FollowerProgress follower : followers) {
-        if (!isInIsr(follower.brokerId)
-            && (mayBeInIsr(follower.brokerId)
-                || (nowMs - follower.caughtUpMs <= JOIN_WINDOW_MS && isEligible(follower)))) {
+        boolean isAwaited =
+            isInIsr(follower.brokerId)
+                ? isBeingRemoved()
+                : (proposal != null && proposal.contains(follower.brokerId))
+                    || (nowMs - follower.caughtUpMs <= JOIN_WINDOW_MS && isEligible(follower));
+        if (isAwaited) {
           offset = Math.min(offset, follower.endOffset);
         }
       }
@@ -307,8 +310,7 @@ final class Leadership {
     // A new leader's high watermark may be behind its predecessor's, but not its epoch's start.
     if (!canPropose(nowMs)
         || follower.endOffset < Math.max(highWatermark, epochStartOffset)
-        || (follower.endOffset < leaderAcknowledgedOffset
-            && requiresAcknowledgedRecords(minIsrSize))
+        || (requiresAcknowledgedRecords(minIsrSize) && lacksAcknowledgedRecords(follower))
         || !isEligible(follower)
         || isExcluded(follower.brokerId, minIsrSize, nowMs)
         || (follower.probe.isReturning()
@@ -361,9 +363,26 @@ final class Leadership {
    * another as soon as the follower has joined.
    */
   private boolean requiresAcknowledgedRecords(int minIsrSize) {
-    return isr.length < minIsrSize
-        || (reassigningState != null
-            && BrokerIds.contains(reassigningState.removingReplicas(), broker.getId()));
+    return isr.length < minIsrSize || isBeingRemoved();
+  }
+
+  private boolean isBeingRemoved() {
+    return reassigningState != null
+        && BrokerIds.contains(reassigningState.removingReplicas(), broker.getId());
+  }
+
+  /**
+   * Whether {@code joining}, or a member that may replace this leader, lacks an {@code acks=1}
+   * record.
+   */
+  private boolean lacksAcknowledgedRecords(FollowerProgress joining) {
+    for (FollowerProgress follower : followers) {
+      if (Math.max(0, follower.endOffset) < leaderAcknowledgedOffset
+          && (follower.equals(joining) || (isInIsr(follower.brokerId) && isBeingRemoved()))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean isExcluded(int brokerId, int minIsrSize, long nowMs) {

@@ -134,6 +134,9 @@ public final class LogComparisons {
     }
     PartitionComparison comparison = comparisons.computeIfAbsent(key, PartitionComparison::new);
     comparison.updateProbes(changes.getImage(), partition);
+    comparison
+        .getProbes()
+        .forEach(probe -> probe.lastIsrEpoch = elections.getLastIsrEpoch(key, probe.brokerId));
     int leader =
         comparison.findLeader(
             partition, elections.getCompleteReplicas(changes.getImage(), key, partition));

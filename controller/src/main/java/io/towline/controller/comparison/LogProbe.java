@@ -41,6 +41,9 @@ final class LogProbe {
 
   long startOffset;
 
+  /** An upper bound of the last leader epoch in which the replica was in the ISR. */
+  int lastIsrEpoch = Integer.MAX_VALUE;
+
   /** The highest epoch that the broker has not refused. */
   private int maxEpoch;
 

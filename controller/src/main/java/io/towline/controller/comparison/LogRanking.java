@@ -105,7 +105,9 @@ final class LogRanking {
       return Verdict.LACKS_RECORDS;
     }
     // Only a leader after the later log's last epoch can have committed the earlier one's tail.
+    // If the earlier one had left the ISR by then, that leader's members have the tail too.
     if (later.getEnd().epoch() == later.leaderEpoch - 1
+        || (!isComplete(earlier) && earlier.lastIsrEpoch <= later.getEnd().epoch())
         || isUncommitted(earlier, commonEndOffset)) {
       return Verdict.SUPERSEDES;
     }

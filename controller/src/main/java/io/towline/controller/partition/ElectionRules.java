@@ -22,6 +22,7 @@ public final class ElectionRules {
   private final LongAdder uncleanElectionCount = new LongAdder();
   private final LongAdder elrElectionCount = new LongAdder();
   private final UnverifiedReplicas unverifiedReplicas = new UnverifiedReplicas();
+  private final IsrDepartures departures = new IsrDepartures();
   private final Set<Integer> silentBrokerIds = new HashSet<>();
   private ToIntBiFunction<PartitionKey, MetadataView> latestLogFinder =
       (_, _) -> Partition.NO_LEADER;
@@ -76,6 +77,10 @@ public final class ElectionRules {
    */
   Set<Integer> getSilentBrokerIds() {
     return silentBrokerIds;
+  }
+
+  IsrDepartures getDepartures() {
+    return departures;
   }
 
   void countUncleanElection() {

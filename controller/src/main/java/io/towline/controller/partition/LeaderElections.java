@@ -147,6 +147,11 @@ public final class LeaderElections {
         .getCompleteReplicas(key, partition, image.features().isElrEnabled());
   }
 
+  /** Returns an upper bound of the last leader epoch in which {@code brokerId} was in the ISR. */
+  public int getLastIsrEpoch(PartitionKey key, int brokerId) {
+    return rules.getDepartures().getLastIsrEpoch(key, brokerId);
+  }
+
   /** Elects {@code brokerId}, whose log a comparison has shown to have every committed record. */
   public void electComparedReplica(ChangeSet changes, PartitionKey key, int brokerId) {
     Topic topic = requireNonNull(changes.getImage().getTopic(key.topicId()));
@@ -158,6 +163,7 @@ public final class LeaderElections {
   /** Drops the state that describes uncommitted records. */
   public void deactivate() {
     rules.getUnverifiedReplicas().clear();
+    rules.getDepartures().removeTopics(_ -> true);
     rules.getSilentBrokerIds().clear();
   }
 
@@ -201,6 +207,7 @@ public final class LeaderElections {
       MetadataView image = changes.getImage();
       if (candidates == null) {
         rules.getUnverifiedReplicas().removeTopics(topicId -> image.getTopic(topicId) == null);
+        rules.getDepartures().removeTopics(topicId -> image.getTopic(topicId) == null);
         candidates = image.getPartitions(condition).iterator();
       }
       for (int count = 0; count < MAX_PARTITIONS_PER_STEP && candidates.hasNext(); count++) {

@@ -18,6 +18,7 @@ import io.towline.protocol.metadata.FeatureLevelRecord;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 
@@ -27,6 +28,9 @@ import java.util.function.Predicate;
  */
 public final class MinIsrChanges {
   private static final String ALL_TOPICS = "";
+
+  /** Above this, one record clears every topic, so that the change fits one batch. */
+  private static final int MAX_CLEARED_TOPIC_COUNT = 1_000;
 
   private final ElectionRules rules;
   private final EffectiveConfigs configs;
@@ -65,7 +69,7 @@ public final class MinIsrChanges {
         topicNames.add(topicName);
       }
     }
-    topicNames.forEach(topicName -> clearEligibility(changes, topicName, /* isElrValid= */ true));
+    topicNames.forEach(topicName -> handleChange(changes, topicName));
   }
 
   /**
@@ -79,11 +83,11 @@ public final class MinIsrChanges {
             && wasEnabled != (record.featureLevel() > 0);
     // A ClearElrRecord is valid only while the feature is enabled.
     if (togglesElr && wasEnabled) {
-      clearEligibility(changes, ALL_TOPICS, /* isElrValid= */ true);
+      clearEligibility(changes, List.of(ALL_TOPICS), _ -> true, /* isElrValid= */ true);
     }
     changes.append(record);
     if (togglesElr && !wasEnabled) {
-      clearEligibility(changes, ALL_TOPICS, /* isElrValid= */ false);
+      clearEligibility(changes, List.of(ALL_TOPICS), _ -> true, /* isElrValid= */ false);
     }
   }
 
@@ -96,10 +100,39 @@ public final class MinIsrChanges {
     return configs.getTopicValue(image, topicName, TopicConfigs.MIN_INSYNC_REPLICAS);
   }
 
-  private void clearEligibility(ChangeSet changes, String topicName, boolean isElrValid) {
+  private void handleChange(ChangeSet changes, String topicName) {
     MetadataView image = changes.getImage();
     Topic topic = image.getTopic(topicName);
-    Predicate<Uuid> isAffected = topicId -> topic == null || topic.id().equals(topicId);
+    if (topic != null) {
+      clearEligibility(changes, List.of(topicName), topic.id()::equals, /* isElrValid= */ true);
+      return;
+    }
+    var affectedNames = new TreeSet<String>();
+    for (PartitionEntry entry : image.getPartitions(PartitionCondition.HAS_ELR)) {
+      if (usesDefault(image, entry.topic().id())) {
+        affectedNames.add(entry.topic().name());
+      }
+    }
+    boolean clearsAll = affectedNames.size() > MAX_CLEARED_TOPIC_COUNT;
+    clearEligibility(
+        changes,
+        clearsAll ? List.of(ALL_TOPICS) : List.copyOf(affectedNames),
+        topicId -> clearsAll || usesDefault(image, topicId),
+        /* isElrValid= */ true);
+  }
+
+  private static boolean usesDefault(MetadataView image, Uuid topicId) {
+    Topic topic = image.getTopic(topicId);
+    return topic == null
+        || !image
+            .configs()
+            .get(ConfigResource.ofTopic(topic.name()))
+            .containsKey(TopicConfigs.MIN_INSYNC_REPLICAS.name());
+  }
+
+  private void clearEligibility(
+      ChangeSet changes, List<String> topicNames, Predicate<Uuid> isAffected, boolean isElrValid) {
+    MetadataView image = changes.getImage();
     UnverifiedReplicas unverified = rules.getUnverifiedReplicas();
     // A leaderless partition commits nothing under any minimum, so its replicas stay complete.
     var completeIds = new HashMap<PartitionKey, int[]>();
@@ -110,7 +143,7 @@ public final class MinIsrChanges {
       }
     }
     unverified.removeTopics(isAffected);
-    changes.append(new ClearElrRecord(topicName));
+    topicNames.forEach(topicName -> changes.append(new ClearElrRecord(topicName)));
     completeIds.forEach((key, brokerIds) ->
         unverified.setBrokerIds(
             key, requireNonNull(image.getPartition(key.topicId(), key.index())), brokerIds));

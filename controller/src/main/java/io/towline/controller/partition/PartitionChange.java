@@ -184,6 +184,9 @@ final class PartitionChange {
             getChangedDirectories());
     if (!isEmpty(record)) {
       changes.append(record);
+      rules
+          .getDepartures()
+          .recordChange(new PartitionKey(topic.id(), index), current, replicas, isr);
       if (unverifiedIds.length > 0 || !rules.getUnverifiedReplicas().isEmpty()) {
         rules
             .getUnverifiedReplicas()

@@ -65,6 +65,7 @@ class MinIsrChangeTest {
     controller.killBrokers(3, 2, 1);
     setMinIsr(ConfigResource.CLUSTER_DEFAULT, 2);
     setMinIsr(TOPIC, 2);
+    setMinIsr(ConfigResource.CLUSTER_DEFAULT, 3);
 
     assertThat(controller.getPartition("a").elr()).containsExactlyInAnyOrder(1, 2);
   }

@@ -378,6 +378,17 @@ class LogComparisonTest {
     controller.startBrokers(brokerId);
   }
 
+  @Test
+  void tailOfAReplicaThatLeftTheIsrBeforeTheLaterEpochLoses() {
+    controller = createController(MetadataVersion.V4_0_IV3);
+    controller.killBrokers(1, 2, 3);
+    startBroker(1, 0, 100, 100);
+    startBroker(2, 0, 100, 101);
+    startBroker(3, 0, 100, 101);
+
+    assertThat(compareLogs()).isEqualTo(2);
+  }
+
   private void registerController(Uuid incarnationId) {
     var endpoint = new RegisteredEndpoint("CONTROLLER", "localhost", 9000, (short) 0);
     controller.call(

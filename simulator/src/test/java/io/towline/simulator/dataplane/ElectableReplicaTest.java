@@ -139,6 +139,59 @@ class ElectableReplicaTest {
     assertThat(cluster.fetchAsConsumer(2, 2).highWatermark()).isEqualTo(2);
   }
 
+  @Test
+  void pollAtAnUnknownEndWaitsWithoutAnError() {
+    cluster.writeAndCommit("a");
+    cluster.getBroker(2).isIsolated = true;
+    cluster.electLeader(2, 2, 3);
+    var request = Batches.buildFetch(cluster.getTopicId(), Batches.createPosition(0, 0));
+
+    assertThat(
+            cluster
+                .awaitResponse(
+                    cluster
+                        .getBroker(2)
+                        .fetch(request.setMaxWaitMs(10).build(), ScriptedBroker.CALLER))
+                .responses())
+        .isEmpty();
+
+    var poll =
+        cluster.getBroker(2).fetch(request.setMaxWaitMs(20_000).build(), ScriptedBroker.CALLER);
+    cluster.getBroker(2).isIsolated = false;
+    cluster.runFor(ScriptedCluster.MAX_LAG_MS);
+    assertThat(
+            Batches.readValues(
+                cluster.awaitResponse(poll).responses().getFirst().partitions().getFirst()))
+        .containsExactly("a");
+  }
+
+  @Test
+  void unansweredExpansionOfASingleMemberDoesNotBlockAcksOne() {
+    cluster.getBroker(3).isIsolated = true;
+    cluster.controller.isUnreachable = true;
+    cluster.electLeader(1, 1);
+    cluster.runFor(ScriptedCluster.MAX_LAG_MS);
+    cluster.getBroker(2).isIsolated = true;
+    cluster.controller.ineligibleBrokerId = 1;
+    cluster.controller.isUnreachable = false;
+    cluster.runFor(ScriptedCluster.MAX_LAG_MS);
+
+    assertThat(cluster.awaitError(leader.produce(1, Batches.createBatch("a"))))
+        .isEqualTo(ErrorCode.NONE);
+  }
+
+  @Test
+  void leaderThatIsBeingRemovedAcknowledgesOnlyWhatItsIsrHas() {
+    cluster.applyRecord(cluster.buildChange().setRemovingReplicas(new int[] {1}).build());
+    cluster.getBroker(2).isDiskStalled = true;
+    var write = leader.produce(1, Batches.createBatch("a"));
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    assertThat(write).isNotDone();
+
+    cluster.getBroker(2).isDiskStalled = false;
+    assertThat(cluster.awaitError(write)).isEqualTo(ErrorCode.NONE);
+  }
+
   private void setIsr(int... isr) {
     cluster.applyRecord(cluster.buildChange().setIsr(isr).build());
     cluster.runFor(ScriptedCluster.EXCHANGE_MS);
