@@ -162,7 +162,10 @@ class LeaderlessPartitionTest {
       lagging.setProperty("listeners", listeners + "127.0.0.1:0");
       lagging.setProperty("advertised.listeners", listeners + cluster.getNode(102).getAddress());
 
-      cluster.getBrokers().forEach(Node::start);
+      cluster.getNode(102).start();
+      cluster.getNode(103).start();
+      cluster.waitUntilServing();
+      lagging.start();
 
       topic.waitForIsrSize(3);
       topic.assertRecords();
