@@ -30,7 +30,10 @@ final class MetadataLag {
   /** The highest offset that the quorum has reported. Only the environment's thread writes it. */
   private volatile long committedOffset = -1;
 
-  /** Whether the last query went unanswered. Without a quorum, no topic can be re-created. */
+  /**
+   * Whether the last query went unanswered, and no image has followed. Without a quorum, no topic
+   * can be re-created.
+   */
   private volatile boolean isQuorumSilent;
 
   // Confined to the environment's thread. Callers that arrive during a query share the next one.
@@ -44,6 +47,7 @@ final class MetadataLag {
   }
 
   void recordImage() {
+    isQuorumSilent = false;
     progressTimeMs = environment.getNowMs();
   }
 

@@ -49,6 +49,17 @@ class MetadataLagTest implements CoordinatorEnvironment {
     assertThat(runTasks(lag.waitUntilCurrent())).isCompleted();
   }
 
+  @Test
+  void asksTheQuorumAgainOnceItHasSentMetadata() {
+    quorumOffset = -1;
+    assertThat(runTasks(lag.waitUntilCurrent())).isCompleted();
+
+    lag.recordImage();
+    quorumOffset = imageOffset + 1;
+
+    assertThat(runTasks(lag.waitUntilCurrent())).isCompletedExceptionally();
+  }
+
   private CompletableFuture<Boolean> runTasks(CompletableFuture<Boolean> result) {
     while (!tasks.isEmpty()) {
       Task task = Collections.min(tasks, Comparator.comparingLong(Task::timeMs));
