@@ -6,4 +6,5 @@
 - **Fix:** the heartbeats of a revoking member are ordered by connection, like a producer's requests.
 - **Test:** `DelayedRequestTest.delayedHeartbeatReleasesNoPartition`.
 - **Cost:** one retry for a revoking member whose connection is older than the coordinator's move.
-- **Of the same kind:** a delayed heartbeat can also restore a former subscription, or repeat a join. Those are not ordered.
+- **Of the same kind:** a delayed heartbeat can also restore a former subscription, or repeat a join. Those are not ordered. The second
+  of two delayed heartbeats counts as the retry of the first; only a raw client was shown to have two in flight.

@@ -125,6 +125,15 @@ class GroupConversionTest {
     assertThat(getError(joinGroup(3, "", null))).isEqualTo(ErrorCode.NONE);
   }
 
+  @Test
+  void rebalancesIfAStaticMemberRestartsDuringItsRevocation() {
+    JoinGroupResponse owner = joinGroup(3, "", "instance", 0, 1, 2, 3, 4, 5).resultNow();
+    syncGroup(owner, 0, 1, 2);
+
+    assertThat(joinGroup(3, "", "instance").resultNow().generationId())
+        .isEqualTo(owner.generationId() + 1);
+  }
+
   private JoinGroupResponse leaveOnlyAClassicMember() {
     assertThat(sendConsumerHeartbeat(0, null)).isCompleted();
     JoinGroupResponse classic = joinGroup(3, "", null).resultNow();

@@ -339,6 +339,8 @@ public final class ClassicGroup implements Group {
   private CompletableFuture<JoinGroupResponse> replaceStaticMember(
       ClassicMember member, JoinGroupRequest request, Client client) {
     String previousLeaderId = leaderId;
+    // Its predecessor would have rejoined, for the round that assigns the revoked partitions.
+    boolean wasRevoking = member.isRevoking(protocolType, protocolName);
     Optional<Set<String>> previousTopics = member.findSubscribedTopics(protocolType, protocolName);
     members.remove(member, ErrorCode.FENCED_INSTANCE_ID);
     boolean isLeader = member.id.equals(leaderId);
@@ -347,6 +349,7 @@ public final class ClassicGroup implements Group {
     leaderId = isLeader ? member.id : leaderId;
     CompletableFuture<JoinGroupResponse> response = member.beginJoin(request, client);
     if (state == State.STABLE
+        && !wasRevoking
         && members.selectProtocol().equals(protocolName)
         && previousTopics.equals(member.findSubscribedTopics(protocolType, protocolName))) {
       persistGroup();

@@ -1,7 +1,9 @@
 package io.towline.coordinator.classic;
 
 import io.towline.coordinator.record.ClassicGroupValue;
+import io.towline.coordinator.record.ConsumerAssignment;
 import io.towline.coordinator.record.ConsumerProtocol;
+import io.towline.coordinator.record.ConsumerSubscription;
 import io.towline.coordinator.shard.Client;
 import io.towline.coordinator.shard.GroupMemory;
 import io.towline.coordinator.shard.MemberIndex;
@@ -12,7 +14,11 @@ import io.towline.protocol.message.group.JoinGroupRequest;
 import io.towline.protocol.message.group.JoinGroupRequest.Protocol;
 import io.towline.protocol.message.group.JoinGroupResponse;
 import io.towline.protocol.message.group.SyncGroupResponse;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -128,6 +134,30 @@ final class ClassicMember implements MemberIndex.Member {
 
   void setProtocols(List<Protocol> protocols) {
     this.protocols = protocols;
+  }
+
+  /** Returns whether a cooperative consumer has joined with partitions that it was not assigned. */
+  boolean isRevoking(String protocolType, @Nullable String protocolName) {
+    if (!protocolType.equals(ConsumerProtocol.TYPE)) {
+      return false;
+    }
+    Optional<ConsumerSubscription> subscription =
+        ConsumerProtocol.readSubscription(getSubscription(protocolName));
+    Optional<ConsumerAssignment> assigned = ConsumerProtocol.readAssignment(assignment);
+    if (subscription.isEmpty() || assigned.isEmpty()) {
+      return false;
+    }
+    var indexesByTopic = new HashMap<String, IntSet>();
+    for (ConsumerAssignment.Topic topic : assigned.get().assignedPartitions()) {
+      indexesByTopic
+          .computeIfAbsent(topic.topic(), _ -> new IntOpenHashSet(0))
+          .addAll(IntList.of(topic.partitions()));
+    }
+    return subscription.get().ownedPartitions().stream()
+        .anyMatch(topic ->
+            !indexesByTopic
+                .getOrDefault(topic.topic(), IntSet.of())
+                .containsAll(IntList.of(topic.partitions())));
   }
 
   boolean isJoining() {
