@@ -1,17 +1,17 @@
-# R-15: a follower with a fast clock deleted unexpired records
+# R-15: a broker with a fast clock deleted unexpired records
 
 **Found by:** an independent test of storage.
 
 **Symptom:** A follower two hours ahead emptied its log and stayed in sync. After a failover, all replicas were empty.
 
-**Cause:** Every replica applied retention by itself, and followers adopt their leader's start offset.
+**Cause:** Every replica applied retention by its own clock, and followers adopt their leader's start offset.
 
-**Fix:** Only the leader applies retention (`LeaderRetention`).
+**Fix:** Only the leader applies retention (`LeaderRetention`). That alone failed, since the broker deleted as soon as it led. Records must
+now also have expired by the controller's clock, which `ControllerClock` derives from the metadata log.
 
-**Test:** `RetentionTest.deletesNothingOnAFollowerWithAFastClock`.
+**Test:** `RetentionTest`: `deletesNothingOnAFollowerWithAFastClock` and `deletesNothingOnALeaderWhoseClockIsAheadOfTheController`.
 
 **Cost:** A follower keeps up to one more segment, and ignores its broker's own retention defaults. Files are removed at the next
-checkpoint, up to 60 s later.
+checkpoint, up to 60 s later. A slow controller clock delays retention.
 
-**Of the same kind:** Once a broker with a fast clock leads, its next retention check still deletes early. Time retention has to trust one
-clock.
+**Of the same kind:** A node that is both the active controller and the partition's leader has only one clock.

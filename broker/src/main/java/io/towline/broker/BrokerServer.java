@@ -8,6 +8,7 @@ import io.towline.broker.forward.Forwarder;
 import io.towline.broker.group.GroupApis;
 import io.towline.broker.lifecycle.BrokerLifecycle;
 import io.towline.broker.lifecycle.BrokerStartException;
+import io.towline.broker.lifecycle.ControllerClock;
 import io.towline.broker.lifecycle.LifecycleEnvironment;
 import io.towline.broker.lifecycle.MetadataApplier;
 import io.towline.broker.lifecycle.StockFeatureCheck;
@@ -139,6 +140,11 @@ public final class BrokerServer implements Closeable {
     replicas.registerApis(quotas);
     admin.registerApis(quotas, server::getApiVersions);
     groups = startCoordinators(config, network, quotas, publisher::getImage, forwarder);
+    var controllerClock =
+        new ControllerClock(
+            replicas.getDataPlane().getReplicas().getBroker().getScheduler()::getNowMs);
+    replicas.setRetentionLimit(controllerClock::getTimeMs);
+    publisher.addListener(controllerClock);
     publisher.addListener(applier);
     publisher.addListener(update -> groups.handleMetadata(update.image()));
     listings.forEach(

@@ -47,6 +47,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -110,6 +111,13 @@ public final class ReplicaManager implements Closeable {
   /** Returns the {@code previousBrokerEpoch} of the registration. */
   public long getPreviousBrokerEpoch() {
     return directories.getPreviousBrokerEpoch();
+  }
+
+  /** See {@link LogStore#setRetentionLimit}. */
+  public void setRetentionLimit(LongSupplier maxTimeMs) {
+    directories
+        .getOnline()
+        .forEach(directory -> requireNonNull(directory.store()).setRetentionLimit(maxTimeMs));
   }
 
   /** Returns the directories to register. */

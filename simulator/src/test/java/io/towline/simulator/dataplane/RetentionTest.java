@@ -2,6 +2,9 @@ package io.towline.simulator.dataplane;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.broker.lifecycle.ControllerClock;
+import io.towline.metadata.MetadataImage;
+import io.towline.node.follower.MetadataUpdate;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 
@@ -23,6 +26,19 @@ class RetentionTest {
   void deletesNothingOnAFollowerWithAFastClock() throws IOException {
     applyRetention(2);
     assertStartOffsets(0);
+  }
+
+  @Test
+  void deletesNothingOnALeaderWhoseClockIsAheadOfTheController() throws IOException {
+    ScriptedBroker leader = cluster.getBroker(1);
+    var clock = new ControllerClock(leader.getScheduler()::getNowMs);
+    leader.getReplica(0).getStore().setRetentionLimit(clock::getTimeMs);
+    cluster.setTopicConfig("retention.ms", "1000");
+    clock.handleUpdate(new MetadataUpdate(MetadataImage.EMPTY, Batches.TIMESTAMP, true));
+    applyRetention(1);
+    assertStartOffsets(0);
+    applyRetention(1);
+    assertStartOffsets(1);
   }
 
   @Test

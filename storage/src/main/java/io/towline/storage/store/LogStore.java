@@ -37,6 +37,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -85,6 +86,7 @@ public final class LogStore implements Closeable {
   private final CompletableFuture<IOException> failure = new CompletableFuture<>();
   private final DurationRecorder bypassSyncDurations = new DurationRecorder();
   private final AtomicLong compactionCount = new AtomicLong();
+  private volatile LongSupplier retentionLimitMs = () -> Long.MAX_VALUE;
   private volatile CompactionRound lastCompaction =
       new CompactionRound(System.currentTimeMillis(), 0, 0);
 
@@ -164,6 +166,11 @@ public final class LogStore implements Closeable {
   /** Sets where {@link #repairSegments} finds the other replicas of a log. */
   public void setCopyFinder(Function<PartitionLog, List<RemoteCopy>> finder) {
     repairs.setCopyFinder(finder);
+  }
+
+  /** Sets a second clock, by which records must also have expired before retention deletes them. */
+  public void setRetentionLimit(LongSupplier maxTimeMs) {
+    retentionLimitMs = maxTimeMs;
   }
 
   /** Returns how many threads may use the disk at once. */
@@ -300,7 +307,7 @@ public final class LogStore implements Closeable {
   /** Deletes the segments that each log's time and size limits no longer cover. */
   public void applyRetention(long nowMs) throws IOException {
     for (PartitionLog log : registry.getLogs()) {
-      if (Retention.apply(log, nowMs)) {
+      if (Retention.apply(log, Math.min(nowMs, retentionLimitMs.getAsLong()))) {
         log.flushSegments();
       }
     }
