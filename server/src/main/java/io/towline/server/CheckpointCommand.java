@@ -1,17 +1,22 @@
 package io.towline.server;
 
+import io.towline.broker.directory.DataDirectory;
+import io.towline.broker.directory.LogDirectories;
 import io.towline.config.Config;
 import io.towline.config.ConfigFile;
 import io.towline.config.NodeSettings;
+import io.towline.config.resource.MemoryOwner;
 import io.towline.config.resource.ResourceBudget;
 import io.towline.protocol.Uuid;
 import io.towline.server.cli.Main;
 import io.towline.storage.MetaProperties;
+import io.towline.storage.stock.DirectoryHandover;
 import io.towline.storage.store.LogStore;
 import io.towline.storage.store.LogStores;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -46,8 +51,13 @@ public final class CheckpointCommand implements Callable<Integer> {
                 identities,
                 ResourceBudget.createForProcess(),
                 (path, error) -> failures.add(path + ": " + Main.describeFailure(error)));
+        removeDuplicateLogs(stores);
         for (LogStore store : stores.values()) {
           LogStores.releaseStore(store, store.getCleanShutdownEpoch().orElse(-1));
+          DirectoryHandover.listIncompleteLogs(store.getLogs())
+              .forEach(path ->
+                  failures.add(
+                      path + ": it lacks segments. Run Towline until that partition has a leader"));
         }
       }
     }
@@ -57,5 +67,24 @@ public final class CheckpointCommand implements Callable<Integer> {
     System.out.println(
         "Stock Kafka or Towline can start on " + NodeSettings.getLogDirectories(config));
     return 0;
+  }
+
+  /**
+   * Resolves the two logs that a crash during a move leaves, as a start does. Stock exits on them.
+   */
+  private static void removeDuplicateLogs(Map<Uuid, LogStore> stores) {
+    if (stores.size() > 1) {
+      List<DataDirectory> directories =
+          stores.entrySet().stream()
+              .map(entry ->
+                  new DataDirectory(
+                      entry.getKey(), entry.getValue().getDirectory(), entry.getValue()))
+              .toList();
+      var _ =
+          new LogDirectories(
+              directories,
+              System.currentTimeMillis(),
+              ResourceBudget.createForProcess().getPool(MemoryOwner.PRODUCER_STATE));
+    }
   }
 }

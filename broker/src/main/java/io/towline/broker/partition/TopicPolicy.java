@@ -42,10 +42,7 @@ public record TopicPolicy(
     String compression = values.get(TopicConfigs.COMPRESSION_TYPE);
     return new TopicPolicy(
         new LogPolicy(
-            values.get(
-                overrides.containsKey(TopicConfigs.INTERNAL_SEGMENT_BYTES.name())
-                    ? TopicConfigs.INTERNAL_SEGMENT_BYTES
-                    : TopicConfigs.SEGMENT_BYTES),
+            computeSegmentBytes(values),
             values.get(TopicConfigs.SEGMENT_MS),
             cleanupPolicy.contains("delete"),
             values.get(TopicConfigs.RETENTION_MS),
@@ -71,6 +68,21 @@ public record TopicPolicy(
         values.get(TopicConfigs.MESSAGE_TIMESTAMP_AFTER_MAX_MS),
         parseThrottledReplicas(values.get(TopicConfigs.LEADER_THROTTLED_REPLICAS), brokerId),
         parseThrottledReplicas(values.get(TopicConfigs.FOLLOWER_THROTTLED_REPLICAS), brokerId));
+  }
+
+  /** After a rollback, stock exits on a segment that needs more index entries than fit. */
+  private static int computeSegmentBytes(Values values) {
+    int segmentBytes =
+        values.get(
+            values.overrides.containsKey(TopicConfigs.INTERNAL_SEGMENT_BYTES.name())
+                ? TopicConfigs.INTERNAL_SEGMENT_BYTES
+                : TopicConfigs.SEGMENT_BYTES);
+    // An entry of the time index has a timestamp and an offset, and the last one is reserved.
+    long entryCount =
+        values.get(TopicConfigs.SEGMENT_INDEX_BYTES) / (Long.BYTES + Integer.BYTES) - 1L;
+    int intervalBytes =
+        Math.max(RecordBatch.HEADER_BYTES, values.get(TopicConfigs.INDEX_INTERVAL_BYTES));
+    return Math.clamp(entryCount * intervalBytes, 1, segmentBytes);
   }
 
   private static IntPredicate parseThrottledReplicas(List<String> items, int brokerId) {

@@ -56,6 +56,8 @@ public final class TopicConfigs {
           defineLong("segment.ms", WEEK_MS, 1, "The age at which a new segment starts."),
           "log.roll.ms",
           "log.roll.hours");
+  public static final ConfigKey<Integer> SEGMENT_INDEX_BYTES;
+  public static final ConfigKey<Integer> INDEX_INTERVAL_BYTES;
   public static final ConfigKey<Long> RETENTION_BYTES =
       KEYS.add(
           defineLong(
@@ -248,20 +250,22 @@ public final class TopicConfigs {
             "On stock brokers, the largest random reduction of segment.ms."),
         "log.roll.jitter.ms",
         "log.roll.jitter.hours");
-    KEYS.add(
-        defineInt(
-            "segment.index.bytes",
-            10 << 20,
-            4,
-            "On stock brokers, the size limit of a segment's index."),
-        "log.index.size.max.bytes");
-    KEYS.add(
-        defineInt(
-            "index.interval.bytes",
-            4096,
-            0,
-            "On stock brokers, the log bytes between index entries."),
-        "log.index.interval.bytes");
+    SEGMENT_INDEX_BYTES =
+        KEYS.add(
+            defineInt(
+                "segment.index.bytes",
+                10 << 20,
+                4,
+                "On stock brokers, the size limit of a segment's index."),
+            "log.index.size.max.bytes");
+    INDEX_INTERVAL_BYTES =
+        KEYS.add(
+            defineInt(
+                "index.interval.bytes",
+                4096,
+                0,
+                "On stock brokers, the log bytes between index entries."),
+            "log.index.interval.bytes");
     KEYS.add(
         defineLong(
             "flush.messages",

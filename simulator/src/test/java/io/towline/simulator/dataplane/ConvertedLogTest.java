@@ -66,6 +66,7 @@ class ConvertedLogTest {
     ".timeindex, zero",
     ".timeindex, empty",
     ".txnindex, cut",
+    ".txnindex, delete",
     ".snapshot, delete",
     ".snapshot, cut",
     "leader-epoch-checkpoint, delete",

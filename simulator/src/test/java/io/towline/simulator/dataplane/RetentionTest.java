@@ -73,6 +73,15 @@ class RetentionTest {
     assertStartOffsets(1);
   }
 
+  @Test
+  void rollsASegmentBeforeItWouldOverflowTheIndexOfStock() {
+    cluster.setTopicConfig("segment.index.bytes", "48");
+    for (int count = 0; count < 6; count++) {
+      cluster.writeAndCommit("x".repeat(5_000));
+    }
+    assertThat(cluster.getBroker(1).getReplica(0).getLog().getSegments().copySegments()).hasSize(3);
+  }
+
   private void applyRetention(int brokerId) throws IOException {
     cluster.getBroker(brokerId).getReplica(0).getStore().applyRetention(Long.MAX_VALUE);
     cluster.runFor(5 * ScriptedCluster.FETCH_TIMEOUT_MS);

@@ -203,6 +203,29 @@ class StockConversionTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void convertsADirectoryWithoutRecoveryPoints(boolean isClean) throws IOException {
+    writeCleanLog();
+    disk.delete(RECOVERY_POINTS);
+    if (!isClean) {
+      disk.delete(CLEAN_SHUTDOWN);
+    }
+    try (LogStore store = openStore()) {
+      assertThat(store.getLogs()).map(PartitionLog::getEndOffset).containsExactly(6L);
+    }
+  }
+
+  @Test
+  void keepsStockFromStartingOnALogThatLacksASegment() throws IOException {
+    writeCleanLog();
+    disk.delete(getPath(2, ".log"));
+    LogStore store = openStore();
+    store.close(-1);
+    DirectoryHandover.releaseDirectory(disk, DATA, store.getLogs());
+    assertThat(disk.exists(GUARD)).isTrue();
+  }
+
   @Test
   void usesNoneOfItsEarlierFilesAfterStockHasRun() throws IOException {
     createDirectory(0);
@@ -260,7 +283,7 @@ class StockConversionTest {
     disk.delete(GUARD);
     writeText(RECOVERY_POINTS, "");
     assertThatThrownBy(this::acquireDirectory).hasMessageContaining("write-ahead log held records");
-    disk.delete(RECOVERY_POINTS);
+    disk.createDirectories(GUARD);
     try (LogStore store = openStore()) {
       assertThat(readOffsets(store.getLogs().getFirst())).containsExactly(0L);
     }

@@ -200,7 +200,7 @@ public final class StoreRecovery {
       Uuid topicId = PartitionMetadataFile.read(disk, path).orElse(expectedId);
       if (topicId == null) {
         DirectoryNames.renameToStray(disk, path, "it has no valid partition.metadata");
-      } else if (hasStockFiles(path)) {
+      } else if (DirectoryNames.hasStockFiles(disk, path)) {
         DirectoryNames.renameToStray(
             disk, path, "it comes from a stock broker's log directory, which has its start offset");
       } else if (expectedId == null && deletedNames.contains(name)) {
@@ -219,12 +219,6 @@ public final class StoreRecovery {
 
   private long getUnusedLogId() {
     return replays.isEmpty() ? 0 : replays.lastKey() + 1;
-  }
-
-  private boolean hasStockFiles(Path path) throws IOException {
-    return disk.list(path).stream()
-        .anyMatch(file ->
-            DirectoryNames.STOCK_FILE_NAME.matcher(file.getFileName().toString()).matches());
   }
 
   /** Returns the directories that are named like a log's, except that of the metadata log. */

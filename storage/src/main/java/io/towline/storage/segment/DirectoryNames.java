@@ -48,6 +48,11 @@ public final class DirectoryNames {
     return path.toString().endsWith(STRAY_SUFFIX);
   }
 
+  public static boolean hasStockFiles(Disk disk, Path directory) throws IOException {
+    return disk.list(directory).stream()
+        .anyMatch(file -> STOCK_FILE_NAME.matcher(file.getFileName().toString()).matches());
+  }
+
   /** Returns whether {@code path} is the result of {@link #renameToDeleted}. */
   public static boolean isDeleted(Path path) {
     return DELETED_NAME.matcher(path.getFileName().toString()).matches();

@@ -3,7 +3,11 @@ package io.towline.storage.stock;
 import io.towline.protocol.Uuid;
 import io.towline.storage.disk.Disk;
 import io.towline.storage.disk.Volume;
+import io.towline.storage.log.LogOrigin;
 import io.towline.storage.log.PartitionLog;
+import io.towline.storage.recovery.Checkpoint;
+import io.towline.storage.recovery.StoreRecovery;
+import io.towline.storage.segment.DirectoryNames;
 import io.towline.storage.segment.PartitionMetadataFile;
 import io.towline.storage.segment.Segment;
 import io.towline.storage.wal.CommitWitness;
@@ -24,8 +28,24 @@ public final class DirectoryHandover {
 
   /** Returns whether a stock broker was the last to open the logs in {@code directory}. */
   public static boolean isOwnedByStock(Disk disk, Path directory) throws IOException {
+    if (disk.exists(directory.resolve(GUARD_NAME)) || !disk.isDirectory(directory)) {
+      return false;
+    }
+    // An operator may have deleted a malformed checkpoint file. Towline writes none of these.
     return disk.exists(OffsetFile.RECOVERY_POINTS.getPath(directory))
-        && !disk.exists(directory.resolve(GUARD_NAME));
+        || disk.exists(OffsetFile.COMPACTED_OFFSETS.getPath(directory))
+        || disk.exists(directory.resolve(StockDirectory.CLEAN_SHUTDOWN_FILE))
+        || (!disk.exists(directory.resolve(Checkpoint.FILE_NAME))
+            && hasStockPartition(disk, directory));
+  }
+
+  private static boolean hasStockPartition(Disk disk, Path directory) throws IOException {
+    for (Path path : StoreRecovery.listLogDirectories(disk, directory)) {
+      if (DirectoryNames.hasStockFiles(disk, path)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Converts the directory if stock owns it, and keeps stock from starting on it. */
@@ -51,12 +71,15 @@ public final class DirectoryHandover {
   }
 
   /**
-   * Lets stock start on the directory of a store that was shut down cleanly. Without a recovery
-   * point or a clean shutdown file, stock rebuilds its indexes, epochs and producer state from the
-   * segments.
+   * Lets stock start on the directory of a store that was shut down cleanly, unless it has {@link
+   * #listIncompleteLogs}. Without a recovery point or a clean shutdown file, stock rebuilds its
+   * indexes, epochs and producer state from the segments.
    */
   public static void releaseDirectory(Disk disk, Path directory, List<PartitionLog> logs)
       throws IOException {
+    if (!listIncompleteLogs(logs).isEmpty()) {
+      return;
+    }
     for (PartitionLog log : logs) {
       if (log.getSizeBytes() == 0 && log.getEndOffset() > 0) {
         createEmptySegment(disk, log);
@@ -68,6 +91,14 @@ public final class DirectoryHandover {
     OffsetFile.START_OFFSETS.writeOffsets(disk, directory, logs, PartitionLog::getStartOffset);
     OffsetFile.HIGH_WATERMARKS.writeOffsets(disk, directory, logs, PartitionLog::getHighWatermark);
     disk.deleteDirectory(directory.resolve(GUARD_NAME));
+  }
+
+  /** Returns the directories of the logs whose missing segments stock would take for compacted. */
+  public static List<Path> listIncompleteLogs(List<PartitionLog> logs) {
+    return logs.stream()
+        .filter(log -> log.getOrigin() == LogOrigin.MISSING_SEGMENTS)
+        .map(PartitionLog::getDirectory)
+        .toList();
   }
 
   /** Stock would restart the offsets of a log without a directory at 0. */

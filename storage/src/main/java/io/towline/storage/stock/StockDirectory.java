@@ -71,11 +71,8 @@ public final class StockDirectory {
     if (Checkpoint.read(disk, directory).filter(checkpoint -> !checkpoint.isClosed()).isPresent()) {
       throw new IOException(
           ("Stock Kafka was started on %s while Towline's write-ahead log held records."
-                  + " Delete %s there to keep stock's logs, or %s if stock has appended nothing")
-              .formatted(
-                  directory,
-                  Checkpoint.FILE_NAME,
-                  OffsetFile.RECOVERY_POINTS.getPath(directory).getFileName()));
+                  + " Delete %s there to keep stock's logs, or create the directory %s there if stock has appended nothing")
+              .formatted(directory, Checkpoint.FILE_NAME, DirectoryHandover.GUARD_NAME));
     }
     var sizeBytes = new LongAdder();
     Parallel.forEach(
@@ -127,6 +124,7 @@ public final class StockDirectory {
     var walStart = new WalPosition(0, commitCount, 0);
     new Checkpoint(brokerEpoch, true, walStart, List.copyOf(entries.values()), List.of(), List.of())
         .write(disk, directory);
+    disk.delete(OffsetFile.COMPACTED_OFFSETS.getPath(directory));
     disk.delete(OffsetFile.RECOVERY_POINTS.getPath(directory));
     LOG.info(
         "Converted {} logs in {}, after {} of stock Kafka, with {} of its snapshots and its indexes of {} bytes",

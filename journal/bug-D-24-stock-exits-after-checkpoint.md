@@ -1,0 +1,17 @@
+# D-24: `checkpoint` said that stock can start, and stock exited
+
+**Found by:** independent tests of storage and operations.
+
+**Symptom:** Stock exited with "Duplicate log directories" after a stop during a move, or with "Attempt to append to a full index".
+
+**Cause:** A stop left both logs of a move. Towline ignored `segment.index.bytes`.
+
+**Fix:** A shutdown ends all moves, and `checkpoint` resolves duplicates as a start does. Segments roll before stock's index would overflow.
+
+**Test:** `ReplicaMovesTest.leavesOneLogAtAShutdown` and `RetentionTest.rollsASegmentBeforeItWouldOverflowTheIndexOfStock`. No test covers
+`checkpoint` after a crash during a move.
+
+**Cost:** Smaller segments for topics with a small index.
+
+**Of the same kind:** Segments from before this fix, or from before the value was lowered, can still overflow. Raise `segment.index.bytes`
+before the rollback.
