@@ -14,6 +14,7 @@ import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordBatchBuilder;
 import io.towline.protocol.record.RecordCursor;
 import io.towline.storage.batch.EmptyBatches;
+import io.towline.storage.log.TimestampedOffset;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -102,6 +103,22 @@ class CompactedReplicationTest {
     cluster.getBroker(2).isIsolated = false;
     cluster.electLeaderOnceInSync(2);
     assertThat(cluster.writeAndCommit(Batches.createKeyedBatch("key", 2, "v"))).isEqualTo(2);
+  }
+
+  @Test
+  void findsTheGreatestTimestampAfterCompactionHasEmptiedItsBatch() throws IOException {
+    for (int index = 0; index < 5; index++) {
+      cluster.writeAndCommit(
+          new RecordBatchBuilder()
+              .append(
+                  Batches.TIMESTAMP - index,
+                  ByteBuffer.wrap(new byte[] {(byte) (index % 4)}),
+                  ByteBuffer.allocate(20_000))
+              .build(0, -1));
+    }
+    cluster.getBroker(1).compactLog(Duration.ofDays(2));
+    assertThat(cluster.getBroker(1).getReplica(0).getLog().findMaxTimestamp(5))
+        .contains(new TimestampedOffset(Batches.TIMESTAMP - 1, 1, 0));
   }
 
   @Test

@@ -7,6 +7,7 @@ import io.towline.metadata.DirectoryIds;
 import io.towline.protocol.metadata.PartitionRecordBuilder;
 import io.towline.protocol.metadata.RemoveTopicRecord;
 import io.towline.simulator.disk.MemoryDisk;
+import io.towline.storage.log.CompactionProgress;
 import io.towline.storage.store.LogStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -427,6 +428,32 @@ class ManualDirectoryChangesTest {
     cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
     assertThat(broker.readLog()).containsExactly("a", "b", "c", "d", "f");
     assertThat(readStrayValues()).containsExactly("a", "b", "c", "d");
+  }
+
+  @Test
+  void takesNothingFromTheCheckpointForAStrayThatIsRenamedBack() throws IOException {
+    stopBroker(true);
+    copyDirectory(FIRST, SECOND);
+    startBroker();
+    cluster.writeAndCommit("e");
+    broker.getReplica(0).deleteRecords(2);
+    broker.getReplica(0).getLog().setCompaction(new CompactionProgress(3, 3, 0));
+    stopBroker(true);
+    disk.rename(FIRST, OUTSIDE);
+    disk.rename(SECOND.resolveSibling("shipments-0.1-stray"), FIRST);
+    startBroker();
+    assertThat(broker.readLog()).containsExactly("a", "b", "c", "d");
+    assertThat(broker.getReplica(0).getLog().getCompaction()).isEqualTo(CompactionProgress.NONE);
+  }
+
+  @Test
+  void readsALogFromItsFormerStartOffsetIfTheCheckpointIsMissing() throws IOException {
+    cluster.writeAndCommit("x".repeat(200_000));
+    broker.getReplica(0).deleteRecords(cluster.writeAndCommit("e"));
+    stopBroker(true);
+    disk.delete(FIRST.resolveSibling("towline-checkpoint"));
+    startBroker();
+    assertThat(broker.readLog()).containsExactly("e");
   }
 
   @Test

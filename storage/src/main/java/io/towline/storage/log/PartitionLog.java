@@ -322,7 +322,7 @@ public final class PartitionLog extends Log {
     writeLock.lock();
     try {
       flushSegments();
-      writer.renameDirectoryToStray(reason);
+      writer.renameDirectoryToStray(reason, getStartOffset());
     } finally {
       writeLock.unlock();
     }

@@ -54,6 +54,21 @@ final class TimestampSearch {
   }
 
   static Optional<TimestampedOffset> findMax(Log log, long maxOffset) throws IOException {
+    long bound = findMaxTimestamp(log, maxOffset, /* usesIndexes= */ true);
+    if (bound < 0) {
+      return Optional.empty();
+    }
+    Optional<TimestampedOffset> match = findFirst(log, bound, maxOffset);
+    if (match.isPresent()) {
+      return match;
+    }
+    // An index still counts the records that compaction or a truncation has removed.
+    long timestamp = findMaxTimestamp(log, maxOffset, /* usesIndexes= */ false);
+    return timestamp < 0 ? Optional.empty() : findFirst(log, timestamp, maxOffset);
+  }
+
+  private static long findMaxTimestamp(Log log, long maxOffset, boolean usesIndexes)
+      throws IOException {
     long maxTimestamp = Batches.NO_TIMESTAMP;
     for (Segment segment : copySegments(log).reversed()) {
       BatchCursor batches;
@@ -63,7 +78,7 @@ final class TimestampSearch {
         }
         long firstOffset = segment.getBaseOffset();
         // The index also counts records below the start offset, so that segment is scanned whole.
-        if (firstOffset >= log.getStartOffset()) {
+        if (usesIndexes && firstOffset >= log.getStartOffset()) {
           firstOffset = segment.getIndex().findFloorOffset(maxOffset);
           maxTimestamp =
               Math.max(maxTimestamp, segment.getIndex().getTimestampBeforeFloor(maxOffset));
@@ -75,7 +90,7 @@ final class TimestampSearch {
             Math.max(maxTimestamp, getMaxTimestamp(RecordBatch.wrap(bytes), log.getStartOffset()));
       }
     }
-    return maxTimestamp < 0 ? Optional.empty() : findFirst(log, maxTimestamp, maxOffset);
+    return maxTimestamp;
   }
 
   /** Returns the greatest timestamp of the records from {@code startOffset} on. */

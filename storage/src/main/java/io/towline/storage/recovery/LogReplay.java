@@ -8,6 +8,7 @@ import io.towline.storage.log.LogOrigin;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.RecoveryFiles;
 import io.towline.storage.segment.LogLoader;
+import io.towline.storage.segment.StrayMarker;
 import io.towline.storage.wal.LogIdentity;
 import io.towline.storage.wal.Revision;
 import io.towline.storage.wal.WalEntry;
@@ -18,6 +19,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Rebuilds one log from its checkpoint entry, its segments and its write-ahead log entries. */
@@ -111,6 +113,13 @@ final class LogReplay {
     if (flushed != null) {
       foldChanges(files, flushed);
     }
+    OptionalLong strayStartOffset = new StrayMarker(files.getDisk(), directory).readStartOffset();
+    if (strayStartOffset.isPresent()) {
+      // The checkpoint and the write-ahead log describe the log that this directory has replaced.
+      flushed = null;
+      startOffset = strayStartOffset.getAsLong();
+      startStates.clear();
+    }
     var loader = new LogLoader(files.getDisk(), directory, true, 0);
     var missingSegments = new MissingSegments(files.getDisk(), directory);
     // Beyond the recovery point, a power loss can leave a gap between unsynced segments.
@@ -129,6 +138,7 @@ final class LogReplay {
     if (flushed == null || (isUnchangedSinceClose() && log.getEndOffset() > keptEndOffset)) {
       adoptSegments(log);
       salvage.saveRemovedBytes(log, loader.getSegmentFiles());
+      salvage.saveBatches(files, batches);
     } else {
       boolean isForeign = hasForeignRecords(files, log);
       truncateSegments(log);
@@ -168,7 +178,8 @@ final class LogReplay {
     PartitionLog log = Objects.requireNonNull(checkpoint).log();
     log.getRecoveryFiles().completeCheckpoint(checkpoint);
     log.setOrigin(origin);
-    log.finishRecovery(highWatermark, compaction);
+    // Segments that differ from the checkpoint may be another log's, and not compacted.
+    log.finishRecovery(highWatermark, damage == null ? compaction : CompactionProgress.NONE);
   }
 
   private void appendBatches(FileCache files, PartitionLog log) throws IOException {
@@ -236,6 +247,10 @@ final class LogReplay {
     origin = LogOrigin.ADOPTED;
     highWatermark = 0;
     compaction = CompactionProgress.NONE;
+    // An index file has no epochs below the former start offset, and a read verifies them.
+    if (!log.getEpochs().entries().isEmpty()) {
+      startOffset = Math.max(startOffset, log.getEpochs().entries().getFirst().startOffset());
+    }
     log.markUnsynced();
   }
 

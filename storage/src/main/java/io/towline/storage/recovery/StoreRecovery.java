@@ -9,6 +9,7 @@ import io.towline.storage.log.LogOrigin;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.segment.DirectoryNames;
 import io.towline.storage.segment.PartitionMetadataFile;
+import io.towline.storage.segment.StrayMarker;
 import io.towline.storage.wal.CommitWitness;
 import io.towline.storage.wal.LogIdentity;
 import io.towline.storage.wal.WalPosition;
@@ -136,10 +137,13 @@ public final class StoreRecovery {
   }
 
   /** Call it once a checkpoint holds the origins of the logs. */
-  public void deleteGapMarkers() throws IOException {
+  public void deleteMarkers() throws IOException {
     for (PartitionLog log : logs.values()) {
       if (log.getOrigin() == LogOrigin.MISSING_SEGMENTS) {
         new MissingSegments(disk, log.getDirectory()).deleteMarker();
+      }
+      if (log.getOrigin() != LogOrigin.OWN) {
+        new StrayMarker(disk, log.getDirectory()).deleteFile();
       }
     }
   }

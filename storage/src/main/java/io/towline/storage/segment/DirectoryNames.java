@@ -61,11 +61,12 @@ public final class DirectoryNames {
   /**
    * Durably renames {@code path} so that no recovery takes it for a log, and logs {@code reason}.
    */
-  public static void renameToStray(Disk disk, Path path, String reason) throws IOException {
+  public static Path renameToStray(Disk disk, Path path, String reason) throws IOException {
     Path stray = findUnusedSibling(disk, path, STRAY_SUFFIX);
     LOG.warn("Renaming {} to {}: {}", path, stray, reason);
     disk.rename(path, stray);
     disk.syncDirectory(Disk.getParent(path));
+    return stray;
   }
 
   /** Durably creates an empty stray directory that is named after {@code path}. */

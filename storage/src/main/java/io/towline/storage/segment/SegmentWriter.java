@@ -149,10 +149,11 @@ public final class SegmentWriter {
         : null;
   }
 
-  public void renameDirectoryToStray(String reason) throws IOException {
+  public void renameDirectoryToStray(String reason, long startOffset) throws IOException {
     if (ownsDirectory) {
-      DirectoryNames.renameToStray(disk, directory, reason);
+      Path stray = DirectoryNames.renameToStray(disk, directory, reason);
       ownsDirectory = false;
+      new StrayMarker(disk, stray).writeFile(startOffset);
     }
   }
 

@@ -126,7 +126,7 @@ public final class LogStore implements Closeable {
     // This first checkpoint names the new write-ahead log.
     checkpointer.saveBrokerEpoch(recoveredBrokerEpoch);
     witness.startCounting(walStart.sequence());
-    recovery.deleteGapMarkers();
+    recovery.deleteMarkers();
   }
 
   /**

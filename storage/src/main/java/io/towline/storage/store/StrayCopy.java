@@ -9,6 +9,7 @@ import io.towline.storage.segment.CorruptLogException;
 import io.towline.storage.segment.DirectoryNames;
 import io.towline.storage.segment.PartitionMetadataFile;
 import io.towline.storage.segment.Segment;
+import io.towline.storage.segment.StrayMarker;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -70,6 +71,7 @@ public final class StrayCopy {
       }
       offset = Math.max(copySegment(disk, stray, offset), log.getStartOffset());
     }
+    new StrayMarker(disk, stray).writeFile(log.getStartOffset());
     PartitionMetadataFile.write(disk, stray, log.getTopicId());
     isDurable = true;
   }
