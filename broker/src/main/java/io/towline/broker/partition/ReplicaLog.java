@@ -86,8 +86,18 @@ public final class ReplicaLog {
   public static ReplicaLog recover(
       LogStore store, PartitionLog log, long wallClockMs, MemoryPool producerPool)
       throws IOException {
-    return new ReplicaLog(
-        store, log, producerPool, ProducerRecovery.recoverStates(log, wallClockMs, producerPool));
+    var recovered =
+        new ReplicaLog(
+            store,
+            log,
+            producerPool,
+            ProducerRecovery.recoverStates(log, wallClockMs, producerPool));
+    if (log.getOrigin() == LogOrigin.MISSING_SEGMENTS
+        && MissingMarkers.restoreMarkers(log, recovered.producers.getTransactions())) {
+      recovered.clearProducers();
+      recovered.producers = ProducerRecovery.recoverStates(log, wallClockMs, producerPool);
+    }
+    return recovered;
   }
 
   public PartitionLog get() {

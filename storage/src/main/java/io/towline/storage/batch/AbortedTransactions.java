@@ -100,7 +100,8 @@ public final class AbortedTransactions {
     }
   }
 
-  private synchronized long findFirstOffset(long producerId, long offset) {
+  /** The same, for the batch of {@code producerId} at {@code offset}. */
+  public synchronized long findFirstOffset(long producerId, long offset) {
     LongArrayList offsets = ranges.get(producerId);
     if (offsets == null) {
       return NOT_ABORTED;

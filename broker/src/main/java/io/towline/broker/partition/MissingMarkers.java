@@ -1,0 +1,89 @@
+package io.towline.broker.partition;
+
+import io.towline.protocol.record.RecordBatch;
+import io.towline.protocol.record.TransactionMarker;
+import io.towline.storage.batch.AbortedTransactions;
+import io.towline.storage.batch.Batches;
+import io.towline.storage.log.PartitionLog;
+import io.towline.storage.log.SegmentRewrite;
+import io.towline.storage.log.StateSnapshot;
+import io.towline.storage.segment.Segment;
+import io.towline.storage.stock.StockProducers;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Puts transaction markers into the segments that replace missing ones. A replica that copies the
+ * log would otherwise give a transaction that was open there the outcome of its producer's next.
+ * The saved state has the outcomes up to its offset; any later transaction is aborted.
+ */
+final class MissingMarkers {
+  private MissingMarkers() {}
+
+  /** Returns whether it has changed {@code log}, from which {@code recovered} was read. */
+  static boolean restoreMarkers(PartitionLog log, PartitionTransactions recovered)
+      throws IOException {
+    long savedOffset =
+        log.getRecoveredState()
+            .filter(state -> StockProducers.decode(state.bytes()).isEmpty())
+            .map(StateSnapshot::endOffset)
+            .orElse(0L);
+    List<Segment> segments = log.getSegments().copySegments();
+    boolean isChanged = false;
+    for (Segment segment : segments.subList(0, segments.size() - 1)) {
+      if (segment.getSizeBytes() == RecordBatch.HEADER_BYTES && segment.getMaxTimestamp() < 0) {
+        isChanged |=
+            rewriteFiller(log, segment, segment.getEndOffset() <= savedOffset ? recovered : null);
+      }
+    }
+    return isChanged;
+  }
+
+  private static boolean rewriteFiller(
+      PartitionLog log, Segment filler, @Nullable PartitionTransactions saved) throws IOException {
+    var markers = new ArrayDeque<RecordBatch>();
+    for (PartitionTransactions.Open open :
+        ProducerRecovery.readTransactions(log, filler.getBaseOffset()).listOpen()) {
+      TransactionMarker marker =
+          saved == null
+              ? new TransactionMarker(false, 0)
+              : findMarker(saved, open, filler.getEndOffset());
+      if (marker != null) {
+        RecordBatch batch =
+            marker.buildBatch(open.producerId(), open.epoch(), Batches.NO_TIMESTAMP);
+        if (marker.isCommit()) {
+          markers.addLast(batch);
+        } else {
+          markers.addFirst(batch);
+        }
+      }
+    }
+    // A transaction that continues after the gap had no offset in it. Aborts take precedence.
+    while (markers.size() > filler.getEndOffset() - filler.getBaseOffset()) {
+      markers.removeLast();
+    }
+    long offset = filler.getEndOffset() - markers.size();
+    for (RecordBatch marker : markers) {
+      marker.setLeaderEpoch(log.getEpochs().getEpochAt(offset));
+      marker.setBaseOffset(offset++);
+    }
+    return !markers.isEmpty()
+        && new SegmentRewrite(log, List.of(filler), log.getSegments().getTruncationCount())
+            .replaceSegments(() -> markers.isEmpty() ? null : markers.removeFirst().toBuffer());
+  }
+
+  /** Returns null if {@code open} is known to continue at {@code endOffset}. */
+  private static @Nullable TransactionMarker findMarker(
+      PartitionTransactions saved, PartitionTransactions.Open open, long endOffset) {
+    PartitionTransactions.Open current = saved.findOpen(open.producerId());
+    long abortedOffset = saved.getAborted().findFirstOffset(open.producerId(), open.firstOffset());
+    boolean isAborted = abortedOffset != AbortedTransactions.NOT_ABORTED;
+    boolean continues =
+        isAborted
+            ? saved.getAborted().findFirstOffset(open.producerId(), endOffset) == abortedOffset
+            : current != null && current.firstOffset() <= open.firstOffset();
+    return continues ? null : new TransactionMarker(!isAborted, 0);
+  }
+}
