@@ -10,6 +10,7 @@ import io.towline.config.resource.ResourceBudget;
 import io.towline.protocol.Uuid;
 import io.towline.server.cli.Main;
 import io.towline.storage.MetaProperties;
+import io.towline.storage.disk.LocalDisk;
 import io.towline.storage.stock.DirectoryHandover;
 import io.towline.storage.store.LogStore;
 import io.towline.storage.store.LogStores;
@@ -43,7 +44,11 @@ public final class CheckpointCommand implements Callable<Integer> {
     var failures = new ArrayList<String>();
     try (var directories = new NodeDirectories(config)) {
       Map<Path, MetaProperties> identities = directories.getLogIdentities();
-      NodeDirectories.listStockDirectories(config).forEach(identities::remove);
+      for (Path path : List.copyOf(identities.keySet())) {
+        if (DirectoryHandover.isOwnedByStock(LocalDisk.INSTANCE, path)) {
+          identities.remove(path);
+        }
+      }
       if (!identities.isEmpty()) {
         Map<Uuid, LogStore> stores =
             LogStores.acquireAll(

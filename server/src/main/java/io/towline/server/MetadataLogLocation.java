@@ -34,14 +34,21 @@ public final class MetadataLogLocation {
       return;
     }
     Path directory = NodeSettings.getMetadataDirectory(config);
-    List<Path> otherLogs = listOtherLogs(config);
+    boolean hasLog = DISK.exists(directory.resolve(Log.METADATA_DIRECTORY_NAME));
+    // A failed log directory must not stop a controller that has its log.
+    List<Path> otherLogs =
+        listOtherLogs(
+            config,
+            NodeSettings.getLogDirectories(config).stream()
+                .filter(path -> !hasLog || Files.isReadable(path.resolve(MetaProperties.FILE_NAME)))
+                .toList());
     if (!otherLogs.isEmpty()) {
       throw new ConfigException(
           ("The metadata directory is %s, but this node has a metadata log in %s. Set metadata.log.dir to the directory with the cluster's log,"
                   + " and move any other %s out of log.dirs.")
               .formatted(directory, otherLogs.getFirst(), Log.METADATA_DIRECTORY_NAME));
     }
-    if (DISK.exists(directory.resolve(Log.METADATA_DIRECTORY_NAME))) {
+    if (hasLog) {
       return;
     }
     List<Uuid> previousIds =
@@ -59,20 +66,21 @@ public final class MetadataLogLocation {
   }
 
   /** Renames a broker's outdated copies of the metadata log, on which stock would exit. */
-  static void renameOtherLogs(Config config) throws IOException {
-    for (Path path : listOtherLogs(config)) {
+  static void renameOtherLogs(Config config, List<Path> directories) throws IOException {
+    for (Path path : listOtherLogs(config, directories)) {
       DirectoryNames.renameToStray(DISK, path, "the metadata directory has changed");
     }
   }
 
-  private static List<Path> listOtherLogs(Config config) throws IOException {
+  private static List<Path> listOtherLogs(Config config, List<Path> directories)
+      throws IOException {
     var paths = new ArrayList<Path>();
     if (!config.isSet(NodeSettings.LOG_DIRS) && !config.isSet(NodeSettings.LOG_DIR)) {
       return paths;
     }
     Path metadataDirectory = NodeSettings.getMetadataDirectory(config);
     int nodeId = config.get(NodeSettings.NODE_ID);
-    for (Path directory : NodeSettings.getLogDirectories(config)) {
+    for (Path directory : directories) {
       Path path = directory.resolve(Log.METADATA_DIRECTORY_NAME);
       if (DISK.exists(path)
           && !(DISK.exists(metadataDirectory) && Files.isSameFile(directory, metadataDirectory))

@@ -3,11 +3,14 @@ package io.towline.server;
 import io.towline.config.Config;
 import io.towline.config.ConfigException;
 import io.towline.config.NodeSettings;
+import io.towline.metadata.DirectoryIds;
 import io.towline.storage.MetaProperties;
 import io.towline.storage.disk.LocalDisk;
+import io.towline.storage.recovery.Parallel;
 import io.towline.storage.stock.DirectoryHandover;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -33,20 +36,45 @@ public final class NodeDirectories implements Closeable {
    */
   NodeDirectories(Config config) throws IOException {
     this.config = config;
-    List<Path> directories = NodeSettings.getAllDirectories(config);
+    var directories = new ArrayList<>(NodeSettings.getAllDirectories(config));
     int nodeId = config.get(NodeSettings.NODE_ID);
 
     MetadataLogLocation.requireUnchanged(config);
+    removeFailedDirectories(directories, NodeDirectories::requireReadable);
     // Reading first gives an unformatted directory its own message, and leaves no lock file in it.
     MetaProperties.readAll(LocalDisk.INSTANCE, directories, nodeId);
     WitnessDirectories.prepareDirectories(config);
-    for (Path directory : directories) {
-      locks.add(LocalDisk.INSTANCE.lockDirectory(directory));
-    }
-    MetadataLogLocation.renameOtherLogs(config);
+    removeFailedDirectories(
+        directories, directory -> locks.add(LocalDisk.INSTANCE.lockDirectory(directory)));
+    MetadataLogLocation.renameOtherLogs(config, directories);
     identities = MetaProperties.load(LocalDisk.INSTANCE, directories, nodeId, new SecureRandom());
     for (WitnessNotice notice : WitnessNotice.listAll(config)) {
       LOG.atLevel(notice.isWarning() ? Level.WARN : Level.INFO).log("{}", notice.text());
+    }
+  }
+
+  /**
+   * Applies {@code action} to each directory. A file system error takes it offline, unless it holds
+   * the metadata.
+   */
+  private void removeFailedDirectories(List<Path> directories, Parallel.Action<Path> action)
+      throws IOException {
+    for (Path directory : List.copyOf(directories)) {
+      try {
+        action.apply(directory);
+      } catch (FileSystemException e) {
+        if (directory.equals(NodeSettings.getMetadataDirectory(config))) {
+          throw e;
+        }
+        LOG.error("Cannot use log directory {}: {}", directory, e.toString());
+        directories.remove(directory);
+      }
+    }
+  }
+
+  private static void requireReadable(Path directory) throws IOException {
+    if (LocalDisk.INSTANCE.exists(directory)) {
+      var _ = LocalDisk.INSTANCE.list(directory);
     }
   }
 
@@ -57,7 +85,13 @@ public final class NodeDirectories implements Closeable {
     }
     var directories = new ArrayList<Path>();
     for (Path directory : NodeSettings.getLogDirectories(config)) {
-      if (DirectoryHandover.isOwnedByStock(LocalDisk.INSTANCE, directory)) {
+      try {
+        if (DirectoryHandover.isOwnedByStock(LocalDisk.INSTANCE, directory)) {
+          directories.add(directory);
+        }
+      } catch (FileSystemException e) {
+        // Counting it keeps the checks that precede a conversion, in case the error is transient.
+        LOG.warn("Cannot tell whether stock Kafka has used {}: {}", directory, e.toString());
         directories.add(directory);
       }
     }
@@ -68,11 +102,13 @@ public final class NodeDirectories implements Closeable {
     return Objects.requireNonNull(identities.get(NodeSettings.getMetadataDirectory(config)));
   }
 
+  /** A directory that could not be read or locked has the id {@link DirectoryIds#LOST}. */
   Map<Path, MetaProperties> getLogIdentities() {
+    MetaProperties node = getMetadataIdentity();
+    var offline = new MetaProperties(node.clusterId(), node.nodeId(), DirectoryIds.LOST);
     var selected = new LinkedHashMap<Path, MetaProperties>();
     NodeSettings.getLogDirectories(config)
-        .forEach(directory ->
-            selected.put(directory, Objects.requireNonNull(identities.get(directory))));
+        .forEach(directory -> selected.put(directory, identities.getOrDefault(directory, offline)));
     return selected;
   }
 

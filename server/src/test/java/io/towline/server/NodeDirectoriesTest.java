@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.config.Config;
 import io.towline.config.ConfigException;
+import io.towline.metadata.DirectoryIds;
 import io.towline.protocol.Uuid;
 import io.towline.storage.MetaProperties;
 import io.towline.storage.disk.LocalDisk;
@@ -36,7 +37,7 @@ class NodeDirectoriesTest {
       Path directory = root.resolve(index == 0 ? "first" : "second");
       new MetaProperties("cluster", 1, DIRECTORY_IDS.get(index))
           .write(LocalDisk.INSTANCE, directory);
-      new Checkpoint(5, true, new WalPosition(0, 0, 0), List.of(), List.of(), DIRECTORY_IDS)
+      new Checkpoint(5, -1, true, new WalPosition(0, 0, 0), List.of(), List.of(), DIRECTORY_IDS)
           .write(LocalDisk.INSTANCE, directory);
     }
     Files.createDirectory(root.resolve("first/__cluster_metadata-0"));
@@ -63,6 +64,19 @@ class NodeDirectoriesTest {
     new NodeDirectories(createConfig("broker", "second,first")).close();
     assertThat(root.resolve("first/__cluster_metadata-0")).doesNotExist();
     assertThat(root.resolve("first/__cluster_metadata-0.1-stray")).exists();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"second", "file"})
+  void startsWithoutALogDirectoryThatItCannotUse(String name) throws IOException {
+    Files.createFile(root.resolve("file"));
+    // As on a read-only file system, the lock file cannot be opened for writing.
+    Files.createDirectory(root.resolve("second/.lock"));
+    try (var directories = new NodeDirectories(createConfig("broker", "first," + name))) {
+      assertThat(directories.getLogIdentities().values())
+          .map(MetaProperties::directoryId)
+          .containsExactly(DIRECTORY_IDS.getFirst(), DirectoryIds.LOST);
+    }
   }
 
   private Config createConfig(String roles, String names) {

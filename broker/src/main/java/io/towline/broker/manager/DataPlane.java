@@ -102,6 +102,10 @@ public final class DataPlane {
 
   /** Durably records this run's broker epoch. Metadata applies from that registration onward. */
   public void start(long brokerEpoch) throws IOException {
+    // The first directory's write below switches all of them to brokerEpoch.
+    for (DataDirectory directory : directories.getOnline().stream().skip(1).toList()) {
+      requireNonNull(directory.store()).prepareBrokerEpoch(brokerEpoch);
+    }
     for (DataDirectory directory : directories.getOnline()) {
       LogStore store = requireNonNull(directory.store());
       store.saveBrokerEpoch(brokerEpoch);

@@ -17,6 +17,9 @@ import java.util.List;
 /** Chooses, checks and writes the partitions that one request adds. */
 final class NewPartitions {
 
+  /** {@code towline quorum recover} raises every leader epoch to at least this value. */
+  private static final int MIN_RECOVERED_EPOCH = 1_000;
+
   private final ChangeSet changes;
   private final MetadataView image;
   private final ReplicaPlacer placer;
@@ -75,6 +78,7 @@ final class NewPartitions {
 
   void appendPartitions(Uuid topicId, int firstIndex, List<int[]> assignments) {
     int index = firstIndex;
+    int leaderEpoch = getInitialEpoch(topicId, firstIndex);
     for (int[] replicas : assignments) {
       int[] isr = getActiveReplicas(replicas);
       var directories = new ArrayList<Uuid>(replicas.length);
@@ -91,12 +95,21 @@ final class NewPartitions {
               BrokerIds.NONE,
               isr[0],
               Partition.RECOVERED,
-              0,
+              leaderEpoch,
               0,
               directories,
               null,
               null));
     }
+  }
+
+  /**
+   * After a recovery, an added partition may have existed before, and its stray may be served
+   * again. A log refuses batches below its last epoch.
+   */
+  private int getInitialEpoch(Uuid topicId, int firstIndex) {
+    Partition first = firstIndex == 0 ? null : image.getPartition(topicId, 0);
+    return first != null && first.leaderEpoch() >= MIN_RECOVERED_EPOCH ? first.leaderEpoch() : 0;
   }
 
   private int[] getActiveReplicas(int[] replicas) {

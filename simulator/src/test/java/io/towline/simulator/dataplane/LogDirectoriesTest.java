@@ -149,6 +149,27 @@ class LogDirectoriesTest {
   }
 
   @Test
+  void keepsACleanEpochWheneverAStartIsKilled() throws IOException {
+    boolean isInterrupted = true;
+    for (int operationCount = 0; isInterrupted; operationCount++) {
+      first.shutDown();
+      first.disk.failAfterOperations(operationCount);
+      long epoch = 10 + 2L * operationCount;
+      try {
+        first.start(epoch);
+        isInterrupted = false;
+      } catch (IOException e) {
+        assertThat(e).hasMessageContaining("Injected failure");
+      }
+      first.disk.killProcess();
+      first.start(epoch + 1);
+      assertThat(first.getDirectories().getPreviousBrokerEpoch())
+          .as("operationCount=%d", operationCount)
+          .isPositive();
+    }
+  }
+
+  @Test
   void limitsTheRateOfAMove() throws IOException {
     for (int count = 0; count < 10; count++) {
       cluster.writeAndCommit("x".repeat(9_000));

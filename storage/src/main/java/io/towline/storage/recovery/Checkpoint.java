@@ -21,6 +21,8 @@ import java.util.Optional;
  * What a store's segments durably hold, and where the write-ahead log continues from there.
  *
  * @param brokerEpoch the epoch under which nothing durable was lost, or {@link #NO_BROKER_EPOCH}
+ * @param previousBrokerEpoch an epoch that is still valid, because the broker has not yet stored
+ *     {@code brokerEpoch} in all directories, or {@link #NO_BROKER_EPOCH}
  * @param isClosed whether the store was shut down cleanly
  * @param deletedLogs deleted logs whose directories may still have their original names
  * @param directoryIds all log directories of the broker, in the order of {@code log.dirs}; empty if
@@ -28,6 +30,7 @@ import java.util.Optional;
  */
 public record Checkpoint(
     long brokerEpoch,
+    long previousBrokerEpoch,
     boolean isClosed,
     WalPosition walStart,
     List<LogCheckpoint> entries,
@@ -72,6 +75,7 @@ public record Checkpoint(
     deletedLogs.forEach(identity -> identity.write(writer));
     writer.writeInt(directoryIds.size());
     directoryIds.forEach(writer::writeUuid);
+    writer.writeLong(previousBrokerEpoch);
   }
 
   private static Checkpoint readBody(WireReader reader) {
@@ -107,6 +111,8 @@ public record Checkpoint(
     for (int count = reader.remaining() > 0 ? reader.readInt() : 0; count > 0; count--) {
       directoryIds.add(reader.readUuid());
     }
-    return new Checkpoint(brokerEpoch, isClosed, walStart, entries, deletedLogs, directoryIds);
+    long previousBrokerEpoch = reader.remaining() > 0 ? reader.readLong() : NO_BROKER_EPOCH;
+    return new Checkpoint(
+        brokerEpoch, previousBrokerEpoch, isClosed, walStart, entries, deletedLogs, directoryIds);
   }
 }

@@ -47,6 +47,7 @@ public final class StoreRecovery {
   final List<String> damage = new ArrayList<>();
 
   long brokerEpoch = Checkpoint.NO_BROKER_EPOCH;
+  private long previousBrokerEpoch = Checkpoint.NO_BROKER_EPOCH;
   long nextSequence;
 
   private final FileCache files;
@@ -69,6 +70,16 @@ public final class StoreRecovery {
 
   public long getBrokerEpoch() {
     return brokerEpoch;
+  }
+
+  /**
+   * Returns to the previous epoch if that is still valid and another directory has it, as {@code
+   * otherEpoch}.
+   */
+  public void revertBrokerEpoch(long otherEpoch) {
+    if (brokerEpoch >= 0 && otherEpoch >= 0 && otherEpoch == previousBrokerEpoch) {
+      brokerEpoch = otherEpoch;
+    }
   }
 
   public List<String> getDamage() {
@@ -99,6 +110,7 @@ public final class StoreRecovery {
       // that epoch. An open one may be a volume snapshot from the middle of the epoch.
       if (checkpoint.isClosed() || witness.isTrusted()) {
         brokerEpoch = checkpoint.brokerEpoch();
+        previousBrokerEpoch = checkpoint.previousBrokerEpoch();
       }
       // The broker epoch covers the logs of all directories.
       checkpoint.directoryIds().stream()

@@ -122,7 +122,14 @@ public final class StockDirectory {
     volume.sync();
 
     var walStart = new WalPosition(0, commitCount, 0);
-    new Checkpoint(brokerEpoch, true, walStart, List.copyOf(entries.values()), List.of(), List.of())
+    new Checkpoint(
+            brokerEpoch,
+            Checkpoint.NO_BROKER_EPOCH,
+            true,
+            walStart,
+            List.copyOf(entries.values()),
+            List.of(),
+            List.of())
         .write(disk, directory);
     disk.delete(OffsetFile.COMPACTED_OFFSETS.getPath(directory));
     disk.delete(OffsetFile.RECOVERY_POINTS.getPath(directory));

@@ -33,6 +33,9 @@ final class Checkpointer {
   private long brokerEpoch = Checkpoint.NO_BROKER_EPOCH;
 
   @GuardedBy("this")
+  private long previousBrokerEpoch = Checkpoint.NO_BROKER_EPOCH;
+
+  @GuardedBy("this")
   private long checkpointNanos = System.nanoTime();
 
   @GuardedBy("this")
@@ -85,7 +88,8 @@ final class Checkpointer {
     }
   }
 
-  synchronized void saveBrokerEpoch(long epoch) throws IOException {
+  synchronized void saveBrokerEpoch(long epoch, long previousEpoch) throws IOException {
+    previousBrokerEpoch = previousEpoch;
     brokerEpoch = epoch;
     saveFile(false);
   }
@@ -108,7 +112,14 @@ final class Checkpointer {
         snapshot.logs().stream().map(PartitionLog::getCheckpointEntry).toList();
     // A log that the checkpoint omits must not come back through an earlier Create entry.
     wal.commit();
-    new Checkpoint(brokerEpoch, isClosed, walStart, entries, deletedLogs, store.directoryIds)
+    new Checkpoint(
+            brokerEpoch,
+            previousBrokerEpoch,
+            isClosed,
+            walStart,
+            entries,
+            deletedLogs,
+            store.directoryIds)
         .write(disk, store.getDirectory());
     saveNanos = System.nanoTime();
   }

@@ -11,6 +11,7 @@ import io.towline.storage.disk.Disk;
 import io.towline.storage.disk.Volume;
 import io.towline.storage.log.LogOwner;
 import io.towline.storage.log.PartitionLog;
+import io.towline.storage.recovery.Checkpoint;
 import io.towline.storage.recovery.RemoteCopy;
 import io.towline.storage.recovery.RepairQueue;
 import io.towline.storage.recovery.StoreRecovery;
@@ -124,7 +125,7 @@ public final class LogStore implements Closeable {
     registry = new LogRegistry(files, directory, wal, recovery.getLogs().values());
     checkpointer = new Checkpointer(this, registry, files.getDisk(), volume, walStart);
     // This first checkpoint names the new write-ahead log.
-    checkpointer.saveBrokerEpoch(recoveredBrokerEpoch);
+    checkpointer.saveBrokerEpoch(recoveredBrokerEpoch, Checkpoint.NO_BROKER_EPOCH);
     witness.startCounting(walStart.sequence());
     recovery.deleteMarkers();
   }
@@ -198,7 +199,16 @@ public final class LogStore implements Closeable {
 
   /** Durably records the epoch that {@link #getCleanShutdownEpoch} reports in the next run. */
   public void saveBrokerEpoch(long epoch) throws IOException {
-    checkpointer.saveBrokerEpoch(epoch);
+    checkpointer.saveBrokerEpoch(epoch, Checkpoint.NO_BROKER_EPOCH);
+  }
+
+  /**
+   * Records {@code epoch}, but keeps the recovered one valid, since the broker's other directories
+   * may not get {@code epoch} before a crash. {@link #saveBrokerEpoch} must follow before any
+   * append.
+   */
+  public void prepareBrokerEpoch(long epoch) throws IOException {
+    checkpointer.saveBrokerEpoch(epoch, recoveredBrokerEpoch);
   }
 
   public List<PartitionLog> getLogs() {

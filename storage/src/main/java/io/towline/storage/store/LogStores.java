@@ -36,6 +36,9 @@ public final class LogStores {
       Uuid id = entry.getValue().directoryId();
       WitnessLocation location = WitnessLocation.choose(config, entry.getKey());
       try {
+        if (id.isReserved()) {
+          throw new IOException("It could not be read or locked");
+        }
         DirectoryHandover.acquireDirectory(
             LocalDisk.INSTANCE, location, id, storeConfig.threadCount());
       } catch (IOException e) {
@@ -93,6 +96,13 @@ public final class LogStores {
       }
     });
     failures.forEach(failureHandler);
+    recoveredStores.values().stream()
+        .mapToLong(recovered -> recovered.recovery().getBrokerEpoch())
+        .min()
+        .ifPresent(epoch ->
+            recoveredStores
+                .values()
+                .forEach(recovered -> recovered.recovery().revertBrokerEpoch(epoch)));
     // Opening a store discards its write-ahead log, so each move's target must have replayed it.
     var stores = new LinkedHashMap<Uuid, LogStore>();
     recoveredStores.forEach((id, recovered) -> {
