@@ -450,6 +450,8 @@ class ManualDirectoryChangesTest {
   void readsALogFromItsFormerStartOffsetIfTheCheckpointIsMissing() throws IOException {
     cluster.writeAndCommit("x".repeat(200_000));
     broker.getReplica(0).deleteRecords(cluster.writeAndCommit("e"));
+    broker.getReplica(0).getStore().checkpoint();
+    disk.openVolume(FIRST.getParent()).sync();
     stopBroker(true);
     disk.delete(FIRST.resolveSibling("towline-checkpoint"));
     startBroker();

@@ -23,6 +23,8 @@ class MissingMarkerTest {
     log.roll();
     transactions.writeRecord(1, 0, 1, "second");
     endTransaction(transactions, !commitsFirst);
+    leader.getReplica(0).getStore().checkpoint();
+    leader.disk.openVolume(leader.paths.getFirst()).sync();
     leader.shutDown();
     leader.disk.delete(StockFiles.getPath(log.getDirectory(), 2, ".log"));
     cluster.start(1);
