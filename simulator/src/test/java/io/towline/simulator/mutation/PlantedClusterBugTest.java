@@ -74,7 +74,11 @@ class PlantedClusterBugTest {
             new PlantedBug(
                 "keep every former ISR member eligible",
                 "Records:",
-                new Mutation(partitionChange, "&& isr.length < getMinIsr(replicas, adding);", ";")),
+                new Mutation(partitionChange, "&& isr.length < getMinIsr(replicas, adding);", ";"),
+                new Mutation(
+                    partitionChange,
+                    "getMinIsr(current.replicas(), current.addingReplicas())",
+                    "Integer.MAX_VALUE")),
             new PlantedBug(
                 "elect after the first answer of a log comparison",
                 "Records:",
