@@ -15,3 +15,6 @@ stock does. A broker keeps starting, and renames its outdated copy, on which sto
 
 **Of the same kind:** Removing the first entry had the same effect. The directory list in the checkpoint reveals it, and the controller
 refuses.
+
+**Found by the test of this fix:** Without a directory list, as after release 0.2.0 or stock, removing the first entry went unnoticed. Such
+a directory without a metadata log is now refused too (`refusesARemovedFirstDirectoryWithACheckpointThatListsNone`).

@@ -19,3 +19,7 @@ interrupted conversion.
 becomes a stray and is fetched again.
 
 **Of the same kind:** A segment in the compacted range that was deleted together with its index cannot be told from compaction.
+
+**Found by the test of this fix:** Those false gaps also made the whole broker register as unclean. Without a compacted offset, a gap after
+a segment that has gaps itself now counts as compaction (`keepsTheCleanEpochOfAFollowerThatCopiedACompactedLog`). After a segment without
+any, the cost remains.

@@ -21,3 +21,7 @@ goes offline.
 **Of the same kind:** A running broker deleted every reassigned replica; it now follows the rule of start-up. A copy that restarts at a gap
 keeps a stray too, except in a compacted topic. There the leader has the same records, compacted, and a stray after every long outage would
 double the broker's disk use.
+
+**Found by the test of this fix:** A reassignment deleted a log during its stray copy; the whole log now becomes a stray
+(`keepsAReplicaThatIsReassignedBeforeItsStrayCopyIsWritten`). A compacted topic also keeps a stray if the gap ends in the filler of a
+missing segment.

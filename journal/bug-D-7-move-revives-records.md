@@ -17,3 +17,6 @@ adopts the source's aborted ranges.
 
 **Of the same kind:** A repair can install segments that another replica has compacted further. The copy starts again if any segment of the
 source was replaced.
+
+**Found by the test of this fix:** A follower that copied its leader's log again during a move kept the old value in the target. A restart
+of the source now restarts the copy (`keepsAKeyDeletedIfAFollowerCopiesAgainDuringAMove`).

@@ -13,3 +13,6 @@
 **Cost:** A copy that always takes longer never ends, until an operator raises the value or a Towline broker leads. A warning says so.
 
 **Of the same kind:** Stock counts from the start of the cleaner's pass, so a copy that begins during a pass has that much less time.
+
+**Found by the test of this fix:** With `delete.retention.ms=0`, even a small copy restarted 100 times a second. A copy now has at least 1
+s. If stock runs both of its passes within that second, a tombstone can still be missed.

@@ -15,3 +15,6 @@ now also have expired by the controller's clock, which `ControllerClock` derives
 checkpoint, up to 60 s later. A slow controller clock delays retention.
 
 **Of the same kind:** A node that is both the active controller and the partition's leader has only one clock.
+
+**Found by the test of this fix:** Still open: a leader of release 0.2.0 does not announce the new start offset of an idle partition. Its
+follower keeps the expired records until the next append, or its own first retention check as leader.

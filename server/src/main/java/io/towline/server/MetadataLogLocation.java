@@ -10,6 +10,7 @@ import io.towline.storage.disk.LocalDisk;
 import io.towline.storage.log.Log;
 import io.towline.storage.recovery.Checkpoint;
 import io.towline.storage.segment.DirectoryNames;
+import io.towline.storage.stock.DirectoryHandover;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -51,18 +52,22 @@ public final class MetadataLogLocation {
     if (hasLog) {
       return;
     }
-    List<Uuid> previousIds =
-        Checkpoint.read(DISK, directory).map(Checkpoint::directoryIds).orElse(List.of());
-    boolean wasLaterDirectory =
-        MetaProperties.read(DISK, directory)
-            .filter(identity -> previousIds.indexOf(identity.directoryId()) > 0)
-            .isPresent();
-    if (wasLaterDirectory && !config.isSet(NodeSettings.METADATA_LOG_DIR)) {
+    if (!config.isSet(NodeSettings.METADATA_LOG_DIR) && mayHaveBeenLaterEntry(directory)) {
       throw new ConfigException(
-          ("%s has no %s, and the former first entry of log.dirs, with directory.id=%s, is gone. Restore that entry."
+          ("%s has been in use but has no %s, so the former first entry of log.dirs seems to be gone. Restore that entry."
                   + " If its disk is lost, put an empty directory first and run 'towline format --ignore-formatted'.")
-              .formatted(directory, Log.METADATA_DIRECTORY_NAME, previousIds.getFirst()));
+              .formatted(directory, Log.METADATA_DIRECTORY_NAME));
     }
+  }
+
+  /** Stock and release 0.2.0 store no list of the directories. */
+  private static boolean mayHaveBeenLaterEntry(Path directory) throws IOException {
+    Uuid id = MetaProperties.read(DISK, directory).map(MetaProperties::directoryId).orElse(null);
+    return id != null
+        && (DirectoryHandover.isOwnedByStock(DISK, directory)
+            || Checkpoint.read(DISK, directory)
+                .filter(checkpoint -> checkpoint.directoryIds().indexOf(id) != 0)
+                .isPresent());
   }
 
   /** Renames a broker's outdated copies of the metadata log, on which stock would exit. */

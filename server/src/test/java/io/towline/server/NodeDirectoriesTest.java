@@ -52,6 +52,13 @@ class NodeDirectoriesTest {
   }
 
   @Test
+  void refusesARemovedFirstDirectoryWithACheckpointThatListsNone() throws IOException {
+    new Checkpoint(5, -1, true, new WalPosition(0, 0, 0), List.of(), List.of(), List.of())
+        .write(LocalDisk.INSTANCE, root.resolve("second"));
+    refusesAControllerWhoseMetadataDirectoryHasChanged("second");
+  }
+
+  @Test
   void acceptsAnyOrderWithAnExplicitMetadataDirectory() throws IOException {
     var values = new HashMap<>(createConfig("broker,controller", "second,first").values());
     values.put("metadata.log.dir", root.resolve("first").toString());

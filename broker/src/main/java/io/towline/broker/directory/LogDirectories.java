@@ -246,7 +246,8 @@ public final class LogDirectories {
     // Metadata that was restored from a backup may name replicas that no longer have the records.
     int epochGap = partition.leaderEpoch() - Math.max(knownEpoch, log.getEpochs().getLastEpoch());
     boolean isRedundant =
-        log.getOrigin() == LogOrigin.OWN
+        !replicaLog.cancelStrayCopy()
+            && log.getOrigin() == LogOrigin.OWN
             && partition.hasLeader()
             && epochGap >= 0
             && epochGap <= MAX_REDUNDANT_EPOCH_GAP

@@ -8,6 +8,12 @@ import io.towline.storage.EpochCache;
  * log, within one leader epoch.
  */
 final class LogCopy {
+  /**
+   * Lets a copy end with {@code delete.retention.ms=0}. Stock still needs two passes to remove a
+   * tombstone.
+   */
+  private static final long MIN_DURATION_MS = 1_000;
+
   /** The latest leader epoch in which the log was empty. */
   private int epoch = EpochCache.NO_EPOCH;
 
@@ -32,7 +38,7 @@ final class LogCopy {
    * delete.retention.ms}.
    */
   boolean expireIfOlder(long maxAgeMs, long nowMs) {
-    boolean isExpired = isRunning && nowMs - startMs > maxAgeMs;
+    boolean isExpired = isRunning && nowMs - startMs > Math.max(MIN_DURATION_MS, maxAgeMs);
     isRunning &= !isExpired;
     return isExpired;
   }

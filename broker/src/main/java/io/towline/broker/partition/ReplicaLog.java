@@ -121,6 +121,11 @@ public final class ReplicaLog {
             && log.getEpochs().getEpochAt(endOffset - 1) == copy.log.getEpochs().getLastEpoch());
   }
 
+  /** Returns whether this closed log still had committed records to save that its leader lacks. */
+  public boolean cancelStrayCopy() {
+    return strayCopy != null && strayCopy.cancel();
+  }
+
   /** Extends this copy of {@code source} by {@code batches}, which were read after its end. */
   public void appendCopy(ReplicaLog source, ByteBuffer batches) {
     long startOffset = source.log.getStartOffset();
@@ -299,8 +304,10 @@ public final class ReplicaLog {
       }
       if (batch.endOffset() - log.getEndOffset() > batch.recordCount()
           && !logCopy.allowsGap(log.getEndOffset(), leaderEpoch, response.highWatermark())) {
-        // Without compaction, the gap shows that the leader has lost segments.
-        if (!log.getPolicy().compacts()
+        // A filler, or any gap without compaction, shows that the leader may have lost segments.
+        boolean isFiller =
+            batch.maxTimestamp() < 0 && (batch.recordCount() == 0 || batch.isControl());
+        if ((isFiller || !log.getPolicy().compacts())
             && !saveCommittedRecords(log.getStartOffset(), "its leader has a gap")) {
           return false;
         }

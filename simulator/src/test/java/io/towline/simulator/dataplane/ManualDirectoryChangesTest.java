@@ -409,8 +409,10 @@ class ManualDirectoryChangesTest {
     assertThat(broker.readLog()).containsExactly("a", "b", "c", "d");
   }
 
-  @Test
-  void keepsItsRecordsIfItCopiesAgainFromALeaderThatLacksSegments() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"delete", "compact"})
+  void keepsItsRecordsIfItCopiesAgainFromALeaderThatLacksSegments(String policy)
+      throws IOException {
     cluster.setTopicConfig("min.insync.replicas", "1");
     ScriptedBroker second = cluster.getBroker(2);
     reassignPartition(1, 2);
@@ -421,6 +423,7 @@ class ManualDirectoryChangesTest {
       second.getReplica(0).getLog().roll();
       cluster.writeAndCommit(value);
     }
+    cluster.setTopicConfig("cleanup.policy", policy);
     second.shutDown();
     second.disk.delete(FIRST.resolve("00000000000000000004.log"));
     cluster.start(2);
@@ -456,6 +459,16 @@ class ManualDirectoryChangesTest {
     disk.delete(FIRST.resolveSibling("towline-checkpoint"));
     startBroker();
     assertThat(broker.readLog()).containsExactly("e");
+  }
+
+  @Test
+  void keepsAReplicaThatIsReassignedBeforeItsStrayCopyIsWritten() throws IOException {
+    broker.isDiskStalled = true;
+    reassignPartition(2, 1);
+    cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
+    reassignPartition(2);
+    stopBroker(true);
+    assertThat(readStrayValues()).containsExactly("a", "b", "c", "d");
   }
 
   @Test

@@ -175,6 +175,26 @@ class TombstoneReplicationTest {
   }
 
   @Test
+  void keepsAKeyDeletedIfAFollowerCopiesAgainDuringAMove() throws IOException {
+    writeBatch("deleted=" + LARGE_VALUE);
+    writeBatch("kept=" + LARGE_VALUE);
+    cluster.applyRecord(
+        new ConfigRecord(
+            ConfigResource.BROKER, "3", "replica.alter.log.dirs.io.max.bytes.per.second", "4000"));
+    cluster.runFor(ScriptedCluster.FETCH_TIMEOUT_MS);
+    third.startMove(1);
+    third.isIsolated = true;
+    cluster.electLeader(1, 1, 2);
+    writeBatch("deleted");
+    writeBatch("later=1");
+    expireTombstones(1);
+    third.isIsolated = false;
+    cluster.runFor(30_000);
+    assertThat(cluster.getPartition().getDirectory(3)).isEqualTo(third.getDirectoryId(1));
+    assertThat(readKeys(3)).containsExactly("kept", "later");
+  }
+
+  @Test
   void avoidsAFullCopyAfterAShortOutage() throws IOException {
     writeBatch("key=1");
     third.losePower();

@@ -227,6 +227,17 @@ class StockConversionTest {
   }
 
   @Test
+  void keepsTheCleanEpochOfAFollowerThatCopiedACompactedLog() throws IOException {
+    writeCleanLog();
+    writeSegment(4, ".log", 4, 7);
+    writeSegment(10, ".log", 10);
+    writeText(RECOVERY_POINTS, "0\n1\nevents 0 11\n");
+    try (LogStore store = openStore()) {
+      assertThat(store.getCleanShutdownEpoch()).hasValue(9);
+    }
+  }
+
+  @Test
   void usesNoneOfItsEarlierFilesAfterStockHasRun() throws IOException {
     createDirectory(0);
     LogStore first = openStore();

@@ -58,7 +58,7 @@ public final class SegmentList {
     return truncationCount;
   }
 
-  /** Returns how often compaction or a repair has replaced segments. */
+  /** Returns how often compaction, a repair or a restart has replaced segments. */
   public long getReplacementCount() {
     return replacementCount.get();
   }
@@ -130,6 +130,7 @@ public final class SegmentList {
   public void restartAt(long offset) {
     segments.reversed().forEach(segment -> deletions.add(releaseCache(segment)));
     segments.clear();
+    replacementCount.incrementAndGet();
     truncationCount++;
     addSegment(offset);
     startOffset = offset;

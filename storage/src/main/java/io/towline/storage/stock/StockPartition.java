@@ -169,7 +169,10 @@ record StockPartition(Disk disk, Path directory) {
     loader.setGapFiller((previous, endOffset) -> {
       int epoch = Math.max(loader.getEpochs().getLastEpoch(), epochs.getEpochAt(endOffset - 1));
       // Stock's compaction can remove the last batches of a segment.
-      if (endOffset <= compactedOffset || replaced.ceilingKey(previous.getBaseOffset()) != null) {
+      // A follower that has copied a compacted log has gaps, but no compacted offset.
+      if (endOffset <= compactedOffset
+          || replaced.ceilingKey(previous.getBaseOffset()) != null
+          || (compactedOffset == 0 && endOffset <= recoveryPoint && hasGaps(previous))) {
         return FillerSegments.writeFiller(disk, previous, endOffset, epoch);
       }
       // Above the recovery point, a power loss may have removed the unsynced end of a segment.
@@ -235,6 +238,19 @@ record StockPartition(Disk disk, Path directory) {
       epochs = epochs.assign(Integer.parseInt(entry.group(1)), Long.parseLong(entry.group(2)));
     }
     return epochs.entries().size() == entries.size() ? epochs : EpochCache.EMPTY;
+  }
+
+  private boolean hasGaps(Segment segment) throws IOException {
+    try (DiskFile file = disk.openForRead(segment.getPath())) {
+      return !new SegmentScanner(
+              file,
+              segment.getPath(),
+              new Boundary(segment.getBaseOffset(), 0),
+              file.getSize(),
+              Log.SCAN_BYTES)
+          .scanGaps(Integer.MAX_VALUE)
+          .isEmpty();
+    }
   }
 
   private static boolean isLegacyHeader(ByteBuffer header, long baseOffset) {

@@ -12,6 +12,7 @@ import io.towline.storage.segment.Segment;
 import io.towline.storage.segment.StrayMarker;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
@@ -27,6 +28,7 @@ public final class StrayCopy {
   private final long truncationCount;
   private final String reason;
   private volatile boolean isDurable;
+  private volatile boolean isCanceled;
 
   StrayCopy(PartitionLog log, long startOffset, String reason) {
     this.log = log;
@@ -41,7 +43,8 @@ public final class StrayCopy {
   /** Returns whether this copy includes all that the log now has from {@code offset} on. */
   public boolean includesOffset(long offset) {
     synchronized (log) {
-      return startOffset <= offset
+      return !isCanceled
+          && startOffset <= offset
           && endOffset == log.getEndOffset()
           && truncationCount == log.getSegments().getTruncationCount();
     }
@@ -49,6 +52,13 @@ public final class StrayCopy {
 
   public boolean isDurable() {
     return isDurable;
+  }
+
+  /** Ends the copy before its log is removed, and returns whether it may be incomplete. */
+  public boolean cancel() {
+    boolean isIncomplete = !isDurable && includesOffset(startOffset);
+    isCanceled = true;
+    return isIncomplete;
   }
 
   /** A copy that ends early has no {@code partition.metadata}, and the log keeps its records. */
@@ -69,7 +79,17 @@ public final class StrayCopy {
       if (isStopping.getAsBoolean() || !includesOffset(startOffset)) {
         return;
       }
-      offset = Math.max(copySegment(disk, stray, offset), log.getStartOffset());
+      try {
+        offset = Math.max(copySegment(disk, stray, offset), log.getStartOffset());
+      } catch (NoSuchFileException e) {
+        // The whole log may have become a stray.
+        if (!isCanceled) {
+          throw e;
+        }
+      }
+    }
+    if (!includesOffset(startOffset)) {
+      return;
     }
     new StrayMarker(disk, stray).writeFile(log.getStartOffset());
     PartitionMetadataFile.write(disk, stray, log.getTopicId());
