@@ -7,10 +7,10 @@
 - **Fix.** Such a batch gets OUT_OF_ORDER_SEQUENCE_NUMBER, as on stock, if it has a later timestamp than all that its producer wrote. That
   misses records with old event times. A restart begins at sequence 0, so the entry also keeps a checksum of that batch's records and base
   timestamp, and a batch at 0 must match it. Removing the late retry altogether would store records twice after an election.
-  An independent test of the fix showed that a broker's compression changes those bytes. Where that can have happened, only the base
-  timestamp and the record count are compared.
+  An independent test of the fix showed that a broker's compression changes those bytes. Comparing only headers there reopened the
+  loss for constant timestamps, so the checksum covers the decompressed records, if they take at most 1 MiB.
 - **Test.** `RestartedSequenceTest`. `LateRetryTest` gave its retries new timestamps, which made them the new records of this bug; they now repeat theirs.
-- **Cost.** 8 bytes of heap and 51 bytes of snapshot for each producer and partition, and one checksum for each producer epoch. The checksum
+- **Cost.** 8 bytes of heap and 51 bytes of snapshot for each producer and partition, and one decompression and checksum on each replica for each producer epoch. The checksum
   is the first value of row -3 of the producer state, which earlier releases ignore.
 - **Of its kind.** State from 0.2.0, from stock, or from a log whose first batch was compacted has no checksum, so only timestamps decide.
   New records that have exactly the sequences of one of the last five batches still count as a retry: that is how the protocol defines one.

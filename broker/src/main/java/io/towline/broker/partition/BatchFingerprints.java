@@ -1,18 +1,19 @@
 package io.towline.broker.partition;
 
+import io.towline.protocol.MalformedInputException;
 import io.towline.protocol.record.RecordBatch;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
 /**
- * One value that tells a batch's retry from other records. From the highest bit, it has a hash of
- * the base timestamp and the record count, the codec, and the CRC-32C of the encoded records.
+ * A checksum that tells a batch's retry from other records. It covers the base timestamp, the
+ * record count and the decompressed records, because a broker can change the compression.
  */
 final class BatchFingerprints {
   static final long UNKNOWN = 0;
 
-  private static final int CODEC_SHIFT = 32;
-  private static final int HEADER_SHIFT = 35;
+  /** Larger records are omitted, which bounds the work under a replica's lock. */
+  private static final int MAX_RECORD_BYTES = 1 << 20;
 
   private BatchFingerprints() {}
 
@@ -21,33 +22,30 @@ final class BatchFingerprints {
     if (batch.hasDeleteHorizon() || batch.recordCount() != batch.lastOffsetDelta() + 1) {
       return UNKNOWN;
     }
-    long headerHash =
-        computeChecksum(
-            ByteBuffer.allocate(Long.BYTES + Integer.BYTES)
-                .putLong(batch.baseTimestamp())
-                .putInt(batch.recordCount())
-                .flip());
-    return headerHash << HEADER_SHIFT
-        | (long) batch.compression().id() << CODEC_SHIFT
-        | computeChecksum(batch.toBuffer().position(RecordBatch.HEADER_BYTES));
-  }
-
-  /**
-   * Returns whether {@code batch} may be a retry of the batch that has {@code fingerprint}.
-   *
-   * @param mayBeRecompressed whether this broker may have encoded the records, since another
-   *     compressor gives other bytes
-   */
-  static boolean mayMatch(long fingerprint, RecordBatch batch, boolean mayBeRecompressed) {
-    long difference = fingerprint ^ computeFingerprint(batch);
-    boolean hasClientBytes = !mayBeRecompressed && difference >>> CODEC_SHIFT == 0;
-    return fingerprint == UNKNOWN
-        || (hasClientBytes ? difference : difference >>> HEADER_SHIFT) == 0;
-  }
-
-  private static long computeChecksum(ByteBuffer bytes) {
+    ByteBuffer bytes = batch.toBuffer();
     var checksum = new CRC32C();
-    checksum.update(bytes);
+    checksum.update(bytes.slice(RecordBatch.BASE_TIMESTAMP_INDEX, Long.BYTES));
+    checksum.update(bytes.slice(RecordBatch.RECORD_COUNT_INDEX, Integer.BYTES));
+    checksum.update(readSmallRecords(batch));
     return checksum.getValue();
+  }
+
+  /** Returns whether {@code batch} may be a retry of the batch that has {@code fingerprint}. */
+  static boolean mayMatch(long fingerprint, RecordBatch batch) {
+    return fingerprint == UNKNOWN || fingerprint == computeFingerprint(batch);
+  }
+
+  /** Returns no bytes if the records are too large or malformed. */
+  private static ByteBuffer readSmallRecords(RecordBatch batch) {
+    try {
+      ByteBuffer records =
+          batch
+              .compression()
+              .decompress(
+                  batch.toBuffer().position(RecordBatch.HEADER_BYTES).slice(), MAX_RECORD_BYTES);
+      return records.remaining() <= MAX_RECORD_BYTES ? records : ByteBuffer.allocate(0);
+    } catch (MalformedInputException _) {
+      return ByteBuffer.allocate(0);
+    }
   }
 }

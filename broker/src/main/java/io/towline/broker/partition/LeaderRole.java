@@ -93,7 +93,7 @@ public final class LeaderRole {
     // The group coordinator resends no batch, and starts each at sequence 0, as stock does.
     if (!batch.isTransactional() || !replica.getTopic().equals(TopicNames.CONSUMER_OFFSETS)) {
       producers.requireKnownSequences(batch, getLog(), broker.getDiskExecutor());
-      result = producers.validateBatch(batch, replica.getPolicy().compression() != null);
+      result = producers.validateBatch(batch);
     }
     if (result == null) {
       validateTransaction(batch, guard);

@@ -191,7 +191,7 @@ final class ProducerEntry {
   }
 
   /** Returns the outcome of an earlier append of {@code batch}, or null if it is not a retry. */
-  @Nullable AppendResult findDuplicate(RecordBatch batch, boolean mayBeRecompressed) {
+  @Nullable AppendResult findDuplicate(RecordBatch batch) {
     long sequences = packSequences(batch);
     for (int index = 0; index < batches.length; index += STRIDE) {
       if (batches[index] == sequences) {
@@ -204,7 +204,7 @@ final class ProducerEntry {
     int distance = countSequencesSince(batch.baseSequence());
     return distance <= writtenCount
             && distance - batch.lastOffsetDelta() > countSequencesSince(oldestCached)
-            && !hasNewRecords(batch, mayBeRecompressed)
+            && !hasNewRecords(batch)
         ? AppendResult.FORGOTTEN
         : null;
   }
@@ -297,11 +297,9 @@ final class ProducerEntry {
   }
 
   /** Whether {@code batch} cannot be one that was written, whatever its sequences are. */
-  boolean hasNewRecords(RecordBatch batch, boolean mayBeRecompressed) {
-    long clientTimestamp = batch.isLogAppendTime() ? batch.baseTimestamp() : batch.maxTimestamp();
-    return clientTimestamp > maxTimestamp
-        || (batch.baseSequence() == 0
-            && !BatchFingerprints.mayMatch(firstBatchFingerprint, batch, mayBeRecompressed));
+  boolean hasNewRecords(RecordBatch batch) {
+    return batch.baseTimestamp() > maxTimestamp
+        || (batch.baseSequence() == 0 && !BatchFingerprints.mayMatch(firstBatchFingerprint, batch));
   }
 
   private static long packSequences(RecordBatch batch) {

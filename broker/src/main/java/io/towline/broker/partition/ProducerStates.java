@@ -193,9 +193,9 @@ final class ProducerStates {
             || entry.getEpoch() != received.producerEpoch()
             || received.baseSequence() < 0
             || received.isControl()
-            || entry.hasNewRecords(received, /* mayBeRecompressed= */ false)
+            || entry.hasNewRecords(received)
         ? null
-        : entry.findDuplicate(received, /* mayBeRecompressed= */ false);
+        : entry.findDuplicate(received);
   }
 
   /**
@@ -205,7 +205,7 @@ final class ProducerStates {
    * @throws ApiException if the batch is fenced, out of order, or may be an evicted producer's
    *     retry
    */
-  @Nullable AppendResult validateBatch(RecordBatch batch, boolean mayBeRecompressed) {
+  @Nullable AppendResult validateBatch(RecordBatch batch) {
     if (batch.producerId() < 0) {
       return null;
     }
@@ -226,7 +226,7 @@ final class ProducerStates {
       expectedSequence = 0;
     } else {
       expectedSequence = entry.getNextSequence();
-      AppendResult duplicate = entry.findDuplicate(batch, mayBeRecompressed);
+      AppendResult duplicate = entry.findDuplicate(batch);
       if (duplicate != null) {
         return duplicate;
       }

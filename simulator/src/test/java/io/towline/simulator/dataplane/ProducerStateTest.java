@@ -7,6 +7,7 @@ import io.towline.protocol.metadata.RemoveTopicRecord;
 import io.towline.protocol.record.RecordBatchBuilder;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -144,6 +145,21 @@ class ProducerStateTest {
     assertThat(cluster.awaitError(first.produce(-1, createBatch(1, 1, -60_000))))
         .isEqualTo(expectedError);
     assertThat(first.getReplica(0).getLog().getEndOffset()).isOne();
+  }
+
+  @Test
+  void confirmsAnInvalidRetryWhoseLatestTimestampTheBrokerReplaced() {
+    Supplier<ByteBuffer> batch =
+        () ->
+            new RecordBatchBuilder()
+                .setProducer(1, (short) 0, 0)
+                .append(Batches.TIMESTAMP + 600_000, null, ByteBuffer.allocate(1))
+                .append(Batches.TIMESTAMP + 600_001, null, ByteBuffer.allocate(1))
+                .build(0, -1);
+    cluster.setTopicConfig("message.timestamp.type", "LogAppendTime");
+    cluster.writeAndCommit(batch.get());
+    cluster.setTopicConfig("max.message.bytes", "1");
+    assertThat(cluster.writeAndCommit(batch.get())).isZero();
   }
 
   private void writeWithManyProducers() {

@@ -52,12 +52,11 @@ class RestartedSequenceTest {
 
   @ParameterizedTest
   @CsvSource({"producer, gzip", "gzip, producer", "gzip, zstd"})
-  void comparesOnlyTheHeadersOfRecompressedBatches(String firstCodec, String secondCodec) {
+  void comparesTheRecordsOfRecompressedBatches(String firstCodec, String secondCodec) {
     cluster.setTopicConfig("compression.type", firstCodec);
     writeBatches();
     cluster.setTopicConfig("compression.type", secondCodec);
-    assertThat(produce(createBatch(0, -1, "new")))
-        .isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    assertThat(produce(createBatch(0, 0, "new"))).isEqualTo(ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER);
     assertThat(produce(createBatch(0, 0, "old"))).isEqualTo(ErrorCode.DUPLICATE_SEQUENCE_NUMBER);
   }
 
