@@ -9,3 +9,4 @@
 - **Test:** `RecoveryPlanTest`, `ManualDirectoryChangesTest.keepsAnUnassignedReplicaAfterASecondRestoreOfOneBackup`.
 - **Cost:** After a recovery the quorum epoch is in the millions, and a replica that is moved while its broker is down becomes a stray.
 - **Same kind:** A wrong clock within the accepted range can still repeat epochs.
+- **Expected to fail:** `KnownRecoveryBugsTest.secondRestoreWithAWrongClockGetsALaterQuorumEpoch` and `.secondRestoreWithAWrongClockGetsLaterProducerIds`.

@@ -10,3 +10,4 @@
 - **Cost:** Without that key, a broker of a static quorum is missing from the observers of DescribeQuorum if it lacks `DESCRIBE` on the cluster.
 - **Same kind:** A broker that `add-controller` names becomes anonymous with that record. A stock broker with a static voter's id still
   counts, as it does under a stock leader: its Fetch equals that voter's.
+- **Expected to fail:** `KnownQuorumBugsTest.stockBrokerWithIdOfStaticVoterCompletesNoMajority`.

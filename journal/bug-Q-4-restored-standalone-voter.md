@@ -16,3 +16,4 @@
   protected against the cut-off copy only once its operator extends the list.
 - **Same kind:** A snapshot below the committed offset replaced the log without that check
   (`ReplicationTest.haltsInsteadOfLoadingSnapshotBelowCommittedRecords`).
+- **Expected to fail:** `KnownQuorumBugsTest.isolatedCopyOfASoleVoterWithoutOtherBootstrapServersDoesNotLead`.

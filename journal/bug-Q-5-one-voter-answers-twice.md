@@ -11,3 +11,4 @@
 - **Test:** `VoterAddressTest.voterAtTwoAddressesCountsOnce`.
 - **Cost:** The answer uses three more fields of a Fetch error response.
 - **Same kind:** Q-18. An answer without a name still counts for the epoch of the voter whose address it has.
+- **Expected to fail:** `KnownQuorumBugsTest.stockVoterAtTwoAddressesCountsOnce`.

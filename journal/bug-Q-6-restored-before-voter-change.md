@@ -16,3 +16,4 @@
 - **Same kind:** A stock leader does not follow these rules, and restoring every voter of an earlier set remains undetected while all later
   voters are absent.
   Another leader relies on the votes for it and on the copy of the first, so the rule also fails if that one loses power before its sync.
+- **Expected to fail:** `KnownQuorumBugsTest.additionByAStockLeaderDoesNotCommitWhileHalfOfThePreviousVotersAreDown`.

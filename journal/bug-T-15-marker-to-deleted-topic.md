@@ -9,3 +9,4 @@
 - **Test:** `PartitionAdditionsTest`.
 - **Cost:** after an election from outside the ISR, a transaction waits until its coordinator has seen that.
 - **Of the same kind:** a stock leader's request does not name its broker, so it is not checked.
+- **Expected to fail:** `KnownAdditionBugsTest.refusesAStockLeaderThatIsNotInSyncInTheCoordinatorsImage`.

@@ -10,3 +10,4 @@
 - **Of the same kind:** partly open. A commit is still discarded if no fetch precedes it and the lag has given no sign, or if the broker
   reaches no controller. The group then reads those records again. A query for every commit would put 300 brokers' commit rates on the
   controller, and a refusal without a quorum would stop all groups.
+- **Expected to fail:** `KnownMetadataLagBugsTest.refusesACommitWhileTheLagIsUndetected`.

@@ -12,3 +12,4 @@
 - **Cost:** other clients get duplicates for 60 s after an unfencing too. Two new state filters between brokers, which 0.2.0 ignores.
 - **Of the same kind:** no request names its listing, so exactness across a move is impossible. A librdkafka client with an outdated broker
   list can still miss entries on a new connection, within 2 s of a listing by another client with its id.
+- **Expected to fail:** `KnownListingBugsTest.suppliesAnOmittedPartitionAfterAnotherClientWithTheSameIdHasListed`.

@@ -9,3 +9,4 @@
 - **Cost:** format: that reserved value, in a record of version 1 even at `transaction.version` 0.
 - **Of the same kind:** aborts that raise the epoch store it too. When the epochs of a producer id are exhausted the field holds the old id,
   so that one retry is still fenced.
+- **Expected to fail:** `KnownCoordinatorBugsTest.repeatsTheReplacementOfAnExhaustedProducerIdAfterAFailover`.

@@ -8,3 +8,4 @@
 - **Cost:** none.
 - **Of the same kind:** a group that those records do change still waits, and so do listings. Either answer could be wrong: the change may
   have been acknowledged, or may yet be truncated.
+- **Expected to fail:** `KnownCoordinatorBugsTest.servesAGroupWithACommitInFlightBelowTheMinimumIsr`.

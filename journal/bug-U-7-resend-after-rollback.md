@@ -15,3 +15,5 @@ resent at once after NOT_CONTROLLER, which stock also sends for appended records
 
 **Of the same kind:** One window remains: stock is elected, appends the change and is deposed, all before its own registration commits.
 Neither its replies nor its epoch's records differ from Towline's until then.
+
+**Expected to fail:** `KnownForwardingBugsTest.doesNotResendAfterARefusalByAStockLeaderThatHasNotRegistered`.

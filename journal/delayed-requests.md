@@ -61,3 +61,5 @@ The order is that of acceptance. If a request is the first on its connection, an
 connection can be accepted after its successor. kafka-python skips ApiVersions, so its first transaction request on a connection is refused once.
 Such a connection's first commit cannot be refused, since the next connection would look the same. It is held if it lowers an offset, and otherwise applied.
 The simulator's producers use version 2, so no seed exercises these rules.
+
+Expected to fail: `KnownCoordinatorBugsTest.discardsAHeldCommitWhoseFinIsLate` and `.keepsARewindAfterADelayedFirstCommitWithoutApiVersions`.

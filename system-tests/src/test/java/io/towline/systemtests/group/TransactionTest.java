@@ -107,7 +107,12 @@ class TransactionTest {
       beginTransaction(group, producer, "fenced");
       assertThat(describeTransaction(group.name()).topicPartitions())
           .hasSize(GroupFixture.PARTITION_COUNT);
-      assertThat(listOngoingIds(cluster)).containsExactly(group.name());
+      // A client id that has listed before a coordinator's move can get duplicates after it.
+      assertThat(listOngoingIds(cluster.getAdmin())).containsOnly(group.name());
+      try (Admin lister =
+          Admin.create(Map.of("bootstrap.servers", cluster.getBootstrapServers()))) {
+        assertThat(listOngoingIds(lister)).containsExactly(group.name());
+      }
       try (var successor = group.createTransactionalProducer()) {
         expected.addAll(beginTransaction(group, successor, "successor"));
         assertThatThrownBy(producer::commitTransaction).isInstanceOf(ProducerFencedException.class);
@@ -151,14 +156,11 @@ class TransactionTest {
     return cluster.getAdmin().describeTransactions(List.of(id)).description(id).get();
   }
 
-  static List<String> listOngoingIds(Cluster target) throws Exception {
+  private static List<String> listOngoingIds(Admin lister) throws Exception {
     var options = new ListTransactionsOptions().filterStates(List.of(TransactionState.ONGOING));
-    // A client id that has listed before a coordinator's move can get duplicates after it.
-    try (Admin lister = Admin.create(Map.of("bootstrap.servers", target.getBootstrapServers()))) {
-      return lister.listTransactions(options).all().get().stream()
-          .map(TransactionListing::transactionalId)
-          .toList();
-    }
+    return lister.listTransactions(options).all().get().stream()
+        .map(TransactionListing::transactionalId)
+        .toList();
   }
 
   static void setTransactionVersion(Cluster target, short level) throws Exception {

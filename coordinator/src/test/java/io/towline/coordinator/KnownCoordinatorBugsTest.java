@@ -1,0 +1,188 @@
+package io.towline.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.towline.config.Config;
+import io.towline.config.resource.MemoryPool;
+import io.towline.coordinator.shard.Coordinator;
+import io.towline.coordinator.shard.RequestOrder;
+import io.towline.coordinator.shard.SenderConnection;
+import io.towline.coordinator.transaction.ClusterAccess;
+import io.towline.coordinator.transaction.ProducerIdentity;
+import io.towline.coordinator.transaction.TransactionCoordinator;
+import io.towline.protocol.ApiKey;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Uuid;
+import io.towline.protocol.message.group.OffsetCommitRequest;
+import io.towline.protocol.message.transaction.WriteTxnMarkersRequest;
+import io.towline.protocol.message.transaction.WriteTxnMarkersResponse;
+import io.towline.protocol.metadata.FeatureLevelRecord;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** Open bugs. The final assertion of each test is the correct behavior, and is expected to fail. */
+class KnownCoordinatorBugsTest implements ClusterAccess {
+  private final CoordinatorHarness harness = new CoordinatorHarness();
+  private long nextProducerId = 100;
+
+  // journal/delayed-requests.md
+  @Test
+  void discardsAHeldCommitWhoseFinIsLate() {
+    assertThat(commitOffset(openConnection(() -> true), 9))
+        .isCompletedWithValue(List.of(ErrorCode.NONE));
+
+    var isOpen = new AtomicBoolean(true);
+    var delayed = commitOffset(openConnection(isOpen::get), 3);
+    assertThat(delayed).isNotDone();
+    harness.advance(1_500);
+    isOpen.set(false);
+    harness.advance(60_000);
+    assertThat(delayed).isDone();
+    long offset = harness.fetchOffset().resultNow();
+
+    assertThatThrownBy(() -> assertThat(offset).isEqualTo(9))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("but was: 3L");
+  }
+
+  // journal/delayed-requests.md
+  @Test
+  void keepsARewindAfterADelayedFirstCommitWithoutApiVersions() {
+    RequestOrder.Origin current = openConnection(() -> true);
+    assertThat(commitOffset(current, 9)).isCompletedWithValue(List.of(ErrorCode.NONE));
+    var rewind = commitOffset(current, 3);
+    harness.advance(5_000);
+    assertThat(rewind).isCompletedWithValue(List.of(ErrorCode.NONE));
+    assertThat(harness.fetchOffset()).isCompletedWithValue(3L);
+
+    // The abandoned connection's setup was delayed too, so it is accepted last.
+    var isOpen = new AtomicBoolean(true);
+    var delayed = commitOffset(openConnection(isOpen::get), 9);
+    isOpen.set(false);
+    harness.advance(5_000);
+    assertThat(delayed).isDone();
+    long offset = harness.fetchOffset().resultNow();
+
+    assertThatThrownBy(() -> assertThat(offset).isEqualTo(3))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("but was: 9L");
+  }
+
+  // journal/bug-T-27-epoch-retry-fenced.md
+  @Test
+  void repeatsTheReplacementOfAnExhaustedProducerIdAfterAFailover() {
+    var coordinator =
+        new TransactionCoordinator(
+            new Config("test", Map.of("node.id", "1")), harness, this, new MemoryPool(1 << 20));
+    harness.coordinator.handleResignation(0);
+    harness.createTopic(TransactionCoordinator.TOPIC, new Uuid(7, 7), 1);
+    harness.apply(new FeatureLevelRecord("transaction.version", (short) 2));
+    coordinator.handleElection(0, harness);
+    harness.advance(0);
+    for (int epoch = 0; epoch < Short.MAX_VALUE - 1; epoch++) {
+      assertThat(initProducer(coordinator, null)).isCompleted();
+    }
+    ProducerIdentity last = initProducer(coordinator, null).resultNow();
+    assertThat(initProducer(coordinator, last))
+        .isCompletedWithValue(new ProducerIdentity(101, (short) 0));
+
+    coordinator.handleElection(0, harness);
+    harness.advance(0);
+    ErrorCode error = CoordinatorHarness.getError(initProducer(coordinator, last));
+
+    assertThatThrownBy(() -> assertThat(error).isEqualTo(ErrorCode.NONE))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("PRODUCER_FENCED");
+  }
+
+  // journal/bug-T-30-load-below-minimum.md
+  @Test
+  void servesAGroupWithACommitInFlightBelowTheMinimumIsr() {
+    assertThat(harness.commit("", -1, 0, 7)).isCompleted();
+    assertThat(harness.commit("", -1, 0, 8)).isCompleted();
+    harness.isBelowMinIsr = true;
+    harness.failOver();
+    assertThat(harness.fetchOffset()).isCompletedWithValue(8L);
+
+    harness.uncertainBatchCount = 1;
+    harness.failOver();
+    harness.advance(60_000);
+    ErrorCode error = CoordinatorHarness.getError(harness.fetchOffset());
+
+    assertThatThrownBy(() -> assertThat(error).isEqualTo(ErrorCode.NONE))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("COORDINATOR_NOT_AVAILABLE");
+  }
+
+  @Override
+  public void allocateProducerId(LongConsumer callback) {
+    callback.accept(nextProducerId++);
+  }
+
+  @Override
+  public void queryMetadataOffset(LongConsumer callback) {
+    callback.accept(harness.getMetadata().endOffset());
+  }
+
+  @Override
+  public void sendMarker(
+      int brokerId,
+      WriteTxnMarkersRequest.Marker marker,
+      BooleanSupplier isCancelled,
+      Consumer<List<WriteTxnMarkersResponse.Topic>> callback) {
+    throw new UnsupportedOperationException();
+  }
+
+  /** Accepts a connection of a client that sends no ApiVersions and retries no refusal. */
+  private RequestOrder.Origin openConnection(BooleanSupplier isOpen) {
+    harness.advance(10);
+    var connection =
+        new SenderConnection(
+            harness.getNowMs(), SenderConnection.NO_CORRELATION_ID, isOpen, () -> {});
+    return new RequestOrder.Origin(
+        "consumer",
+        connection,
+        ApiKey.OFFSET_COMMIT,
+        1,
+        /* isRetried= */ false,
+        /* mayPrecedeAccept= */ true);
+  }
+
+  private CompletableFuture<List<ErrorCode>> commitOffset(RequestOrder.Origin origin, long offset) {
+    var topic =
+        new OffsetCommitRequest.Topic(
+            CoordinatorHarness.TOPIC,
+            CoordinatorHarness.TOPIC_ID,
+            List.of(new OffsetCommitRequest.Partition(0, offset, -1, "")));
+    var request =
+        new OffsetCommitRequest(CoordinatorHarness.GROUP, -1, "", null, -1, List.of(topic));
+    CompletableFuture<List<ErrorCode>> response =
+        harness.coordinator.runInOrder(
+            request.groupId(),
+            origin,
+            (shard, _) -> shard.checkCommitOrder(request, origin),
+            shard ->
+                CompletableFuture.completedFuture(shard.commitInOrder(request, (short) 5, origin)));
+    harness.advance(0);
+    return response;
+  }
+
+  private CompletableFuture<ProducerIdentity> initProducer(
+      TransactionCoordinator coordinator, @Nullable ProducerIdentity sender) {
+    CompletableFuture<ProducerIdentity> response =
+        coordinator.runDeferred(
+            "payments",
+            Coordinator.Access.WRITE,
+            shard -> shard.initProducer("payments", 60_000, sender));
+    harness.advance(0);
+    return response;
+  }
+}

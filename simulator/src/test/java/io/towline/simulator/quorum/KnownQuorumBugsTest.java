@@ -1,0 +1,141 @@
+package io.towline.simulator.quorum;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.towline.protocol.Uuid;
+import io.towline.protocol.control.ControlRecords;
+import io.towline.protocol.message.fetch.FetchRequest;
+import io.towline.protocol.message.quorum.AddRaftVoterResponse;
+import io.towline.protocol.message.quorum.EndQuorumEpochResponse;
+import io.towline.raft.core.log.VoterRecords;
+import io.towline.raft.core.model.RecoveryPhase;
+import io.towline.raft.core.model.ReplicaKey;
+import io.towline.raft.core.model.Voter;
+import io.towline.raft.core.model.VoterSet;
+import io.towline.raft.core.wire.QuorumRequests;
+import io.towline.simulator.check.SafetyViolation;
+import io.towline.simulator.disk.MemoryDisk;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Open bugs. The final assertion of each test is the correct behavior, and is expected to fail. */
+class KnownQuorumBugsTest {
+  private static final int ABSTENTION_MS = 20_000;
+
+  // journal/bug-Q-6-restored-before-voter-change.md
+  @Test
+  void additionByAStockLeaderDoesNotCommitWhileHalfOfThePreviousVotersAreDown() {
+    var voters = new ArrayList<>(Collections.nCopies(3, Implementation.TOWLINE));
+    voters.add(Implementation.STOCK_4_4);
+    var quorum = new ScriptedQuorum(ClusterSpec.create(voters).withDynamicVoters(1, false));
+    QuorumNode stock = quorum.cluster.getNode(4);
+    QuorumNode added = quorum.cluster.getNode(5);
+    quorum.runFor(1_000);
+    quorum.call(
+        quorum.getLeader(),
+        AdminRequests.buildTransfer(quorum.getEpoch(), stock.getId()),
+        EndQuorumEpochResponse.class);
+    quorum.runFor(5_000);
+    quorum.waitForConvergence();
+    assertThat(quorum.getLeader()).isEqualTo(stock);
+    long commitOffset = quorum.getCommitOffset();
+    quorum.getFollowers().subList(1, 3).forEach(QuorumNode::kill);
+
+    // The model of stock has no AddRaftVoter, so the test appends that request's record.
+    VoterSet grown =
+        stock
+            .getView()
+            .voterSet()
+            .with(new Voter(added.getKey(), List.of(added.getEndpoint()), (short) 0, (short) 1));
+    int epoch = quorum.getEpoch();
+    stock
+        .getHost()
+        .append(
+            epoch, ControlRecords.buildBatch(0, epoch, 0, List.of(VoterRecords.toRecord(grown))));
+    quorum.runFor(1_000);
+    assertThat(added.getView().voterSet().size()).isEqualTo(5);
+
+    assertThatThrownBy(() -> assertThat(quorum.getCommitOffset()).isEqualTo(commitOffset))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  // journal/bug-Q-4-restored-standalone-voter.md
+  @Test
+  void isolatedCopyOfASoleVoterWithoutOtherBootstrapServersDoesNotLead() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(1).withDynamicVoters(2, false), 0, true);
+    QuorumNode restored = quorum.getLeader();
+    quorum.waitForConvergence();
+    MemoryDisk.Backup backup = restored.createBackup(QuorumNode.METADATA_DIRECTORY);
+    for (QuorumNode added : quorum.cluster.getNodes().subList(1, 3)) {
+      quorum.runFor(100);
+      quorum.call(restored, AdminRequests.buildAddition(added), AddRaftVoterResponse.class);
+      quorum.waitForConvergence();
+    }
+    assertThat(restored.getView().voterSet().size()).isEqualTo(3);
+    restored.losePower();
+    restored.restore(backup);
+    restored.removeBootstrapServers();
+    quorum.isolate(restored);
+    quorum.commitRecord();
+    restored.start();
+
+    assertThatThrownBy(() -> quorum.runFor(ABSTENTION_MS))
+        .isInstanceOf(SafetyViolation.class)
+        .hasMessageContainingAll("leader 1 of epoch", "lacks the committed");
+  }
+
+  // journal/bug-Q-3-broker-counts-as-voter.md
+  @Test
+  void stockBrokerWithIdOfStaticVoterCompletesNoMajority() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(3));
+    quorum.waitForConvergence();
+    QuorumNode leader = quorum.getLeader();
+    QuorumNode voter = quorum.getFollowers().getFirst();
+    quorum.getFollowers().forEach(QuorumNode::kill);
+    quorum.appendRecord(leader);
+    quorum.runFor(100);
+    assertThat(leader.getView().log().endOffset()).isGreaterThan(quorum.getCommitOffset());
+
+    // A stock broker fetches under its node id and its own directory id.
+    var brokerKey = new ReplicaKey(voter.getId(), new Uuid(7, 7));
+    FetchRequest fetch =
+        new QuorumRequests(quorum.cluster.createRaftConfig(voter))
+            .buildFetch(brokerKey, quorum.getEpoch(), leader.getView().log().end(), -1);
+    quorum.cluster.sendRequest(leader, fetch, _ -> {});
+
+    assertThatThrownBy(() -> quorum.runFor(1_000))
+        .isInstanceOf(SafetyViolation.class)
+        .hasMessageContaining("which 1 of 3 voters have synced");
+  }
+
+  // journal/bug-Q-5-one-voter-answers-twice.md
+  @Test
+  void stockVoterAtTwoAddressesCountsOnce() {
+    var quorum =
+        new ScriptedQuorum(
+            ClusterSpec.create(
+                List.of(Implementation.TOWLINE, Implementation.TOWLINE, Implementation.STOCK_4_4)));
+    QuorumNode absent = quorum.cluster.getNode(1);
+    QuorumNode replaced = quorum.cluster.getNode(2);
+    QuorumNode stock = quorum.cluster.getNode(3);
+    quorum.waitForConvergence();
+    absent.kill();
+    replaced.reformat(true);
+    replaced.start();
+    quorum.runFor(ABSTENTION_MS);
+    assertThat(replaced.getView().recoveryStatus()).contains("epochs of voters [1]");
+
+    quorum.network.assignHostName(absent.getEndpoint().host(), stock.getMachine());
+    replaced.reformat(true);
+    replaced.start();
+    quorum.runFor(ABSTENTION_MS);
+    RecoveryPhase phase = replaced.getView().recoveryPhase();
+
+    assertThatThrownBy(() -> assertThat(phase).isEqualTo(RecoveryPhase.SURVEYING))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("CATCHING_UP");
+  }
+}
