@@ -4,6 +4,6 @@
 - **Symptom:** It had no leader until `towline quorum trust`, and `preflight` gave no warning.
 - **Cause:** Its witness is not trusted, so it equals the restored copy of Q-4.
 - **Fix:** The wait stays, with an upgrade step. `preflight` still does not report it.
-- **Test:** None.
+- **Expected to fail:** `KnownUpgradeBugsTest.soleVoterWithUnverifiedWitnessLeadsWhileABootstrapServerIsAbsent`.
 - **Cost:** None.
 - **Same kind:** A swap from stock.

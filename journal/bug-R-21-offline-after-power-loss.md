@@ -12,3 +12,4 @@
 - **Cost:** Directly after a controller failover, such an election waits for the new leader's first heartbeat.
 - **Same kind:** Open: a failover during the outage still costs the list without the ELR feature, or beside a stock controller. The
   comparison then needs every replica.
+- **Expected to fail:** `KnownElectionBugsTest.twoCompleteReplicasSufficeAfterAFailoverWithoutTheElrFeature`.

@@ -8,3 +8,4 @@
 - **Cost:** None.
 - **Same kind:** Open: a member of the ELR that was down during DeleteRecords is elected without a comparison and still serves those
   records, as on stock. A leader that adopted its followers' start offsets would spread the local retention of stock and 0.2.0 followers.
+- **Expected to fail:** `KnownStorageBugsTest.leaderFromTheElrServesNoDeletedRecords`.

@@ -10,3 +10,4 @@
 - **Cost:** An operator must choose if the logs diverge above every saved high watermark and neither tail is ruled out.
   That happens in a few of 4,000 simulated runs, also without a lost disk. The simulation's `DivergenceOperator` then sends the unclean election.
 - **Same kind:** One replica could count twice: [R-28](bug-R-28-comparison-asks-other-broker.md).
+- **Expected to fail:** `KnownElectionBugsTest.comparisonOfDivergedLogsOnIntactDisksNeedsNoOperator`.

@@ -14,3 +14,5 @@
 
 **Of the same kind:** Still open, as on stock: only some of the files were deleted, or all transactional producers have expired. Only a scan
 of every partition would find that.
+
+**Expected to fail:** `KnownStorageBugsTest.conversionHidesAbortedRecordsIfOneOfTwoTransactionIndexesIsMissing`.

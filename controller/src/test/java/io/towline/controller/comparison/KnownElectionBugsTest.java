@@ -1,0 +1,95 @@
+package io.towline.controller.comparison;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.towline.controller.ControllerFixture;
+import io.towline.metadata.Partition;
+import io.towline.metadata.feature.Feature;
+import io.towline.metadata.feature.MetadataVersion;
+import io.towline.node.IncarnationIds;
+import io.towline.protocol.message.cluster.ControllerRegistrationRequest;
+import io.towline.protocol.metadata.PartitionChangeRecordBuilder;
+import io.towline.protocol.metadata.RegisteredEndpoint;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+/** Open bugs. The final assertion of each test is the correct behavior, and is expected to fail. */
+class KnownElectionBugsTest {
+  // journal/bug-R-8-diverged-tail-wins.md
+  @Test
+  void comparisonOfDivergedLogsOnIntactDisksNeedsNoOperator() {
+    ControllerFixture controller = createController(MetadataVersion.LATEST);
+    int firstEpoch = controller.getPartition("a").leaderEpoch();
+    controller.alterIsr(controller.buildIsrChange("a", 1, 2));
+    // Brokers 1 and 2 each write offset 1 as the leader, and neither fetches from the other.
+    int secondEpoch = electLeader(controller, 2);
+    electLeader(controller, 1);
+    controller.killBrokers(3, 2, 1);
+    controller.brokerLogs.setLog(1, 0, 1, firstEpoch, firstEpoch);
+    controller.brokerLogs.setLog(2, 0, 1, firstEpoch, secondEpoch);
+    controller.brokerLogs.setLog(3, 0, 1, firstEpoch);
+    controller.startBrokers(1, 2, 3);
+    int leaderId = controller.compareLogs("a");
+    assertThat(controller.brokerLogs.getRequestCount()).isGreaterThanOrEqualTo(3);
+
+    assertThatThrownBy(() -> assertThat(leaderId).isNotEqualTo(Partition.NO_LEADER))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  // journal/bug-R-21-offline-after-power-loss.md
+  @Test
+  void twoCompleteReplicasSufficeAfterAFailoverWithoutTheElrFeature() {
+    assertThat(compareTwoCompleteReplicas(/* hasFailover= */ false)).isEqualTo(2);
+    int leaderId = compareTwoCompleteReplicas(/* hasFailover= */ true);
+    assertThat(leaderId).isIn(Partition.NO_LEADER, 2);
+
+    assertThatThrownBy(() -> assertThat(leaderId).isEqualTo(2)).isInstanceOf(AssertionError.class);
+  }
+
+  /** Returns the leader after all brokers have lost power and brokers 1 and 2 have restarted. */
+  private static int compareTwoCompleteReplicas(boolean hasFailover) {
+    ControllerFixture controller = createController(MetadataVersion.V4_0_IV3);
+    controller.startNewEpoch();
+    controller.runFor(10_000);
+    assertThat(controller.getPartition("a").leader()).isEqualTo(Partition.NO_LEADER);
+    controller.brokerLogs.setLog(1, 0, 1, 0);
+    controller.brokerLogs.setLog(2, 0, 1, 0, 0);
+    controller.startBrokers(2);
+    if (hasFailover) {
+      controller.startNewEpoch();
+    }
+    controller.startBrokers(1);
+    controller.runFor(10_000, 1, 2);
+    return controller.compareLogs("a");
+  }
+
+  /** Creates topic "a" on brokers 1 to 3, in a cluster without a stock controller. */
+  private static ControllerFixture createController(MetadataVersion version) {
+    var controller = new ControllerFixture(version, Map.of()).startBrokers(1, 2, 3);
+    var endpoint = new RegisteredEndpoint("CONTROLLER", "localhost", 9000, (short) 0);
+    var registration =
+        new ControllerRegistrationRequest(
+            1001,
+            IncarnationIds.generate(new SplittableRandom(1)),
+            false,
+            List.of(endpoint),
+            Feature.getSupportedRanges());
+    assertThat(controller.call(registration).errorCode()).isZero();
+    controller.createTopic("a", 1, 2, 3);
+    return controller;
+  }
+
+  /** Returns the new leader epoch. */
+  private static int electLeader(ControllerFixture controller, int brokerId) {
+    controller.commitRecords(
+        new PartitionChangeRecordBuilder()
+            .setTopicId(controller.getTopic("a").id())
+            .setPartitionId(0)
+            .setLeader(brokerId)
+            .build());
+    return controller.getPartition("a").leaderEpoch();
+  }
+}
