@@ -26,11 +26,11 @@ public enum ClientProgram {
   KAFKA_PYTHON,
   KAFKAJS;
 
-  private static final Path INSTALL_DIRECTORY =
+  public static final Path INSTALL_DIRECTORY =
       Path.of(
           System.getenv().getOrDefault("XDG_CACHE_HOME", System.getenv("HOME") + "/.cache"),
           "towline-test-clients");
-  private static final Path PYTHON = INSTALL_DIRECTORY.resolve("python/bin/python");
+  public static final Path PYTHON = INSTALL_DIRECTORY.resolve("python/bin/python");
   private static final List<String> CLASSIC_TIMEOUTS =
       List.of("session.timeout.ms=6000", "heartbeat.interval.ms=500");
 

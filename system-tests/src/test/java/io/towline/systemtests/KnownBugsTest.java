@@ -1,0 +1,80 @@
+package io.towline.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.towline.systemtests.group.ClientProgram;
+import io.towline.testkit.ChildProcess;
+import io.towline.testkit.Distribution;
+import io.towline.testkit.Waits;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvFileSource;
+
+/** Runs the scripts in {@code known-bugs}, which are expected to show their open bugs. */
+class KnownBugsTest {
+  private static final int BUG_EXIT_STATUS = 1;
+
+  /** Some triggers depend on timing, so only this many runs without the bug count as a fix. */
+  private static final int MAX_ATTEMPT_COUNT = 5;
+
+  private static final Duration TIMEOUT = Duration.ofMinutes(4);
+  private static final int PORTS_PER_CASE = 200;
+  private static final AtomicInteger NEXT_BASE_PORT = new AtomicInteger(20_000);
+
+  @TempDir Path directory;
+
+  @ParameterizedTest(name = "{0} {2}")
+  @CsvFileSource(files = "../known-bugs/cases.csv")
+  void showsTheOpenBug(String bugId, String area, String caseName) {
+    ClientProgram.KCAT.requireInstalled();
+    ClientProgram.LIBRDKAFKA.requireInstalled();
+    ClientProgram.KAFKAJS.requireInstalled();
+    ProcessBuilder command = createCommand(area, caseName);
+    ChildProcess.Result result = runCase(command, 0);
+    for (int index = 1;
+        index < MAX_ATTEMPT_COUNT && result.exitStatus() != BUG_EXIT_STATUS;
+        index++) {
+      result = runCase(command, index);
+    }
+    assertThat(result.exitStatus())
+        .as("Bug %s is fixed, or its script is broken:%n%s", bugId, result.output())
+        .isEqualTo(BUG_EXIT_STATUS);
+    // An exception outside the case, such as a failed import, has the same exit status.
+    assertThat(result.output()).contains("BUG");
+  }
+
+  private ChildProcess.Result runCase(ProcessBuilder command, int attemptIndex) {
+    Instant deadline = Instant.now().plus(TIMEOUT);
+    try (var script = ChildProcess.start(command, directory.resolve(attemptIndex + ".log"))) {
+      while (script.isAlive() && Instant.now().isBefore(deadline)) {
+        Waits.sleep(Duration.ofMillis(200));
+      }
+      return new ChildProcess.Result(
+          script.isAlive() ? -1 : script.waitForExit(), script.readOutput());
+    }
+  }
+
+  private static ProcessBuilder createCommand(String area, String caseName) {
+    Path root = Distribution.getRepositoryRoot();
+    var command = new ProcessBuilder(root.resolve("known-bugs", area, "run").toString(), caseName);
+    command
+        .environment()
+        .putAll(
+            Map.of(
+                "TOWLINE",
+                    Distribution.getOutputDirectory("server")
+                        .resolve("dist/bin/towline")
+                        .toString(),
+                "STOCK_KAFKA", root.resolve("scripts/stock-kafka").toString(),
+                "JAVA_HOME", System.getProperty("java.home"),
+                "CLIENT_PYTHON", ClientProgram.PYTHON.toString(),
+                "NODE_PATH", ClientProgram.INSTALL_DIRECTORY.resolve("node_modules").toString(),
+                "BASE_PORT", Integer.toString(NEXT_BASE_PORT.getAndAdd(PORTS_PER_CASE))));
+    return command;
+  }
+}
