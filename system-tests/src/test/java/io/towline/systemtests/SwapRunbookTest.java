@@ -36,6 +36,8 @@ class SwapRunbookTest {
             .addControllers(2, Distribution.TOWLINE)
             .addControllers(3, STOCK)
             .start()) {
+      // The quorum serves once a majority has started, and a transfer needs its target.
+      cluster.waitUntilCaughtUp();
       for (int targetId : List.of(1, 2, 3, 1, 4)) {
         runTransfer(cluster, targetId).requireSuccess();
         assertThat(cluster.findLeader().getId()).isEqualTo(targetId);
