@@ -35,6 +35,37 @@ def check_inherited_reassignment():
         return replicas != targets, f"targets {targets}, replicas {replicas}, open {cluster.list_reassignments(1)}"
 
 
+COMPACTED = {"cleanup.policy": "compact", "segment.ms": 300, "min.cleanable.dirty.ratio": 0.01, "delete.retention.ms": 1000, "min.insync.replicas": 1}
+FAST_CLEANER = ["log.cleaner.backoff.ms=200", "log.retention.check.interval.ms=200", "log.initial.task.delay.ms=100"]
+
+
+def write_until(cluster, broker_id, condition, description):
+    def try_once():
+        cluster.commit_batch(broker_id, "orders", ["filler"])
+        time.sleep(0.4)
+        return condition(cluster.read_partition(broker_id, "orders"))
+    wait_until(try_once, 80, description)
+
+
+@register_case
+def check_stock_follower_keeps_deleted_key():
+    """A stock follower that is down while its Towline leader expires a tombstone keeps the deleted key."""
+    release = get_release("4.4.0")
+    with Cluster(release, [TOWLINE], [TOWLINE, release], properties=FAST_CLEANER) as cluster:
+        cluster.create_topic(1, "orders", [[1, 2]], COMPACTED)
+        cluster.commit_batch(1, "orders", [("deleted", "value")])
+        if not IS_CONTROL:
+            cluster.stop_nodes(2)
+        cluster.commit_batch(1, "orders", [("deleted", None)])
+        write_until(cluster, 1, lambda rows: all(row[1] != "deleted" for row in rows), "the tombstone's removal")
+        cluster.start_nodes(2)
+        cluster.wait_for_state(1, "orders", isr=[1, 2], timeout_seconds=90)
+        cluster.stop_nodes(1)
+        cluster.wait_for_state(2, "orders", leader=2)
+        values = {row[1]: row[2] for row in wait_until(lambda: cluster.read_partition(2, "orders"), 10, "records")}
+        return values.get("deleted") is not None, f"the stock replica has {values}"
+
+
 def run_case(name):
     try:
         has_bug, verdict = CASES[name]()

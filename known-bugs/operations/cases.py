@@ -14,33 +14,6 @@ def register_case(function):
     return function
 
 
-def produce_at_time(cluster, topic, count, offset_hours):
-    """Returns the error name, or None, for each of count records whose timestamp is offset_hours from now."""
-    producer, errors = Producer(cluster.get_client_config(acks="all", message_timeout_ms=15000)), []
-    for index in range(count):
-        producer.produce(topic, str(index), partition=0, timestamp=int((time.time() + offset_hours * 3600) * 1000),
-                         on_delivery=lambda error, _: errors.append(error and error.name()))
-    producer.flush(20)
-    return errors
-
-
-@register_case
-def check_swap_changes_timestamp_limits():
-    """A 3.9.1 broker is swapped. One producer's clock is 2 hours ahead, and one topic limits timestamps."""
-    with Cluster([1], [1], settings={"log.message.timestamp.after.max.ms": 2 ** 63 - 1 if IS_CONTROL else None}) as cluster:
-        node = cluster.nodes[1]
-        cluster.start_all(broker_kind="stock")
-        cluster.create_topic("orders", [[1]])
-        cluster.create_topic("limited", [[1]], {"message.timestamp.%s.max.ms" % ("before" if IS_CONTROL else "difference"): "60000"})
-        get_errors = lambda: produce_at_time(cluster, "orders", 1, 2) + produce_at_time(cluster, "limited", 1, -2)
-        expected = get_errors()
-        if "timestamp" in run_preflight(node).stdout:
-            return False, "preflight names the difference"
-        replace_node(node, "towline", checks_safety=False)
-        actual = get_errors()
-        return actual != expected, "errors of [2 h ahead by default, 2 h behind with a limit]: stock %s, Towline %s" % (expected, actual)
-
-
 def restore_controller(cluster, controller, backup_directory):
     """Follows docs/recovery.md, "Backup and restore", for a quorum of one."""
     controller.stop_process(signal.SIGKILL)

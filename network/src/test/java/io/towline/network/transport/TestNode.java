@@ -22,14 +22,18 @@ import io.towline.protocol.message.common.ApiVersionsResponseBuilder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 
 /** A controller-role network on a free loopback port, with a minimal ApiVersions handler. */
 final class TestNode implements AutoCloseable {
+  private static final Set<Socket> PORT_RESERVATIONS = ConcurrentHashMap.newKeySet();
   static final String HOST = "127.0.0.1";
   static final int TIMEOUT_MS = 20_000;
 
@@ -68,8 +72,13 @@ final class TestNode implements AutoCloseable {
                     .build()));
   }
 
+  /** The port stays bound without listening, so that no outgoing connection takes it. */
   static int findFreePort() {
-    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+    try {
+      var socket = new Socket();
+      PORT_RESERVATIONS.add(socket);
+      socket.setReuseAddress(true);
+      socket.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
       return socket.getLocalPort();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
