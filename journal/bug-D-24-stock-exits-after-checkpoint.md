@@ -15,3 +15,6 @@
 
 **Of the same kind:** Segments from before this fix, or from before the value was lowered, can still overflow. Raise `segment.index.bytes`
 before the rollback.
+
+An independent test of this fix found that the lowered segment size also refused larger batches. Only `segment.bytes` bounds them again
+(`RetentionTest.acceptsABatchAboveTheSizeAtWhichTheIndexRollsASegment`).

@@ -17,11 +17,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * A topic's effective configuration on one broker.
  *
+ * @param segmentBytes the configured size, which bounds a batch; {@code logPolicy} can roll earlier
  * @param compression the codec of stored batches, or null to keep the producer's
  * @param leaderThrottled by partition index, whether this broker's leader is throttled
  * @param followerThrottled by partition index, whether this broker's follower is throttled
  */
 public record TopicPolicy(
+    int segmentBytes,
     LogPolicy logPolicy,
     int minInSyncReplicas,
     boolean allowsUncleanElection,
@@ -41,6 +43,7 @@ public record TopicPolicy(
     List<String> cleanupPolicy = values.get(TopicConfigs.CLEANUP_POLICY);
     String compression = values.get(TopicConfigs.COMPRESSION_TYPE);
     return new TopicPolicy(
+        getSegmentBytes(values),
         new LogPolicy(
             computeSegmentBytes(values),
             values.get(TopicConfigs.SEGMENT_MS),
@@ -70,19 +73,21 @@ public record TopicPolicy(
         parseThrottledReplicas(values.get(TopicConfigs.FOLLOWER_THROTTLED_REPLICAS), brokerId));
   }
 
+  private static int getSegmentBytes(Values values) {
+    return values.get(
+        values.overrides.containsKey(TopicConfigs.INTERNAL_SEGMENT_BYTES.name())
+            ? TopicConfigs.INTERNAL_SEGMENT_BYTES
+            : TopicConfigs.SEGMENT_BYTES);
+  }
+
   /** After a rollback, stock exits on a segment that needs more index entries than fit. */
   private static int computeSegmentBytes(Values values) {
-    int segmentBytes =
-        values.get(
-            values.overrides.containsKey(TopicConfigs.INTERNAL_SEGMENT_BYTES.name())
-                ? TopicConfigs.INTERNAL_SEGMENT_BYTES
-                : TopicConfigs.SEGMENT_BYTES);
     // An entry of the time index has a timestamp and an offset, and the last one is reserved.
     long entryCount =
         values.get(TopicConfigs.SEGMENT_INDEX_BYTES) / (Long.BYTES + Integer.BYTES) - 1L;
     int intervalBytes =
         Math.max(RecordBatch.HEADER_BYTES, values.get(TopicConfigs.INDEX_INTERVAL_BYTES));
-    return Math.clamp(entryCount * intervalBytes, 1, segmentBytes);
+    return Math.clamp(entryCount * intervalBytes, 1, getSegmentBytes(values));
   }
 
   private static IntPredicate parseThrottledReplicas(List<String> items, int brokerId) {

@@ -143,11 +143,11 @@ final class BatchValidator {
           "The record batch has %d bytes, above the %d that this broker's heap allows"
               .formatted(batch.sizeBytes(), limitBytes));
     }
-    if (batch.sizeBytes() > policy.logPolicy().segmentBytes()) {
+    if (batch.sizeBytes() > policy.segmentBytes()) {
       throw new ApiException(
           ErrorCode.RECORD_LIST_TOO_LARGE,
           "The record batch has %d bytes, above segment.bytes=%d"
-              .formatted(batch.sizeBytes(), policy.logPolicy().segmentBytes()));
+              .formatted(batch.sizeBytes(), policy.segmentBytes()));
     }
   }
 

@@ -82,6 +82,12 @@ class RetentionTest {
     assertThat(cluster.getBroker(1).getReplica(0).getLog().getSegments().copySegments()).hasSize(3);
   }
 
+  @Test
+  void acceptsABatchAboveTheSizeAtWhichTheIndexRollsASegment() {
+    cluster.setTopicConfig("segment.index.bytes", "48");
+    assertThat(cluster.writeAndCommit("x".repeat(500_000))).isNotNegative();
+  }
+
   private void applyRetention(int brokerId) throws IOException {
     cluster.getBroker(brokerId).getReplica(0).getStore().applyRetention(Long.MAX_VALUE);
     cluster.runFor(5 * ScriptedCluster.FETCH_TIMEOUT_MS);

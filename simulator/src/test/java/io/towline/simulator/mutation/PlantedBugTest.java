@@ -166,9 +166,7 @@ class PlantedBugTest {
             "trust a log end from the epoch floor",
             "Durable: .* lacks the committed",
             new Mutation(
-                "io.towline.raft.core.recovery.LogSurvey",
-                "if (epoch > epochFloor)",
-                "if (!logEndBounds.containsKey(voterId))"));
+                "io.towline.raft.core.recovery.LogSurvey", "if (epoch > epochFloor)", "if (true)"));
     PlantedBug.assertCaught(List.of(bug), ForgottenAcknowledgementTest.History.class, directory);
   }
 
