@@ -20,3 +20,7 @@ Their number is now limited.
 An independent check then stalled the transaction coordinator for 26 s with `(.*){400}b`. `BoundedMatcher` now limits the CPU time of a listing
 or a subscription's refresh, and ListTransactions matches only the ids that its caller may see. RE2/J exposes no count of its steps, so this is
 the one place where a coordinator reads a clock that is not an input.
+
+The first limit, 2 microseconds per character, refused an ordinary subscription: 30 alternatives such as `.*tenant7-.*` on 10,000 topics. It is
+now 10 (`RegexCostTest.acceptsTheMatchingCostOfALongListOfAlternatives`). A pattern just below that limit can occupy a coordinator for 5 s per
+10,000 names of 50 characters.

@@ -7,3 +7,10 @@
 - **Test:** `SenderTest.triesTheNextAddressAfterOneThatAcceptsAndDoesNotServe`.
 - **Cost:** None.
 - **Same kind:** Every sender shares this code. A new sender still begins at the first address.
+
+An independent check then found that any timeout moved a sender to the next address. If that one dropped SYNs, a controller's pause of 3 s
+fenced a healthy broker. A sender now moves on only if the connection never completed its setup
+(`SenderTest.reconnectsToTheSameAddressAfterARequestTimesOut`). After a failed setup, an unreachable address still costs the setup timeout.
+
+Open, as in 0.2.0: `Dialer`'s fallback within one attempt always fails, because it reuses a handler that is not `@Sharable`. A killed broker
+whose name has two addresses is therefore fenced only at its session timeout. A fix must report a refusal only if every address refuses.

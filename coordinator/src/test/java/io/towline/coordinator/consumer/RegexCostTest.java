@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -62,6 +63,16 @@ class RegexCostTest {
                 .forEach(index -> matcher.matches("shipment-tracking-producer-" + index)))
         .isInstanceOf(ApiException.class)
         .hasMessageContaining("too long");
+  }
+
+  @Test
+  void acceptsTheMatchingCostOfALongListOfAlternatives() {
+    String name = "production.eu-west-1.tenant7-billing.invoice-events";
+    long matchNanos = 8_000L * name.length();
+    var cpuNanos = new AtomicLong();
+    var matcher = new BoundedMatcher(".*tenant7-.*", () -> cpuNanos.addAndGet(matchNanos));
+
+    assertThat(IntStream.range(0, 10_000).allMatch(_ -> matcher.matches(name))).isTrue();
   }
 
   @Test

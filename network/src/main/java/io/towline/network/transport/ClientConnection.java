@@ -111,6 +111,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     return isFrameIncomplete && System.nanoTime() - lastReadNanos < maxAgeNanos;
   }
 
+  boolean hasBeenReady() {
+    return hasBeenReady;
+  }
+
   int getOutstandingCount() {
     return heldCalls.size() + sentCalls.size();
   }

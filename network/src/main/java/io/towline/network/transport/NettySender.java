@@ -110,7 +110,8 @@ final class NettySender implements RequestSender {
 
   private void handleFailure(ConnectionException failure) {
     // A host can accept connections and serve none, so the next one starts at another address.
-    if (failure.getReason() != Reason.REFUSED) {
+    // An address that completed the setup is tried again, since the others may be unreachable.
+    if (failure.getReason() != Reason.REFUSED && connection != null && !connection.hasBeenReady()) {
       firstAddressIndex++;
     }
     connection = null;

@@ -142,6 +142,23 @@ final class SenderTest {
     }
   }
 
+  @Test
+  void reconnectsToTheSameAddressAfterARequestTimesOut() throws Exception {
+    InetAddress[] addresses = {
+      InetAddress.ofLiteral(TestNode.HOST), InetAddress.ofLiteral("127.0.0.2")
+    };
+    try (var node = new TestNode(Map.of());
+        var _ = new ServerSocket(node.port, 1, addresses[1])) {
+      node.collectExchanges(ProduceRequest.class);
+      RequestSender sender = createSender(node.start(), _ -> addresses, _ -> {});
+      TestNode.getPrincipal(sender);
+
+      assertThat(TestNode.getFailure(sender.send(PRODUCE, 50)).getReason())
+          .isEqualTo(Reason.TIMED_OUT);
+      assertThat(TestNode.getPrincipal(sender)).isEqualTo("User:ANONYMOUS");
+    }
+  }
+
   private static RequestSender createSender(
       TestNode node, Dialer.Resolver resolver, Consumer<ConnectionException> disconnectListener) {
     var base = (NettyClient) node.network.createClient(Role.CONTROLLER, "test");
