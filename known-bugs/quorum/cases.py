@@ -11,6 +11,32 @@ def register_case(function):
     return function
 
 
+def open_unreachable_listener(port):
+    """Returns sockets that fill the backlog of 127.0.0.2:port, so that the kernel drops every later SYN."""
+    sockets = [socket.create_server(("127.0.0.2", port), backlog=0)]
+    for _ in range(3):
+        sockets.append(socket.socket())
+        sockets[-1].setblocking(False)
+        sockets[-1].connect_ex(("127.0.0.2", port))
+    return sockets
+
+
+class NamedCluster(Cluster):
+    def get_internal_address(self, node_id):
+        return f"localhost:{self.nodes[node_id].internal_port}"
+
+    def start_with_second_address(self):
+        hosts_file = self.directory / "hosts"
+        hosts_file.write_text(f"127.0.0.1 localhost {socket.gethostname()}\n" + ("" if IS_CONTROL else "127.0.0.2 localhost\n"))
+        self.listeners = [open_unreachable_listener(node.internal_port) for node in self.nodes.values()]
+        for node in self.nodes.values():
+            node.environment["JAVA_TOOL_OPTIONS"] = f"-Djdk.net.hosts.file={hosts_file}"
+        self.start_nodes(*self.controller_ids)
+        self.wait_for_quorum(*self.controller_ids)
+        self.start_nodes(*self.broker_ids)
+        self.wait_for_brokers(*self.broker_ids)
+
+
 @register_case
 def check_rollback_with_bootstrap_features():
     """A 4.0 cluster has transaction.version=0. Towline formats a replaced disk for 4.0, runs, and is rolled back. CONTROL=1 lets 4.0.2 format it."""
@@ -32,6 +58,24 @@ def check_rollback_with_bootstrap_features():
             wait_until(lambda: (cluster.get_config(103, "", "log.retention.ms", 4) or [0])[0] == str(value), 60, "node 103 to catch up")
             log(release, read_features(103), "expected:", read_features(101))
         return read_features(103) != read_features(101), f"node 103 has {read_features(103)}, node 101 has {read_features(101)}"
+
+
+@register_case
+def check_crash_with_two_addresses():
+    """A broker whose name has two addresses is killed, and both refuse connections. CONTROL=1 gives it one address."""
+    with NamedCluster(2, 1, started_ids=[], releases=RELEASES) as cluster:
+        hosts_file = cluster.directory / "hosts"
+        hosts_file.write_text(f"127.0.0.1 localhost {socket.gethostname()}\n" + ("" if IS_CONTROL else "127.0.0.2 localhost\n"))
+        os.environ["JAVA_TOOL_OPTIONS"] = f"-Djdk.net.hosts.file={hosts_file}"
+        cluster.start_nodes(101, 1, 2)
+        cluster.wait_for_brokers(1, 2)
+        time.sleep(4)
+        cluster.kill_nodes(2)
+        start = time.monotonic()
+        wait_until(lambda: cluster.list_brokers(1) == {1}, 30, "the fencing of broker 2")
+        delay_seconds = time.monotonic() - start
+        cluster.print_log_lines(101, "Fencing|Sharable")
+        return delay_seconds > 5, f"broker 2 was fenced after {delay_seconds:.1f} s"
 
 
 if __name__ == "__main__":

@@ -56,7 +56,9 @@ class RegexCostTest {
 
   @Test
   void stopsMatchingAPatternThatKeepsHundredsOfStatesActive() {
-    var matcher = new BoundedMatcher("(.*){400}b");
+    // Each match of this pattern takes about 700 microseconds.
+    var cpuNanos = new AtomicLong();
+    var matcher = new BoundedMatcher("(.*){400}b", () -> cpuNanos.addAndGet(700_000));
 
     assertThatThrownBy(() ->
             IntStream.range(0, 10_000)
