@@ -4,9 +4,11 @@
 - **Symptom:** a committed record stayed unreadable, and the producer's next abort discarded it.
 - **Cause:** transactions name topics. A coordinator with lagging metadata accepted the new topic's partition, and wrote the marker to its
   own replica of the deleted one.
-- **Fix:** the coordinator refuses an addition or verification, retriably, from a broker outside the partition's ISR in its image. If that
-  broker is in the old ISR, the old topic cannot commit a marker without it.
-- **Test:** `PartitionAdditionsTest`.
-- **Cost:** after an election from outside the ISR, a transaction waits until its coordinator has seen that.
-- **Of the same kind:** a stock leader's request does not name its broker, so it is not checked.
-- **Expected to fail:** `KnownAdditionBugsTest.refusesAStockLeaderThatIsNotInSyncInTheCoordinatorsImage`.
+- **Fix:** the client id of an addition or verification names its broker, also a stock one (`AddPartitionsManager-client-ID`, from 3.9 to
+  4.4). If that broker leads in the coordinator's image, the marker goes to it. Otherwise the coordinator first waits until its image is
+  [current](bug-T-16-lagging-coordinator.md), and requires the broker to be in the ISR. A refusal is retriable.
+- **Test:** `PartitionAdditionsTest`; `LaggingCoordinatorTest` with a stock leader.
+- **Cost:** a round trip to the controller for an addition that races with an election.
+- **Of the same kind:** the first fix checked only the ISR, and only for Towline leaders. That also missed an old leader whose ISR had shrunk
+  beyond its image. A stock coordinator makes no such check, and a stock leader with `transaction.partition.verification.enable=false` asks
+  nobody below `transaction.version` 2.

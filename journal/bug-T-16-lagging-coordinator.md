@@ -3,11 +3,13 @@
 - **Found by:** an independent check of client histories.
 - **Symptom:** while a topic was re-created, its coordinator returned the old offset, and later deleted an acknowledged new one.
 - **Cause:** requests below version 10 name topics, and the coordinator resolved the name in its own image.
-- **Fix:** `MetadataLag` compares the image with the quorum before each such fetch, and before a commit if the image is known to lag or has
-  been silent for 1 s. It waits 1 s, and then refuses retriably.
-- **Test:** `MetadataLagTest`.
-- **Cost:** a shared round trip to the controller for those fetches.
-- **Of the same kind:** partly open. A commit is still discarded if no fetch precedes it and the lag has given no sign, or if the broker
-  reaches no controller. The group then reads those records again. A query for every commit would put 300 brokers' commit rates on the
-  controller, and a refusal without a quorum would stop all groups.
-- **Expected to fail:** `KnownMetadataLagBugsTest.refusesACommitWhileTheLagIsUndetected`.
+- **Fix:** `MetadataLag` compares the image with the quorum before every such fetch and commit. It waits 1 s for the image, and then refuses
+  retriably. If no controller answers within 250 ms, `RelayedOffsetQuery` also asks through up to three other brokers.
+- **Test:** `MetadataLagTest`; `LaggingCoordinatorTest`, in which the coordinator reaches no controller.
+- **Cost:** a round trip to the controller before each such request. A broker has one query in flight, which its requests share, and only
+  the leaders of the offsets topic get commits. At the start of a quorum outage, they wait for 1 s once. A coordinator that is cut off from
+  the controllers alone refuses them until it is fenced.
+- **Of the same kind:** the first fix asked for a commit only after 1 s without metadata, and took an unreachable quorum for an absent one.
+  One case remains: neither a controller nor a relaying broker answers within 1 s, while the offsets partition can still commit and the
+  quorum re-creates the topic. The coordinator then has the same inputs as in a quorum outage, during which commits must work.
+- **Expected to fail:** `KnownMetadataLagBugsTest.refusesACommitWhileALiveQuorumIsUnreachableThroughEveryBroker`.

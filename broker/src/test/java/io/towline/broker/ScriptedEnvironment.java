@@ -8,10 +8,14 @@ import java.util.random.RandomGenerator;
 /** A coordinator's environment on the clock of {@code link}. */
 public final class ScriptedEnvironment implements CoordinatorEnvironment {
   private final ScriptedLink link;
-  private final MetadataImage image;
+  private MetadataImage image;
 
   public ScriptedEnvironment(ScriptedLink link, MetadataImage image) {
     this.link = link;
+    this.image = image;
+  }
+
+  public void setImage(MetadataImage image) {
     this.image = image;
   }
 

@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
  *
  * @param endOffset the highest log end offset of any voter
  */
-record QuorumPosition(int epoch, long highWatermark, long endOffset) {
+public record QuorumPosition(int epoch, long highWatermark, long endOffset) {
   /** Asks the active controller. The future never fails, and is empty after an error. */
   static CompletableFuture<Optional<QuorumPosition>> queryLeader(
       ControllerChannel channel, int timeoutMs) {
@@ -22,7 +22,7 @@ record QuorumPosition(int epoch, long highWatermark, long endOffset) {
         .exceptionally(_ -> Optional.empty());
   }
 
-  static Optional<QuorumPosition> readResponse(DescribeQuorumResponse response) {
+  public static Optional<QuorumPosition> readResponse(DescribeQuorumResponse response) {
     return findPartition(response, ErrorCode.NONE)
         .map(partition ->
             new QuorumPosition(

@@ -103,9 +103,10 @@ record CommitHandlers(
         RequestOrigins.createOrigin(exchange, filtered.memberId().hashCode());
     short version = exchange.version();
     CompletableFuture<OffsetCommitResponse> response =
-        requests
-            .waitForTopicNames(exchange)
-            .thenCompose(_ ->
+        requests.runWithCurrentTopics(
+            exchange,
+            filtered.groupId(),
+            () ->
                 requests
                     .coordinator()
                     .runInOrder(
@@ -157,8 +158,10 @@ record CommitHandlers(
     Supplier<CompletableFuture<List<ErrorCode>>> attempt =
         () ->
             requests
-                .waitForTopicNames(exchange)
-                .thenCompose(_ -> transactions.verifyProducer(request, sharesEpoch))
+                .runWithCurrentTopics(
+                    exchange,
+                    request.groupId(),
+                    () -> transactions.verifyProducer(request, sharesEpoch))
                 .thenCompose(writer ->
                     requests
                         .coordinator()

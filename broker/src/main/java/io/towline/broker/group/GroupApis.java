@@ -2,6 +2,7 @@ package io.towline.broker.group;
 
 import io.towline.broker.coordinator.CoordinatorListings;
 import io.towline.broker.coordinator.CoordinatorThread;
+import io.towline.broker.coordinator.MetadataLag;
 import io.towline.broker.manager.DataPlane;
 import io.towline.broker.produce.TransactionVerifier;
 import io.towline.config.Config;
@@ -47,7 +48,6 @@ public final class GroupApis {
 
   /** See {@link GroupCoordinator#handleMetadata}. */
   public void handleMetadata(MetadataImage image) {
-    lag.recordImage();
     coordinator.handleMetadata(image);
   }
 

@@ -1,5 +1,6 @@
 package io.towline.broker.group;
 
+import io.towline.broker.coordinator.MetadataLag;
 import io.towline.broker.coordinator.Responses;
 import io.towline.coordinator.GroupCoordinator;
 import io.towline.coordinator.GroupShard;
@@ -15,6 +16,7 @@ import io.towline.protocol.acl.ResourceType;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** The steps that all group APIs share: authorize, run on the coordinator, and map a refusal. */
 record GroupRequests(GroupCoordinator coordinator, MetadataLag lag) {
@@ -57,9 +59,10 @@ record GroupRequests(GroupCoordinator coordinator, MetadataLag lag) {
           refusal.apply(new ApiException(ErrorCode.INVALID_GROUP_ID)));
     }
     Coordinator.Access access = getAccess(exchange.api());
-    if (exchange.api() == ApiKey.OFFSET_FETCH && !ResolvedTopic.usesIds(exchange)) {
+    if (exchange.api() == ApiKey.OFFSET_FETCH) {
       return Responses.recover(
-          lag.waitUntilCurrent().thenCompose(_ -> coordinator.runDeferred(groupId, access, action)),
+          runWithCurrentTopics(
+              exchange, groupId, () -> coordinator.runDeferred(groupId, access, action)),
           refusal);
     }
     return Responses.recover(
@@ -69,11 +72,23 @@ record GroupRequests(GroupCoordinator coordinator, MetadataLag lag) {
         refusal);
   }
 
-  /** Delays a commit that names its topics while this broker's metadata is known to lag. */
-  CompletableFuture<Boolean> waitForTopicNames(Exchange<?, ?> exchange) {
-    return ResolvedTopic.usesIds(exchange)
-        ? CompletableFuture.completedFuture(true)
-        : lag.waitIfLagging();
+  /** Runs {@code operation} once the image is current, if the request names its topics. */
+  <T> CompletableFuture<T> runWithCurrentTopics(
+      Exchange<?, ?> exchange, String groupId, Supplier<CompletableFuture<T>> operation) {
+    if (ResolvedTopic.usesIds(exchange)) {
+      return operation.get();
+    }
+    // The shard refuses with NOT_COORDINATOR instead if this broker has been deposed.
+    return lag.waitUntilCurrent()
+        .thenCompose(isCurrent ->
+            isCurrent
+                ? operation.get()
+                : coordinator.runDeferred(
+                    groupId,
+                    Coordinator.Access.READ,
+                    _ ->
+                        CompletableFuture.failedFuture(
+                            new ApiException(ErrorCode.COORDINATOR_LOAD_IN_PROGRESS))));
   }
 
   private static Coordinator.Access getAccess(ApiKey api) {

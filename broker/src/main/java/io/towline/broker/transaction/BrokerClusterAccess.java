@@ -32,7 +32,7 @@ public final class BrokerClusterAccess implements ClusterAccess {
   private final DataPlane plane;
   private final Scheduler scheduler;
   private final ProducerIdAllocator producerIds;
-  private final Supplier<CompletableFuture<Long>> metadataOffsetQuery;
+  private final RelayedOffsetQuery offsetQuery;
   private final BatchingChannel<WriteTxnMarkersRequest.Marker, WriteTxnMarkersResponse> channel;
 
   /** {@code metadataOffsetQuery} returns the high watermark of the metadata log, or -1. */
@@ -43,7 +43,9 @@ public final class BrokerClusterAccess implements ClusterAccess {
       Supplier<CompletableFuture<Long>> metadataOffsetQuery) {
     this.plane = plane;
     this.producerIds = producerIds;
-    this.metadataOffsetQuery = metadataOffsetQuery;
+    offsetQuery =
+        new RelayedOffsetQuery(
+            plane.getReplicas().getBroker().getId(), plane.getPeers(), thread, metadataOffsetQuery);
     scheduler = thread.scheduler();
     channel =
         new BatchingChannel<>(
@@ -62,7 +64,7 @@ public final class BrokerClusterAccess implements ClusterAccess {
   @Override
   public void queryMetadataOffset(LongConsumer callback) {
     Futures.handleResult(
-        metadataOffsetQuery.get(), (offset, _) -> callback.accept(requireNonNull(offset)));
+        offsetQuery.queryHighWatermark(), (offset, _) -> callback.accept(requireNonNull(offset)));
   }
 
   @Override

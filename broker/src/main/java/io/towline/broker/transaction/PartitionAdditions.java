@@ -1,5 +1,6 @@
 package io.towline.broker.transaction;
 
+import io.towline.broker.coordinator.MetadataLag;
 import io.towline.broker.coordinator.Responses;
 import io.towline.coordinator.shard.Coordinator;
 import io.towline.coordinator.shard.RequestOrder;
@@ -7,6 +8,7 @@ import io.towline.coordinator.transaction.NamedPartition;
 import io.towline.coordinator.transaction.ProducerIdentity;
 import io.towline.coordinator.transaction.TransactionCoordinator;
 import io.towline.metadata.MetadataImage;
+import io.towline.metadata.Partition;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.transaction.AddPartitionsToTxnRequest.Transaction;
 import io.towline.protocol.message.transaction.AddPartitionsToTxnResponse;
@@ -14,11 +16,13 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Adds or verifies the partitions of a transaction that this broker coordinates. */
-record PartitionAdditions(TransactionCoordinator coordinator, Supplier<MetadataImage> images) {
+record PartitionAdditions(
+    TransactionCoordinator coordinator, Supplier<MetadataImage> images, MetadataLag lag) {
   /** The first version of AddPartitionsToTxn that brokers send instead of clients. */
   static final int BROKER_VERSION = 4;
 
@@ -44,15 +48,24 @@ record PartitionAdditions(TransactionCoordinator coordinator, Supplier<MetadataI
    */
   CompletableFuture<Function<NamedPartition, ErrorCode>> serveLeader(
       Transaction transaction, int leaderId) {
-    MetadataImage image = images.get();
     // Markers go by name. If this image has another topic of that name, they would end up there.
-    if (leaderId >= 0
-        && listPartitions(transaction).stream()
-            .map(partition -> partition.findState(image))
-            .anyMatch(state -> state != null && !state.isInIsr(leaderId))) {
-      return CompletableFuture.completedFuture(_ -> ErrorCode.COORDINATOR_NOT_AVAILABLE);
+    if (matchesAll(transaction, state -> state.hasLeader() && state.leader() == leaderId)) {
+      return serveRequest(transaction, Set.of(), null);
     }
-    return serveRequest(transaction, Set.of(), null);
+    // The ISR is the only check that remains while the quorum does not answer.
+    return lag.waitUntilCurrent()
+        .thenCompose(isCurrent ->
+            isCurrent && (leaderId < 0 || matchesAll(transaction, state -> state.isInIsr(leaderId)))
+                ? serveRequest(transaction, Set.of(), null)
+                : CompletableFuture.completedFuture(_ -> ErrorCode.COORDINATOR_NOT_AVAILABLE));
+  }
+
+  /** Tests the partitions of {@code transaction} that the image has. */
+  private boolean matchesAll(Transaction transaction, Predicate<Partition> condition) {
+    MetadataImage image = images.get();
+    return listPartitions(transaction).stream()
+        .map(partition -> partition.findState(image))
+        .allMatch(state -> state == null || condition.test(state));
   }
 
   /**

@@ -55,8 +55,9 @@ record ProducerHandlers(
   private static final int FENCED_ERROR_VERSION = 2;
   private static final int EPOCH_BUMP_END_VERSION = 5;
 
-  /** The client id of a Towline broker. */
-  private static final Pattern BROKER_CLIENT_ID = Pattern.compile("broker-(\\d{1,9})-fetcher");
+  /** The client id of a Towline broker, or of a stock one. */
+  private static final Pattern BROKER_CLIENT_ID =
+      Pattern.compile("(?:broker|AddPartitionsManager-client)-(\\d{1,9})(?:-fetcher)?");
 
   /** The heap that a partition index in a request needs until the response is sent. */
   private static final int PARTITION_BYTES = 96;
@@ -161,8 +162,7 @@ record ProducerHandlers(
       return completedFuture(
           response.setErrorCode(ErrorCode.CLUSTER_AUTHORIZATION_FAILED.code()).build());
     }
-    Matcher sender = BROKER_CLIENT_ID.matcher(Objects.requireNonNullElse(exchange.clientId(), ""));
-    int leaderId = sender.matches() ? Integer.parseInt(sender.group(1)) : -1;
+    int leaderId = parseBrokerId(Objects.requireNonNullElse(exchange.clientId(), ""));
     return Responses.mapAll(
             exchange.request().transactions(),
             transaction ->
@@ -173,6 +173,12 @@ record ProducerHandlers(
                             transaction.transactionalId(),
                             PartitionAdditions.createResults(transaction, errors))))
         .thenApply(results -> response.setResultsByTransaction(results).build());
+  }
+
+  /** Returns -1 if {@code clientId} is not a broker's. */
+  static int parseBrokerId(String clientId) {
+    Matcher matcher = BROKER_CLIENT_ID.matcher(clientId);
+    return matcher.matches() ? Integer.parseInt(matcher.group(1)) : -1;
   }
 
   private CompletableFuture<AddPartitionsToTxnResponse> addForClient(

@@ -3,6 +3,7 @@ package io.towline.broker.transaction;
 import io.towline.broker.coordinator.CoordinatorListings;
 import io.towline.broker.coordinator.CoordinatorLookup;
 import io.towline.broker.coordinator.CoordinatorThread;
+import io.towline.broker.coordinator.MetadataLag;
 import io.towline.broker.manager.DataPlane;
 import io.towline.broker.partition.LocalBroker;
 import io.towline.broker.produce.ProducerIdAllocator;
@@ -37,7 +38,8 @@ public final class TransactionApis {
     LocalBroker broker = plane.getReplicas().getBroker();
     var coordinator = new TransactionCoordinator(config, thread, cluster, pool);
     thread.attachCoordinator(coordinator, plane, APPEND_TIMEOUT_MS);
-    additions = new PartitionAdditions(coordinator, thread.images());
+    additions =
+        new PartitionAdditions(coordinator, thread.images(), new MetadataLag(thread, cluster));
     verifier = new CoordinatorVerifier(broker.getId(), plane.getPeers(), additions);
     plane.setTransactionVerifier(verifier);
   }

@@ -33,6 +33,7 @@ import io.towline.protocol.Api;
 import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.message.quorum.DescribeQuorumRequest;
 import io.towline.protocol.message.topic.CreateTopicsRequest;
 import io.towline.protocol.message.topic.DeleteTopicsRequest;
 import io.towline.protocol.record.RecordBatch;
@@ -95,6 +96,8 @@ final class SimulatedBroker implements MetadataListener, Peers {
         .addHandler(CreateTopicsRequest.class, call -> forwardRequest(call.getRequest(), call));
     host.getServer()
         .addHandler(DeleteTopicsRequest.class, call -> forwardRequest(call.getRequest(), call));
+    host.getServer()
+        .addHandler(DescribeQuorumRequest.class, call -> forwardRequest(call.getRequest(), call));
     thread.execute(this::recoverAndRegister);
   }
 

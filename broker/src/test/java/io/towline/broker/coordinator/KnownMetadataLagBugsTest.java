@@ -1,4 +1,4 @@
-package io.towline.broker.group;
+package io.towline.broker.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,19 +12,17 @@ import org.junit.jupiter.api.Test;
 class KnownMetadataLagBugsTest {
   // journal/bug-T-16-lagging-coordinator.md
   @Test
-  void refusesACommitWhileTheLagIsUndetected() {
+  void refusesACommitWhileALiveQuorumIsUnreachableThroughEveryBroker() {
     var link = new ScriptedLink();
     var environment = new ScriptedEnvironment(link, MetadataImage.EMPTY.withEndOffset(5));
-    var lag = new MetadataLag(environment, callback -> callback.accept(8));
+    var lag =
+        new MetadataLag(
+            environment, callback -> environment.schedule(60_000, () -> callback.accept(8)));
 
-    var commitAdmission = lag.waitIfLagging();
+    var admission = lag.waitUntilCurrent();
     link.advanceTime(5_000);
-    var fetchAdmission = lag.waitUntilCurrent();
-    link.advanceTime(5_000);
-    assertThat(fetchAdmission).isCompletedExceptionally();
-    assertThat(commitAdmission).isDone();
 
-    assertThatThrownBy(() -> assertThat(commitAdmission).isCompletedExceptionally())
-        .isInstanceOf(AssertionError.class);
+    boolean isAdmitted = admission.resultNow();
+    assertThatThrownBy(() -> assertThat(isAdmitted).isFalse()).isInstanceOf(AssertionError.class);
   }
 }

@@ -1,0 +1,89 @@
+package io.towline.broker.transaction;
+
+import static java.util.Objects.requireNonNull;
+
+import io.towline.broker.coordinator.CoordinatorThread;
+import io.towline.broker.forward.QuorumPosition;
+import io.towline.broker.replication.Peers;
+import io.towline.metadata.Broker;
+import io.towline.network.Futures;
+import io.towline.network.VersionRange;
+import io.towline.protocol.message.quorum.DescribeQuorumRequest;
+import io.towline.protocol.message.quorum.DescribeQuorumResponse;
+import io.towline.raft.core.wire.QuorumRequests;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Asks for the high watermark of the metadata log. If no controller answers, it also asks through
+ * other brokers, which tells a quorum outage from a failure of this broker's links to the quorum.
+ * Thread-safe.
+ */
+final class RelayedOffsetQuery {
+  private static final int DIRECT_TIMEOUT_MS = 250;
+  private static final int RELAY_TIMEOUT_MS = 1_000;
+  private static final int MAX_RELAY_COUNT = 3;
+
+  private final int brokerId;
+  private final CoordinatorThread thread;
+  private final Supplier<CompletableFuture<Long>> directQuery;
+  private final BatchingChannel<DescribeQuorumRequest, DescribeQuorumResponse> channel;
+
+  RelayedOffsetQuery(
+      int brokerId,
+      Peers peers,
+      CoordinatorThread thread,
+      Supplier<CompletableFuture<Long>> directQuery) {
+    this.brokerId = brokerId;
+    this.thread = thread;
+    this.directQuery = directQuery;
+    channel =
+        new BatchingChannel<>(
+            peers, thread.images(), List::getFirst, VersionRange.ALL, RELAY_TIMEOUT_MS);
+  }
+
+  /** Returns -1 if {@code directQuery} fails before another broker has answered. */
+  CompletableFuture<Long> queryHighWatermark() {
+    var result = new CompletableFuture<Long>();
+    Futures.handleResult(directQuery.get(), (offset, _) -> result.complete(requireNonNull(offset)));
+    thread.schedule(
+        DIRECT_TIMEOUT_MS,
+        () -> {
+          if (!result.isDone()) {
+            selectRelays().forEach(relayId -> queryRelay(relayId, result));
+          }
+        });
+    return result;
+  }
+
+  private List<Integer> selectRelays() {
+    var ids = new ArrayList<Integer>();
+    for (Broker broker : thread.getMetadata().getBrokers()) {
+      if (broker.id() != brokerId && !broker.isFenced()) {
+        ids.add(broker.id());
+      }
+    }
+    Collections.shuffle(ids, thread.random());
+    return ids.subList(0, Math.min(ids.size(), MAX_RELAY_COUNT));
+  }
+
+  private void queryRelay(int relayId, CompletableFuture<Long> result) {
+    channel.sendCall(
+        relayId,
+        new BatchingChannel.Call<>(
+            result,
+            QuorumRequests.DESCRIBE_QUORUM,
+            result::isDone,
+            response -> {
+              if (response != null) {
+                QuorumPosition.readResponse(response)
+                    .map(QuorumPosition::highWatermark)
+                    .filter(offset -> offset >= 0)
+                    .ifPresent(result::complete);
+              }
+            }));
+  }
+}
