@@ -34,10 +34,12 @@ import io.towline.protocol.Request;
 import io.towline.protocol.Response;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.quorum.DescribeQuorumRequest;
+import io.towline.protocol.message.quorum.DescribeQuorumResponse;
 import io.towline.protocol.message.topic.CreateTopicsRequest;
 import io.towline.protocol.message.topic.DeleteTopicsRequest;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.raft.RaftListener;
+import io.towline.raft.core.wire.MetadataPartition;
 import io.towline.simulator.disk.MemoryDisk;
 import io.towline.simulator.engine.Call;
 import io.towline.simulator.engine.Machine;
@@ -96,8 +98,7 @@ final class SimulatedBroker implements MetadataListener, Peers {
         .addHandler(CreateTopicsRequest.class, call -> forwardRequest(call.getRequest(), call));
     host.getServer()
         .addHandler(DeleteTopicsRequest.class, call -> forwardRequest(call.getRequest(), call));
-    host.getServer()
-        .addHandler(DescribeQuorumRequest.class, call -> forwardRequest(call.getRequest(), call));
+    host.getServer().addHandler(DescribeQuorumRequest.class, this::relayHighWatermark);
     thread.execute(this::recoverAndRegister);
   }
 
@@ -268,6 +269,20 @@ final class SimulatedBroker implements MetadataListener, Peers {
     cluster.getScheduler().countEvent(event);
     host.getNode().kill();
     cluster.getScheduler().scheduleMs(RESTART_DELAY_MS, host.getNode()::start);
+  }
+
+  /** The simulated controller takes no DescribeQuorum in an envelope. */
+  private void relayHighWatermark(Call call) {
+    Futures.handleResult(
+        forwarder.queryHighWatermark(),
+        (offset, _) -> {
+          var partition =
+              new DescribeQuorumResponse.Partition(
+                  0, (short) 0, "", -1, -1, requireNonNull(offset), List.of(), List.of());
+          var topic =
+              new DescribeQuorumResponse.Topic(MetadataPartition.TOPIC_NAME, List.of(partition));
+          call.sendResponse(new DescribeQuorumResponse((short) 0, "", List.of(topic), List.of()));
+        });
   }
 
   private <R extends Response> void forwardRequest(Request<R> request, Call call) {
