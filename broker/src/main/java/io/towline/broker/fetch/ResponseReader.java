@@ -124,6 +124,7 @@ public final class ResponseReader {
     private final int sessionId;
     private final List<ReadPlan> plans;
     private final boolean readsCommitted;
+    private final int senderId;
     private final boolean isConsumer;
     private final boolean isStockFollower;
     private final boolean acceptsFollower;
@@ -143,9 +144,9 @@ public final class ResponseReader {
       this.fetcher = fetcher;
       acceptsFollower = replicas.getBroker().getFollowerReads().appliesTo(request);
       readsCommitted = request.isolationLevel() != 0;
-      isConsumer = request.getSenderId() == -1;
-      isStockFollower =
-          request.getSenderId() >= 0 && replicas.getBroker().isStockBroker(request.getSenderId());
+      senderId = request.getSenderId();
+      isConsumer = senderId == -1;
+      isStockFollower = senderId >= 0 && replicas.getBroker().isStockBroker(senderId);
       remainingBytes = Math.min(request.maxBytes(), maxResponseBytes);
     }
 
@@ -167,7 +168,10 @@ public final class ResponseReader {
             (isConsumer ? consumerDiskExecutor : followerDiskExecutor).execute(() -> run(true));
             return;
           }
-          if (plan.mustReport() || records.sizeBytes() > 0) {
+          if (requiresNewCopy(plan, records)) {
+            int lastFetchedEpoch = plan.position().lastFetchedEpoch();
+            addPartition(plan, plan.bounds().withDivergenceAtZero(lastFetchedEpoch), Records.EMPTY);
+          } else if (plan.mustReport() || records.sizeBytes() > 0) {
             addPartition(plan, plan.bounds(), records);
           }
         } catch (ApiException e) {
@@ -272,6 +276,14 @@ public final class ResponseReader {
       return new Records.Memory(
           log.read(
               offset, maxOffset, maxBytes, !hasRecords, fetcher.memory()::allocateResponseBuffer));
+    }
+
+    private boolean requiresNewCopy(ReadPlan plan, Records records) {
+      return isStockFollower
+          && records.sizeBytes() > 0
+          && requireNonNull(plan.replica())
+              .requiresNewCopy(
+                  senderId, plan.bounds().leaderEpoch(), plan.position().fetchOffset(), records);
     }
 
     private void addRestart(ReadPlan plan) {

@@ -22,8 +22,7 @@ final class FollowerProgress {
   /** The latest time at which the follower had all that the leader had. */
   long caughtUpMs = NEVER_MS;
 
-  /** Whether the follower had an empty log in this epoch and has not reached the high watermark. */
-  boolean isCopying;
+  final LogCopy copy = new LogCopy();
 
   private long lastFetchMs = NEVER_MS;
   private long leaderEndAtLastFetch = Long.MAX_VALUE;
@@ -53,10 +52,13 @@ final class FollowerProgress {
   }
 
   /** Must precede every read for this follower. See {@link LogCopy}. */
-  void recordRead(FetchRequest.Partition position, long leaderHighWatermark) {
-    isCopying =
-        position.fetchOffset() == position.logStartOffset()
-            || (isCopying && position.fetchOffset() < leaderHighWatermark);
+  void recordRead(FetchRequest.Partition position, int leaderEpoch, long leaderHighWatermark) {
+    if (position.fetchOffset() == position.logStartOffset()) {
+      // A leader keeps the tombstones for a copy of any age, so it needs no start time.
+      copy.start(leaderEpoch, /* nowMs= */ 0);
+    } else {
+      copy.recordProgress(position.fetchOffset(), leaderHighWatermark);
+    }
   }
 
   void resetCaughtUpTime() {

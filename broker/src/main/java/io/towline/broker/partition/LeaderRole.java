@@ -1,5 +1,8 @@
 package io.towline.broker.partition;
 
+import io.towline.protocol.Records;
+import io.towline.storage.batch.Batches;
+import java.nio.ByteBuffer;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.metadata.Partition;
@@ -148,9 +151,38 @@ public final class LeaderRole {
       // The follower has seen a reassignment that this broker has not.
       return ReadBounds.ofError(ErrorCode.UNKNOWN_LEADER_EPOCH);
     }
-    follower.recordRead(position, getLog().getHighWatermark());
+    follower.recordRead(position, leaderEpoch, getLog().getHighWatermark());
     return LogBounds.computeReadBounds(
         replica.getReplicaLog(), position, leaderEpoch, /* isFollower= */ true);
+  }
+
+  /** See {@link PartitionReplica#requiresNewCopy}. */
+  boolean requiresNewCopy(int followerId, long fetchOffset, Records records) {
+    FollowerProgress follower = leadership.findFollower(followerId);
+    // An electable replica has every record that compaction can remove, and must keep them.
+    if (follower == null
+        || leadership.isInIsr(followerId)
+        || leadership.listPossibleSuccessors(/* isAnyElectable= */ false).contains(followerId)) {
+      return false;
+    }
+    long offset = fetchOffset;
+    for (ByteBuffer bytes : Batches.listBuffers(records)) {
+      for (RecordBatch batch : RecordBatch.split(bytes)) {
+        // Without compaction, the follower may have the only copy of what a filler replaces.
+        if (LogCopy.hasGap(offset, batch)
+            && (getLog().getPolicy().compacts() || !LogCopy.isFiller(batch))
+            && !follower.copy.allowsGap(offset, leaderEpoch, getLog().getHighWatermark())) {
+          LOG.info(
+              "Stock broker {} must copy {} again: records after offset {} are compacted, and may have included tombstones",
+              followerId,
+              replica,
+              offset);
+          return true;
+        }
+        offset = batch.endOffset();
+      }
+    }
+    return false;
   }
 
   /** See {@link PartitionReplica#startConsumerRead}. */

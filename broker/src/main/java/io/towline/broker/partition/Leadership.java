@@ -245,7 +245,7 @@ final class Leadership {
     long copiedOffset = Long.MAX_VALUE;
     for (FollowerProgress follower : followers) {
       replicatedOffset = Math.min(replicatedOffset, follower.endOffset);
-      if (follower.isCopying) {
+      if (follower.copy.isRunning()) {
         copiedOffset = Math.min(copiedOffset, follower.endOffset);
       }
     }

@@ -1,5 +1,6 @@
 package io.towline.broker.partition;
 
+import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.EpochCache;
 
 /**
@@ -21,6 +22,20 @@ final class LogCopy {
 
   /** Whether the log has not reached the leader's high watermark since it was empty. */
   private boolean isRunning;
+
+  /** Returns whether compaction has removed a record between {@code offset} and the batch's end. */
+  static boolean hasGap(long offset, RecordBatch batch) {
+    return batch.endOffset() - offset > batch.recordCount();
+  }
+
+  /** Returns whether {@code batch} may replace a segment that its log has lost. */
+  static boolean isFiller(RecordBatch batch) {
+    return batch.maxTimestamp() < 0 && (batch.recordCount() == 0 || batch.isControl());
+  }
+
+  boolean isRunning() {
+    return isRunning;
+  }
 
   void start(int leaderEpoch, long nowMs) {
     epoch = leaderEpoch;

@@ -314,6 +314,15 @@ public final class PartitionReplica {
         : ReadBounds.ofError(error);
   }
 
+  /**
+   * Returns whether stock broker {@code followerId} must discard its log, because {@code records}
+   * have a gap that {@link LogCopy} forbids. A Towline follower applies that rule itself.
+   */
+  public synchronized boolean requiresNewCopy(
+      int followerId, int epoch, long fetchOffset, Records records) {
+    return requireLeadership(epoch).requiresNewCopy(followerId, fetchOffset, records);
+  }
+
   /** Returns what a consumer may read at {@code position}. */
   public synchronized ReadBounds startConsumerRead(
       FetchRequest.Partition position, boolean readsCommitted, boolean acceptsFollower) {

@@ -35,6 +35,13 @@ public record ReadBounds(
             divergingEpoch);
   }
 
+  /** Makes a follower whose log ends in {@code lastFetchedEpoch} truncate all of it. */
+  public ReadBounds withDivergenceAtZero(int lastFetchedEpoch) {
+    var divergence = new FetchResponse.DivergingEpoch(Math.max(0, lastFetchedEpoch), 0);
+    return new ReadBounds(
+        error, startOffset, highWatermark, lastStableOffset, -1, leaderEpoch, divergence);
+  }
+
   ReadBounds withStartOffset(long offset) {
     return new ReadBounds(
         error, offset, highWatermark, lastStableOffset, maxOffset, leaderEpoch, divergingEpoch);

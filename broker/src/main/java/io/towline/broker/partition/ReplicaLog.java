@@ -302,12 +302,10 @@ public final class ReplicaLog {
         // The leader's log starts inside this batch.
         restartWithProducers(batch.baseOffset());
       }
-      if (batch.endOffset() - log.getEndOffset() > batch.recordCount()
+      if (LogCopy.hasGap(log.getEndOffset(), batch)
           && !logCopy.allowsGap(log.getEndOffset(), leaderEpoch, response.highWatermark())) {
         // A filler, or any gap without compaction, shows that the leader may have lost segments.
-        boolean isFiller =
-            batch.maxTimestamp() < 0 && (batch.recordCount() == 0 || batch.isControl());
-        if ((isFiller || !log.getPolicy().compacts())
+        if ((LogCopy.isFiller(batch) || !log.getPolicy().compacts())
             && !saveCommittedRecords(log.getStartOffset(), "its leader has a gap")) {
           return false;
         }

@@ -1,5 +1,11 @@
 package io.towline.simulator.dataplane;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.towline.protocol.record.RecordBatchBuilder;
+import java.time.Duration;
+import java.nio.ByteBuffer;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -131,6 +137,66 @@ class StockFollowerTest {
 
     assertThat(response.responses().getFirst().partitions().getFirst().records().sizeBytes())
         .isBetween(1000, 3000);
+  }
+
+  /** Stock appends across a gap, although that may have held the tombstone of one of its keys. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void restartsAFollowerThatLacksCompactedRecords(boolean sharesBatch) throws IOException {
+    expireTombstoneWithoutFollower(sharesBatch);
+
+    FetchResponse.Partition response = fetchAsFollower(1);
+    assertThat(response.divergingEpoch()).isEqualTo(new FetchResponse.DivergingEpoch(1, 0));
+    assertThat(Batches.readValues(response)).isEmpty();
+
+    assertThat(fetchAsFollower(0).divergingEpoch()).isEqualTo(FetchResponse.DivergingEpoch.NONE);
+    assertThat(Batches.readValues(fetchAsFollower(1))).containsExactly("later");
+  }
+
+  @Test
+  void neverRestartsAnElectableFollower() throws IOException {
+    expireTombstoneWithoutFollower(/* sharesBatch= */ false);
+    cluster.applyRecord(cluster.buildChange().setEligibleLeaderReplicas(new int[] {2}).build());
+
+    assertThat(Batches.readValues(fetchAsFollower(1))).containsExactly("later");
+  }
+
+  private void expireTombstoneWithoutFollower(boolean sharesBatch) throws IOException {
+    isFetcherBlocked = true;
+    cluster.setTopicConfig("cleanup.policy", "compact");
+    cluster.setTopicConfig("min.insync.replicas", "1");
+    cluster.electLeader(1, 1);
+    ByteBuffer key = UTF_8.encode("deleted");
+    cluster.writeAndCommit(Batches.createKeyedBatch("deleted", 0, "value"));
+    var builder = new RecordBatchBuilder().append(Batches.TIMESTAMP, key, null);
+    if (!sharesBatch) {
+      cluster.writeAndCommit(builder.build(0, -1));
+      builder = new RecordBatchBuilder();
+    }
+    cluster.writeAndCommit(
+        builder.append(Batches.TIMESTAMP, UTF_8.encode("kept"), UTF_8.encode("later")).build(0, -1));
+    cluster.electLeader(1, 1);
+    leader.compactLog(Duration.ofDays(2));
+    leader.compactLog(Duration.ofDays(4));
+  }
+
+  private FetchResponse.Partition fetchAsFollower(long offset) {
+    FetchRequest.Partition position =
+        new FetchRequestBuilder.Partition(Batches.createPosition(0, offset))
+            .setCurrentLeaderEpoch(leader.getReplica(0).getLeaderEpoch())
+            .setLastFetchedEpoch(leader.getReplica(0).getLog().getEpochs().getEpochAt(offset - 1))
+            .setLogStartOffset(0)
+            .build();
+    FetchRequest request =
+        Batches.buildFetch(cluster.getTopicId(), position)
+            .setReplicaState(new FetchRequest.ReplicaState(2, BROKER_EPOCH))
+            .build();
+    return cluster
+        .awaitResponse(leader.fetch(request, ScriptedBroker.CALLER))
+        .responses()
+        .getFirst()
+        .partitions()
+        .getFirst();
   }
 
   private ErrorCode listStartOffset(int leaderEpoch) {
