@@ -17,6 +17,17 @@ import java.util.List;
 final class AbortedRanges {
   private AbortedRanges() {}
 
+  /** Returns the transactional batches of {@code records} whose outcome needs a scan of the log. */
+  static List<RecordBatch> listUnverifiedBatches(AbortedTransactions aborted, Records records) {
+    if (aborted.findUnverifiedOffset(0) == Long.MAX_VALUE) {
+      return List.of();
+    }
+    return Batches.listBuffers(records).stream()
+        .flatMap(bytes -> RecordBatch.split(bytes).stream())
+        .filter(batch -> batch.isTransactional() && aborted.isUnverified(batch.baseOffset()))
+        .toList();
+  }
+
   /**
    * Returns those of {@code aborted} that have a record or marker in {@code records}, in the order
    * of their first ones there. kafkajs needs that order: it takes one range for each record.

@@ -1,5 +1,6 @@
 package io.towline.broker.fetch;
 
+import io.towline.storage.log.AbortScan;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.broker.partition.LeaderHint;
@@ -238,6 +239,17 @@ public final class ResponseReader {
         return null;
       }
       if (aborted != null) {
+        List<RecordBatch> unverified = AbortedRanges.listUnverifiedBatches(aborted, records);
+        if (!unverified.isEmpty()) {
+          if (!mayBlock) {
+            return null;
+          }
+          long baseOffset = unverified.getFirst().baseOffset();
+          long endOffset = unverified.getLast().endOffset();
+          if (!AbortScan.verifyRange(log, aborted, baseOffset, endOffset, () -> false)) {
+            throw new ApiException(ErrorCode.NOT_LEADER_OR_FOLLOWER);
+          }
+        }
         // This precedes the checks, which then also cover a change of the aborted ranges.
         abortedTransactions = AbortedRanges.findRanges(aborted, records);
         TransactionOutcomes outcomes = log.getTransactionOutcomes();

@@ -1,5 +1,8 @@
 package io.towline.broker.partition;
 
+import java.util.Iterator;
+import java.util.ArrayList;
+import io.towline.storage.segment.FillerSegments;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.TransactionMarker;
 import io.towline.storage.batch.AbortedTransactions;
@@ -25,15 +28,14 @@ final class MissingMarkers {
   /** Returns whether it has changed {@code log}, from which {@code recovered} was read. */
   static boolean restoreMarkers(PartitionLog log, PartitionTransactions recovered)
       throws IOException {
-    long savedOffset =
-        log.getRecoveredState()
-            .filter(state -> StockProducers.decode(state.bytes()).isEmpty())
-            .map(StateSnapshot::endOffset)
-            .orElse(0L);
+    long savedOffset = log.getRecoveredState().map(StateSnapshot::endOffset).orElse(0L);
     List<Segment> segments = log.getSegments().copySegments();
     boolean isChanged = false;
     for (Segment segment : segments.subList(0, segments.size() - 1)) {
-      if (segment.getSizeBytes() == RecordBatch.HEADER_BYTES && segment.getMaxTimestamp() < 0) {
+      if (segment.getSizeBytes() == RecordBatch.HEADER_BYTES && segment.getMaxTimestamp() < 0
+          && segment.getEndOffset() > log.getStartOffset()
+          && FillerSegments.mayLackMarkers(
+              RecordBatch.wrap(log.read(segment.getEndOffset() - 1, Long.MAX_VALUE, 0, true)))) {
         isChanged |=
             rewriteFiller(log, segment, segment.getEndOffset() <= savedOffset ? recovered : null);
       }
@@ -43,7 +45,7 @@ final class MissingMarkers {
 
   private static boolean rewriteFiller(
       PartitionLog log, Segment filler, @Nullable PartitionTransactions saved) throws IOException {
-    var markers = new ArrayDeque<RecordBatch>();
+    var markers = new ArrayList<RecordBatch>();
     for (PartitionTransactions.Open open :
         ProducerRecovery.readTransactions(log, filler.getBaseOffset()).listOpen()) {
       TransactionMarker marker =
@@ -51,27 +53,16 @@ final class MissingMarkers {
               ? new TransactionMarker(false, 0)
               : findMarker(saved, open, filler.getEndOffset());
       if (marker != null) {
-        RecordBatch batch =
-            marker.buildBatch(open.producerId(), open.epoch(), Batches.NO_TIMESTAMP);
-        if (marker.isCommit()) {
-          markers.addLast(batch);
-        } else {
-          markers.addFirst(batch);
-        }
+        markers.add(marker.buildBatch(open.producerId(), open.epoch(), Batches.NO_TIMESTAMP));
       }
     }
-    // A transaction that continues after the gap had no offset in it. Aborts take precedence.
-    while (markers.size() > filler.getEndOffset() - filler.getBaseOffset()) {
-      markers.removeLast();
-    }
-    long offset = filler.getEndOffset() - markers.size();
-    for (RecordBatch marker : markers) {
-      marker.setLeaderEpoch(log.getEpochs().getEpochAt(offset));
-      marker.setBaseOffset(offset++);
-    }
-    return !markers.isEmpty()
+    Iterator<RecordBatch> batches =
+        FillerSegments.assignOffsets(
+                markers, filler.getBaseOffset(), filler.getEndOffset(), log.getEpochs()::getEpochAt)
+            .iterator();
+    return batches.hasNext()
         && new SegmentRewrite(log, List.of(filler), log.getSegments().getTruncationCount())
-            .replaceSegments(() -> markers.isEmpty() ? null : markers.removeFirst().toBuffer());
+            .replaceSegments(() -> batches.hasNext() ? batches.next().toBuffer() : null);
   }
 
   /** Returns null if {@code open} is known to continue at {@code endOffset}. */
@@ -82,7 +73,7 @@ final class MissingMarkers {
     boolean isAborted = abortedOffset != AbortedTransactions.NOT_ABORTED;
     boolean continues =
         isAborted
-            ? saved.getAborted().findFirstOffset(open.producerId(), endOffset) == abortedOffset
+            ? saved.getAborted().spansOffsets(open.producerId(), open.firstOffset(), endOffset)
             : current != null && current.firstOffset() <= open.firstOffset();
     return continues ? null : new TransactionMarker(!isAborted, 0);
   }

@@ -63,6 +63,7 @@ final class PartitionTransactions {
         .sorted(Comparator.comparingLong(Open::firstOffset))
         .forEachOrdered(transaction -> transactions.open.put(transaction.producerId, transaction));
     stock.addAbortedRanges(transactions.aborted);
+    transactions.aborted.markUnverifiedBelow(minTruncationOffset);
     return transactions;
   }
 

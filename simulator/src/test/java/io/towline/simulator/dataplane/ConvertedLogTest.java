@@ -95,6 +95,39 @@ class ConvertedLogTest {
         .containsExactly("committed", "open");
   }
 
+  @ParameterizedTest
+  @CsvSource({"read, false", "read, true", "read from the middle, false", "compact, false"})
+  void hidesAbortedRecordsIfOneOfTwoTransactionIndexesIsMissing(String firstUse, boolean restarts)
+      throws IOException {
+    transactions.writeRecord(3, 0, 0, "committed too");
+    long middleOffset = transactions.writeRecord(4, 0, 0, "interleaved");
+    transactions.commitTransaction(3, 0);
+    transactions.writeRecord(4, 0, 1, "cancels both commits");
+    getLog().roll();
+    long lastBaseOffset = getLog().getEndOffset();
+    transactions.abortTransaction(4, 0);
+    stopAsStock();
+    broker.disk.delete(StockFiles.getPath(directory, lastBaseOffset, ".txnindex"));
+    startConverted();
+    if (restarts) {
+      broker.getReplica(0).getStore().checkpoint();
+      broker.disk.killProcess();
+      cluster.start(1);
+    }
+    cluster.electLeaderOnceInSync(1);
+
+    if (firstUse.equals("read from the middle")) {
+      assertThat(transactions.readCommitted(middleOffset + 1)).isEmpty();
+    } else if (firstUse.equals("compact")) {
+      cluster.setTopicConfig("cleanup.policy", "compact");
+      broker.compactLog(Duration.ofDays(2));
+    }
+
+    assertThat(transactions.readCommitted(firstTransactionOffset))
+        .contains("committed too")
+        .isSubsetOf("committed", "committed too");
+  }
+
   @Test
   void skipsNoRecordBecauseOfAnIndexEntryWithTooLowAnOffset() throws IOException {
     stopAsStock();
@@ -174,18 +207,12 @@ class ConvertedLogTest {
   }
 
   private void stopAsStock() throws IOException {
-    var files = new StockFiles(getLog());
-    LogStore store = broker.getReplica(0).getStore();
-    store.close(1);
-    DirectoryHandover.releaseDirectory(broker.disk, store.getDirectory(), store.getLogs());
-    files.writeFiles(broker.disk, directory);
-    broker.losePower();
+    StockFiles.stopAsStock(broker);
     cluster.electLeader(2, 2, 3);
   }
 
   private void startConverted() throws IOException {
-    var location = new WitnessLocation.OtherDevice(broker.paths.getFirst(), Path.of("/witness"));
-    DirectoryHandover.acquireDirectory(broker.disk, location, broker.getDirectoryId(0), 1);
+    StockFiles.convertDirectory(broker);
     cluster.start(1);
   }
 

@@ -17,53 +17,32 @@ import org.junit.jupiter.api.Test;
 
 /** Open bugs. The final assertion of each test is the correct behavior, and is expected to fail. */
 class KnownStorageBugsTest {
-  private static final int TRANSACTION_INDEX_ENTRY_BYTES = 34;
-
   private final ScriptedCluster cluster = ScriptedCluster.createWithTopic(1);
   private final ScriptedBroker first = cluster.getBroker(1);
 
   KnownStorageBugsTest() throws IOException {}
 
-  // journal/bug-U-5-missing-transaction-index.md
+  // journal/bug-D-29-gap-aborts-committed-transaction.md
   @Test
-  void conversionHidesAbortedRecordsIfOneOfTwoTransactionIndexesIsMissing() throws IOException {
+  void conversionKeepsACommitWhoseSegmentAndIndexesAreMissing() throws IOException {
     var transactions = new ScriptedTransactions(cluster);
     PartitionLog log = first.getReplica(0).getLog();
-    Path directory = log.getDirectory();
-    transactions.writeRecord(1, 0, 0, "aborted in segment 0");
-    transactions.abortTransaction(1, 0);
+    transactions.writeRecord(1, 0, 0, "committed");
     log.roll();
-    long secondBaseOffset = transactions.writeRecord(2, 0, 0, "aborted in segment 1");
-    transactions.abortTransaction(2, 0);
-    transactions.writeRecord(3, 0, 0, "committed");
-    transactions.commitTransaction(3, 0);
-    assertThat(transactions.readCommitted(0)).containsExactly("committed");
-
-    var files = new StockFiles(log);
-    LogStore store = first.getReplica(0).getStore();
-    store.close(1);
-    DirectoryHandover.releaseDirectory(first.disk, store.getDirectory(), store.getLogs());
-    files.writeFiles(first.disk, directory);
-    first.losePower();
-    cluster.electLeader(2, 2, 3);
-    assertThat(first.disk.list(directory))
-        .contains(StockFiles.getPath(directory, secondBaseOffset, ".log"));
-    // The conversion reads stock's producer state only if every segment has an offset index.
-    first.disk.replace(StockFiles.getPath(directory, secondBaseOffset, ".index"), new byte[0]);
-    // StockFiles writes both entries to one index. The second belongs to the missing file.
-    Path indexPath = StockFiles.getPath(directory, 0, ".txnindex");
-    byte[] entries = first.disk.readAll(indexPath);
-    assertThat(entries).hasSize(2 * TRANSACTION_INDEX_ENTRY_BYTES);
-    first.disk.replace(indexPath, Arrays.copyOf(entries, TRANSACTION_INDEX_ENTRY_BYTES));
-
-    var location = new WitnessLocation.OtherDevice(first.paths.getFirst(), Path.of("/witness"));
-    DirectoryHandover.acquireDirectory(first.disk, location, first.getDirectoryId(0), 1);
+    transactions.commitTransaction(1, 0);
+    log.roll();
+    cluster.writeAndCommit("later");
+    StockFiles.stopAsStock(first);
+    for (String suffix : List.of(".log", ".index", ".timeindex")) {
+      first.disk.delete(StockFiles.getPath(log.getDirectory(), 1, suffix));
+    }
+    StockFiles.convertDirectory(first);
     cluster.start(1);
-    cluster.electLeaderOnceInSync(1);
+    cluster.electLeader(1, 1);
     List<String> values = transactions.readCommitted(0);
-    assertThat(values).contains("committed").doesNotContain("aborted in segment 0");
+    assertThat(values).contains("later");
 
-    assertThatThrownBy(() -> assertThat(values).doesNotContain("aborted in segment 1"))
+    assertThatThrownBy(() -> assertThat(values).contains("committed"))
         .isInstanceOf(AssertionError.class);
   }
 

@@ -1,5 +1,7 @@
 package io.towline.simulator.dataplane;
 
+import org.junit.jupiter.api.Test;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.storage.log.PartitionLog;
@@ -19,10 +21,10 @@ class MissingMarkerTest {
     cluster.writeAndCommit("x".repeat(savesState ? 200_000 : 1));
     transactions.writeRecord(1, 0, 0, "first");
     log.roll();
-    endTransaction(transactions, commitsFirst);
+    endTransaction(transactions, 1, commitsFirst);
     log.roll();
     transactions.writeRecord(1, 0, 1, "second");
-    endTransaction(transactions, !commitsFirst);
+    endTransaction(transactions, 1, !commitsFirst);
     leader.getReplica(0).getStore().checkpoint();
     leader.disk.openVolume(leader.paths.getFirst()).sync();
     leader.shutDown();
@@ -36,11 +38,71 @@ class MissingMarkerTest {
     }
   }
 
-  private static void endTransaction(ScriptedTransactions transactions, boolean commits) {
+  /** Producer 1 ends its first transaction in the missing segment, and producer 2 after it. */
+  @ParameterizedTest
+  @CsvSource({
+    "true, .log, first long end",
+    "false, .log, second",
+    "false, .log .index .timeindex .txnindex .snapshot, second"
+  })
+  void takesTheOutcomesFromStocksFiles(boolean commitsFirst, String suffixes, String expectedValues)
+      throws IOException {
+    ScriptedCluster cluster = ScriptedCluster.createWithTopic(1);
+    var transactions = new ScriptedTransactions(cluster);
+    ScriptedBroker leader = cluster.getBroker(1);
+    PartitionLog log = leader.getReplica(0).getLog();
+    transactions.writeRecord(1, 0, 0, "first");
+    transactions.writeRecord(2, 0, 0, "long");
+    log.roll();
+    endTransaction(transactions, 1, commitsFirst);
+    transactions.writeRecord(2, 0, 1, "missing");
+    log.roll();
+    transactions.writeRecord(1, 0, 1, "second");
+    transactions.writeRecord(2, 0, 2, "end");
+    endTransaction(transactions, 1, !commitsFirst);
+    endTransaction(transactions, 2, commitsFirst);
+    StockFiles.stopAsStock(leader);
+    for (String suffix : suffixes.split(" ", -1)) {
+      leader.disk.delete(StockFiles.getPath(log.getDirectory(), 2, suffix));
+    }
+    StockFiles.convertDirectory(leader);
+    cluster.start(1);
+    cluster.getBroker(2).losePower();
+    cluster.restartSecondBroker(/* erasesDisk= */ true);
+
+    for (int brokerId = 1; brokerId <= 2; brokerId++) {
+      cluster.electLeaderOnceInSync(brokerId);
+      assertThat(transactions.readCommitted(0)).containsExactly(expectedValues.split(" ", -1));
+    }
+  }
+
+  @Test
+  void keepsATransactionThatSpansAMissingSegmentWhoseIndexesAreMissingToo() throws IOException {
+    ScriptedCluster cluster = ScriptedCluster.createWithTopic(1);
+    var transactions = new ScriptedTransactions(cluster);
+    ScriptedBroker leader = cluster.getBroker(1);
+    PartitionLog log = leader.getReplica(0).getLog();
+    transactions.writeRecord(1, 0, 0, "first");
+    log.roll();
+    transactions.writeRecord(1, 0, 1, "missing");
+    log.roll();
+    transactions.commitTransaction(1, 0);
+    StockFiles.stopAsStock(leader);
+    for (String suffix : List.of(".log", ".index", ".timeindex", ".snapshot")) {
+      leader.disk.delete(StockFiles.getPath(log.getDirectory(), 1, suffix));
+    }
+    StockFiles.convertDirectory(leader);
+    cluster.start(1);
+    cluster.electLeaderOnceInSync(1);
+
+    assertThat(transactions.readCommitted(0)).containsExactly("first");
+  }
+
+  private static void endTransaction(ScriptedTransactions transactions, long producerId, boolean commits) {
     if (commits) {
-      transactions.commitTransaction(1, 0);
+      transactions.commitTransaction(producerId, 0);
     } else {
-      transactions.abortTransaction(1, 0);
+      transactions.abortTransaction(producerId, 0);
     }
   }
 }

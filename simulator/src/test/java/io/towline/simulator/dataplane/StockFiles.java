@@ -1,5 +1,11 @@
 package io.towline.simulator.dataplane;
 
+import io.towline.storage.witness.WitnessLocation;
+import io.towline.storage.stock.DirectoryHandover;
+import io.towline.storage.store.LogStore;
+import java.util.List;
+import io.towline.storage.segment.Segment;
+import io.towline.storage.log.BatchCursor;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.towline.protocol.WireWriter;
@@ -16,7 +22,7 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The files that stock's clean shutdown leaves for a log of one segment. {@code StockIndexTest}
+ * The files that stock's clean shutdown leaves for a log. {@code StockIndexTest}
  * converts those of real stock brokers.
  */
 final class StockFiles {
@@ -34,6 +40,8 @@ final class StockFiles {
   private final WireWriter transactionIndex = new WireWriter();
   private final Map<Long, Producer> producers = new TreeMap<>();
   private final Map<Integer, Long> epochs = new TreeMap<>();
+  private final Map<Path, byte[]> contents = new TreeMap<>();
+  private long baseOffset;
   private int position;
   private int indexedPosition;
   private long maxTimestamp = -1;
@@ -41,20 +49,41 @@ final class StockFiles {
   private long indexedTimestamp = -1;
   private long endOffset;
 
-  StockFiles(PartitionLog log) throws IOException {
-    log.forEachBatch(0, bytes -> addBatch(RecordBatch.wrap(bytes)));
+  private StockFiles(PartitionLog log) throws IOException {
+    for (Segment segment : log.getSegments().copySegments()) {
+      baseOffset = segment.getBaseOffset();
+      var batches = new BatchCursor(log, baseOffset, segment.getEndOffset());
+      for (ByteBuffer bytes = batches.next(); bytes != null; bytes = batches.next()) {
+        addBatch(RecordBatch.wrap(bytes));
+      }
+      closeSegment();
+    }
   }
 
   static Path getPath(Path directory, long offset, String suffix) {
     return directory.resolve("%020d%s".formatted(offset, suffix));
   }
 
-  void writeFiles(Disk disk, Path directory) throws IOException {
-    indexTimestamp();
-    disk.replace(getPath(directory, 0, ".index"), toArray(offsetIndex));
-    disk.replace(getPath(directory, 0, ".timeindex"), toArray(timeIndex));
-    disk.replace(getPath(directory, 0, ".txnindex"), toArray(transactionIndex));
-    disk.replace(getPath(directory, endOffset, ".snapshot"), encodeSnapshot());
+  /** Stops {@code broker}, and leaves its only log as a stock broker's clean shutdown does. */
+  static void stopAsStock(ScriptedBroker broker) throws IOException {
+    PartitionLog log = broker.getReplica(0).getLog();
+    var files = new StockFiles(log);
+    LogStore store = broker.getReplica(0).getStore();
+    store.close(1);
+    DirectoryHandover.releaseDirectory(broker.disk, store.getDirectory(), store.getLogs());
+    files.writeFiles(broker.disk, log.getDirectory());
+    broker.losePower();
+  }
+
+  static void convertDirectory(ScriptedBroker broker) throws IOException {
+    var location = new WitnessLocation.OtherDevice(broker.paths.getFirst(), Path.of("/witness"));
+    DirectoryHandover.acquireDirectory(broker.disk, location, broker.getDirectoryId(0), 1);
+  }
+
+  private void writeFiles(Disk disk, Path directory) throws IOException {
+    for (var file : contents.entrySet()) {
+      disk.replace(directory.resolve(file.getKey()), file.getValue());
+    }
     var text = new StringBuilder("0\n" + epochs.size() + "\n");
     epochs.forEach((epoch, offset) -> text.append(epoch + " " + offset + "\n"));
     disk.replace(directory.resolve("leader-epoch-checkpoint"), text.toString().getBytes(UTF_8));
@@ -62,15 +91,34 @@ final class StockFiles {
     disk.replace(directory.resolveSibling(".kafka_cleanshutdown"), new byte[0]);
   }
 
+  private void closeSegment() {
+    indexTimestamp();
+    addFile(baseOffset, ".index", toArray(offsetIndex));
+    addFile(baseOffset, ".timeindex", toArray(timeIndex));
+    if (transactionIndex.sizeBytes() > 0) {
+      addFile(baseOffset, ".txnindex", toArray(transactionIndex));
+    }
+    addFile(endOffset, ".snapshot", encodeSnapshot());
+    List.of(offsetIndex, timeIndex, transactionIndex).forEach(WireWriter::reset);
+    position = 0;
+    indexedPosition = 0;
+    maxTimestamp = -1;
+    indexedTimestamp = -1;
+  }
+
+  private void addFile(long offset, String suffix, byte[] content) {
+    contents.put(getPath(Path.of(""), offset, suffix), content);
+  }
+
   private void addBatch(RecordBatch batch) {
     epochs.putIfAbsent(batch.leaderEpoch(), batch.baseOffset());
     if (batch.maxTimestamp() > maxTimestamp) {
       maxTimestamp = batch.maxTimestamp();
-      maxTimestampOffset = (int) batch.lastOffset();
+      maxTimestampOffset = (int) (batch.lastOffset() - baseOffset);
     }
     if (position - indexedPosition > INDEX_INTERVAL_BYTES) {
       indexedPosition = position;
-      offsetIndex.writeInt((int) batch.lastOffset());
+      offsetIndex.writeInt((int) (batch.lastOffset() - baseOffset));
       offsetIndex.writeInt(position);
       indexTimestamp();
     }

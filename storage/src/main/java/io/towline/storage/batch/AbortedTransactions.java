@@ -13,6 +13,12 @@ import java.util.function.LongPredicate;
 public final class AbortedTransactions {
   public static final long NOT_ABORTED = -1;
 
+  /**
+   * The ranges of this id are the offsets whose aborted transactions may be missing. Earlier
+   * releases store them as those of a producer that never writes.
+   */
+  private static final long UNVERIFIED_ID = -1;
+
   /** A list, the header of its array, and its share of a hash table that may be half empty. */
   private static final int PRODUCER_BYTES = 72;
 
@@ -33,16 +39,58 @@ public final class AbortedTransactions {
     return (long) PRODUCER_BYTES * ranges.size() + (long) RANGE_BYTES * rangeCount;
   }
 
-  /** Adds a transaction that follows all others of {@code producerId}. */
+  /** Adds a transaction, or extends the one that has the same {@code markerOffset}. */
   public synchronized void addRange(long producerId, long firstOffset, long markerOffset) {
     LongArrayList offsets = ranges.get(producerId);
     if (offsets == null) {
       offsets = new LongArrayList(2);
       ranges.put(producerId, offsets);
     }
-    offsets.add(firstOffset);
-    offsets.add(markerOffset);
-    rangeCount = rangeCount + 1;
+    int index = findRangeIndex(offsets, markerOffset);
+    if (index < offsets.size() && offsets.getLong(index) <= markerOffset) {
+      offsets.set(index, Math.min(firstOffset, offsets.getLong(index)));
+    } else {
+      offsets.addElements(index, new long[] {firstOffset, markerOffset});
+      rangeCount = rangeCount + 1;
+    }
+  }
+
+  /** Records that only an {@code AbortScan} shows all aborts below {@code endOffset}. */
+  public void markUnverifiedBelow(long endOffset) {
+    if (endOffset > 0) {
+      addRange(UNVERIFIED_ID, 0, endOffset - 1);
+    }
+  }
+
+  public boolean isUnverified(long offset) {
+    return findUnverifiedOffset(offset) == offset;
+  }
+
+  /** Returns the first unverified offset from {@code offset} on, or {@link Long#MAX_VALUE}. */
+  public synchronized long findUnverifiedOffset(long offset) {
+    LongArrayList offsets = ranges.get(UNVERIFIED_ID);
+    if (offsets == null || offsets.getLong(offsets.size() - 1) < offset) {
+      return Long.MAX_VALUE;
+    }
+    return Math.max(offset, offsets.getLong(findRangeIndex(offsets, offset)));
+  }
+
+  public synchronized void markVerified(long startOffset, long endOffset) {
+    LongArrayList offsets = ranges.remove(UNVERIFIED_ID);
+    if (offsets == null) {
+      return;
+    }
+    rangeCount = rangeCount - offsets.size() / 2;
+    for (int index = 0; index < offsets.size(); index += 2) {
+      long firstOffset = offsets.getLong(index);
+      long lastOffset = offsets.getLong(index + 1);
+      if (firstOffset < startOffset) {
+        addRange(UNVERIFIED_ID, firstOffset, Math.min(lastOffset, startOffset - 1));
+      }
+      if (lastOffset >= endOffset) {
+        addRange(UNVERIFIED_ID, Math.max(firstOffset, endOffset), lastOffset);
+      }
+    }
   }
 
   /**
@@ -106,14 +154,22 @@ public final class AbortedTransactions {
     if (offsets == null) {
       return NOT_ABORTED;
     }
+    int index = findRangeIndex(offsets, offset);
+    return index < offsets.size() && offsets.getLong(index) <= offset
+        ? offsets.getLong(index)
+        : NOT_ABORTED;
+  }
+
+  /** Returns whether the aborted transaction that has {@code offset} also has {@code laterOffset}. */
+  public boolean spansOffsets(long producerId, long offset, long laterOffset) {
+    long firstOffset = findFirstOffset(producerId, laterOffset);
+    return firstOffset != NOT_ABORTED && firstOffset <= offset;
+  }
+
+  /** Returns the index of the first range that ends at or after {@code offset}. */
+  private static int findRangeIndex(LongArrayList offsets, long offset) {
     int index = Arrays.binarySearch(offsets.elements(), 0, offsets.size(), offset);
-    if (index < 0) {
-      index = -index - 1;
-      // An even insertion point lies between two ranges.
-      if (index % 2 == 0) {
-        return NOT_ABORTED;
-      }
-    }
-    return offsets.getLong(index - index % 2);
+    index = index < 0 ? -index - 1 : index;
+    return index - index % 2;
   }
 }

@@ -1,5 +1,6 @@
 package io.towline.storage.compaction;
 
+import io.towline.storage.log.AbortScan;
 import io.towline.protocol.MalformedInputException;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.batch.SequenceRun;
@@ -89,6 +90,10 @@ public final class Compactor {
             nowMs,
             policy.deleteRetentionMs());
     try {
+      long endOffset = cleanable.getLast().getEndOffset();
+      if (!AbortScan.verifyRange(log, transactions.aborted(), 0, endOffset, isCanceled)) {
+        return false;
+      }
       long cleanOffset = readKeys(filter);
       cleanable.removeIf(segment -> segment.getBaseOffset() >= cleanOffset);
       for (List<Segment> run : splitIntoRuns()) {

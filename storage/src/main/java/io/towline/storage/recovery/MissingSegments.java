@@ -1,5 +1,9 @@
 package io.towline.storage.recovery;
 
+import io.towline.protocol.record.RecordBatch;
+import org.jspecify.annotations.Nullable;
+import java.util.function.LongToIntFunction;
+import java.util.List;
 import io.towline.storage.disk.Disk;
 import io.towline.storage.segment.FillerSegments;
 import io.towline.storage.segment.Segment;
@@ -16,14 +20,20 @@ public record MissingSegments(Disk disk, Path directory) {
   private static final Logger LOG = LoggerFactory.getLogger(MissingSegments.class);
   private static final String MARKER_NAME = "towline-gap";
 
-  public Segment fillGap(Segment previous, long endOffset, int lastEpoch) throws IOException {
+  /** See {@link FillerSegments#writeFiller}. */
+  public Segment fillGap(
+      Segment previous,
+      long endOffset,
+      @Nullable List<RecordBatch> markers,
+      LongToIntFunction epochs)
+      throws IOException {
     LOG.error(
         "{} has no segment for offsets {} to {}",
         directory,
         previous.getEndOffset(),
         endOffset - 1);
     writeMarker();
-    return FillerSegments.writeFiller(disk, previous, endOffset, lastEpoch);
+    return FillerSegments.writeFiller(disk, previous, endOffset, markers, epochs);
   }
 
   /** Makes the next recovery report that the log lacks segments. */

@@ -1,5 +1,7 @@
 package io.towline.storage.segment;
 
+import io.towline.protocol.record.RecordBatch;
+import java.util.function.Consumer;
 import io.towline.storage.EpochCache;
 import io.towline.storage.batch.Batches;
 import io.towline.storage.batch.Boundary;
@@ -64,6 +66,16 @@ public final class SegmentScanner {
       advance();
     }
     return offset;
+  }
+
+  /** Moves past all complete batches, and passes those with a valid checksum to {@code action}. */
+  public void forEachValidBatch(Consumer<RecordBatch> action) throws IOException {
+    for (; hasHeader(); advance()) {
+      RecordBatch batch = RecordBatch.wrap(peekBatch());
+      if (batch.isValid()) {
+        action.accept(batch);
+      }
+    }
   }
 
   /**

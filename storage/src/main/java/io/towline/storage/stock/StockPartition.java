@@ -1,5 +1,6 @@
 package io.towline.storage.stock;
 
+import java.util.function.LongToIntFunction;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.EpochCache;
 import io.towline.storage.batch.Boundary;
@@ -108,12 +109,8 @@ record StockPartition(Disk disk, Path directory) {
     if (!disk.exists(snapshot)) {
       return false;
     }
-    var transactionIndex = new ByteArrayOutputStream();
-    for (Path path : listFiles(".txnindex").values()) {
-      transactionIndex.writeBytes(disk.readAll(path));
-    }
     Optional<byte[]> state =
-        StockProducers.encode(disk.readAll(snapshot), transactionIndex.toByteArray());
+        StockProducers.encode(disk.readAll(snapshot), readTransactionIndexes(Long.MAX_VALUE));
     if (state.isPresent()) {
       int epoch =
           extent.endOffset() == extent.startOffset() ? EpochCache.NO_EPOCH : extent.lastEpoch();
@@ -149,6 +146,15 @@ record StockPartition(Disk disk, Path directory) {
     }
   }
 
+  /** Concatenates the {@code .txnindex} files of the segments that start below {@code endOffset}. */
+  byte[] readTransactionIndexes(long endOffset) throws IOException {
+    var content = new ByteArrayOutputStream();
+    for (Path path : listFiles(".txnindex").headMap(endOffset).values()) {
+      content.writeBytes(disk.readAll(path));
+    }
+    return content.toByteArray();
+  }
+
   /** Stock rebuilds all indexes of a segment without an offset index, even after a clean stop. */
   boolean hasAllIndexes() throws IOException {
     return listFiles(".index").keySet().equals(listFiles(".log").keySet());
@@ -167,18 +173,23 @@ record StockPartition(Disk disk, Path directory) {
     var loader = new LogLoader(disk, directory, true, 0);
     EpochCache epochs = readEpochs();
     loader.setGapFiller((previous, endOffset) -> {
-      int epoch = Math.max(loader.getEpochs().getLastEpoch(), epochs.getEpochAt(endOffset - 1));
+      LongToIntFunction gapEpochs =
+          offset -> Math.max(loader.getEpochs().getLastEpoch(), epochs.getEpochAt(offset));
       // Stock's compaction can remove the last batches of a segment.
       // A follower that has copied a compacted log has gaps, but no compacted offset.
       if (endOffset <= compactedOffset
           || replaced.ceilingKey(previous.getBaseOffset()) != null
           || (compactedOffset == 0 && endOffset <= recoveryPoint && hasGaps(previous))) {
-        return FillerSegments.writeFiller(disk, previous, endOffset, epoch);
+        return FillerSegments.writeFiller(disk, previous, endOffset, List.of(), gapEpochs);
       }
       // Above the recovery point, a power loss may have removed the unsynced end of a segment.
-      return endOffset <= recoveryPoint || previous.getBaseOffset() < compactedOffset
-          ? new MissingSegments(disk, directory).fillGap(previous, endOffset, epoch)
-          : null;
+      if (endOffset > recoveryPoint && previous.getBaseOffset() >= compactedOffset) {
+        return null;
+      }
+      List<RecordBatch> markers =
+          new GapMarkers(this, previous.getEndOffset(), endOffset)
+              .findMarkers(loader.getSegments(), recoveryPoint);
+      return new MissingSegments(disk, directory).fillGap(previous, endOffset, markers, gapEpochs);
     });
     loader.load(checkpointedStartOffset);
     List<Segment> segments = loader.getSegments();
@@ -296,7 +307,7 @@ record StockPartition(Disk disk, Path directory) {
   }
 
   /** Returns the files whose names are an offset and {@code suffix}, by that offset. */
-  private NavigableMap<Long, Path> listFiles(String suffix) throws IOException {
+  NavigableMap<Long, Path> listFiles(String suffix) throws IOException {
     var files = new TreeMap<Long, Path>();
     for (Path path : disk.list(directory)) {
       Matcher name = OFFSET_FILE_NAME.matcher(path.getFileName().toString());

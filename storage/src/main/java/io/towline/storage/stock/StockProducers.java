@@ -49,7 +49,7 @@ public final class StockProducers {
     transactionIndex = state.position(PREFIX_BYTES + snapshot.limit()).slice();
   }
 
-  /** Returns the state to save, or nothing if one of the files is malformed or may be missing. */
+  /** Returns the state to save, or nothing if one of the files is malformed. */
   static Optional<byte[]> encode(byte[] snapshot, byte[] transactionIndex) {
     ByteBuffer state =
         ByteBuffer.allocate(PREFIX_BYTES + snapshot.length + transactionIndex.length)
@@ -58,12 +58,7 @@ public final class StockProducers {
             .put(snapshot)
             .put(transactionIndex);
     var producers = new StockProducers(state);
-    // Without any aborted transaction, only a scan shows whether the indexes were deleted.
-    return producers.isSnapshotValid()
-            && producers.isTransactionIndexValid()
-            && (transactionIndex.length > 0
-                || producers.listProducers().stream()
-                    .allMatch(producer -> producer.coordinatorEpoch < 0))
+    return producers.isSnapshotValid() && producers.isTransactionIndexValid()
         ? Optional.of(state.array())
         : Optional.empty();
   }

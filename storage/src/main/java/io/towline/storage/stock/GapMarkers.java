@@ -1,0 +1,90 @@
+package io.towline.storage.stock;
+
+import io.towline.protocol.record.RecordBatch;
+import io.towline.protocol.record.TransactionMarker;
+import io.towline.storage.batch.AbortedTransactions;
+import io.towline.storage.batch.Batches;
+import io.towline.storage.batch.Boundary;
+import io.towline.storage.batch.OpenTransactions;
+import io.towline.storage.disk.DiskFile;
+import io.towline.storage.log.Log;
+import io.towline.storage.segment.Segment;
+import io.towline.storage.segment.SegmentScanner;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Derives the transaction markers of a missing segment from stock's other files. Stock writes a
+ * producer snapshot at the start of each segment, and lists each abort in the {@code .txnindex} of
+ * its marker's segment.
+ */
+record GapMarkers(StockPartition partition, long baseOffset, long endOffset) {
+  /**
+   * Returns a marker for each transaction that is open after {@code earlierSegments} and not known
+   * to continue at {@code endOffset}. Returns null if no valid snapshot follows the gap.
+   */
+  @Nullable List<RecordBatch> findMarkers(List<Segment> earlierSegments, long recoveryPoint)
+      throws IOException {
+    for (var file : partition.listFiles(".snapshot").tailMap(endOffset).entrySet()) {
+      byte[] snapshot = partition.disk().readAll(file.getValue());
+      Optional<byte[]> state =
+          StockProducers.encode(snapshot, partition.readTransactionIndexes(file.getKey()));
+      // Whatever removed the segment's offset index may also have removed its .txnindex.
+      boolean listsAllAborts =
+          state.isPresent()
+              && file.getKey() <= recoveryPoint
+              && partition.listFiles(".index").containsKey(baseOffset);
+      Optional<StockProducers> producers =
+          state.or(() -> StockProducers.encode(snapshot, new byte[0])).flatMap(StockProducers::decode);
+      if (producers.isPresent()) {
+        return buildMarkers(readTransactions(earlierSegments), producers.get(), listsAllAborts);
+      }
+    }
+    return null;
+  }
+
+  private List<RecordBatch> buildMarkers(
+      OpenTransactions open, StockProducers later, boolean listsAllAborts) {
+    var aborted = new AbortedTransactions();
+    later.addAbortedRanges(aborted);
+    Set<Long> continuingIds =
+        later.listProducers().stream()
+            .filter(producer ->
+                producer.transactionStartOffset() >= 0
+                    && producer.transactionStartOffset() < baseOffset)
+            .map(StockProducers.Producer::id)
+            .collect(Collectors.toSet());
+    var markers = new ArrayList<RecordBatch>();
+    for (OpenTransactions.Transaction transaction : open.listTransactions()) {
+      long producerId = transaction.producerId();
+      long firstOffset = transaction.firstOffset();
+      if (!continuingIds.contains(producerId)
+          && !aborted.spansOffsets(producerId, firstOffset, endOffset)) {
+        boolean isCommit =
+            listsAllAborts
+                && aborted.findFirstOffset(producerId, firstOffset) == AbortedTransactions.NOT_ABORTED;
+        markers.add(
+            new TransactionMarker(isCommit, 0)
+                .buildBatch(producerId, transaction.epoch(), Batches.NO_TIMESTAMP));
+      }
+    }
+    return markers;
+  }
+
+  private OpenTransactions readTransactions(List<Segment> segments) throws IOException {
+    var open = new OpenTransactions();
+    for (Segment segment : segments) {
+      try (DiskFile file = partition.disk().openForRead(segment.getPath())) {
+        var start = new Boundary(segment.getBaseOffset(), 0);
+        new SegmentScanner(file, segment.getPath(), start, file.getSize(), Log.SCAN_BYTES)
+            .forEachValidBatch(open::addBatch);
+      }
+    }
+    return open;
+  }
+}
