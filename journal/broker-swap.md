@@ -62,7 +62,7 @@ with too low an offset would skip records silently. A search therefore fails unl
 
 Batches above the high watermark are replayed, because a former leader often truncates them. Only the truncation of a marker reads the whole log.
 The snapshot has no marker offsets, so compaction keeps all markers of a converted producer until its next one or its expiry.
-A `.txnindex` that an operator has deleted is not noticed, by stock either.
+The `.txnindex` files are [checked against the markers](bug-U-5-missing-transaction-index.md) at their first use.
 
 ## Replication
 

@@ -1,6 +1,23 @@
-# D-29: a swap with a missing segment aborts a committed transaction (open)
+# D-29: a swap with a missing segment aborted a committed transaction
 
-- **Found by** an independent test of the fix of [D-14](bug-D-14-missing-marker-segment.md), which caused it: 10 of 40 remaining records were readable.
-- **Cause.** `MissingMarkers` ignores stock's snapshot and transaction indexes, so it has no saved outcome and writes an abort marker.
-- **No fix yet.** Untried: take the outcome from stock's files. Undoing D-14 would serve aborted records again, also without a swap.
-- **Test.** `KnownBugsTest`, case `gap-aborts-committed-transaction`.
+**Found by:** an independent test of the fix of [D-14](bug-D-14-missing-marker-segment.md), which caused it.
+
+**Symptom:** 10 of 40 remaining records of a committed transaction were readable, although its marker was intact.
+
+**Cause:** `MissingMarkers` had no saved outcome for a converted log, and aborted every transaction that was open at the gap.
+
+**Fix:** The conversion decides, while stock's files exist (`GapMarkers`). The producer snapshot after the gap shows which transactions
+continue, and those get no marker. The `.txnindex` files show the aborts. Any other transaction committed, if the missing segment's
+`.index` shows that its indexes were left in place.
+
+**Test:** `MissingMarkerTest`: `takesTheOutcomesFromStocksFiles` and `keepsATransactionThatSpansAMissingSegmentWhoseIndexesAreMissingToo`.
+
+**Cost:** The conversion reads the log before each missing segment. A filler that needs no marker has the base timestamp -2.
+
+**Of the same kind:** In a log that lacked a segment, a transaction that spanned a gap of compaction was aborted too. Those fillers now have
+that base timestamp.
+
+**No fix is possible** if the marker's segment is deleted together with its indexes, and no other replica has it. A commit and an abort
+then leave the same files. Towline aborts, since a reader can notice missing records but not aborted ones.
+`KnownStorageBugsTest.conversionKeepsACommitWhoseSegmentAndIndexesAreMissing`. Likewise, a `.txnindex` that was deleted with its segment but
+without the `.index` looks like a segment that had no abort.

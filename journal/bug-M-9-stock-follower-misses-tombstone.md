@@ -1,6 +1,21 @@
-# M-9: a stock follower misses a tombstone that its leader expired (open)
+# M-9: a stock follower misses a tombstone that its leader expired
 
-- **Found by** independent tests of leads and of mixed clusters. Stock alone does the same.
-- **Cause.** A Towline follower copies its log again after a compacted gap. A stock follower appends across the gap.
-- **No fix yet.** Untried: the leader answers such a follower with a divergence at its start offset.
-- **Test.** `KnownBugsTest`, case `stock-follower-keeps-deleted-key`.
+**Found by:** independent tests of leads and of mixed clusters. Stock alone does the same.
+
+**Symptom:** A stock broker that was down for longer than `delete.retention.ms` served a deleted key, also after its swap.
+
+**Cause:** A Towline follower copies its log again after a compacted gap. A stock follower appends across the gap.
+
+**Fix:** A Towline leader applies the same rule (`LogCopy`) to the records that it is about to send to a stock follower. In place of a gap
+it reports a divergence at offset 0, so the follower copies the log again, and the leader keeps the tombstones for that copy. A follower
+that the controller can elect is never restarted. Keeping tombstones for absent followers instead would not bound the log, and would miss a
+restored backup and a broker that returns as the other kind.
+
+**Test:** `StockFollowerTest.restartsAFollowerThatLacksCompactedRecords`. The original scripts pass with 4.4.0 and 3.9.1.
+
+**Cost:** After an outage of over an hour, a stock follower copies its compacted partitions again, and a new leader epoch restarts that
+copy. Stock keeps no stray, and forgets the producers whose batches are gone.
+
+**Still open, with a stock leader:** No Towline process takes part. The follower's files then equal those of a log in which the key was
+never deleted and other records were compacted, so its conversion cannot tell. Copying every compacted partition again at the swap would
+not help: the leader is as likely to be the replica that missed the tombstone. `KnownBugsTest`, case `stock-follower-keeps-deleted-key`.

@@ -6,13 +6,13 @@
 
 **Cause:** An absent file looks like a segment without aborts.
 
-**Fix:** A partition with transactional producers and no aborted transaction is scanned.
+**Fix:** Stock's indexes no longer prove a commit. The converted offsets are stored as unverified. Before a `read_committed` response has a
+transactional batch from there, and before compaction, `AbortScan` reads on to the markers of those transactions and adds the aborts.
 
-**Test:** `ConvertedLogTest.servesTheSameStateWhicheverFileIsDamaged`, row `.txnindex, delete`.
+The first fix scanned a transactional partition without any abort at start-up. It missed a partition that had lost only some of the files,
+or whose producers had expired. Scanning every partition at start-up would take hours on a large broker.
 
-**Cost:** The first start reads every transactional partition that has no abort.
+**Test:** `ConvertedLogTest`: `hidesAbortedRecordsIfOneOfTwoTransactionIndexesIsMissing`, and `servesTheSameStateWhicheverFileIsDamaged`.
 
-**Of the same kind:** Still open, as on stock: only some of the files were deleted, or all transactional producers have expired. Only a scan
-of every partition would find that.
-
-**Expected to fail:** `KnownStorageBugsTest.conversionHidesAbortedRecordsIfOneOfTwoTransactionIndexesIsMissing`.
+**Cost:** Converted transactional records are read once more at their first `read_committed` use, and a compacted log at its first
+compaction. That read fails while a damaged batch precedes the marker. The scan at start-up is gone.

@@ -49,9 +49,9 @@ def write_until(cluster, broker_id, condition, description):
 
 @register_case
 def check_stock_follower_keeps_deleted_key():
-    """A stock follower that is down while its Towline leader expires a tombstone keeps the deleted key."""
+    """A stock follower that is down while its stock leader expires a tombstone keeps the deleted key after its swap."""
     release = get_release("4.4.0")
-    with Cluster(release, [TOWLINE], [TOWLINE, release], properties=FAST_CLEANER) as cluster:
+    with Cluster(release, [TOWLINE], [release, release], properties=FAST_CLEANER) as cluster:
         cluster.create_topic(1, "orders", [[1, 2]], COMPACTED)
         cluster.commit_batch(1, "orders", [("deleted", "value")])
         if not IS_CONTROL:
@@ -60,10 +60,13 @@ def check_stock_follower_keeps_deleted_key():
         write_until(cluster, 1, lambda rows: all(row[1] != "deleted" for row in rows), "the tombstone's removal")
         cluster.start_nodes(2)
         cluster.wait_for_state(1, "orders", isr=[1, 2], timeout_seconds=90)
+        cluster.swap_node(2, TOWLINE)
+        cluster.wait_for_brokers(1, 2)
+        cluster.wait_for_state(1, "orders", isr=[1, 2], timeout_seconds=90)
         cluster.stop_nodes(1)
         cluster.wait_for_state(2, "orders", leader=2)
         values = {row[1]: row[2] for row in wait_until(lambda: cluster.read_partition(2, "orders"), 10, "records")}
-        return values.get("deleted") is not None, f"the stock replica has {values}"
+        return values.get("deleted") is not None, f"the swapped replica has {values}"
 
 
 def run_case(name):

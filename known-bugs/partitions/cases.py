@@ -67,29 +67,6 @@ def check_expandable_key_breaks_tool():
 
 
 @register_case
-def check_gap_aborts_committed_transaction():
-    """A committed transaction spans a deleted segment. Its commit marker is intact."""
-    with Cluster([1], [1], settings={"transaction.state.log.replication.factor": 1, "transaction.state.log.min.isr": 1,
-                                     "transaction.state.log.num.partitions": 1}) as cluster:
-        node = cluster.brokers[0]
-        cluster.start_all(broker_kind="towline" if IS_CONTROL else "stock")
-        cluster.create_topic("orders", [[1]], {"segment.bytes": "1048576"})
-        producer = Producer(cluster.get_client_config(transactional_id="test", batch_num_messages=1))
-        producer.init_transactions(60)
-        producer.begin_transaction()
-        for index in range(50):
-            producer.produce("orders", ("VALUE-%d" % index).ljust(100000))
-        producer.commit_transaction(60)
-        wait_until(lambda: len(cluster.read_records("orders")) == 50, "the commit marker")
-        node.stop_process()
-        os.remove(sorted(glob.glob(node.directories[0] + "/orders-0/*.log"))[3])
-        node.start_process()
-        wait_until(node.is_ready, "node 1")
-        count = len(cluster.read_records("orders"))
-        return count != 40, "read_committed returns %d of the 40 remaining records" % count
-
-
-@register_case
 def check_quorum_outage_refuses_acks_one():
     """A follower of a two-replica topic has stopped, and then the quorum does. acks=1 should still work."""
     with Cluster([9], [1, 2]) as cluster:

@@ -1,6 +1,5 @@
 package io.towline.broker.fetch;
 
-import io.towline.storage.log.AbortScan;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.broker.partition.LeaderHint;
@@ -20,6 +19,7 @@ import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.batch.AbortedTransactions;
 import io.towline.storage.batch.Batches;
 import io.towline.storage.batch.EmptyBatches;
+import io.towline.storage.log.AbortScan;
 import io.towline.storage.log.BatchCursor;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.TransactionOutcomes;

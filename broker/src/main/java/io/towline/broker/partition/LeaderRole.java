@@ -1,20 +1,20 @@
 package io.towline.broker.partition;
 
-import io.towline.protocol.Records;
-import io.towline.storage.batch.Batches;
-import java.nio.ByteBuffer;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.metadata.Partition;
 import io.towline.metadata.TopicNames;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Records;
 import io.towline.protocol.message.cluster.AlterPartitionResponse;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.transaction.WriteTxnMarkersRequest;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.TransactionMarker;
+import io.towline.storage.batch.Batches;
 import io.towline.storage.log.PartitionLog;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

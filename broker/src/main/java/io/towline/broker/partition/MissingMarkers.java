@@ -1,8 +1,5 @@
 package io.towline.broker.partition;
 
-import java.util.Iterator;
-import java.util.ArrayList;
-import io.towline.storage.segment.FillerSegments;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.TransactionMarker;
 import io.towline.storage.batch.AbortedTransactions;
@@ -10,10 +7,11 @@ import io.towline.storage.batch.Batches;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.SegmentRewrite;
 import io.towline.storage.log.StateSnapshot;
+import io.towline.storage.segment.FillerSegments;
 import io.towline.storage.segment.Segment;
-import io.towline.storage.stock.StockProducers;
 import java.io.IOException;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +30,8 @@ final class MissingMarkers {
     List<Segment> segments = log.getSegments().copySegments();
     boolean isChanged = false;
     for (Segment segment : segments.subList(0, segments.size() - 1)) {
-      if (segment.getSizeBytes() == RecordBatch.HEADER_BYTES && segment.getMaxTimestamp() < 0
+      if (segment.getSizeBytes() == RecordBatch.HEADER_BYTES
+          && segment.getMaxTimestamp() < 0
           && segment.getEndOffset() > log.getStartOffset()
           && FillerSegments.mayLackMarkers(
               RecordBatch.wrap(log.read(segment.getEndOffset() - 1, Long.MAX_VALUE, 0, true)))) {

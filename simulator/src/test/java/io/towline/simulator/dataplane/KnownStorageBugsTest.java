@@ -6,12 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.storage.log.PartitionLog;
-import io.towline.storage.stock.DirectoryHandover;
-import io.towline.storage.store.LogStore;
-import io.towline.storage.witness.WitnessLocation;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

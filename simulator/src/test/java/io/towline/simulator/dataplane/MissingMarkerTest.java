@@ -1,11 +1,12 @@
 package io.towline.simulator.dataplane;
 
-import org.junit.jupiter.api.Test;
-import java.util.List;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.storage.log.PartitionLog;
 import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -41,11 +42,13 @@ class MissingMarkerTest {
   /** Producer 1 ends its first transaction in the missing segment, and producer 2 after it. */
   @ParameterizedTest
   @CsvSource({
-    "true, .log, first long end",
-    "false, .log, second",
-    "false, .log .index .timeindex .txnindex .snapshot, second"
+    "true, .log, 0, first long end",
+    "false, .log, 0, second",
+    "false, .log, 4, second",
+    "false, .log .index .timeindex .txnindex .snapshot, 0, second"
   })
-  void takesTheOutcomesFromStocksFiles(boolean commitsFirst, String suffixes, String expectedValues)
+  void takesTheOutcomesFromStocksFiles(
+      boolean commitsFirst, String suffixes, long compactedOffset, String expectedValues)
       throws IOException {
     ScriptedCluster cluster = ScriptedCluster.createWithTopic(1);
     var transactions = new ScriptedTransactions(cluster);
@@ -65,6 +68,9 @@ class MissingMarkerTest {
     for (String suffix : suffixes.split(" ", -1)) {
       leader.disk.delete(StockFiles.getPath(log.getDirectory(), 2, suffix));
     }
+    leader.disk.replace(
+        log.getDirectory().resolveSibling("cleaner-offset-checkpoint"),
+        "0\n1\n%s 0 %d\n".formatted(ScriptedCluster.TOPIC, compactedOffset).getBytes(UTF_8));
     StockFiles.convertDirectory(leader);
     cluster.start(1);
     cluster.getBroker(2).losePower();
@@ -98,7 +104,8 @@ class MissingMarkerTest {
     assertThat(transactions.readCommitted(0)).containsExactly("first");
   }
 
-  private static void endTransaction(ScriptedTransactions transactions, long producerId, boolean commits) {
+  private static void endTransaction(
+      ScriptedTransactions transactions, long producerId, boolean commits) {
     if (commits) {
       transactions.commitTransaction(producerId, 0);
     } else {

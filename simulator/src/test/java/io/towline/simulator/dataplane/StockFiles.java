@@ -1,29 +1,29 @@
 package io.towline.simulator.dataplane;
 
-import io.towline.storage.witness.WitnessLocation;
-import io.towline.storage.stock.DirectoryHandover;
-import io.towline.storage.store.LogStore;
-import java.util.List;
-import io.towline.storage.segment.Segment;
-import io.towline.storage.log.BatchCursor;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.towline.protocol.WireWriter;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.TransactionMarker;
 import io.towline.storage.disk.Disk;
+import io.towline.storage.log.BatchCursor;
 import io.towline.storage.log.PartitionLog;
+import io.towline.storage.segment.Segment;
+import io.towline.storage.stock.DirectoryHandover;
+import io.towline.storage.store.LogStore;
+import io.towline.storage.witness.WitnessLocation;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The files that stock's clean shutdown leaves for a log. {@code StockIndexTest}
- * converts those of real stock brokers.
+ * The files that stock's clean shutdown leaves for a log. {@code StockIndexTest} converts those of
+ * real stock brokers.
  */
 final class StockFiles {
   private static final int INDEX_INTERVAL_BYTES = 4096;

@@ -1,10 +1,5 @@
 package io.towline.simulator.dataplane;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.towline.protocol.record.RecordBatchBuilder;
-import java.time.Duration;
-import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -22,12 +17,17 @@ import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchRequestBuilder;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.metadata.RegisterBrokerRecordBuilder;
+import io.towline.protocol.record.RecordBatchBuilder;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Broker 1 leads, and the test sends the fetches of broker 2, which is registered as a stock
@@ -174,7 +174,9 @@ class StockFollowerTest {
       builder = new RecordBatchBuilder();
     }
     cluster.writeAndCommit(
-        builder.append(Batches.TIMESTAMP, UTF_8.encode("kept"), UTF_8.encode("later")).build(0, -1));
+        builder
+            .append(Batches.TIMESTAMP, UTF_8.encode("kept"), UTF_8.encode("later"))
+            .build(0, -1));
     cluster.electLeader(1, 1);
     leader.compactLog(Duration.ofDays(2));
     leader.compactLog(Duration.ofDays(4));

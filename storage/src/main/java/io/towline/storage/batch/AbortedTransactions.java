@@ -160,7 +160,9 @@ public final class AbortedTransactions {
         : NOT_ABORTED;
   }
 
-  /** Returns whether the aborted transaction that has {@code offset} also has {@code laterOffset}. */
+  /**
+   * Returns whether the aborted transaction that has {@code offset} also has {@code laterOffset}.
+   */
   public boolean spansOffsets(long producerId, long offset, long laterOffset) {
     long firstOffset = findFirstOffset(producerId, laterOffset);
     return firstOffset != NOT_ABORTED && firstOffset <= offset;

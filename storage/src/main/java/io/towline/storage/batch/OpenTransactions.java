@@ -32,7 +32,9 @@ public final class OpenTransactions {
 
   /** Returns where the oldest transaction starts, or {@link Long#MAX_VALUE} if none is open. */
   public long getFirstOffset() {
-    return transactions.isEmpty() ? Long.MAX_VALUE : transactions.firstEntry().getValue().firstOffset;
+    return transactions.isEmpty()
+        ? Long.MAX_VALUE
+        : transactions.firstEntry().getValue().firstOffset;
   }
 
   public List<Transaction> listTransactions() {

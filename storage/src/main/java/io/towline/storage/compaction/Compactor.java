@@ -1,9 +1,9 @@
 package io.towline.storage.compaction;
 
-import io.towline.storage.log.AbortScan;
 import io.towline.protocol.MalformedInputException;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.batch.SequenceRun;
+import io.towline.storage.log.AbortScan;
 import io.towline.storage.log.BatchCursor;
 import io.towline.storage.log.CompactionProgress;
 import io.towline.storage.log.FollowerOffsets;

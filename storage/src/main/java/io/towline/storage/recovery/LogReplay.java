@@ -127,7 +127,8 @@ final class LogReplay {
         flushed == null
                 || isUnchangedSinceClose()
                 || (endOffset > startOffset && endOffset < keptEndOffset)
-            ? missingSegments.fillGap(previous, endOffset, /* markers= */ null, _ -> loader.getEpochs().getLastEpoch())
+            ? missingSegments.fillGap(
+                previous, endOffset, /* markers= */ null, _ -> loader.getEpochs().getLastEpoch())
             : null);
     if (files.getDisk().isDirectory(directory)) {
       loader.load(startOffset);

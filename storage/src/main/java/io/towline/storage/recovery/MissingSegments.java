@@ -1,14 +1,14 @@
 package io.towline.storage.recovery;
 
 import io.towline.protocol.record.RecordBatch;
-import org.jspecify.annotations.Nullable;
-import java.util.function.LongToIntFunction;
-import java.util.List;
 import io.towline.storage.disk.Disk;
 import io.towline.storage.segment.FillerSegments;
 import io.towline.storage.segment.Segment;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.function.LongToIntFunction;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,17 +1,18 @@
 package io.towline.storage.segment;
 
-import io.towline.protocol.WireWriter;
-import io.towline.protocol.record.TransactionMarker;
-import io.towline.protocol.record.RecordBatch;
-import org.jspecify.annotations.Nullable;
-import java.util.function.LongToIntFunction;
-import java.util.List;
-import java.util.Comparator;
 import static java.util.Objects.requireNonNull;
+
+import io.towline.protocol.WireWriter;
+import io.towline.protocol.record.RecordBatch;
+import io.towline.protocol.record.TransactionMarker;
 import io.towline.storage.batch.EmptyBatches;
 import io.towline.storage.disk.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.LongToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Segments without records, which close a gap in a log, since each segment must end where the next
@@ -66,13 +67,17 @@ public final class FillerSegments {
     return EmptyBatches.getPrecedingSequenceCount(batch) != NO_MARKERS_FLAG;
   }
 
-  /** Returns the {@code markers} that fit from {@code baseOffset} on, ending at {@code endOffset}. */
+  /**
+   * Returns the {@code markers} that fit from {@code baseOffset} on, ending at {@code endOffset}.
+   */
   public static List<RecordBatch> assignOffsets(
       List<RecordBatch> markers, long baseOffset, long endOffset, LongToIntFunction epochs) {
     // A transaction that continues after the gap had no offset in it. Aborts take precedence.
     List<RecordBatch> kept =
         markers.stream()
-            .sorted(Comparator.comparing(batch -> requireNonNull(TransactionMarker.parse(batch)).isCommit()))
+            .sorted(
+                Comparator.comparing(
+                    batch -> requireNonNull(TransactionMarker.parse(batch)).isCommit()))
             .limit(endOffset - baseOffset)
             .toList();
     long offset = endOffset - kept.size();

@@ -1,7 +1,6 @@
 package io.towline.storage.segment;
 
 import io.towline.protocol.record.RecordBatch;
-import java.util.function.Consumer;
 import io.towline.storage.EpochCache;
 import io.towline.storage.batch.Batches;
 import io.towline.storage.batch.Boundary;
@@ -11,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
 

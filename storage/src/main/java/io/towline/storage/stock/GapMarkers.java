@@ -38,9 +38,11 @@ record GapMarkers(StockPartition partition, long baseOffset, long endOffset) {
       boolean listsAllAborts =
           state.isPresent()
               && file.getKey() <= recoveryPoint
-              && partition.listFiles(".index").containsKey(baseOffset);
+              && partition.hasOrphanIndex(baseOffset, endOffset);
       Optional<StockProducers> producers =
-          state.or(() -> StockProducers.encode(snapshot, new byte[0])).flatMap(StockProducers::decode);
+          state
+              .or(() -> StockProducers.encode(snapshot, new byte[0]))
+              .flatMap(StockProducers::decode);
       if (producers.isPresent()) {
         return buildMarkers(readTransactions(earlierSegments), producers.get(), listsAllAborts);
       }
@@ -67,7 +69,8 @@ record GapMarkers(StockPartition partition, long baseOffset, long endOffset) {
           && !aborted.spansOffsets(producerId, firstOffset, endOffset)) {
         boolean isCommit =
             listsAllAborts
-                && aborted.findFirstOffset(producerId, firstOffset) == AbortedTransactions.NOT_ABORTED;
+                && aborted.findFirstOffset(producerId, firstOffset)
+                    == AbortedTransactions.NOT_ABORTED;
         markers.add(
             new TransactionMarker(isCommit, 0)
                 .buildBatch(producerId, transaction.epoch(), Batches.NO_TIMESTAMP));

@@ -1,6 +1,5 @@
 package io.towline.storage.stock;
 
-import java.util.function.LongToIntFunction;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.EpochCache;
 import io.towline.storage.batch.Boundary;
@@ -28,6 +27,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.LongToIntFunction;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -136,17 +136,22 @@ record StockPartition(Disk disk, Path directory) {
         !epochs.isEmpty()
             && Math.max(checkpointedStartOffset, epochs.getFirst().startOffset())
                 < segments.firstKey();
-    if (lacksFirst
-        || (wasShutDown
-            && !segments
-                .keySet()
-                .containsAll(listFiles(".index").headMap(segments.lastKey()).keySet()))) {
+    if (lacksFirst || (wasShutDown && hasOrphanIndex(0, segments.lastKey()))) {
       LOG.error("{} lacks a segment that its leader epochs or indexes describe", directory);
       new MissingSegments(disk, directory).writeMarker();
     }
   }
 
-  /** Concatenates the {@code .txnindex} files of the segments that start below {@code endOffset}. */
+  /** Returns whether an offset index without its segment starts in a range of offsets. */
+  boolean hasOrphanIndex(long startOffset, long endOffset) throws IOException {
+    return !listFiles(".log")
+        .keySet()
+        .containsAll(listFiles(".index").subMap(startOffset, endOffset).keySet());
+  }
+
+  /**
+   * Concatenates the {@code .txnindex} files of the segments that start below {@code endOffset}.
+   */
   byte[] readTransactionIndexes(long endOffset) throws IOException {
     var content = new ByteArrayOutputStream();
     for (Path path : listFiles(".txnindex").headMap(endOffset).values()) {
@@ -177,9 +182,14 @@ record StockPartition(Disk disk, Path directory) {
           offset -> Math.max(loader.getEpochs().getLastEpoch(), epochs.getEpochAt(offset));
       // Stock's compaction can remove the last batches of a segment.
       // A follower that has copied a compacted log has gaps, but no compacted offset.
-      if (endOffset <= compactedOffset
-          || replaced.ceilingKey(previous.getBaseOffset()) != null
-          || (compactedOffset == 0 && endOffset <= recoveryPoint && hasGaps(previous))) {
+      boolean mayBeCompacted =
+          endOffset <= compactedOffset
+              || replaced.ceilingKey(previous.getBaseOffset()) != null
+              || (compactedOffset == 0 && endOffset <= recoveryPoint && hasGaps(previous));
+      // After a crash, an index may belong to a segment that stock was deleting.
+      if (mayBeCompacted
+          && !(recoveryPoint == Long.MAX_VALUE
+              && hasOrphanIndex(previous.getEndOffset(), endOffset))) {
         return FillerSegments.writeFiller(disk, previous, endOffset, List.of(), gapEpochs);
       }
       // Above the recovery point, a power loss may have removed the unsynced end of a segment.
