@@ -1,11 +1,14 @@
-# R-29: Deleted records return after a log comparison
+# R-29: Deleted records return after an election
 
 - **Found by:** an independent test that checked client histories
 - **Symptom:** A replica that was down during DeleteRecords was elected and served the deleted records.
 - **Cause:** Logs with equal ends were ranked by assignment order.
 - **Fix:** The higher start offset wins among them.
-- **Test:** `LogComparisonTest.higherStartOffsetWinsAmongEqualLogs`
-- **Cost:** None.
-- **Same kind:** Open: a member of the ELR that was down during DeleteRecords is elected without a comparison and still serves those
-  records, as on stock. A leader that adopted its followers' start offsets would spread the local retention of stock and 0.2.0 followers.
-- **Expected to fail:** `KnownStorageBugsTest.leaderFromTheElrServesNoDeletedRecords`.
+- **Second fix:** A member of the ELR is elected without a comparison. DeleteRecords now succeeds only once every electable replica has
+  synced the new start offset: the ISR, and below the minimum ISR all replicas. A follower joins the ISR only with that offset. A leader that
+  adopted its followers' start offsets instead would spread the local retention of stock and 0.2.0 followers.
+- **Test:** `LogComparisonTest.higherStartOffsetWinsAmongEqualLogs`, `ElectableReplicaTest.deletionWaitsForAFencedReplicaThatIsEligible`,
+  `.followerJoinsOnlyWithTheLeadersStartOffset`, `.deletionWaitsUntilTheStartOffsetIsDurable`
+- **Cost:** Below the minimum ISR, DeleteRecords gets REQUEST_TIMED_OUT, although the leader deletes the records. A follower's fetch waits for
+  one sync after its start offset has risen.
+- **Same kind:** The response did not wait for any sync, so a crash could undo it. That is fixed too. A stock leader keeps stock's rule.

@@ -6,7 +6,11 @@
 - **Cause:** `TwoReplicaTopics` wrote and deleted topic overrides that it could not tell from an operator's.
 - **Fix:** The class is gone; see [two-replica-topics.md](two-replica-topics.md). A new active controller deletes its cluster default, and
   `towline status` names the replicated topics that still have the value 1.
-- **Test:** `ReassignmentTest.replicaCountsChangeNoTopicConfig`, `.singleReplicaStaysWritableAndEligibleWhileItMoves`, `ActivationTest`,
+- **Second fix:** The values that 0.2.0 had written survived growth to three replicas. Before the controller deletes that default, it rewrites
+  the values that the rule covered to `01`, which every release parses as 1. A third replica deletes only that spelling. If an operator
+  had turned the rule off under 0.2.0, nothing tells its values from the operator's, and they stay.
+- **Test:** `ReassignmentTest.thirdReplicaDeletesOnlyTheMinimumIsrThatAnEarlierReleaseHasSet`,
+  `ReassignmentTest.replicaCountsChangeNoTopicConfig`, `.singleReplicaStaysWritableAndEligibleWhileItMoves`, `ActivationTest`,
   `TwoReplicaRestartTest`
 - **Cost:** A two-replica topic refuses `acks=all` while either broker is down, and so does a single replica on a stock leader while it is
   moved, unless the operator sets a minimum of 1.

@@ -8,9 +8,15 @@
   acknowledged. So that it can, `acks=1` then waits for a follower that has caught up within the last second or is proposed.
 - **Second fix:** An independent check found that a move which adds two replicas elected the one that had joined first and then lagged.
   While a reassignment removes the leader, `acks=1` now waits for the whole ISR.
-- **Test:** `ElectableReplicaTest.leaderThatIsBeingRemovedAcknowledgesOnlyWhatItsIsrHas`,
+- **Third fix:** A reassignment that added no replica, a new target or a cancellation removed the leader before it knew. The controller now
+  waits for that leader's AlterPartition, which it sends once its ISR has every acknowledged record. A broker announces this by the
+  feature `towline.leader.handover` in its registration, because 0.2.0 would never send that request.
+- **Test:** `ReassignmentTest.removesALeaderOnlyAtItsProposal`, `.cancellationRemovesAnAddedLeaderOnlyAtItsProposal`,
+  `ElectableReplicaTest.leaderApprovesItsRemovalOnceItsIsrHasItsBacklog`,
+  `ElectableReplicaTest.leaderThatIsBeingRemovedAcknowledgesOnlyWhatItsIsrHas`,
   `ElectableReplicaTest.followerJoinsBelowTheMinimumIsrOnlyWithEveryAcknowledgedRecord`
 - **Cost:** `acks=1` has the latency of replication while such a follower joins. `acks=all` resumes only once the backlog is copied.
-- **Same kind:** An election among members of the ISR still loses the `acks=1` records that the new leader has not fetched, as documented. So does a shutdown of the last in-sync replica, which elects from the ELR.
-  A
-  stock leader admits followers by its own rule.
+  Removing a leader takes one more metadata record, and a stock controller logs a warning about the unknown feature.
+- **Same kind:** Any other election among members of the ISR loses the `acks=1` records that the new leader has not fetched. So does a
+  cancellation that removes the leader while an original replica is out of sync. A stock or 0.2.0 controller removes a leader at once, and a
+  stock leader admits followers by its own rule. For a shutdown, see [R-31](bug-R-31-shutdown-elects-eligible-replica.md).

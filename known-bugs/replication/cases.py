@@ -48,29 +48,6 @@ def check_unanswered_expansion_blocks_acks_one():
         return any(results.values()), f"error codes by (topic, acks), 40 s after the delay ended: {results}; lenient serves {cluster.read_values(1, 'lenient')}"
 
 
-@register_case
-def check_shutdown_elects_eligible_replica():
-    """A two-replica topic takes acks=1 during a rolling restart; the leader gets SIGTERM before its follower has caught up. CONTROL=1 waits for the ISR."""
-    with Cluster(broker_count=2, uses_proxies=True) as cluster:
-        cluster.create_topic(1, "events", [[1, 2]])
-        cluster.commit_batch(1, "events", ["first"], timeout_ms=20000)
-        cluster.stop_nodes(2)
-        for index in range(20):
-            cluster.commit_batch(1, "events", [str(index)], acks=1)
-        if not IS_CONTROL:
-            cluster.block_links([1], [2])
-        cluster.start_nodes(2)
-        cluster.wait_for_brokers(1, 2)
-        cluster.wait_for_state(1, "events", isr=[1, 2] if IS_CONTROL else [1])
-        cluster.stop_nodes(1)
-        cluster.heal_links()
-        cluster.start_nodes(1)
-        cluster.wait_for_state(2, "events", isr=[1, 2])
-        time.sleep(2)
-        values = cluster.read_values(2, "events")
-        return len(values) < 21, f"{len(values)} of 21 acknowledged records remain"
-
-
 def raise_timeout(*_):
     raise RuntimeError(f"The case exceeded CASE_TIMEOUT_SECONDS={CASE_TIMEOUT_SECONDS}")
 

@@ -285,6 +285,11 @@ public final class BrokerServer implements Closeable {
     }
 
     @Override
+    public List<Uuid> beginShutdown() {
+      return replicas.getDataPlane().getReplicas().beginShutdown();
+    }
+
+    @Override
     public long getPreviousEpoch() {
       return replicas.getPreviousBrokerEpoch();
     }

@@ -6,7 +6,6 @@ import io.towline.metadata.ConfigResource;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.MetadataImageBuilder;
 import io.towline.metadata.MetadataView;
-import io.towline.metadata.config.BrokerConfigs;
 import io.towline.metadata.config.EffectiveConfigs;
 import io.towline.metadata.config.TopicConfigs;
 import io.towline.metadata.feature.BootstrapRecords;
@@ -31,10 +30,6 @@ final class Activation {
       changes.append(new AbortTransactionRecord("Controller failover"));
     }
     if (image.features().isBootstrapped()) {
-      String obsoleteKey = BrokerConfigs.TWO_REPLICA_MIN_ISR_ENABLE;
-      if (image.configs().get(ConfigResource.CLUSTER_DEFAULT).containsKey(obsoleteKey)) {
-        changes.append(new ConfigRecord(ConfigResource.BROKER, "", obsoleteKey, null));
-      }
       return;
     }
     List<MetadataRecord> records = BootstrapRecords.read(bootstrapBatches.get());

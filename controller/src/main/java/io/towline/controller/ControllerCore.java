@@ -21,6 +21,7 @@ import io.towline.controller.operation.RequestHandler;
 import io.towline.controller.partition.AlterPartitionHandler;
 import io.towline.controller.partition.AlterReassignmentsHandler;
 import io.towline.controller.partition.AssignReplicasToDirsHandler;
+import io.towline.controller.partition.AutomaticMinIsr;
 import io.towline.controller.partition.ElectLeadersHandler;
 import io.towline.controller.partition.ElectionRules;
 import io.towline.controller.partition.LeaderElections;
@@ -60,6 +61,7 @@ public final class ControllerCore {
   private final FailureDetector failureDetector;
   private final LeaderElections elections;
   private final LogComparisons comparisons;
+  private final AutomaticMinIsr automaticMinIsr;
   private final List<RequestHandler<?, ?>> handlers;
 
   public ControllerCore(
@@ -77,6 +79,7 @@ public final class ControllerCore {
     electionRules = new ElectionRules(config, configs);
     elections = new LeaderElections(electionRules);
     minIsrChanges = new MinIsrChanges(electionRules, configs, sessions::getAppliedOffset);
+    automaticMinIsr = new AutomaticMinIsr(minIsrChanges);
     comparisons = new LogComparisons(engine, elections, brokerChannel);
     electionRules.setLatestLogFinder(comparisons::findLatestLog);
     var quotas = new MutationQuotas(config);
@@ -102,7 +105,7 @@ public final class ControllerCore {
             new DeleteTopicsHandler(config, quotas),
             new AlterPartitionHandler(
                 electionRules, failureDetector.getPartitions(), minIsrChanges),
-            new AlterReassignmentsHandler(electionRules),
+            new AlterReassignmentsHandler(electionRules, automaticMinIsr),
             new ListReassignmentsHandler(),
             new ElectLeadersHandler(electionRules),
             new AssignReplicasToDirsHandler(electionRules));
@@ -200,6 +203,7 @@ public final class ControllerCore {
       engine.submit(elections.createMissingLeaderTask());
       // A stock predecessor can leave a reassignment open after a new target.
       engine.submit(elections.createReassignmentTask());
+      engine.submit(automaticMinIsr.createTask());
     }
   }
 

@@ -94,6 +94,20 @@ public record Partition(
         minInSyncReplicas, replicas, elr.length == 0 ? addingReplicas : BrokerIds.NONE);
   }
 
+  /** Returns whether {@code isr} has every replica that a reassignment keeps, and there is one. */
+  public static boolean isTargetInSync(int[] replicas, int[] removingReplicas, int[] isr) {
+    boolean hasTarget = false;
+    for (int brokerId : replicas) {
+      if (!BrokerIds.contains(removingReplicas, brokerId)) {
+        if (!BrokerIds.contains(isr, brokerId)) {
+          return false;
+        }
+        hasTarget = true;
+      }
+    }
+    return hasTarget;
+  }
+
   public boolean hasLeader() {
     return leader != NO_LEADER;
   }

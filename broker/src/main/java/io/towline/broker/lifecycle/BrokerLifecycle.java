@@ -86,6 +86,12 @@ public final class BrokerLifecycle {
 
     /** Opens the listeners. Called once the first image is applied, before unfencing. */
     void startServing();
+
+    /**
+     * Called before a controlled shutdown. Returns the topics in which this broker, as a leader,
+     * has acknowledged {@code acks=1} records that are not committed.
+     */
+    List<Uuid> beginShutdown();
   }
 
   private final Config config;
@@ -244,7 +250,8 @@ public final class BrokerLifecycle {
   private CompletableFuture<Void> requestShutdown(Heartbeats started) {
     state = State.PENDING_CONTROLLED_SHUTDOWN;
     return started
-        .requestRelease(config.get(LifecycleSettings.CONTROLLED_SHUTDOWN_TIMEOUT_MS))
+        .requestRelease(
+            member.beginShutdown(), config.get(LifecycleSettings.CONTROLLED_SHUTDOWN_TIMEOUT_MS))
         .thenCompose(isReleased -> {
           if (!isReleased) {
             LOG.warn(

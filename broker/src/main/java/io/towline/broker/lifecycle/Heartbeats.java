@@ -13,6 +13,7 @@ import io.towline.protocol.message.cluster.BrokerHeartbeatRequest;
 import io.towline.protocol.message.cluster.BrokerHeartbeatResponse;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,6 +62,7 @@ public final class Heartbeats implements AutoCloseable {
   private final CompletableFuture<Boolean> release = new CompletableFuture<>();
   private volatile Goal goal = Goal.FENCED;
   private volatile boolean isStopped;
+  private volatile List<Uuid> backlogTopicIds = List.of();
 
   // The fields below belong to the link's thread.
   private Runnable cancelTimer = () -> {};
@@ -108,8 +110,12 @@ public final class Heartbeats implements AutoCloseable {
   /**
    * Asks for a controlled shutdown. The result is whether the controller released the broker before
    * it stopped responding or {@code timeoutMs} elapsed.
+   *
+   * @param topicIds the topics with an {@code acks=1} backlog. They follow the {@code
+   *     offlineLogDirs}, where a controller ignores ids that the broker has not registered
    */
-  public CompletableFuture<Boolean> requestRelease(int timeoutMs) {
+  public CompletableFuture<Boolean> requestRelease(List<Uuid> topicIds, int timeoutMs) {
+    backlogTopicIds = topicIds;
     setGoal(Goal.SHUT_DOWN);
     long startMs = link.getNowMs();
     link.tryExecute(() -> checkReleaseTimeout(startMs, timeoutMs));
@@ -152,7 +158,9 @@ public final class Heartbeats implements AutoCloseable {
             report.getMetadataOffset(),
             requested == Goal.FENCED,
             requested == Goal.SHUT_DOWN,
-            lease.appendCondition(report.getOfflineDirectoryIds()),
+            lease.appendCondition(
+                Stream.concat(report.getOfflineDirectoryIds().stream(), backlogTopicIds.stream())
+                    .toList()),
             report.findCordonedDirectoryIds());
     long sentMs = link.getNowMs();
     Futures.handleResult(

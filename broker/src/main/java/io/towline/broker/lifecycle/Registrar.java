@@ -10,6 +10,7 @@ import io.towline.metadata.feature.Feature;
 import io.towline.network.Endpoint;
 import io.towline.network.Futures;
 import io.towline.node.ControllerChannel;
+import io.towline.node.LeaderHandover;
 import io.towline.node.QuorumLink;
 import io.towline.node.RegistrationOrder;
 import io.towline.protocol.ControllerResponse;
@@ -151,7 +152,7 @@ public final class Registrar {
         clusterId,
         incarnationId,
         endpoints.stream().map(Endpoint::toRegistered).toList(),
-        Feature.getSupportedRanges(),
+        LeaderHandover.appendFeature(Feature.getSupportedRanges()),
         config.find(LifecycleSettings.RACK).orElse(null),
         false,
         directoryIds.stream().sorted().toList(),

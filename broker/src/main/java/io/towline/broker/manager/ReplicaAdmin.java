@@ -53,7 +53,9 @@ public final class ReplicaAdmin {
     this.replicas = replicas;
   }
 
-  /** Advances start offsets, and responds once the live replicas have followed. */
+  /**
+   * Advances start offsets, and responds once the live and the electable replicas have followed.
+   */
   public void deleteRecords(
       DeleteRecordsRequest request,
       Caller caller,

@@ -52,6 +52,7 @@ public final class LeaderRole {
 
   void applyMetadata(Partition state) {
     leadership.applyMetadata(state);
+    replica.sendProposal(leadership.proposeHandover());
     replica.notifyWatchers(ReplicaWatcher.Change.STATE);
     advanceHighWatermark();
   }
@@ -223,8 +224,13 @@ public final class LeaderRole {
     if (!isInIsr) {
       replica.sendProposal(
           leadership.proposeExpansion(
-              follower, getLog().getHighWatermark(), replica.getMinIsrSize(), nowMs));
+              follower,
+              getLog().getStartOffset(),
+              getLog().getHighWatermark(),
+              replica.getMinIsrSize(),
+              nowMs));
     }
+    replica.sendProposal(leadership.proposeHandover());
     advanceHighWatermark();
     return isInIsr;
   }
@@ -240,6 +246,7 @@ public final class LeaderRole {
           broker.getMaxLagMs());
     }
     replica.sendProposal(proposal);
+    replica.sendProposal(leadership.proposeHandover());
     replica.sendProposal(leadership.proposeEpochBump());
     advanceHighWatermark();
   }

@@ -53,7 +53,7 @@ final class Leadership {
    */
   private int[] possibleMembers = BrokerIds.NONE;
 
-  /** The end of the records that {@code acks=1} has acknowledged in this epoch. */
+  /** No record from this offset on was acknowledged with {@code acks=1}, in any epoch. */
   private long leaderAcknowledgedOffset;
 
   /** Whether the latest attempt to confirm this leadership has failed. */
@@ -71,6 +71,7 @@ final class Leadership {
     this.broker = broker;
     this.epoch = epoch;
     this.epochStartOffset = epochStartOffset;
+    leaderAcknowledgedOffset = epochStartOffset;
     localProbe = broker.getLatencies().createProbe(broker.getId());
   }
 
@@ -204,7 +205,7 @@ final class Leadership {
 
   /** Returns the offset up to which records with {@code acks=1} may be acknowledged. */
   long getLeaderAcknowledgeableOffset(long durableOffset, long highWatermark, int minIsrSize) {
-    if (mayBeReplaced(minIsrSize)) {
+    if (mayBeReplaced(minIsrSize) || broker.isStopping()) {
       // A successor would discard uncommitted records.
       return Math.min(durableOffset, highWatermark);
     }
@@ -227,6 +228,11 @@ final class Leadership {
 
   void recordLeaderAcknowledgement(long endOffset) {
     leaderAcknowledgedOffset = Math.max(leaderAcknowledgedOffset, endOffset);
+  }
+
+  /** Whether {@code acks=1} may have acknowledged a record at or above {@code highWatermark}. */
+  boolean hasBacklog(long highWatermark) {
+    return leaderAcknowledgedOffset > highWatermark;
   }
 
   /** Returns the high watermark that every member of the ISR is known to have. */
@@ -252,12 +258,17 @@ final class Leadership {
     return new FollowerOffsets(replicatedOffset, copiedOffset);
   }
 
-  /** Returns the lowest start offset among the replicas on live brokers. */
-  long getLowWatermark(long leaderStartOffset) {
+  /**
+   * Returns the lowest start offset among the replicas that are on live brokers or electable. Below
+   * {@code minIsrSize}, the ELR or a log comparison can elect one outside the ISR.
+   */
+  long getLowWatermark(long leaderStartOffset, int minIsrSize) {
     long offset = leaderStartOffset;
     for (FollowerProgress follower : followers) {
       Broker registration = broker.getImage().getBroker(follower.brokerId);
-      if (registration != null && !registration.isFenced()) {
+      if ((registration != null && !registration.isFenced())
+          || mayBeInIsr(follower.brokerId)
+          || isr.length < minIsrSize) {
         offset = Math.min(offset, follower.startOffset);
       }
     }
@@ -305,11 +316,12 @@ final class Leadership {
 
   /** Returns a proposal to add {@code follower}, or null if it may not join now. */
   @Nullable IsrProposal proposeExpansion(
-      FollowerProgress follower, long highWatermark, int minIsrSize, long nowMs) {
+      FollowerProgress follower, long startOffset, long highWatermark, int minIsrSize, long nowMs) {
     follower.probe.recordFetchOutsideIsr(nowMs);
     // A new leader's high watermark may be behind its predecessor's, but not its epoch's start.
     if (!canPropose(nowMs)
         || follower.endOffset < Math.max(highWatermark, epochStartOffset)
+        || (follower.startOffset != FollowerProgress.UNKNOWN && follower.startOffset < startOffset)
         || (requiresAcknowledgedRecords(minIsrSize) && lacksAcknowledgedRecords(follower))
         || !isEligible(follower)
         || isExcluded(follower.brokerId, minIsrSize, nowMs)
@@ -319,6 +331,21 @@ final class Leadership {
       return null;
     }
     return createProposal(IntStream.concat(Arrays.stream(isr), IntStream.of(follower.brokerId)));
+  }
+
+  /**
+   * Returns a proposal of the unchanged ISR if a reassignment waits only for this leader's removal,
+   * and every member has the records that {@code acks=1} has acknowledged. Otherwise returns null.
+   */
+  @Nullable IsrProposal proposeHandover() {
+    return reassigningState != null
+            && isBeingRemoved()
+            && Partition.isTargetInSync(
+                reassigningState.replicas(), reassigningState.removingReplicas(), isr)
+            && !lacksAcknowledgedRecords(null)
+            && canPropose(broker.getScheduler().getNowMs())
+        ? createProposal(Arrays.stream(isr))
+        : null;
   }
 
   /** Returns a proposal to remove the members that lag, or null if there is none to make. */
@@ -375,7 +402,7 @@ final class Leadership {
    * Whether {@code joining}, or a member that may replace this leader, lacks an {@code acks=1}
    * record.
    */
-  private boolean lacksAcknowledgedRecords(FollowerProgress joining) {
+  private boolean lacksAcknowledgedRecords(@Nullable FollowerProgress joining) {
     for (FollowerProgress follower : followers) {
       if (Math.max(0, follower.endOffset) < leaderAcknowledgedOffset
           && (follower.equals(joining) || (isInIsr(follower.brokerId) && isBeingRemoved()))) {

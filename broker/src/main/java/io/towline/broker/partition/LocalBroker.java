@@ -28,6 +28,7 @@ public final class LocalBroker {
   private final TrafficCounters traffic = new TrafficCounters();
   private final AtomicLong electionCount = new AtomicLong();
   private volatile long epoch = -1;
+  private volatile boolean isStopping;
   private volatile long maxTransactionBytes = Long.MAX_VALUE;
   private volatile MetadataImage image = MetadataImage.EMPTY;
 
@@ -152,6 +153,14 @@ public final class LocalBroker {
 
   void setMaxTransactionBytes(long sizeBytes) {
     maxTransactionBytes = sizeBytes;
+  }
+
+  boolean isStopping() {
+    return isStopping;
+  }
+
+  void markStopping() {
+    isStopping = true;
   }
 
   public long getEpoch() {

@@ -39,6 +39,8 @@ public final class PartitionReplica {
   /** How long clients keep a former leader's address by default. */
   private static final long CLIENT_METADATA_AGE_MS = 300_000;
 
+  private static final long START_OFFSET_POLL_INTERVAL_MS = 2;
+
   private final LocalBroker broker;
   private final BiConsumer<PartitionReplica, IsrProposal> proposalSender;
   private final PartitionId id;
@@ -51,6 +53,7 @@ public final class PartitionReplica {
   private volatile TopicPolicy policy;
   private volatile int leaderEpoch = -1;
   private volatile boolean isAtMinIsr;
+  private DurableStartOffset durableStart;
   private int minIsrCap;
   private int[] previousIsr = BrokerIds.NONE;
   private boolean isLatencyReviewed;
@@ -123,6 +126,11 @@ public final class PartitionReplica {
   /** Whether this replica leads with too few in-sync replicas to advance the high watermark. */
   public synchronized boolean isBelowMinIsr() {
     return leader != null && leader.isBelowMinIsr();
+  }
+
+  /** Whether this leader may have acknowledged {@code acks=1} records that are not committed. */
+  synchronized boolean hasBacklog() {
+    return leader != null && leader.getLeadership().hasBacklog(getLog().getHighWatermark());
   }
 
   public boolean isLeader() {
@@ -405,9 +413,11 @@ public final class PartitionReplica {
     return requireLeadership(ANY_EPOCH).deleteRecords(offset);
   }
 
-  /** Returns the lowest start offset among the live replicas. */
+  /** Returns the lowest durable start offset among the live and the electable replicas. */
   public synchronized long getLowWatermark() {
-    return requireLeadership(ANY_EPOCH).getLeadership().getLowWatermark(getLog().getStartOffset());
+    return requireLeadership(ANY_EPOCH)
+        .getLeadership()
+        .getLowWatermark(durableStart.getOffset(), getMinIsrSize());
   }
 
   /**
@@ -419,6 +429,11 @@ public final class PartitionReplica {
     PartitionLog current = getLog();
     if (isFollowing(epoch) && current.getDurableEndOffset() < current.getEndOffset()) {
       waiters.addFetchRetry(current.getEndOffset(), executor, retry);
+      return null;
+    }
+    if (isFollowing(epoch) && durableStart.getOffset() < current.getStartOffset()) {
+      // The leader acknowledges DeleteRecords once the position has the new start offset.
+      broker.getScheduler().schedule(() -> executor.execute(retry), START_OFFSET_POLL_INTERVAL_MS);
       return null;
     }
     // After a role change the position is only a placeholder, which no leader counts as progress.
@@ -534,6 +549,7 @@ public final class PartitionReplica {
   }
 
   private void attachLog() {
+    durableStart = new DurableStartOffset(getLog());
     getLog().setFollowerOffsetsSupplier(this::getFollowerOffsets);
     log.attach(this, this::handleDurableOffset);
     getLog().setPolicy(policy.logPolicy());

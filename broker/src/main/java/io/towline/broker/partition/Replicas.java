@@ -77,6 +77,19 @@ public final class Replicas {
     return found;
   }
 
+  /**
+   * Makes {@code acks=1} wait for the high watermark from now on, and returns the ids of the topics
+   * in which it has acknowledged records above it.
+   */
+  public List<Uuid> beginShutdown() {
+    broker.markStopping();
+    return replicas.values().stream()
+        .filter(PartitionReplica::hasBacklog)
+        .map(replica -> replica.getId().topicId())
+        .distinct()
+        .toList();
+  }
+
   public LocalBroker getBroker() {
     return broker;
   }

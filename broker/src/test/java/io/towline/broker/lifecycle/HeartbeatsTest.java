@@ -38,7 +38,7 @@ final class HeartbeatsTest {
     heartbeats.setGoal(Heartbeats.Goal.UNFENCED);
     assertThat(answerHeartbeat(FENCED).wantFence()).isFalse();
     answerHeartbeat(UNFENCED);
-    CompletableFuture<Boolean> release = heartbeats.requestRelease(ONE_HOUR_MS);
+    CompletableFuture<Boolean> release = heartbeats.requestRelease(List.of(), ONE_HOUR_MS);
     assertThat(answerHeartbeat(UNFENCED).wantShutDown()).isTrue();
     answerHeartbeat(RELEASED);
     assertThat(release).isCompletedWithValue(true);
@@ -47,7 +47,7 @@ final class HeartbeatsTest {
 
   @Test
   void stopsWaitingForAControllerThatIsSilent() {
-    CompletableFuture<Boolean> release = startHeartbeats(10).requestRelease(ONE_HOUR_MS);
+    CompletableFuture<Boolean> release = startHeartbeats(10).requestRelease(List.of(), ONE_HOUR_MS);
     link.advanceTime(100);
     assertThat(release).isCompletedWithValue(false);
   }

@@ -126,7 +126,7 @@ public final class BrokerHeartbeatHandler
       return request.wantShutDown();
     }
     if (broker.isInControlledShutdown() || (request.wantShutDown() && !request.wantFence())) {
-      return advanceShutdown(changes, broker);
+      return advanceShutdown(request, changes, broker);
     }
     if (request.wantFence()) {
       fencing.fenceBroker(changes, broker, "it asked to be fenced");
@@ -134,7 +134,8 @@ public final class BrokerHeartbeatHandler
     return request.wantShutDown();
   }
 
-  private boolean advanceShutdown(ChangeSet changes, Broker broker) {
+  private boolean advanceShutdown(
+      BrokerHeartbeatRequest request, ChangeSet changes, Broker broker) {
     MetadataView image = changes.getImage();
     BrokerSession session = sessions.getSession(broker);
     if (LeaderElections.leadsAnyPartition(image, broker.id())) {
@@ -145,7 +146,9 @@ public final class BrokerHeartbeatHandler
                 .setInControlledShutdown(BrokerRegistrationChangeRecord.ENTER_CONTROLLED_SHUTDOWN)
                 .build());
       }
-      elections.removeFromIsrs(changes, broker.id(), new int[] {broker.id()});
+      // A Towline broker adds the ids of its topics with an acks=1 backlog to offlineLogDirs.
+      elections.removeFromIsrs(
+          changes, broker.id(), new int[] {broker.id()}, Set.copyOf(request.offlineLogDirs()));
       session.shutdownOffset = image.endOffset() - 1;
       return false;
     }

@@ -135,6 +135,7 @@ public final class AlterPartitionHandler
     new PartitionChange(rules, changes, topic, index, partition)
         .setBumpsPartitionEpoch(
             IncarnationIds.isFromTowline(requireNonNull(image.getBroker(senderId)).incarnationId()))
+        .setApprovedByLeader(BrokerIds.containsAll(isr, partition.isr()))
         .setIsr(isr)
         .setRecoveryState(proposal.leaderRecoveryState())
         .append(Election.CONFIGURED);

@@ -23,8 +23,10 @@ public final class AlterReassignmentsHandler
     implements RequestHandler<
         AlterPartitionReassignmentsRequest, AlterPartitionReassignmentsResponse> {
   private final ElectionRules rules;
+  private final AutomaticMinIsr automaticMinIsr;
 
-  public AlterReassignmentsHandler(ElectionRules rules) {
+  public AlterReassignmentsHandler(ElectionRules rules, AutomaticMinIsr automaticMinIsr) {
+    this.automaticMinIsr = automaticMinIsr;
     this.rules = rules;
   }
 
@@ -67,6 +69,7 @@ public final class AlterReassignmentsHandler
             }
             startReassignment(
                 changes, entry, partition.replicas(), request.allowReplicationFactorChange());
+            automaticMinIsr.handleReassignment(changes, topic.name(), partition.replicas());
             if (!isExpansion) {
               ReplicaExpansions.recordReassignment(changes, topic.name(), partition.replicas());
             }
@@ -137,6 +140,12 @@ public final class AlterReassignmentsHandler
       throw ReplicaTargets.createError(
           "cannot be reverted while fewer than min.insync.replicas of the original replicas %s are in sync, because that could delete a needed copy. Reassign to them instead, which completes once they have caught up"
               .formatted(Arrays.toString(replicas)));
+    }
+    if (BrokerIds.contains(partition.addingReplicas(), partition.leader())
+        && BrokerIds.containsAll(partition.isr(), replicas)) {
+      // The leader hands over its acks=1 records before it is removed.
+      startReassignment(changes, entry, replicas, /* allowsFactorChange= */ true);
+      return;
     }
     new PartitionChange(rules, changes, entry)
         .setAssignment(replicas, BrokerIds.NONE, BrokerIds.NONE)

@@ -16,6 +16,7 @@ import io.towline.protocol.Uuid;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -41,10 +42,21 @@ public final class LeaderElections {
    * @param departingIds the brokers, this one included, that the same operation deactivates
    */
   public void removeFromIsrs(ChangeSet changes, int brokerId, int[] departingIds) {
+    removeFromIsrs(changes, brokerId, departingIds, Set.of());
+  }
+
+  /**
+   * Also makes each partition of {@code backlogTopicIds} whose ISR has only {@code brokerId} wait
+   * for its return, because no other replica has its {@code acks=1} records.
+   */
+  public void removeFromIsrs(
+      ChangeSet changes, int brokerId, int[] departingIds, Set<Uuid> backlogTopicIds) {
     for (PartitionEntry entry : changes.getImage().getPartitionsOfBroker(brokerId)) {
       if (entry.partition().isInIsr(brokerId)) {
         new PartitionChange(rules, changes, entry)
             .removeBroker(brokerId)
+            .setHasBacklog(
+                entry.partition().isr().length == 1 && backlogTopicIds.contains(entry.topic().id()))
             .setDepartingBrokers(departingIds)
             .append(Election.CONFIGURED);
       }

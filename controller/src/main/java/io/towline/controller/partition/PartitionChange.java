@@ -11,6 +11,7 @@ import io.towline.metadata.Partition;
 import io.towline.metadata.PartitionEntry;
 import io.towline.metadata.Topic;
 import io.towline.node.IncarnationIds;
+import io.towline.node.LeaderHandover;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.metadata.PartitionChangeRecord;
 import java.util.ArrayList;
@@ -49,6 +50,8 @@ final class PartitionChange {
   private boolean isIsrUnverified;
   private boolean bumpsPartitionEpoch;
   private boolean isUncleanElection;
+  private boolean hasBacklog;
+  private boolean isApprovedByLeader;
   private int movedBrokerId = NO_BROKER;
   private Uuid movedDirectoryId = DirectoryIds.UNASSIGNED;
 
@@ -88,6 +91,23 @@ final class PartitionChange {
   /** Writes the ISR even if it is unchanged, which raises the partition epoch. */
   PartitionChange setBumpsPartitionEpoch(boolean value) {
     bumpsPartitionEpoch = value;
+    return this;
+  }
+
+  /**
+   * Keeps the replicas outside the ISR from being elected in place of the departing leader, whose
+   * {@code acks=1} records they lack.
+   */
+  PartitionChange setHasBacklog(boolean value) {
+    hasBacklog = value;
+    return this;
+  }
+
+  /**
+   * Lets a reassignment remove the leader, which has found its {@code acks=1} records in the ISR.
+   */
+  PartitionChange setApprovedByLeader(boolean value) {
+    isApprovedByLeader = value;
     return this;
   }
 
@@ -143,12 +163,14 @@ final class PartitionChange {
     if (isIsrUnverified && !allowsLastLeader()) {
       isr = BrokerIds.NONE;
     }
-    if (canCompleteReassignment()) {
+    boolean isComplete = canCompleteReassignment();
+    boolean awaitsLeader = isComplete && needsLeaderApproval();
+    if (isComplete && !awaitsLeader) {
       isr = ReplicaLists.subtract(isr, removing);
       setAssignment(ReplicaLists.subtract(replicas, removing), BrokerIds.NONE, BrokerIds.NONE);
     }
     updateElr();
-    int leader = electLeader(election);
+    int leader = electLeader(awaitsLeader ? Election.CLEAN : election);
     if (!isBelowMinIsr()) {
       // With a minimum of 1, a leader from the ELR commits without the other members.
       elr = BrokerIds.NONE;
@@ -212,7 +234,7 @@ final class PartitionChange {
   private int[] listUnverifiedReplicas(int leader) {
     // Without the ELR feature, the brokers' files may have a lower minimum ISR than this node's.
     boolean isCommitBlocked = leader == Partition.NO_LEADER || (isElrEnabled && isBelowMinIsr());
-    if (!isCommitBlocked || isUncleanElection) {
+    if (!isCommitBlocked || isUncleanElection || hasBacklog) {
       return BrokerIds.NONE;
     }
     int[] completeIds =
@@ -234,6 +256,7 @@ final class PartitionChange {
    */
   private int[] getPreviousMembers() {
     return current.elr().length > 0
+            && !hasBacklog
             && current.isr().length < getMinIsr(current.replicas(), current.addingReplicas())
         ? ReplicaLists.union(ReplicaLists.filter(current.elr(), current::hasReplica), current.isr())
         : current.isr();
@@ -259,15 +282,24 @@ final class PartitionChange {
         || !BrokerIds.containsAll(isr, ReplicaLists.subtract(adding, removing))) {
       return false;
     }
-    int[] keptIsr = ReplicaLists.subtract(isr, removing);
-    if (keptIsr.length == replicas.length - removing.length) {
-      return keptIsr.length > 0;
+    if (Partition.isTargetInSync(replicas, removing, isr)) {
+      return true;
     }
     // Some kept replica lags. Waiting for it is pointless only if no in-sync copy would be dropped,
     // and none from the ELR, which is empty once the minimum is reached.
-    return keptIsr.length == isr.length
+    return ReplicaLists.subtract(isr, removing).length == isr.length
         && adding.length >= removing.length
         && isr.length >= rules.getMinIsr(image, topic);
+  }
+
+  /** Whether the reassignment removes a healthy leader, whose followers may lack acks=1 records. */
+  private boolean needsLeaderApproval() {
+    int leaderId = current.leader();
+    return !isApprovedByLeader
+        && BrokerIds.contains(removing, leaderId)
+        && (preferredLeaderId == NO_BROKER || preferredLeaderId == leaderId)
+        && isElectable(leaderId, isr)
+        && LeaderHandover.isSupportedBy(requireNonNull(image.getBroker(leaderId)));
   }
 
   /**

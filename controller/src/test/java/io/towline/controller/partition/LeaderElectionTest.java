@@ -55,6 +55,32 @@ class LeaderElectionTest {
     assertThat(describePartition()).isEqualTo("leader=2 isr=[2, 3] elr=[] last=[] recovery=0");
   }
 
+  @ParameterizedTest
+  @CsvSource({"2", "3"})
+  void shutdownOfTheLastInSyncReplicaKeepsItsBacklog(String minIsr) {
+    controller.createTopic("committed", 1, 2, 3);
+    controller.commitRecords(
+        new ConfigRecord(ConfigResource.TOPIC, "a", "min.insync.replicas", minIsr));
+    controller.killBrokers(3, 2);
+    controller.restartBrokerCleanly(2);
+    controller.restartBrokerCleanly(3);
+    controller.brokerLogs.setLog(2, 0, 1, 0);
+    controller.brokerLogs.setLog(3, 0, 1, 0);
+
+    controller.call(
+        controller
+            .beginHeartbeat(1)
+            .setWantShutDown(true)
+            .setOfflineLogDirs(List.of(controller.getTopic("a").id()))
+            .build());
+
+    assertThat(controller.getPartition("committed").leader()).isEqualTo(2);
+    assertThat(controller.compareLogs("a")).isEqualTo(Partition.NO_LEADER);
+    controller.killBrokers(1);
+    controller.restartBrokerCleanly(1);
+    assertThat(describePartition()).isEqualTo("leader=1 isr=[1] elr=[] last=[] recovery=0");
+  }
+
   @Test
   void lastLeaderThatLostItsDiskIsNotElected() {
     controller.killBrokers(3, 2, 1);

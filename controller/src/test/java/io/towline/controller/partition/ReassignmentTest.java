@@ -7,6 +7,8 @@ import io.towline.controller.ControllerFixture;
 import io.towline.metadata.ConfigResource;
 import io.towline.metadata.Configs;
 import io.towline.metadata.Partition;
+import io.towline.metadata.feature.Feature;
+import io.towline.node.LeaderHandover;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.topic.AlterPartitionReassignmentsRequest;
 import io.towline.protocol.message.topic.ListPartitionReassignmentsRequest;
@@ -212,5 +214,98 @@ class ReassignmentTest {
             .build());
 
     assertThat(describePartition()).isEqualTo("replicas=[1, 2, 3] adding=[] removing=[] leader=1");
+  }
+
+  @Test
+  void removesALeaderOnlyAtItsProposal() {
+    registerHandover(1);
+    reassign(2, 3);
+    controller.startNewEpoch();
+    controller.electLeader(0, "a");
+    assertThat(describePartition()).isEqualTo("replicas=[2, 3, 1] adding=[] removing=[1] leader=1");
+
+    assertThat(controller.alterIsr(controller.buildIsrChange("a", 1, 2, 3)))
+        .isEqualTo(ErrorCode.NEW_LEADER_ELECTED);
+    assertThat(describePartition()).isEqualTo("replicas=[2, 3] adding=[] removing=[] leader=2");
+  }
+
+  @Test
+  void removesALeaderThatFailsBeforeItsProposal() {
+    registerHandover(1);
+    reassign(3);
+    controller.alterIsr(controller.buildIsrChange("a", 1, 3));
+    assertThat(controller.getPartition("a").leader()).isOne();
+
+    controller.killBrokers(1);
+    assertThat(describePartition()).isEqualTo("replicas=[3] adding=[] removing=[] leader=3");
+  }
+
+  @Test
+  void removesALeaderWithoutTheHandoverFeatureAtOnce() {
+    reassign(2, 3);
+    assertThat(describePartition()).isEqualTo("replicas=[2, 3] adding=[] removing=[] leader=2");
+  }
+
+  @Test
+  void cancellationRemovesAnAddedLeaderOnlyAtItsProposal() {
+    registerHandover(4);
+    reassign(4, 5, 3);
+    controller.alterIsr(controller.buildIsrChange("a", 1, 2, 3, 4));
+    controller.electLeader(0, "a");
+    assertThat(send(true, null)).isEqualTo(ErrorCode.NONE);
+    assertThat(controller.getPartition("a").leader()).isEqualTo(4);
+
+    controller.alterIsr(controller.buildIsrChange("a", 1, 2, 3, 4));
+    assertThat(describePartition()).isEqualTo("replicas=[3, 1, 2] adding=[] removing=[] leader=3");
+  }
+
+  @Test
+  void thirdReplicaDeletesOnlyTheMinimumIsrThatAnEarlierReleaseHasSet() {
+    List<String> names = List.of("automatic", "explicit", "grown-by-stock");
+    names.forEach(name -> controller.createTopic(name, 1, 2));
+    controller.startNewEpoch(
+        new ConfigRecord(ConfigResource.BROKER, "", "towline.two.replica.min.isr.enable", "true"),
+        createMinIsrRecord("a"),
+        createMinIsrRecord("automatic"),
+        createMinIsrRecord("explicit"),
+        createMinIsrRecord("grown-by-stock"));
+    controller.commitRecords(createMinIsrRecord("explicit"));
+    controller.startNewEpoch(
+        new PartitionChangeRecordBuilder()
+            .setTopicId(controller.getTopic("grown-by-stock").id())
+            .setPartitionId(0)
+            .setReplicas(new int[] {1, 2, 3})
+            .setDirectories(
+                List.of(getDirectoryId(1, 0), getDirectoryId(2, 0), getDirectoryId(3, 0)))
+            .build());
+    controller.reassignPartition("automatic", 1, 3);
+    assertThat(Integer.parseInt(findMinIsr("automatic"))).isOne();
+
+    controller.reassignPartition("automatic", 1, 2, 3);
+    controller.reassignPartition("explicit", 1, 2, 3);
+
+    assertThat(names.stream().map(this::findMinIsr)).containsExactly(null, "1", null);
+    assertThat(findMinIsr("a")).isEqualTo("1");
+  }
+
+  private static ConfigRecord createMinIsrRecord(String topicName) {
+    return new ConfigRecord(ConfigResource.TOPIC, topicName, "min.insync.replicas", "1");
+  }
+
+  private @Nullable String findMinIsr(String topicName) {
+    return controller
+        .getImage()
+        .configs()
+        .get(ConfigResource.ofTopic(topicName))
+        .get("min.insync.replicas");
+  }
+
+  private void registerHandover(int brokerId) {
+    controller.startBroker(
+        controller
+            .beginRegistration(brokerId)
+            .setIncarnationId(controller.getBroker(brokerId).incarnationId())
+            .setFeatures(LeaderHandover.appendFeature(Feature.getSupportedRanges()))
+            .build());
   }
 }

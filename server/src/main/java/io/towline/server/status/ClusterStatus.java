@@ -18,7 +18,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -222,7 +221,8 @@ public record ClusterStatus(
               .configs()
               .get(ConfigResource.ofTopic(topic.name()))
               .get(TopicConfigs.MIN_INSYNC_REPLICAS.name());
-      if (Objects.equals(value, "1")
+      if (value != null
+          && value.strip().matches("0*1")
           && topic
               .partitions()
               .streamValues()

@@ -328,6 +328,11 @@ final class SimulatedBroker implements MetadataListener, Peers {
     }
 
     @Override
+    public List<Uuid> beginShutdown() {
+      return requireNonNull(plane).getReplicas().beginShutdown();
+    }
+
+    @Override
     public long getPreviousEpoch() {
       return directories.getPreviousBrokerEpoch();
     }

@@ -7,11 +7,14 @@ import io.towline.config.ConfigException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.data.ProduceResponse;
 import io.towline.protocol.message.fetch.FetchResponse;
+import io.towline.protocol.metadata.FenceBrokerRecord;
 import io.towline.protocol.metadata.RegisterBrokerRecordBuilder;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every replica that the controller can elect has every acknowledged record. */
 class ElectableReplicaTest {
@@ -182,6 +185,7 @@ class ElectableReplicaTest {
 
   @Test
   void leaderThatIsBeingRemovedAcknowledgesOnlyWhatItsIsrHas() {
+    cluster.controller.isUnreachable = true;
     cluster.applyRecord(cluster.buildChange().setRemovingReplicas(new int[] {1}).build());
     cluster.getBroker(2).isDiskStalled = true;
     var write = leader.produce(1, Batches.createBatch("a"));
@@ -190,6 +194,105 @@ class ElectableReplicaTest {
 
     cluster.getBroker(2).isDiskStalled = false;
     assertThat(cluster.awaitError(write)).isEqualTo(ErrorCode.NONE);
+  }
+
+  @Test
+  void leaderApprovesItsRemovalOnceItsIsrHasItsBacklog() {
+    cluster.getBroker(2).isDiskStalled = true;
+    assertThat(cluster.awaitError(leader.produce(1, Batches.createBatch("a"))))
+        .isEqualTo(ErrorCode.NONE);
+    cluster.applyRecord(cluster.buildChange().setRemovingReplicas(new int[] {1}).build());
+    int partitionEpoch = cluster.getPartition().partitionEpoch();
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    assertThat(cluster.getPartition().partitionEpoch()).isEqualTo(partitionEpoch);
+
+    leader.isMetadataDelayed = true;
+    cluster.getBroker(2).isDiskStalled = false;
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    assertThat(cluster.getPartition().partitionEpoch()).isEqualTo(partitionEpoch + 1);
+    assertThat(cluster.getPartition().isr()).containsExactly(1, 2, 3);
+  }
+
+  @Test
+  void stoppingLeaderReportsItsBacklogAndAddsNoneToIt() {
+    cluster.writeAndCommit("a");
+    assertThat(cluster.getBroker(2).getPlane().getReplicas().beginShutdown()).isEmpty();
+    cluster.getBroker(2).isIsolated = true;
+    cluster.getBroker(3).isIsolated = true;
+    setIsr(1);
+    assertThat(cluster.awaitError(leader.produce(1, Batches.createBatch("b"))))
+        .isEqualTo(ErrorCode.NONE);
+
+    assertThat(leader.getPlane().getReplicas().beginShutdown())
+        .containsExactly(cluster.getTopicId());
+    var write = leader.produce(1, Batches.createBatch("c"));
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    assertThat(write).isNotDone();
+  }
+
+  @Test
+  void deletionWaitsForAFencedReplicaThatIsEligible() throws IOException {
+    cluster.writeAndCommit("deleted");
+    long startOffset = cluster.writeAndCommit("retained");
+    stopBroker(3);
+    setIsr(1, 2);
+    stopBroker(2);
+    cluster.applyRecord(
+        cluster
+            .buildChange()
+            .setIsr(new int[] {1})
+            .setEligibleLeaderReplicas(new int[] {2})
+            .build());
+
+    leader.getReplica(0).deleteRecords(startOffset);
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    assertThat(leader.getReplica(0).getLowWatermark()).isZero();
+
+    cluster.start(2);
+    cluster.runFor(ScriptedCluster.MAX_LAG_MS);
+    assertThat(leader.getReplica(0).getLowWatermark()).isEqualTo(startOffset);
+    cluster.electLeader(2, 2);
+    assertThat(ErrorCode.forCode(cluster.fetchAsConsumer(2, 0).errorCode()))
+        .isNotEqualTo(ErrorCode.NONE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void deletionWaitsUntilTheStartOffsetIsDurable(int stalledId) {
+    cluster.writeAndCommit("deleted");
+    long startOffset = cluster.writeAndCommit("retained");
+    cluster.getBroker(stalledId).isDiskStalled = true;
+
+    leader.getReplica(0).deleteRecords(startOffset);
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    assertThat(leader.getReplica(0).getLowWatermark()).isZero();
+
+    cluster.getBroker(stalledId).isDiskStalled = false;
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    assertThat(leader.getReplica(0).getLowWatermark()).isEqualTo(startOffset);
+  }
+
+  @Test
+  void followerJoinsOnlyWithTheLeadersStartOffset() throws IOException {
+    cluster.writeAndCommit("deleted");
+    long startOffset = cluster.writeAndCommit("retained");
+    stopBroker(3);
+    setIsr(1, 2);
+    leader.getReplica(0).deleteRecords(startOffset);
+    cluster.start(3);
+    cluster.getBroker(3).isDiskStalled = true;
+    cluster.runFor(ScriptedCluster.MAX_LAG_MS);
+    assertThat(cluster.getPartition().isr()).containsExactly(1, 2);
+
+    cluster.getBroker(3).isDiskStalled = false;
+    cluster.runFor(ScriptedCluster.MAX_LAG_MS);
+    assertThat(cluster.getPartition().isr()).containsExactly(1, 2, 3);
+  }
+
+  private void stopBroker(int brokerId) throws IOException {
+    cluster.getBroker(brokerId).shutDown();
+    // ScriptedCluster gives the first process of each broker its id as the epoch.
+    cluster.applyRecord(new FenceBrokerRecord(brokerId, brokerId));
   }
 
   private void setIsr(int... isr) {

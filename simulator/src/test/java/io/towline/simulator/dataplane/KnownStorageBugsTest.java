@@ -3,8 +3,6 @@ package io.towline.simulator.dataplane;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.towline.protocol.ErrorCode;
-import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.storage.log.PartitionLog;
 import java.io.IOException;
 import java.util.List;
@@ -39,47 +37,5 @@ class KnownStorageBugsTest {
 
     assertThatThrownBy(() -> assertThat(values).contains("committed"))
         .isInstanceOf(AssertionError.class);
-  }
-
-  // journal/bug-R-29-deleted-records-return.md
-  @Test
-  void leaderFromTheElrServesNoDeletedRecords() throws IOException {
-    cluster.setTopicConfig("min.insync.replicas", "2");
-    cluster.writeAndCommit("deleted");
-    long startOffset = cluster.writeAndCommit("retained");
-    cluster.getBroker(3).shutDown();
-    cluster.electLeader(1, 1, 2);
-    cluster.getBroker(2).shutDown();
-    electSoleIsrMember(1, 2);
-    first.getReplica(0).deleteRecords(startOffset);
-    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
-    assertThat(first.getReplica(0).getLog().getStartOffset()).isEqualTo(startOffset);
-
-    first.shutDown();
-    cluster.start(2);
-    electSoleIsrMember(2, 1);
-    cluster.start(1);
-    cluster.runFor(5 * ScriptedCluster.MAX_LAG_MS);
-    assertThat(cluster.getPartition().isr()).containsExactlyInAnyOrder(1, 2);
-    assertThat(Batches.readValues(cluster.fetchAsConsumer(2, startOffset)))
-        .containsExactly("retained");
-    FetchResponse.Partition response = cluster.fetchAsConsumer(2, 0);
-    assertThat(ErrorCode.forCode(response.errorCode()))
-        .isIn(ErrorCode.NONE, ErrorCode.OFFSET_OUT_OF_RANGE);
-    List<String> values = Batches.readValues(response);
-
-    assertThatThrownBy(() -> assertThat(values).doesNotContain("deleted"))
-        .isInstanceOf(AssertionError.class);
-  }
-
-  private void electSoleIsrMember(int leaderId, int elrMemberId) {
-    cluster.applyRecord(
-        cluster
-            .buildChange()
-            .setLeader(leaderId)
-            .setIsr(new int[] {leaderId})
-            .setEligibleLeaderReplicas(new int[] {elrMemberId})
-            .build());
-    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
   }
 }

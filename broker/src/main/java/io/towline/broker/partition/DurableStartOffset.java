@@ -1,0 +1,31 @@
+package io.towline.broker.partition;
+
+import io.towline.storage.log.PartitionLog;
+import io.towline.storage.wal.Revision;
+import org.jspecify.annotations.Nullable;
+
+/** The start offset that a log keeps after a power loss. Its replica's lock guards it. */
+final class DurableStartOffset {
+  private final PartitionLog log;
+  private long offset;
+
+  /** A state of the log with a higher start offset, whose sync is awaited. */
+  private @Nullable Revision pending;
+
+  DurableStartOffset(PartitionLog log) {
+    this.log = log;
+    offset = log.getStartOffset();
+  }
+
+  /** Returns a lower bound, which reaches the log's start offset as the caller polls. */
+  long getOffset() {
+    if (pending == null && log.getStartOffset() != offset) {
+      pending = log.getRevision();
+    }
+    if (pending != null && log.isDurable(pending)) {
+      offset = pending.startOffset();
+      pending = null;
+    }
+    return Math.min(offset, log.getStartOffset());
+  }
+}
