@@ -48,6 +48,11 @@ public interface Connection {
    */
   default void readAhead(Runnable listener) {}
 
+  /** Handles no further request until the result has run. Both calls are thread-safe. */
+  default Runnable suspendRequests() {
+    return () -> {};
+  }
+
   /** Stops reading requests for {@code durationMs}, to enforce a quota. Thread-safe. */
   void throttle(int durationMs);
 

@@ -109,10 +109,7 @@ public final class RequestOrigins {
 
   /** Returns false where kafkajs, kafka-python or librdkafka's admin client fails at a refusal. */
   private static boolean isRetried(Exchange<?, ?> exchange, @Nullable Handshake handshake) {
-    // kafkajs sends no software name, and no ApiVersions when it reconnects.
-    boolean mayBeKafkajs =
-        handshake == null
-            || (handshake.version == KAFKAJS_HANDSHAKE_VERSION && handshake.correlationId == 0);
+    boolean mayBeKafkajs = mayBeKafkajs(exchange.connection());
     if (exchange.request() instanceof OffsetCommitRequest commit) {
       return (handshake != null && handshake.software == Software.LIBRDKAFKA)
           ? !commit.memberId().isEmpty()
@@ -123,6 +120,13 @@ public final class RequestOrigins {
       return exchange.version() >= NEGOTIATED_TRANSACTION_VERSION;
     }
     return !mayBeKafkajs || exchange.version() > KAFKAJS_TRANSACTION_VERSION;
+  }
+
+  /** kafkajs sends no software name, and no ApiVersions when it reconnects. */
+  public static boolean mayBeKafkajs(Connection connection) {
+    Handshake handshake = connection.attributes().attr(HANDSHAKE).get();
+    return handshake == null
+        || (handshake.version == KAFKAJS_HANDSHAKE_VERSION && handshake.correlationId == 0);
   }
 
   static boolean isJavaOrLibrdkafka(Connection connection) {

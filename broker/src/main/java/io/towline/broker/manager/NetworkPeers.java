@@ -17,10 +17,9 @@ final class NetworkPeers implements Peers {
   private final Client client;
   private final Map<Integer, EventLoopScheduler> schedulers = new ConcurrentHashMap<>();
 
-  NetworkPeers(Network network, int brokerId) {
+  NetworkPeers(Network network, String clientId) {
     this.network = network;
-    client =
-        network.createClient(NodeSettings.Role.BROKER, "broker-%d-fetcher".formatted(brokerId));
+    client = network.createClient(NodeSettings.Role.BROKER, clientId);
   }
 
   @Override

@@ -1,11 +1,23 @@
 package io.towline.broker.manager;
 
+import io.netty.util.AttributeKey;
+import io.towline.broker.coordinator.RequestOrigins;
+import io.towline.broker.produce.KafkajsRequest;
+import io.towline.broker.produce.ProduceForwarder;
 import io.towline.broker.produce.ProduceHandler;
 import io.towline.broker.produce.ProduceOrigin;
+import io.towline.network.Authorizer;
+import io.towline.network.Caller;
+import io.towline.network.Connection;
 import io.towline.network.Exchange;
+import io.towline.network.Futures;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.data.ProduceRequest;
 import io.towline.protocol.message.data.ProduceResponse;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Connects Produce requests to their handler, with the flow control of their connections. */
 final class ProduceEndpoint {
@@ -17,39 +29,104 @@ final class ProduceEndpoint {
   /** A refusal would cost a Java client this much, as its default retry backoff. */
   private static final int MAX_ELECTION_WAIT_MS = 100;
 
-  private final ProduceHandler handler;
+  /** Completes once the latest {@link KafkajsRequest} of a connection has its response. */
+  private static final AttributeKey<CompletableFuture<?>> LAST_RESPONSE =
+      AttributeKey.valueOf(ProduceEndpoint.class, "lastResponse");
 
-  ProduceEndpoint(ProduceHandler handler) {
+  private final ProduceHandler handler;
+  private final ProduceForwarder forwarder;
+
+  ProduceEndpoint(ProduceHandler handler, ProduceForwarder forwarder) {
     this.handler = handler;
+    this.forwarder = forwarder;
   }
 
   void handle(Exchange<ProduceRequest, ProduceResponse> exchange) {
-    handleOnceElected(exchange, 0);
+    KafkajsRequest request =
+        RequestOrigins.mayBeKafkajs(exchange.connection())
+                && !ProduceForwarder.isForwarded(exchange)
+            ? KafkajsRequest.tryCreate(exchange.request(), exchange.version())
+            : null;
+    if (request == null) {
+      handleOnceElected(exchange, 0);
+    } else {
+      handleWithForwarding(exchange, request);
+    }
   }
 
   /** A former leader can redirect a client before its successor has applied the same election. */
   private void handleOnceElected(Exchange<ProduceRequest, ProduceResponse> exchange, int waitedMs) {
-    var scheduler = new EventLoopScheduler(exchange.eventLoop());
-    Runnable pause = () -> exchange.connection().throttle(PAUSE_MS);
     if (waitedMs < MAX_ELECTION_WAIT_MS && handler.mayPrecedeElection(exchange.request())) {
-      scheduler.schedule(
-          () -> handleOnceElected(exchange, waitedMs + ELECTION_POLL_MS), ELECTION_POLL_MS);
-      pause.run();
+      new EventLoopScheduler(exchange.eventLoop())
+          .schedule(
+              () -> handleOnceElected(exchange, waitedMs + ELECTION_POLL_MS), ELECTION_POLL_MS);
+      exchange.connection().throttle(PAUSE_MS);
       return;
     }
+    Caller caller = exchange.caller();
+    boolean isForwarded = ProduceForwarder.isForwarded(exchange);
     handler.handle(
         exchange.request(),
-        new ProduceOrigin(
-            exchange.caller(),
-            exchange.version(),
-            exchange.listenerName(),
-            scheduler,
-            pause,
-            exchange.memory(),
-            task ->
-                exchange.continueOnBulkLoop(
-                    () -> task.accept(new EventLoopScheduler(exchange.eventLoop()))),
-            response -> respond(exchange, response)));
+        createOrigin(
+            exchange,
+            isForwarded
+                ? new Caller(caller.principal(), caller.address(), Authorizer.DISABLED)
+                : caller,
+            response -> respond(exchange, response),
+            isForwarded,
+            () -> {}));
+  }
+
+  /**
+   * Keeps the order of the connection's batches: a refused one is forwarded once the earlier
+   * requests are answered, and from its refusal on, no later request is handled.
+   */
+  private void handleWithForwarding(
+      Exchange<ProduceRequest, ProduceResponse> exchange, KafkajsRequest request) {
+    Connection connection = exchange.connection();
+    var completion = new CompletableFuture<@Nullable Void>();
+    CompletableFuture<?> predecessor =
+        Objects.requireNonNullElseGet(
+            connection.attributes().attr(LAST_RESPONSE).getAndSet(completion),
+            () -> CompletableFuture.completedFuture(null));
+    Consumer<ProduceResponse> responder =
+        response ->
+            Futures.handleResult(
+                forwarder.forwardRefused(
+                    request, response, predecessor, connection::isOpen, exchange.memory()),
+                (_, _) -> {
+                  exchange.sendResponse(response);
+                  completion.complete(null);
+                });
+    Runnable notLeaderListener =
+        () -> {
+          Runnable resumption = connection.suspendRequests();
+          Futures.handleResult(completion, (_, _) -> resumption.run());
+        };
+    handler.handle(
+        exchange.request(),
+        createOrigin(exchange, exchange.caller(), responder, true, notLeaderListener));
+  }
+
+  private static ProduceOrigin createOrigin(
+      Exchange<ProduceRequest, ProduceResponse> exchange,
+      Caller caller,
+      Consumer<ProduceResponse> responder,
+      boolean isKafkajs,
+      Runnable notLeaderListener) {
+    return new ProduceOrigin(
+        caller,
+        exchange.version(),
+        exchange.listenerName(),
+        new EventLoopScheduler(exchange.eventLoop()),
+        () -> exchange.connection().throttle(PAUSE_MS),
+        exchange.memory(),
+        task ->
+            exchange.continueOnBulkLoop(
+                () -> task.accept(new EventLoopScheduler(exchange.eventLoop()))),
+        responder,
+        isKafkajs,
+        notLeaderListener);
   }
 
   private static void respond(

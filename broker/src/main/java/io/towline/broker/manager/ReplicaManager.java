@@ -11,6 +11,7 @@ import io.towline.broker.fetch.FetchHandler;
 import io.towline.broker.fetch.FetchOrigin;
 import io.towline.broker.fetch.OffsetLookups;
 import io.towline.broker.latency.ProcessorCounters;
+import io.towline.broker.produce.ProduceForwarder;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
 import io.towline.config.resource.MemoryOwner;
@@ -60,6 +61,7 @@ public final class ReplicaManager implements Closeable {
 
   private final LogDirectories directories;
   private final DataPlane plane;
+  private final Network network;
 
   private final ExecutorService diskExecutor = createDiskExecutor("disk-read-");
   private final ExecutorService clientDiskExecutor = createDiskExecutor("client-disk-read-");
@@ -67,12 +69,14 @@ public final class ReplicaManager implements Closeable {
   private ReplicaManager(
       Config config, LogDirectories directories, Network network, ControllerChannel controller) {
     this.directories = directories;
+    this.network = network;
     var environment =
         new Environment(
             new EventLoopScheduler(network.clusterEventLoops().next()),
             diskExecutor,
             clientDiskExecutor,
-            new NetworkPeers(network, config.get(NodeSettings.NODE_ID)),
+            new NetworkPeers(
+                network, "broker-%d-fetcher".formatted(config.get(NodeSettings.NODE_ID))),
             controller,
             new SecureRandom(),
             network.resources(),
@@ -137,7 +141,11 @@ public final class ReplicaManager implements Closeable {
     var lookups = new OffsetLookups(plane.getReplicas());
     var admin = new ReplicaAdmin(plane.getReplicas());
     LogDirsHandler logDirs = plane.createLogDirsHandler();
-    registry.register(ProduceRequest.class, new ProduceEndpoint(plane.getProduceHandler())::handle);
+    var forwarder =
+        new ProduceForwarder(
+            plane.getReplicas().getBroker(), new NetworkPeers(network, ProduceForwarder.CLIENT_ID));
+    registry.register(
+        ProduceRequest.class, new ProduceEndpoint(plane.getProduceHandler(), forwarder)::handle);
     registry.register(FetchRequest.class, this::handleFetch);
     registry.register(
         WriteTxnMarkersRequest.class,

@@ -10,10 +10,21 @@ import java.util.function.Consumer;
  * @param waitsForReplicas whether the batch must be on the disks of all in-sync replicas, and not
  *     only on the leader's
  * @param callback runs on {@code executor}, in the order of the appends
+ * @param isKafkajs whether the batch may be from kafkajs, which can lose records in any retry
  */
 public record AppendRequest(
     int expectedLeaderEpoch,
     boolean waitsForReplicas,
     int timeoutMs,
     Executor executor,
-    Consumer<ErrorCode> callback) {}
+    Consumer<ErrorCode> callback,
+    boolean isKafkajs) {
+  public AppendRequest(
+      int expectedLeaderEpoch,
+      boolean waitsForReplicas,
+      int timeoutMs,
+      Executor executor,
+      Consumer<ErrorCode> callback) {
+    this(expectedLeaderEpoch, waitsForReplicas, timeoutMs, executor, callback, false);
+  }
+}

@@ -14,7 +14,7 @@ import java.util.LinkedHashSet;
  * batches are unresolved: they wait on a former leader, or this broker has refused them. The batch
  * does not say which. A client retries a batch only once all earlier ones are resolved, so the
  * first attempt is refused and the second is accepted. kafkajs can lose records in any retry, so
- * this happens only soon after an election or a refusal. Thread-safe.
+ * this happens only soon after an election, a topic's creation or a refusal. Thread-safe.
  */
 public final class DeferredBatches {
   /** Beyond this count the oldest refusal is forgotten, which costs its producer another retry. */
@@ -52,7 +52,7 @@ public final class DeferredBatches {
    * Throws a retriable {@link ApiException} if an earlier batch may be unresolved, unless {@code
    * batch} has been refused for that before.
    *
-   * @param electionTimeMs when this leader's epoch began, or {@link Long#MIN_VALUE} for the first
+   * @param electionTimeMs when this leader's epoch began, or {@link Long#MIN_VALUE} to ignore that
    */
   synchronized void requireResolvedPredecessors(
       PartitionId partitionId,

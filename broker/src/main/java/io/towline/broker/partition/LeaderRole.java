@@ -38,7 +38,7 @@ public final class LeaderRole {
     this.broker = broker;
     this.waiters = waiters;
     leaderEpoch = replica.getLeaderEpoch();
-    electionTimeMs = leaderEpoch == 0 ? Long.MIN_VALUE : broker.getScheduler().getNowMs();
+    electionTimeMs = broker.getScheduler().getNowMs();
     leadership = new Leadership(broker, leaderEpoch, getLog().getEndOffset());
   }
 
@@ -102,10 +102,13 @@ public final class LeaderRole {
     if (result == null) {
       validateTransaction(batch, guard);
       if (producers.lacksPredecessor(batch)) {
+        // On a re-created topic, kafkajs has no earlier batch in flight unless its sends overlap.
+        long causeTimeMs =
+            leaderEpoch == 0 && request.isKafkajs() ? Long.MIN_VALUE : electionTimeMs;
         broker
             .getDeferredBatches()
             .requireResolvedPredecessors(
-                replica.getId(), batch, electionTimeMs, request.timeoutMs(), nowMs);
+                replica.getId(), batch, causeTimeMs, request.timeoutMs(), nowMs);
       }
       result = writeBatch(batch, nowMs);
     }

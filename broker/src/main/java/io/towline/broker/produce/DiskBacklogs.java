@@ -17,10 +17,10 @@ final class DiskBacklogs {
   private static final long MAX_OVERLOAD_MS = 1_000;
 
   /**
-   * The latest Produce version of kafkajs, which assigns keyless records to other partitions when
-   * it retries, and can then lose them. Such requests use a reserve before they are refused.
+   * kafkajs assigns keyless records to other partitions when it retries, and can then lose them.
+   * Requests of its versions use a reserve before they are refused.
    */
-  private static final int LAST_RESERVE_VERSION = 7;
+  private static final int LAST_RESERVE_VERSION = KafkajsRequest.LAST_VERSION;
 
   /** A directory's reserve is at most this fraction of the memory for requests. */
   private static final int RESERVE_DIVISOR = 8;

@@ -2,6 +2,7 @@ package io.towline.broker.produce;
 
 import static java.util.Objects.requireNonNull;
 
+import io.towline.broker.partition.AppendOutcome;
 import io.towline.broker.partition.AppendRequest;
 import io.towline.broker.partition.AppendResult;
 import io.towline.broker.partition.LeaderHint;
@@ -39,6 +40,7 @@ public final class ProduceHandler {
       new ProduceResponse.CurrentLeader(-1, -1);
   private static final int FIRST_STORAGE_ERROR_VERSION = 4;
   private static final int FIRST_LEADER_HINT_VERSION = 10;
+  private static final int OUTCOME_POLL_MS = 10;
 
   private final Replicas replicas;
   private final Scheduler clock;
@@ -334,7 +336,8 @@ public final class ProduceHandler {
             // Without a response the client's timeout means nothing.
             request.acks() == 0 ? Integer.MAX_VALUE : request.timeoutMs(),
             executor,
-            error -> complete(error, batchRecordCount, batchBytes));
+            error -> complete(error, batchRecordCount, batchBytes),
+            producer.isKafkajs());
       }
 
       private void setResult(AppendResult result) {
@@ -355,6 +358,14 @@ public final class ProduceHandler {
       }
 
       private void complete(ErrorCode error, int batchRecordCount, int batchBytes) {
+        if (error == ErrorCode.NOT_LEADER_OR_FOLLOWER
+            && producer.isKafkajs()
+            && requireNonNull(received).producerId() < 0) {
+          producer.notLeaderListener().run();
+          awaitOutcome(
+              clock.getNowMs() + Math.min(ProduceForwarder.TIMEOUT_MS, request.timeoutMs()));
+          return;
+        }
         if (error != ErrorCode.NONE) {
           fail(new ApiException(error));
           return;
@@ -363,10 +374,30 @@ public final class ProduceHandler {
         countDown();
       }
 
+      /** The successor may have the appended batch, and would not recognize a forwarded copy. */
+      private void awaitOutcome(long deadlineMs) {
+        RecordBatch batch = requireNonNull(validBatch);
+        AppendOutcome outcome =
+            requireNonNull(target).getAppendOutcome(batch.baseOffset(), batch.leaderEpoch());
+        if (outcome == AppendOutcome.COMMITTED) {
+          complete(ErrorCode.NONE, batch.recordCount(), batch.sizeBytes());
+        } else if (outcome == AppendOutcome.TRUNCATED) {
+          fail(new ApiException(ErrorCode.NOT_LEADER_OR_FOLLOWER));
+        } else if (outcome == AppendOutcome.PENDING && clock.getNowMs() < deadlineMs) {
+          clock.schedule(() -> executor.execute(() -> awaitOutcome(deadlineMs)), OUTCOME_POLL_MS);
+        } else {
+          fail(new ApiException(ErrorCode.LEADER_NOT_AVAILABLE));
+        }
+      }
+
       private void fail(ApiException refusal) {
+        if (refusal.error() == ErrorCode.NOT_LEADER_OR_FOLLOWER) {
+          producer.notLeaderListener().run();
+        }
         ErrorCode error =
             refusal.error() == ErrorCode.KAFKA_STORAGE_ERROR
                     && producer.version() < FIRST_STORAGE_ERROR_VERSION
+                    && !producer.isKafkajs()
                 ? ErrorCode.NOT_LEADER_OR_FOLLOWER
                 : refusal.error();
         List<ProduceResponse.RecordError> recordErrors =

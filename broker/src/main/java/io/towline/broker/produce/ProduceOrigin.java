@@ -14,6 +14,10 @@ import java.util.function.Consumer;
  * @param bulkExecutor runs a long task before any later request of the connection, and passes it
  *     the thread that replaces {@code executor}
  * @param responder called once
+ * @param isKafkajs whether the batches may be from kafkajs, directly or through a {@link
+ *     ProduceForwarder}. For a batch without a sequence, NOT_LEADER_OR_FOLLOWER then means that it
+ *     is not stored
+ * @param notLeaderListener runs as soon as a batch's partition turns out to have another leader
  */
 public record ProduceOrigin(
     Caller caller,
@@ -23,4 +27,29 @@ public record ProduceOrigin(
     Runnable backpressure,
     RequestMemory memory,
     Consumer<Consumer<Executor>> bulkExecutor,
-    Consumer<ProduceResponse> responder) {}
+    Consumer<ProduceResponse> responder,
+    boolean isKafkajs,
+    Runnable notLeaderListener) {
+  /** Creates the origin of a request whose client handles its own retries. */
+  public ProduceOrigin(
+      Caller caller,
+      short version,
+      String listenerName,
+      Executor executor,
+      Runnable backpressure,
+      RequestMemory memory,
+      Consumer<Consumer<Executor>> bulkExecutor,
+      Consumer<ProduceResponse> responder) {
+    this(
+        caller,
+        version,
+        listenerName,
+        executor,
+        backpressure,
+        memory,
+        bulkExecutor,
+        responder,
+        false,
+        () -> {});
+  }
+}
