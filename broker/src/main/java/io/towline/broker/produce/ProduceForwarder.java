@@ -39,7 +39,7 @@ public final class ProduceForwarder {
   /** Covers the pauses for which stock moves no leader: broker.session.timeout.ms is 9 s. */
   static final int TIMEOUT_MS = 10_000;
 
-  private static final int RETRY_BACKOFF_MS = 20;
+  static final int RETRY_BACKOFF_MS = 20;
 
   /** The heap of one {@link Forwarding} and its request. */
   private static final long FORWARDING_BYTES = 1_024;
@@ -102,7 +102,7 @@ public final class ProduceForwarder {
                   request.getVersion(),
                   results,
                   slot,
-                  () -> scheduler.getNowMs() < deadlineMs && isClientConnected.getAsBoolean());
+                  deadlineMs, isClientConnected);
           completions.add(forwarding.completion);
           Futures.handleResult(predecessor, (_, _) -> scheduler.execute(forwarding::sendBatch));
         }
@@ -135,6 +135,7 @@ public final class ProduceForwarder {
     private final VersionRange versions;
     private final List<ProduceResponse.Partition> results;
     private final int slot;
+    private final long retryDeadlineMs;
     private final BooleanSupplier isAwaited;
 
     Forwarding(
@@ -142,11 +143,12 @@ public final class ProduceForwarder {
         short version,
         List<ProduceResponse.Partition> results,
         int slot,
-        BooleanSupplier isAwaited) {
+long retryDeadlineMs, BooleanSupplier isAwaited) {
       this.batch = batch;
       versions = new VersionRange(version, version);
       this.results = results;
       this.slot = slot;
+      this.retryDeadlineMs = retryDeadlineMs;
       this.isAwaited = isAwaited;
     }
 
@@ -163,7 +165,7 @@ public final class ProduceForwarder {
       Broker leader = partition.hasLeader() ? image.getBroker(partition.leader()) : null;
       RequestSender sender = leader == null ? null : getSender(leader);
       if (sender == null) {
-        scheduler.schedule(this::sendBatch, RETRY_BACKOFF_MS);
+        finishAttempt(/* isRetriable= */ true);
         return;
       }
       boolean isStockLeader = broker.isStockBroker(requireNonNull(leader).id());
@@ -184,7 +186,11 @@ public final class ProduceForwarder {
         case TOPIC_AUTHORIZATION_FAILED, TRANSACTIONAL_ID_AUTHORIZATION_FAILED -> {}
         default -> results.set(slot, requireNonNull(result));
       }
-      if (isRetried) {
+      finishAttempt(isRetried);
+    }
+
+    private void finishAttempt(boolean isRetriable) {
+      if (isRetriable && scheduler.getNowMs() < retryDeadlineMs) {
         scheduler.schedule(this::sendBatch, RETRY_BACKOFF_MS);
       } else {
         completion.complete(null);

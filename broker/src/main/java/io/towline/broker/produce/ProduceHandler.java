@@ -260,8 +260,7 @@ public final class ProduceHandler {
                     replica,
                     batch,
                     requireNonNull(request.transactionalId()),
-                    producer.version(),
-                    executor,
+producer.version(), producer.isKafkajs(), executor,
                     guard -> append(replica, batch, guard),
                     this::refuse));
           } else {

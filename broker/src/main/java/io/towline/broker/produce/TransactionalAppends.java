@@ -43,7 +43,8 @@ final class TransactionalAppends {
       RecordBatch batch,
       String transactionalId,
       short version,
-      Executor executor,
+ boolean isKafkajs,
+     Executor executor,
       Consumer<@Nullable VerificationGuard> appender,
       Consumer<ApiException> failureHandler) {}
 
@@ -85,8 +86,12 @@ final class TransactionalAppends {
         return;
       }
     }
-    attemptAppend(submission, scheduler.getNowMs() + MAX_RETRY_MS);
+    attemptAppend(submission, computeDeadlineMs(submission));
   }
+
+  private long computeDeadlineMs(Submission submission) {
+ return scheduler.getNowMs() + (submission.isKafkajs ? ProduceForwarder.TIMEOUT_MS : MAX_RETRY_MS);
+}
 
   private void attemptAppend(Submission submission, long deadlineMs) {
     RecordBatch batch = submission.batch;
@@ -138,13 +143,16 @@ final class TransactionalAppends {
       }
       submission.appender.accept(guard);
     } catch (ApiException e) {
-      if (e.error() == ErrorCode.CONCURRENT_TRANSACTIONS && scheduler.getNowMs() < deadlineMs) {
+      failure = convertForClient(e, submission.version);
+      // kafkajs can lose records in a retry, so its batch also waits for a coordinator's move.
+      boolean isRetried = e.error() == ErrorCode.CONCURRENT_TRANSACTIONS
+          || (submission.isKafkajs && verificationError != ErrorCode.NONE && failure.error().isRetriable());
+      if (isRetried && scheduler.getNowMs() < deadlineMs) {
         scheduler.schedule(
             () -> submission.executor.execute(() -> attemptAppend(submission, deadlineMs)),
-            RETRY_BACKOFF_MS);
+            submission.isKafkajs ? ProduceForwarder.RETRY_BACKOFF_MS : RETRY_BACKOFF_MS);
         return;
       }
-      failure = convertForClient(e, submission.version);
     }
     complete(submission, failure);
   }
@@ -167,7 +175,7 @@ final class TransactionalAppends {
       if (next == null) {
         queues.remove(key);
       } else {
-        next.executor.execute(() -> attemptAppend(next, scheduler.getNowMs() + MAX_RETRY_MS));
+        next.executor.execute(() -> attemptAppend(next, computeDeadlineMs(next)));
       }
     }
   }

@@ -74,6 +74,7 @@ final class ScriptedBroker {
   boolean isDiskStalled;
   boolean isIsolated;
   boolean isMetadataDelayed;
+  boolean isClientKafkajs;
   int followerFetchCount;
 
   /** Changes each partition of the fetch responses that this broker receives. */
@@ -243,7 +244,7 @@ final class ScriptedBroker {
                 task -> task.accept(scheduler),
                 response ->
                     result.complete(
-                        response.responses().getFirst().partitionResponses().getFirst())));
+                        response.responses().getFirst().partitionResponses().getFirst()), isClientKafkajs, () -> {}));
     return result;
   }
 

@@ -36,7 +36,16 @@ class UnknownProducerTest {
   }
 
   @Test
-  void acceptsAnySequenceOnANewTopic() {
+  void keepsTheOrderOfBatchesOnANewTopic() {
+    assertThat(produce(1, 41)).isEqualTo(ErrorCode.NOT_ENOUGH_REPLICAS);
+    assertThat(produce(1, 40)).isEqualTo(ErrorCode.NOT_ENOUGH_REPLICAS);
+    assertThat(produce(1, 40)).isEqualTo(ErrorCode.NONE);
+    assertThat(produce(1, 41)).isEqualTo(ErrorCode.NONE);
+  }
+
+  @Test
+  void acceptsAnySequenceOfKafkajsOnANewTopic() {
+    cluster.getBroker(1).isClientKafkajs = true;
     assertThat(produce(1, 40)).isEqualTo(ErrorCode.NONE);
   }
 
