@@ -1,10 +1,18 @@
-# T-33: kafkajs loses records when a leader moves (open)
+# T-33: kafkajs loses records when a leader moves (fixed; open for a broken connection)
 
 - **Found by** an independent test of clients. After a broker's pause of 2 s, 13 to 24 acknowledged records were missing. Stock moves no leader for
   such a pause, and lost none.
 - **Cause.** After any retriable error, kafkajs reuses the sequences of the whole request, assigns keyless records anew, and skips the brokers that
   have answered.
-- **No fix yet.** A checksum of each cached batch would detect the reused sequences, but not the records that are never sent again. Only
-  avoiding the error covers those: a former leader would have to forward such requests, or leaders would have to move as rarely as on stock.
-  Neither was tried.
-- **Test.** `KnownBugsTest`, case `kafkajs-short-pause`.
+- **Fix.** kafkajs gets no error: `ProduceForwarder` sends the refused batches to their leaders, in one hop and in the connection's order. A batch without
+  a sequence that was already appended is acknowledged if the successor commits it, and forwarded only once it is truncated. After an outage of over 10 s nothing is
+  forwarded, because the client may have retried elsewhere. A transactional batch also waits for its coordinator's move.
+- **Rejected.** A checksum of each cached batch detects reused sequences, but not the records that are never sent again. After a non-retriable error,
+  kafkajs keeps its metadata and reuses the sequences, so it stays stuck. Holding a request until the leadership returns does not help the clients
+  that have learned the interim leader.
+- **Cost.** Until its metadata refresh (5 minutes), such a client's batches take a second hop, one request at a time. It leaves a cut-off leader after 10 s, not 3 s.
+  Behind a 0.2.0 leader that is deposed too, a batch without a sequence can be stored twice, as by the client's own retry.
+- **Open.** If a broker dies during a `send`, its records never reach a live broker, and the retry sends no request for those whose new leader has answered.
+  No broker can detect that. With a killed and restarted broker, stock 4.4.0 lost 1 to 4 records in each of six modes (idempotent, `acks=all` and `acks=1`; keyed
+  or not), and Towline 1 to 5. Keyless transactional sends also lose records on both after CONCURRENT_TRANSACTIONS.
+- **Tests.** `ProduceForwardingTest`, `DeposedAppendTest`, `OutageMonitorTest`, `TransactionalAppendTest`. The open part: `KnownBugsTest`, case `kafkajs-killed-broker`.

@@ -98,11 +98,7 @@ public final class ProduceForwarder {
           }
           var forwarding =
               new Forwarding(
-                  batch,
-                  request.getVersion(),
-                  results,
-                  slot,
-                  deadlineMs, isClientConnected);
+                  batch, request.getVersion(), results, slot, deadlineMs, isClientConnected);
           completions.add(forwarding.completion);
           Futures.handleResult(predecessor, (_, _) -> scheduler.execute(forwarding::sendBatch));
         }
@@ -143,7 +139,8 @@ public final class ProduceForwarder {
         short version,
         List<ProduceResponse.Partition> results,
         int slot,
-long retryDeadlineMs, BooleanSupplier isAwaited) {
+        long retryDeadlineMs,
+        BooleanSupplier isAwaited) {
       this.batch = batch;
       versions = new VersionRange(version, version);
       this.results = results;

@@ -260,7 +260,9 @@ public final class ProduceHandler {
                     replica,
                     batch,
                     requireNonNull(request.transactionalId()),
-producer.version(), producer.isKafkajs(), executor,
+                    producer.version(),
+                    producer.isKafkajs(),
+                    executor,
                     guard -> append(replica, batch, guard),
                     this::refuse));
           } else {

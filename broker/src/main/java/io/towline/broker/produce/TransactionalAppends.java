@@ -43,8 +43,8 @@ final class TransactionalAppends {
       RecordBatch batch,
       String transactionalId,
       short version,
- boolean isKafkajs,
-     Executor executor,
+      boolean isKafkajs,
+      Executor executor,
       Consumer<@Nullable VerificationGuard> appender,
       Consumer<ApiException> failureHandler) {}
 
@@ -90,8 +90,9 @@ final class TransactionalAppends {
   }
 
   private long computeDeadlineMs(Submission submission) {
- return scheduler.getNowMs() + (submission.isKafkajs ? ProduceForwarder.TIMEOUT_MS : MAX_RETRY_MS);
-}
+    return scheduler.getNowMs()
+        + (submission.isKafkajs ? ProduceForwarder.TIMEOUT_MS : MAX_RETRY_MS);
+  }
 
   private void attemptAppend(Submission submission, long deadlineMs) {
     RecordBatch batch = submission.batch;
@@ -145,8 +146,11 @@ final class TransactionalAppends {
     } catch (ApiException e) {
       failure = convertForClient(e, submission.version);
       // kafkajs can lose records in a retry, so its batch also waits for a coordinator's move.
-      boolean isRetried = e.error() == ErrorCode.CONCURRENT_TRANSACTIONS
-          || (submission.isKafkajs && verificationError != ErrorCode.NONE && failure.error().isRetriable());
+      boolean isRetried =
+          e.error() == ErrorCode.CONCURRENT_TRANSACTIONS
+              || (submission.isKafkajs
+                  && verificationError != ErrorCode.NONE
+                  && failure.error().isRetriable());
       if (isRetried && scheduler.getNowMs() < deadlineMs) {
         scheduler.schedule(
             () -> submission.executor.execute(() -> attemptAppend(submission, deadlineMs)),

@@ -244,7 +244,9 @@ final class ScriptedBroker {
                 task -> task.accept(scheduler),
                 response ->
                     result.complete(
-                        response.responses().getFirst().partitionResponses().getFirst()), isClientKafkajs, () -> {}));
+                        response.responses().getFirst().partitionResponses().getFirst()),
+                isClientKafkajs,
+                () -> {}));
     return result;
   }
 

@@ -57,6 +57,16 @@ class TransactionalAppendTest {
   }
 
   @Test
+  void repeatsTheVerificationForKafkajsWhileTheCoordinatorMoves() {
+    leader.isClientKafkajs = true;
+    transactions.setVerificationResult(ErrorCode.NOT_COORDINATOR);
+    var result = leader.produce(0, -1, createBatch(1, 0, 0, "a"), 7);
+    cluster.runFor(1_000);
+    transactions.setVerificationResult(ErrorCode.NONE);
+    assertThat(cluster.awaitError(result)).isEqualTo(ErrorCode.NONE);
+  }
+
+  @Test
   void endsAPollOnceTheMarkerIsCommitted() {
     transactions.writeRecord(1, 0, 0, "a");
     var poll =

@@ -15,7 +15,6 @@ import io.towline.protocol.record.RecordBatchBuilder;
 import io.towline.testkit.AdminOperations;
 import io.towline.testkit.Cluster;
 import io.towline.testkit.Node;
-import io.towline.testkit.Waits;
 import io.towline.testkit.WireConnection;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -92,7 +91,8 @@ class ProduceForwardingTest {
       ProduceRequest ofJavaClient = createRequest(topic.name(), -1, "refused");
       cluster.waitUntil(
           "the follower's refusal",
-          () -> getError(connection.send(ofJavaClient, VERSION)) == ErrorCode.NOT_LEADER_OR_FOLLOWER);
+          () ->
+              getError(connection.send(ofJavaClient, VERSION)) == ErrorCode.NOT_LEADER_OR_FOLLOWER);
 
       var api = Api.forRequest(ofJavaClient);
       for (String value : values) {
@@ -119,7 +119,7 @@ class ProduceForwardingTest {
     partition.replicas().forEach(replica -> replicaIds.add(replica.id()));
     Collections.rotate(replicaIds, -1);
     AdminOperations.reassignPartition(cluster.getAdmin(), topic.name(), index, replicaIds);
-    Waits.retryUntilSuccess(
+    cluster.waitUntil(
         "the election of broker " + replicaIds.getFirst(),
         () -> {
           cluster
@@ -127,8 +127,8 @@ class ProduceForwardingTest {
               .electLeaders(ElectionType.PREFERRED, Set.of(new TopicPartition(topic.name(), index)))
               .partitions()
               .get();
-          return assertThat(topic.describePartitions(topic.name()).get(index).leader().id())
-              .isEqualTo(replicaIds.getFirst());
+          return topic.describePartitions(topic.name()).get(index).leader().id()
+              == replicaIds.getFirst();
         });
   }
 
@@ -138,15 +138,21 @@ class ProduceForwardingTest {
   }
 
   private static List<String> readAcknowledged(Path outputFile) throws IOException {
-    return Files.readAllLines(outputFile).stream().filter(line -> line.startsWith("value-")).toList();
+    return Files.readAllLines(outputFile).stream()
+        .filter(line -> line.startsWith("value-"))
+        .toList();
   }
 
   private static ProduceRequest createRequest(String topic, int leaderEpoch, String value) {
     var builder = new RecordBatchBuilder().setProducer(-1, (short) 0, 0);
     builder.append(System.currentTimeMillis(), null, ByteBuffer.wrap(value.getBytes(UTF_8)));
-    var partition = new ProduceRequest.Partition(0, new Records.Memory(builder.build(0, leaderEpoch)));
+    var partition =
+        new ProduceRequest.Partition(0, new Records.Memory(builder.build(0, leaderEpoch)));
     return new ProduceRequest(
-        null, (short) -1, 30_000, List.of(new ProduceRequest.Topic(topic, Uuid.ZERO, List.of(partition))));
+        null,
+        (short) -1,
+        30_000,
+        List.of(new ProduceRequest.Topic(topic, Uuid.ZERO, List.of(partition))));
   }
 
   private static ErrorCode getError(ProduceResponse response) {

@@ -1,4 +1,4 @@
-"""Idempotent kafkajs producers write while one broker pauses for 2 s."""
+"""Idempotent kafkajs producers write while one broker is killed and restarted."""
 import collections
 import os
 import pathlib
@@ -21,9 +21,11 @@ with Cluster(3) as cluster:
                                   stderr=open(cluster.directory / f"{index}.err", "w")) for index in range(6)]
     time.sleep(5)
     if os.environ.get("CONTROL") != "1":
+        # The pause leaves a request of each producer unanswered.
         cluster.signal_nodes(signal.SIGSTOP, 2)
-        time.sleep(2)
-        cluster.signal_nodes(signal.SIGCONT, 2)
+        time.sleep(0.3)
+        cluster.stop_nodes(2, signal_number=signal.SIGKILL)
+        cluster.start_nodes(2)
     assert not any([producer.wait(40) for producer in producers]), "A producer exited with an error"
     acknowledged = {value for path in cluster.directory.glob("*.out") for value in path.read_text().split()}
     errors = collections.Counter(line for path in cluster.directory.glob("*.err") for line in path.read_text().splitlines())
