@@ -69,8 +69,8 @@ public final class KafkajsRequest {
   }
 
   /**
-   * Java clients and kafka-python send the leader epoch -1. Other clients than kafkajs send the
-   * producer epoch -1 unless they are idempotent.
+   * Java clients send the leader epoch -1. Other clients than kafkajs send the producer epoch -1
+   * unless they are idempotent.
    */
   private static boolean hasKafkajsHeader(@Nullable Records records) {
     if (records == null || records.sizeBytes() < RecordBatch.HEADER_BYTES) {

@@ -137,7 +137,8 @@ class ConvertedLogTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void recognizesRetriesThatStocksSnapshotLacks(boolean restarts) throws IOException {
-    // Sequence 0 is never written.
+    // Sequence 0 is never written, so the first attempt of sequence 1 is deferred.
+    assertThat(produceSequence(1)).isEqualTo(ErrorCode.NOT_ENOUGH_REPLICAS);
     for (int sequence = 1; sequence <= 3; sequence++) {
       assertThat(produceSequence(sequence)).isEqualTo(ErrorCode.NONE);
     }
