@@ -17,7 +17,6 @@ import io.towline.protocol.message.data.ProduceResponse;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Connects Produce requests to their handler, with the flow control of their connections. */
 final class ProduceEndpoint {
@@ -84,7 +83,7 @@ final class ProduceEndpoint {
   private void handleWithForwarding(
       Exchange<ProduceRequest, ProduceResponse> exchange, KafkajsRequest request) {
     Connection connection = exchange.connection();
-    var completion = new CompletableFuture<@Nullable Void>();
+    var completion = new CompletableFuture<Boolean>();
     CompletableFuture<?> predecessor =
         Objects.requireNonNullElseGet(
             connection.attributes().attr(LAST_RESPONSE).getAndSet(completion),
@@ -96,7 +95,7 @@ final class ProduceEndpoint {
                     request, response, predecessor, connection::isOpen, exchange.memory()),
                 (_, _) -> {
                   exchange.sendResponse(response);
-                  completion.complete(null);
+                  completion.complete(true);
                 });
     Runnable notLeaderListener =
         () -> {
