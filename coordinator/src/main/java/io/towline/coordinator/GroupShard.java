@@ -1,5 +1,6 @@
 package io.towline.coordinator;
 
+import io.towline.coordinator.consumer.HeartbeatOrder;
 import io.towline.coordinator.classic.ClassicGroup;
 import io.towline.coordinator.consumer.ClassicAdapter;
 import io.towline.coordinator.consumer.ClassicConversion;
@@ -59,10 +60,12 @@ public final class GroupShard implements Shard {
   private final Map<String, Group> groups = new TreeMap<>();
   private final CommittedOffsets offsets;
   private final OffsetTopics offsetTopics;
+  private final HeartbeatOrder heartbeatOrder;
   private final Timers.Timer expiryTimer;
 
   GroupShard(ShardContext context, MetadataCatchUp.OffsetQuery offsetQuery, LatestRecords records) {
     this.context = context;
+    heartbeatOrder = new HeartbeatOrder(context.getHost().getRequestOrder().getLoadStartMs());
     offsets = new CommittedOffsets(context);
     offsetTopics = new OffsetTopics(context, offsets, offsetQuery);
     records.forEach(
@@ -184,25 +187,21 @@ public final class GroupShard implements Shard {
     return ConsumerHeartbeats.handle(consumer, request, client);
   }
 
-  /**
-   * Orders a revoking member's heartbeats, because a delayed one could release a partition that it
-   * got later.
-   */
+  /** Checks whether {@code request} could undo a later heartbeat of its member. */
   public RequestOrder.Verdict checkHeartbeatOrder(
       ConsumerGroupHeartbeatRequest request, RequestOrder.Origin origin) {
-    boolean isRevoking =
-        groups.get(request.groupId()) instanceof ConsumerGroup consumer
-            && consumer.isRevoking(request.memberId());
-    return (isRevoking && request.memberEpoch() > 0)
-        ? context.getHost().getRequestOrder().admitRequest(origin)
+    return groups.get(request.groupId()) instanceof ConsumerGroup consumer
+        ? heartbeatOrder.checkHeartbeat(consumer, request, origin)
         : RequestOrder.Verdict.ADMIT;
   }
 
-  /** Handles a heartbeat, and records {@code origin} if it starts a revocation. */
+  /** Handles a heartbeat, and records {@code origin} for {@link #checkHeartbeatOrder}. */
   public ConsumerGroupHeartbeatResponse handleHeartbeatInOrder(
       ConsumerGroupHeartbeatRequest request, Client client, RequestOrder.Origin origin) {
     ConsumerGroupHeartbeatResponse response = handleHeartbeat(request, client);
-    checkHeartbeatOrder(request, origin);
+    if (groups.get(request.groupId()) instanceof ConsumerGroup consumer && response.memberId() != null) {
+      heartbeatOrder.recordHeartbeat(consumer, response.memberId(), origin);
+    }
     return response;
   }
 

@@ -22,6 +22,7 @@ class CommitOrderTest {
     final SenderConnection connection;
     int correlationId;
     boolean isOpen = true;
+    boolean mayPrecedeAccept;
 
     Committer(int firstCorrelationId) {
       harness.advance(1);
@@ -40,7 +41,7 @@ class CommitOrderTest {
       var request = new OffsetCommitRequest(GROUP, -1, "", null, -1, List.of(topic));
       var origin =
           new RequestOrder.Origin(
-              "", connection, ApiKey.OFFSET_COMMIT, ++correlationId, false, false);
+              "", connection, ApiKey.OFFSET_COMMIT, ++correlationId, false, mayPrecedeAccept);
       CompletableFuture<List<ErrorCode>> response =
           harness.coordinator.runInOrder(
               GROUP,
@@ -83,6 +84,27 @@ class CommitOrderTest {
 
     assertThat(older.commitOffset(0, 3)).isNotDone();
     older.isOpen = staysOpen;
+    harness.advance(1000);
+
+    assertThat(harness.fetchOffset()).isCompletedWithValue(expectedOffset);
+  }
+
+  /** The abandoned connection's setup was delayed with its commit, so it is accepted last. */
+  @ParameterizedTest
+  @CsvSource({"false, false, 3", "false, true, 3", "true, false, 9"})
+  void holdsAFirstCommitWithoutApiVersionsAfterARewind(boolean staysOpen, boolean hasMoved, long expectedOffset) {
+    var current = new Committer(SenderConnection.NO_CORRELATION_ID);
+    assertThat(current.commitOffset(0, 9)).isCompleted();
+    assertThat(current.commitOffset(0, 3)).isCompleted();
+    if (hasMoved) {
+      harness.coordinator.handleResignation(0);
+      harness.failOver();
+    }
+    var delayed = new Committer(SenderConnection.NO_CORRELATION_ID);
+    delayed.mayPrecedeAccept = true;
+
+    var _ = delayed.commitOffset(0, 9);
+    delayed.isOpen = staysOpen;
     harness.advance(1000);
 
     assertThat(harness.fetchOffset()).isCompletedWithValue(expectedOffset);

@@ -29,9 +29,8 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** Open bugs. The final assertion of each test is the correct behavior, and is expected to fail. */
-class KnownCoordinatorBugsTest implements ClusterAccess {
+class KnownCoordinatorBugsTest {
   private final CoordinatorHarness harness = new CoordinatorHarness();
-  private long nextProducerId = 100;
 
   // journal/delayed-requests.md
   @Test
@@ -53,56 +52,6 @@ class KnownCoordinatorBugsTest implements ClusterAccess {
         .hasMessageContaining("but was: 3L");
   }
 
-  // journal/delayed-requests.md
-  @Test
-  void keepsARewindAfterADelayedFirstCommitWithoutApiVersions() {
-    RequestOrder.Origin current = openConnection(() -> true);
-    assertThat(commitOffset(current, 9)).isCompletedWithValue(List.of(ErrorCode.NONE));
-    var rewind = commitOffset(current, 3);
-    harness.advance(5_000);
-    assertThat(rewind).isCompletedWithValue(List.of(ErrorCode.NONE));
-    assertThat(harness.fetchOffset()).isCompletedWithValue(3L);
-
-    // The abandoned connection's setup was delayed too, so it is accepted last.
-    var isOpen = new AtomicBoolean(true);
-    var delayed = commitOffset(openConnection(isOpen::get), 9);
-    isOpen.set(false);
-    harness.advance(5_000);
-    assertThat(delayed).isDone();
-    long offset = harness.fetchOffset().resultNow();
-
-    assertThatThrownBy(() -> assertThat(offset).isEqualTo(3))
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("but was: 9L");
-  }
-
-  // journal/bug-T-27-epoch-retry-fenced.md
-  @Test
-  void repeatsTheReplacementOfAnExhaustedProducerIdAfterAFailover() {
-    var coordinator =
-        new TransactionCoordinator(
-            new Config("test", Map.of("node.id", "1")), harness, this, new MemoryPool(1 << 20));
-    harness.coordinator.handleResignation(0);
-    harness.createTopic(TransactionCoordinator.TOPIC, new Uuid(7, 7), 1);
-    harness.apply(new FeatureLevelRecord("transaction.version", (short) 2));
-    coordinator.handleElection(0, harness);
-    harness.advance(0);
-    for (int epoch = 0; epoch < Short.MAX_VALUE - 1; epoch++) {
-      assertThat(initProducer(coordinator, null)).isCompleted();
-    }
-    ProducerIdentity last = initProducer(coordinator, null).resultNow();
-    assertThat(initProducer(coordinator, last))
-        .isCompletedWithValue(new ProducerIdentity(101, (short) 0));
-
-    coordinator.handleElection(0, harness);
-    harness.advance(0);
-    ErrorCode error = CoordinatorHarness.getError(initProducer(coordinator, last));
-
-    assertThatThrownBy(() -> assertThat(error).isEqualTo(ErrorCode.NONE))
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("PRODUCER_FENCED");
-  }
-
   // journal/bug-T-30-load-below-minimum.md
   @Test
   void servesAGroupWithACommitInFlightBelowTheMinimumIsr() {
@@ -120,25 +69,6 @@ class KnownCoordinatorBugsTest implements ClusterAccess {
     assertThatThrownBy(() -> assertThat(error).isEqualTo(ErrorCode.NONE))
         .isInstanceOf(AssertionError.class)
         .hasMessageContaining("COORDINATOR_NOT_AVAILABLE");
-  }
-
-  @Override
-  public void allocateProducerId(LongConsumer callback) {
-    callback.accept(nextProducerId++);
-  }
-
-  @Override
-  public void queryMetadataOffset(LongConsumer callback) {
-    callback.accept(harness.getMetadata().endOffset());
-  }
-
-  @Override
-  public void sendMarker(
-      int brokerId,
-      WriteTxnMarkersRequest.Marker marker,
-      BooleanSupplier isCancelled,
-      Consumer<List<WriteTxnMarkersResponse.Topic>> callback) {
-    throw new UnsupportedOperationException();
   }
 
   /** Accepts a connection of a client that sends no ApiVersions and retries no refusal. */
@@ -171,17 +101,6 @@ class KnownCoordinatorBugsTest implements ClusterAccess {
             (shard, _) -> shard.checkCommitOrder(request, origin),
             shard ->
                 CompletableFuture.completedFuture(shard.commitInOrder(request, (short) 5, origin)));
-    harness.advance(0);
-    return response;
-  }
-
-  private CompletableFuture<ProducerIdentity> initProducer(
-      TransactionCoordinator coordinator, @Nullable ProducerIdentity sender) {
-    CompletableFuture<ProducerIdentity> response =
-        coordinator.runDeferred(
-            "payments",
-            Coordinator.Access.WRITE,
-            shard -> shard.initProducer("payments", 60_000, sender));
     harness.advance(0);
     return response;
   }

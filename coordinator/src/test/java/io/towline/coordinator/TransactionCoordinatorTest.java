@@ -193,9 +193,7 @@ class TransactionCoordinatorTest implements ClusterAccess {
   @ParameterizedTest
   @ValueSource(strings = {"commit", "timeout", "init"})
   void replacesAProducerIdWhoseEpochsAreExhausted(String trigger) {
-    for (int epoch = 0; epoch < Short.MAX_VALUE - 1; epoch++) {
-      assertThat(initProducer(null)).isCompleted();
-    }
+    exhaustEpochs();
     ProducerIdentity last = beginTransaction();
     boolean isCommit = trigger.equals("commit");
     switch (trigger) {
@@ -223,6 +221,40 @@ class TransactionCoordinatorTest implements ClusterAccess {
     assertThat(initProducer(null)).isCompleted();
     failOver();
     assertThat(getError(initProducer(second))).isEqualTo(ErrorCode.PRODUCER_FENCED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, NONE", "false, PRODUCER_FENCED"})
+  void repeatsTheReplacementOfAProducerIdAfterAFailover(boolean isSameProducer, ErrorCode expectedError) {
+    exhaustEpochs();
+    ProducerIdentity last = initProducer(null).resultNow();
+    assertThat(initProducer(isSameProducer ? last : null)).isCompletedWithValue(createIdentity(101, 0));
+
+    failOver();
+
+    assertThat(getError(initProducer(last))).isEqualTo(expectedError);
+  }
+
+  @Test
+  void continuesAfterAFailoverOnceAnAbortHasReplacedTheProducerId() {
+    exhaustEpochs();
+    ProducerIdentity last = beginTransaction();
+    harness.advance(TIMEOUT_MS + 1_000);
+    answerMarker(ErrorCode.NONE);
+
+    failOver();
+
+    assertThat(initProducer(last)).isCompletedWithValue(createIdentity(101, 0));
+  }
+
+  @Test
+  void repeatsTheReplacementOfAnExpiredProducerIdAfterAFailover() {
+    ProducerIdentity expired = createIdentity(7, 3);
+    ProducerIdentity replacement = initProducer(expired).resultNow();
+
+    failOver();
+
+    assertThat(initProducer(expired)).isCompletedWithValue(replacement);
   }
 
   @ParameterizedTest
@@ -277,6 +309,13 @@ class TransactionCoordinatorTest implements ClusterAccess {
 
   private static ProducerIdentity createIdentity(long id, int epoch) {
     return new ProducerIdentity(id, (short) epoch);
+  }
+
+  /** Leaves one epoch of the producer id for the next InitProducerId. */
+  private void exhaustEpochs() {
+    for (int epoch = 0; epoch < Short.MAX_VALUE - 1; epoch++) {
+      assertThat(initProducer(null)).isCompleted();
+    }
   }
 
   private void failOver() {

@@ -176,11 +176,6 @@ public final class ConsumerGroup implements Group {
     return targetEpoch < epoch;
   }
 
-  public boolean isRevoking(String memberId) {
-    ConsumerMember member = members.find(memberId, null);
-    return member != null && member.assignment.isRevoking();
-  }
-
   int getTargetEpoch() {
     return targetEpoch;
   }

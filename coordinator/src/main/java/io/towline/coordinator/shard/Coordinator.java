@@ -1,5 +1,6 @@
 package io.towline.coordinator.shard;
 
+import java.util.function.ToLongFunction;
 import io.towline.config.Config;
 import io.towline.config.Setting;
 import io.towline.config.resource.MemoryPool;
@@ -79,7 +80,7 @@ public class Coordinator<S extends Shard> {
     this.shardFactory = shardFactory;
     this.config = config;
     this.environment = environment;
-    memory = new StateMemory(config, memoryLimit, pool, environment::getNowMs, this::estimateBytes);
+    memory = new StateMemory(config, memoryLimit, pool, environment::getNowMs, () -> sumRuntimes(ShardRuntime::estimateBytes));
   }
 
   /** Returns the partition of {@code key}, as stock brokers and clients compute it. */
@@ -314,9 +315,9 @@ public class Coordinator<S extends Shard> {
     }
   }
 
-  private long estimateBytes() {
+  private long sumRuntimes(ToLongFunction<ShardRuntime<S>> measure) {
     return partitions.values().stream()
-        .mapToLong(partition -> partition.runtime == null ? 0 : partition.runtime.estimateBytes())
+        .mapToLong(partition -> partition.runtime == null ? 0 : measure.applyAsLong(partition.runtime))
         .sum();
   }
 
@@ -324,6 +325,7 @@ public class Coordinator<S extends Shard> {
     if (partitions.get(partitionIndex) != partition) {
       return;
     }
+    partition.order.recordLoadStart(environment.getNowMs());
     partition.log.load(contents -> {
       if (partitions.get(partitionIndex) != partition) {
         return;
@@ -339,6 +341,7 @@ public class Coordinator<S extends Shard> {
                 partition.log,
                 contents,
                 partition.order,
+ () -> sumRuntimes(ShardRuntime::getUncommittedBytes),
                 reason -> reloadPartition(partitionIndex, partition, reason));
       } catch (MalformedInputException e) {
         // Serving without a record could return an older offset, or revive a fenced producer.

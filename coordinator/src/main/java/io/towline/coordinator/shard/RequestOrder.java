@@ -45,7 +45,12 @@ public final class RequestOrder {
       ApiKey api,
       int correlationId,
       boolean isRetried,
-      boolean mayPrecedeAccept) {}
+      boolean mayPrecedeAccept) {
+    /** Returns a time after which the request was sent. */
+    public long getMinSendTimeMs() {
+      return connection.recordRequest(api);
+    }
+  }
 
   /** {@code rewindSendTimeMs} is the bound on the latest commit that lowered the offset. */
   private record LatestCommit(
@@ -63,14 +68,24 @@ public final class RequestOrder {
   private final long electionTimeMs;
 
   private long evictedSendTimeMs = Long.MIN_VALUE;
+  private long loadStartMs;
 
   RequestOrder(int leaderEpoch, long nowMs) {
     electionTimeMs = leaderEpoch == 0 ? Long.MIN_VALUE : nowMs;
   }
 
+  void recordLoadStart(long nowMs) {
+    loadStartMs = nowMs;
+  }
+
+  /** Returns a time after which only the current load has served the partition. */
+  public long getLoadStartMs() {
+    return loadStartMs;
+  }
+
   /** Checks a producer's request, and records it if it is admitted. */
   public Verdict admitRequest(Origin origin) {
-    long minSendTimeMs = origin.connection.recordRequest(origin.api);
+    long minSendTimeMs = origin.getMinSendTimeMs();
     Long latestMs = minSendTimesMs.get(origin.sender);
     if (latestMs != null && minSendTimeMs < latestMs) {
       return Verdict.REFUSE;
@@ -92,12 +107,12 @@ public final class RequestOrder {
 
   /** Returns whether another coordinator may have served a retry of the request. */
   public boolean precedesElection(Origin origin) {
-    return origin.connection.recordRequest(origin.api) < electionTimeMs;
+    return origin.getMinSendTimeMs() < electionTimeMs;
   }
 
   /** Checks an OffsetCommit, given how each of its offsets compares with the stored one. */
   public Verdict checkCommit(Origin origin, Map<OffsetKey, Integer> comparisons) {
-    long minSendTimeMs = origin.connection.recordRequest(origin.api);
+    long minSendTimeMs = origin.getMinSendTimeMs();
     return comparisons.entrySet().stream()
         .filter(entry -> entry.getValue() != 0)
         .map(entry ->
@@ -126,8 +141,13 @@ public final class RequestOrder {
     if (precedesElection(origin)) {
       return (lowersOffset && origin.isRetried) ? Verdict.REFUSE : hold;
     }
+    // A higher offset can undo a rewind, which another coordinator may have served.
+    boolean mayUndoCommit =
+        lowersOffset
+            || electionTimeMs > Long.MIN_VALUE
+            || (latest != null && latest.rewindSendTimeMs > Long.MIN_VALUE);
     // After a refusal, the client's next connection would be as uncertain as this one.
-    return (lowersOffset && origin.mayPrecedeAccept && !connection.isConfirmed())
+    return (mayUndoCommit && origin.mayPrecedeAccept && !connection.isConfirmed())
         ? Verdict.HOLD
         : Verdict.ADMIT;
   }
@@ -141,7 +161,7 @@ public final class RequestOrder {
 
   /** Records the OffsetCommit that has stored the offset of {@code key}. */
   public void recordCommit(Origin origin, OffsetKey key, boolean hasLoweredOffset, long nowMs) {
-    long minSendTimeMs = origin.connection.recordRequest(origin.api);
+    long minSendTimeMs = origin.getMinSendTimeMs();
     int firstCorrelationId = origin.connection.getFirstCorrelationId();
     LatestCommit previous = latestCommits.get(key);
     if (previous != null

@@ -1,5 +1,6 @@
 package io.towline.coordinator.shard;
 
+import java.util.function.LongSupplier;
 import io.towline.config.Config;
 import io.towline.coordinator.record.LatestRecords;
 import io.towline.protocol.ApiException;
@@ -33,7 +34,12 @@ final class ShardRuntime<S extends Shard> implements ShardHost {
   /** Operations that arrive together share a batch up to about this size. */
   private static final int TARGET_BATCH_BYTES = 256 << 10;
 
+  /** The limit for all partitions of a coordinator together. */
   private static final int MAX_UNCOMMITTED_BYTES = 64 << 20;
+
+  /** What a partition may always have uncommitted, so that a stalled one blocks no other. */
+  private static final int RESERVED_UNCOMMITTED_BYTES = 1 << 20;
+
 
   private static final long READ_ONLY_POLL_MS = 500;
 
@@ -56,6 +62,7 @@ final class ShardRuntime<S extends Shard> implements ShardHost {
   private final CoordinatorEnvironment environment;
   private final CoordinatorLog log;
   private final RequestOrder requestOrder;
+  private final LongSupplier totalUncommittedBytes;
   private final Consumer<String> reloadHandler;
   private final ShardContext context;
   private final S shard;
@@ -83,10 +90,12 @@ final class ShardRuntime<S extends Shard> implements ShardHost {
       CoordinatorLog log,
       CoordinatorLog.Contents contents,
       RequestOrder requestOrder,
+      LongSupplier totalUncommittedBytes,
       Consumer<String> reloadHandler) {
     this.environment = environment;
     this.log = log;
     this.requestOrder = requestOrder;
+    this.totalUncommittedBytes = totalUncommittedBytes;
     this.reloadHandler = reloadHandler;
     isReadOnly = !contents.isComplete();
     context = new ShardContext(config, environment, memory, this);
@@ -107,12 +116,12 @@ final class ShardRuntime<S extends Shard> implements ShardHost {
               "The coordinator's partition has had fewer in-sync replicas than min.insync.replicas"));
       return;
     }
-    if (uncommittedBytes > MAX_UNCOMMITTED_BYTES) {
+    if (uncommittedBytes > RESERVED_UNCOMMITTED_BYTES && totalUncommittedBytes.getAsLong() > MAX_UNCOMMITTED_BYTES) {
       response.completeExceptionally(
           new ApiException(
               ErrorCode.COORDINATOR_NOT_AVAILABLE,
               "%d bytes of changes await replication, above the limit of %d"
-                  .formatted(uncommittedBytes, MAX_UNCOMMITTED_BYTES)));
+                  .formatted(totalUncommittedBytes.getAsLong(), MAX_UNCOMMITTED_BYTES)));
       return;
     }
     long requestId = requestCount++;
@@ -218,6 +227,10 @@ final class ShardRuntime<S extends Shard> implements ShardHost {
 
   S getShard() {
     return shard;
+  }
+
+  long getUncommittedBytes() {
+    return uncommittedBytes;
   }
 
   long estimateBytes() {

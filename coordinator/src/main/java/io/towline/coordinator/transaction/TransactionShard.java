@@ -308,7 +308,7 @@ public final class TransactionShard implements Shard {
     id.updateTimestamp = context.getWallClockMs();
     boolean hasTags =
         getFeatureLevel() > 0
-            || id.continuesPreviousEpoch()
+            || id.storesRetryIdentity()
             || id.transactionVersion >= EPOCH_BUMP_VERSION;
     context.write(
         hasTags ? RecordType.TRANSACTION : RecordType.UNTAGGED_TRANSACTION,

@@ -25,6 +25,15 @@ final class TransactionalId {
    */
   private static final long CONTINUED_PRODUCER_ID = -2;
 
+  /**
+   * A stored {@code previousProducerId} up to this value encodes a {@link #retryIdentity} with
+   * another id: it is this value minus {@code id << EPOCH_BIT_COUNT | epoch}.
+   */
+  private static final long REPLACED_IDENTITY_BASE = -3;
+
+  private static final int EPOCH_BIT_COUNT = 15;
+  private static final long MAX_REPLACED_ID = 1L << 47;
+
   private static final int FIXED_BYTES = 512;
   private static final int PARTITION_BYTES = 128;
 
@@ -88,6 +97,16 @@ final class TransactionalId {
     if (previousProducerId == CONTINUED_PRODUCER_ID) {
       previousProducerId = producer.id();
       retryIdentity = new ProducerIdentity(producer.id(), (short) (producer.epoch() - 1));
+    } else if (previousProducerId <= REPLACED_IDENTITY_BASE) {
+      long code = REPLACED_IDENTITY_BASE - previousProducerId;
+      retryIdentity = new ProducerIdentity(code >> EPOCH_BIT_COUNT, (short) (code & Short.MAX_VALUE));
+      previousProducerId = retryIdentity.id();
+    } else if (state == TransactionState.COMPLETE_ABORT
+        && value.clientTransactionVersion() >= EPOCH_BUMP_VERSION
+        && producer.epoch() == 0
+        && previousProducerId >= 0) {
+      // The abort has replaced the id. A successor that caused it has not got its epoch yet.
+      retryIdentity = new ProducerIdentity(previousProducerId, (short) (Short.MAX_VALUE - 1));
     }
     nextProducerId = value.nextProducerId();
     timeoutMs = value.timeoutMs();
@@ -112,13 +131,33 @@ final class TransactionalId {
             : NamedPartition.groupByTopic(partitions, TransactionValue.Topic::new),
         updateTimestamp,
         startTimestamp,
-        continuesPreviousEpoch() ? CONTINUED_PRODUCER_ID : previousProducerId,
+        encodePreviousProducerId(),
         nextProducerId,
         transactionVersion);
   }
 
+  /** Whether the record must name {@link #retryIdentity}, which needs its tagged fields. */
+  boolean storesRetryIdentity() {
+    return encodePreviousProducerId() <= CONTINUED_PRODUCER_ID;
+  }
+
+  private long encodePreviousProducerId() {
+    if (continuesPreviousEpoch()) {
+      return CONTINUED_PRODUCER_ID;
+    }
+    ProducerIdentity replaced = retryIdentity;
+    return state == TransactionState.EMPTY
+            && replaced != null
+            && replaced.id() != producer.id()
+            && replaced.id() >= 0
+            && replaced.id() < MAX_REPLACED_ID
+            && replaced.epoch() >= 0
+        ? REPLACED_IDENTITY_BASE - (replaced.id() << EPOCH_BIT_COUNT | replaced.epoch())
+        : previousProducerId;
+  }
+
   /** Whether the client of the previous epoch has asked for this one, and may not know it yet. */
-  boolean continuesPreviousEpoch() {
+  private boolean continuesPreviousEpoch() {
     return retryIdentity != null
         && previousProducerId == producer.id()
         && retryIdentity.incrementEpoch().equals(producer)

@@ -1,5 +1,6 @@
 package io.towline.systemtests.group;
 
+import java.util.concurrent.Callable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -222,7 +223,7 @@ class DelayedRequestTest {
     sendWithRetries(
         createHeartbeat("owner", ownerEpoch, null), ConsumerGroupHeartbeatResponse::errorCode);
 
-    abandoned.send(createHeartbeat("owner", ownerEpoch, List.of()), HEARTBEAT_VERSION);
+    assertHeartbeatIsRefused(createHeartbeat("owner", ownerEpoch, List.of()));
 
     assertThat(
             sendWithRetries(
@@ -231,6 +232,26 @@ class DelayedRequestTest {
                 .assignment()
                 .topicPartitions())
         .isEmpty();
+  }
+
+  @Test
+  void delayedLeaveDoesNotRemoveAMemberThatHasJoinedAgain() {
+    int ownerEpoch =
+        sendWithRetries(createHeartbeat("owner", 0, List.of()), ConsumerGroupHeartbeatResponse::errorCode).memberEpoch();
+
+    assertHeartbeatIsRefused(createHeartbeat("owner", -1, null));
+
+    sendWithRetries(createHeartbeat("owner", ownerEpoch, null), ConsumerGroupHeartbeatResponse::errorCode);
+  }
+
+  @Test
+  void olderConnectionOfAPoolRaisesAnOffset() throws Exception {
+    commitOffset(3);
+
+    var response = abandoned.send(createPlainCommit(4), VERSION);
+
+    assertThat(response.topics().getFirst().partitions().getFirst().errorCode()).isZero();
+    assertThat(group.readCommittedOffsets()).isEqualTo(Map.of(0, 4L));
   }
 
   @Test
@@ -374,13 +395,19 @@ class DelayedRequestTest {
   }
 
   private void assertCommitIsRefused(long offset) {
+    assertConnectionIsClosed(() -> abandoned.send(createPlainCommit(offset), VERSION).topics().getFirst().partitions().getFirst().errorCode());
+  }
+
+  private void assertHeartbeatIsRefused(ConsumerGroupHeartbeatRequest request) {
+    assertConnectionIsClosed(() -> abandoned.send(request, HEARTBEAT_VERSION).errorCode());
+  }
+
+  private static void assertConnectionIsClosed(Callable<Short> request) {
     // The close runs as a task of the event loop, so a refusal can precede it.
     assertThatThrownBy(
             () -> {
               for (int count = 0; count < 3; count++) {
-                var response = abandoned.send(createPlainCommit(offset), VERSION);
-                assertThat(response.topics().getFirst().partitions().getFirst().errorCode())
-                    .isEqualTo(ErrorCode.NOT_COORDINATOR.code());
+                assertThat(request.call()).isEqualTo(ErrorCode.NOT_COORDINATOR.code());
               }
             })
         .isInstanceOf(IOException.class);

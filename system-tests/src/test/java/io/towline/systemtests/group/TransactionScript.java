@@ -138,7 +138,11 @@ final class TransactionScript {
         int version =
             (random.nextBoolean() && mayBumpEpoch && !isFalseRetry) ? 5 : random.nextInt(5);
         EndTxnResponse response = connection.send(request, version);
-        if (response.errorCode() == ErrorCode.CONCURRENT_TRANSACTIONS.code()) {
+        if (!isStock
+            && version == 5
+            && request.committed()
+            && !current.transactionState().equals("Ongoing")
+            && response.errorCode() == ErrorCode.CONCURRENT_TRANSACTIONS.code()) {
           // Towline's first answer to a commit without an open transaction.
           response = connection.send(request, version);
         }

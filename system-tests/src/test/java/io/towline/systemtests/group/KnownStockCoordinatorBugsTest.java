@@ -1,0 +1,70 @@
+package io.towline.systemtests.group;
+
+import java.util.stream.IntStream;
+import java.util.stream.Collectors;
+import io.towline.testkit.Cluster;
+import io.towline.testkit.ClusterBuilder;
+import io.towline.testkit.Distribution;
+import io.towline.coordinator.transaction.TransactionCoordinator;
+import io.towline.coordinator.GroupCoordinator;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.TransactionState;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Open bugs. The final assertion of each test is the correct behavior, and is expected to fail. */
+class KnownStockCoordinatorBugsTest {
+  private static final int LEADER_ID = 101;
+  private static final int STOCK_BROKER_ID = 102;
+  private static final String NAME = "events";
+
+  @TempDir Path directory;
+
+  // journal/bug-T-35-stock-skips-marker.md
+  @Test
+  void keepsARecordThatCommittedWhileItsPartitionHadNoLeader() throws Exception {
+    try (Cluster cluster =
+        new ClusterBuilder(directory)
+            .addControllers(1, Distribution.TOWLINE)
+            .addBrokers(1, Distribution.TOWLINE)
+            .addBrokers(1, Distribution.STOCK_4_4)
+            .setProperty("min.insync.replicas", "1")
+            .setProperty("transaction.state.log.num.partitions", "1")
+            .start()) {
+      var group = new GroupFixture(cluster, NAME);
+      List<NewTopic> topics =
+          List.of(
+              new NewTopic(TransactionCoordinator.TOPIC, Map.of(0, List.of(STOCK_BROKER_ID))),
+              new NewTopic(GroupCoordinator.TOPIC, Map.of(0, List.of(STOCK_BROKER_ID))),
+              new NewTopic(NAME, IntStream.range(0, GroupFixture.PARTITION_COUNT).boxed().collect(Collectors.toMap(index -> index, _ -> List.of(LEADER_ID)))));
+      cluster.getAdmin().createTopics(topics).all().get();
+      try (var producer = group.createTransactionalProducer("transaction.timeout.ms=600000")) {
+        producer.beginTransaction();
+        producer.send(new ProducerRecord<>(NAME, 0, null, "committed")).get();
+        cluster.getNode(LEADER_ID).terminate();
+        cluster.waitUntil("no leader", () -> group.describePartitions(NAME).getFirst().leader() == null);
+        producer.commitTransaction();
+        cluster.waitUntil(
+            "the skipped marker",
+            () -> cluster.getAdmin().describeTransactions(List.of(NAME)).description(NAME).get().state() == TransactionState.COMPLETE_COMMIT);
+        cluster.getNode(LEADER_ID).start();
+        cluster.waitUntilServing();
+        producer.beginTransaction();
+        producer.send(new ProducerRecord<>(NAME, 0, null, "aborted")).get();
+        producer.abortTransaction();
+      }
+
+      List<String> values = group.readCommittedRecords().stream().map(ConsumerRecord::value).toList();
+
+      assertThatThrownBy(() -> assertThat(values).containsExactly("committed")).isInstanceOf(AssertionError.class);
+    }
+  }
+}
