@@ -6,5 +6,5 @@
 - **Fix:** a transaction request below version 3 on a connection without ApiVersions is refused once, or held if it may be from kafkajs.
 - **Test:** `DelayedRequestTest.delayedCommitIsRefusedAsTheFirstRequestOfItsConnection`.
 - **Cost:** one retry or wait for each such connection.
-- **Of the same kind:** such a connection's first OffsetCommit is held if it lowers an offset. A client that sends later transaction
-  versions without ApiVersions is not covered; none of the tested ones does.
+- **Of the same kind:** such a connection's first OffsetCommit is held if it lowers an offset or may undo a rewind
+  (`CommitOrderTest`). A client that sends later transaction versions without ApiVersions is not covered; none of the tested ones does.

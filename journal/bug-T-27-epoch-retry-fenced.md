@@ -7,6 +7,6 @@
   record.
 - **Test:** `TransactionCoordinatorTest.repeatsAnEpochIncrementAfterAFailoverOnlyForTheProducerThatAskedForIt`.
 - **Cost:** format: that reserved value, in a record of version 1 even at `transaction.version` 0.
-- **Of the same kind:** aborts that raise the epoch store it too. When the epochs of a producer id are exhausted the field holds the old id,
-  so that one retry is still fenced.
-- **Expected to fail:** `KnownCoordinatorBugsTest.repeatsTheReplacementOfAnExhaustedProducerIdAfterAFailover`.
+- **Of the same kind:** aborts that raise the epoch store it too. When the id is replaced, because its epochs are exhausted or it had expired,
+  the record of the state Empty has `-3 - (id << 15 | epoch)` of the replaced identity. After an abort that replaced the id, the old id in
+  that field is enough. `TransactionCoordinatorTest` has the three cases.

@@ -11,4 +11,7 @@
 - **Test:** `OffsetTopicsTest`, `TransactionalOffsetsTest.deletesThePendingOffsetOfADeletedTopic`.
 - **Cost:** one rewrite of the offsets without an id. Format: those 16 trailing bytes, which stock ignores.
 - **Of the same kind:** a commit that races with the deletion is refused. An offset that stock stored without an id, and whose topic was
-  re-created before any Towline coordinator loaded it, cannot be told from a current one.
+  re-created before any Towline coordinator loaded it, cannot be told from a current one: the log and the image are the same as after a
+  commit to the new topic, and the image has no creation time. Likewise, a stock coordinator that takes over between a deletion and its
+  tombstones serves the offset. An all-stock cluster has both windows.
+- **Expected to fail:** `KnownCoordinatorBugsTest.dropsAnOffsetWithoutATopicIdWhoseTopicWasRecreatedBeforeTheLoad`.

@@ -32,7 +32,7 @@ None of the rejected ones was built.
 
 The order is in memory, and survives reloads and consecutive leader epochs. Any other election above epoch 0 has missed what happened elsewhere,
 so it distrusts all existing connections. That is a single fault too: a broker that was cut off gets its leaderships back while the client's kernel
-still retransmits. A partition remembers 1,000 producers; an evicted one costs at most a retry.
+still retransmits. A partition remembers 1,000 producers. A connection that is older than any evicted one's counts as unknown.
 
 A consumer pipelines its commits, and the Java client's heartbeats follow a timer, so a second one of either proves nothing. The connection is
 closed instead, and only if the commit lowers an offset or undoes a known rewind. Other changes are held once, as below, which lets a connection pool work.
@@ -55,11 +55,20 @@ A coordinator has up to 8 connections to a broker, so their age says nothing. It
 retry went to another leader, the first leader has seen no later id, so it also refuses a marker whose connection has been idle since before its
 election. Asking the coordinator about each marker would add a round trip to every transaction.
 
-## Not covered
+## Connections without a handshake
 
 The order is that of acceptance. If a request is the first on its connection, and the handshake's last packet is delayed with it, the abandoned
 connection can be accepted after its successor. kafka-python skips ApiVersions, so its first transaction request on a connection is refused once.
-Such a connection's first commit cannot be refused, since the next connection would look the same. It is held if it lowers an offset, and otherwise applied.
-The simulator's producers use version 2, so no seed exercises these rules.
+Such a connection's first commit cannot be refused, since the next connection would look the same. It is held if it lowers an offset, or if a
+rewind is known or may have gone to another coordinator. That costs 1 s once for each such connection.
 
-Expected to fail: `KnownCoordinatorBugsTest.discardsAHeldCommitWhoseFinIsLate` and `.keepsARewindAfterADelayedFirstCommitWithoutApiVersions`.
+## What cannot be decided
+
+A held request takes effect if its FIN is more than 1 s later still. Take two executions. In the first, a live kafkajs consumer reconnects,
+commits a seek and waits. In the second, the same bytes come from a connection that was abandoned, and the network withholds its FIN and
+any reset. The broker's inputs are equal for as long as the network likes, and the protocol has no message that a client must answer. The first
+execution needs the commit applied within the client's timeout: after a refusal kafkajs drops the seek, and a repetition would arrive on a
+connection that looks the same. The second needs it dropped. A longer hold only moves the bound, and delays every live client by as much.
+
+Expected to fail: `KnownCoordinatorBugsTest.discardsAHeldCommitWhoseFinIsLate`. The simulator's producers use `transaction.version` 2 and a
+connection for each request, so no seed exercises these rules.

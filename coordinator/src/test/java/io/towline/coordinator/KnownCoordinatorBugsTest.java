@@ -1,5 +1,9 @@
 package io.towline.coordinator;
 
+import io.towline.coordinator.record.RecordType;
+import io.towline.coordinator.record.OffsetKey;
+import io.towline.coordinator.record.OffsetValue;
+import io.towline.protocol.metadata.RemoveTopicRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -50,6 +54,25 @@ class KnownCoordinatorBugsTest {
     assertThatThrownBy(() -> assertThat(offset).isEqualTo(9))
         .isInstanceOf(AssertionError.class)
         .hasMessageContaining("but was: 3L");
+  }
+
+  // journal/bug-T-6-inherited-offsets.md
+  @Test
+  void dropsAnOffsetWithoutATopicIdWhoseTopicWasRecreatedBeforeTheLoad() {
+    harness.coordinator.handleResignation(0);
+    harness.writeRecord(
+        RecordType.OFFSET,
+        new OffsetKey(CoordinatorHarness.GROUP, CoordinatorHarness.TOPIC, 0),
+        new OffsetValue(7, -1, "", harness.getWallClockMs(), -1, Uuid.ZERO));
+    harness.apply(new RemoveTopicRecord(CoordinatorHarness.TOPIC_ID));
+    harness.createTopic(CoordinatorHarness.TOPIC, new Uuid(3, 3), 1);
+
+    harness.failOver();
+
+    long offset = harness.fetchOffset().resultNow();
+    assertThatThrownBy(() -> assertThat(offset).isEqualTo(-1))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("but was: 7L");
   }
 
   // journal/bug-T-30-load-below-minimum.md

@@ -37,6 +37,7 @@ class KnownStockCoordinatorBugsTest {
             .addBrokers(1, Distribution.TOWLINE)
             .addBrokers(1, Distribution.STOCK_4_4)
             .setProperty("min.insync.replicas", "1")
+            .setProperty("offsets.topic.num.partitions", "1")
             .setProperty("transaction.state.log.num.partitions", "1")
             .start()) {
       var group = new GroupFixture(cluster, NAME);

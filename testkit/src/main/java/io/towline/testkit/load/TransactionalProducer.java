@@ -1,5 +1,6 @@
 package io.towline.testkit.load;
 
+import java.util.function.BooleanSupplier;
 import io.towline.testkit.Waits;
 import io.towline.testkit.history.Event.Transaction;
 import io.towline.testkit.history.Event.TransactionOutcome;
@@ -46,6 +47,9 @@ final class TransactionalProducer implements Client {
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
   private static final Duration ABANDONED_TIMEOUT = Duration.ofSeconds(2);
 
+  /** The coordinator measures a timeout on the wall clock, in milliseconds. */
+  private static final Duration CLOCK_TOLERANCE = Duration.ofMillis(100);
+
   private final String transactionalId;
   private final AtomicLong transactionCount;
   private final Target target;
@@ -53,6 +57,11 @@ final class TransactionalProducer implements Client {
   private final ConsumerGroupMetadata group;
   private @Nullable KafkaProducer<String, String> producer;
   private int stepCount;
+
+  /** Whether the start before the latest successful one failed, and may still fence that one. */
+  private boolean hasUnansweredStart;
+
+  private boolean hasLastStartFailed;
 
   /** Creates a client that commits the offsets of the group named {@code transactionalId}. */
   TransactionalProducer(
@@ -81,7 +90,7 @@ final class TransactionalProducer implements Client {
     } else if (stepCount % TRANSACTIONS_PER_FENCING == 2) {
       fenceTransaction(current);
     } else {
-      var attempt = new Attempt(current);
+      var attempt = new Attempt(current, TIMEOUT);
       boolean commits =
           attempt.sendRecords() && attempt.sendOffset() && stepCount % TRANSACTIONS_PER_ABORT != 0;
       boolean hasEnded = commits ? attempt.commit() : attempt.abort();
@@ -102,7 +111,7 @@ final class TransactionalProducer implements Client {
   private void abandonTransaction() throws InterruptedException {
     var abandoned = startProducer(transactionalId + "-" + stepCount, ABANDONED_TIMEOUT);
     if (abandoned != null) {
-      var attempt = new Attempt(abandoned);
+      var attempt = new Attempt(abandoned, ABANDONED_TIMEOUT);
       if (attempt.sendRecords()) {
         history.appendAction("transactions left to time out");
       }
@@ -113,8 +122,9 @@ final class TransactionalProducer implements Client {
 
   private void fenceTransaction(KafkaProducer<String, String> predecessor)
       throws InterruptedException {
-    var attempt = new Attempt(predecessor);
+    var attempt = new Attempt(predecessor, TIMEOUT);
     boolean isOpen = attempt.sendRecords();
+    attempt.hasSuccessor = true;
     producer = startProducer(transactionalId, TIMEOUT);
     attempt.isFenced = producer != null;
     if (isOpen && (ThreadLocalRandom.current().nextBoolean() || attempt.sendRecords())) {
@@ -145,7 +155,12 @@ final class TransactionalProducer implements Client {
             target.buildClientProperties(properties),
             new StringSerializer(),
             new StringSerializer());
-    if (runCall(created::initTransactions)) {
+    boolean isStarted = runCall(created::initTransactions, () -> false);
+    if (id.equals(transactionalId)) {
+      hasUnansweredStart = hasLastStartFailed;
+      hasLastStartFailed = !isStarted;
+    }
+    if (isStarted) {
       return created;
     }
     created.close(Duration.ZERO);
@@ -158,9 +173,9 @@ final class TransactionalProducer implements Client {
 
   /**
    * Returns whether {@code call} succeeded. A fault may cause a timeout, and the abort that follows
-   * one.
+   * one. A fatal error is a violation unless {@code mayBeFenced} holds or stock may have sent it.
    */
-  private boolean runCall(Call call) throws InterruptedException {
+  private boolean runCall(Call call, BooleanSupplier mayBeFenced) throws InterruptedException {
     try {
       call.run();
       return true;
@@ -169,16 +184,17 @@ final class TransactionalProducer implements Client {
       while (cause.getCause() != null) {
         cause = cause.getCause();
       }
-      switch (cause) {
-        case RetriableException _,
-            TimeoutException _,
-            ProducerFencedException _,
-            InvalidProducerEpochException _,
-            InvalidTxnStateException _,
-            TransactionAbortableException _,
-            TransactionAbortedException _ ->
-            history.appendAction("transaction errors: " + cause.getClass().getSimpleName());
-        default -> history.appendFailure("producer " + transactionalId, e + ", cause: " + cause);
+      boolean isExpected =
+          switch (cause) {
+            case RetriableException _, TimeoutException _, TransactionAbortableException _, TransactionAbortedException _ -> true;
+            case ProducerFencedException _, InvalidProducerEpochException _, InvalidTxnStateException _ ->
+                mayBeFenced.getAsBoolean() || !target.stockBrokerIds().isEmpty();
+            default -> false;
+          };
+      if (isExpected) {
+        history.appendAction("transaction errors: " + cause.getClass().getSimpleName());
+      } else {
+        history.appendFailure("producer " + transactionalId, e + ", cause: " + cause);
       }
       return false;
     }
@@ -192,8 +208,17 @@ final class TransactionalProducer implements Client {
     private boolean hasOffset;
     private boolean isFenced;
 
-    Attempt(KafkaProducer<String, String> owner) {
+    private boolean hasSuccessor;
+    private final long expiryMicros;
+
+    Attempt(KafkaProducer<String, String> owner, Duration transactionTimeout) {
       this.owner = owner;
+      expiryMicros = history.getTimeMicros() + TimeUnit.MICROSECONDS.convert(transactionTimeout.minus(CLOCK_TOLERANCE));
+    }
+
+    private boolean runCall(Call call) throws InterruptedException {
+      return TransactionalProducer.this.runCall(
+          call, () -> hasSuccessor || hasUnansweredStart || history.getTimeMicros() >= expiryMicros);
     }
 
     boolean sendRecords() throws InterruptedException {
