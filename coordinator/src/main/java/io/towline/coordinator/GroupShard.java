@@ -1,12 +1,12 @@
 package io.towline.coordinator;
 
-import io.towline.coordinator.consumer.HeartbeatOrder;
 import io.towline.coordinator.classic.ClassicGroup;
 import io.towline.coordinator.consumer.ClassicAdapter;
 import io.towline.coordinator.consumer.ClassicConversion;
 import io.towline.coordinator.consumer.ConsumerGroup;
 import io.towline.coordinator.consumer.ConsumerGroupLoader;
 import io.towline.coordinator.consumer.ConsumerHeartbeats;
+import io.towline.coordinator.consumer.HeartbeatOrder;
 import io.towline.coordinator.record.LatestRecords;
 import io.towline.coordinator.record.OffsetKey;
 import io.towline.coordinator.record.RecordType;
@@ -199,7 +199,8 @@ public final class GroupShard implements Shard {
   public ConsumerGroupHeartbeatResponse handleHeartbeatInOrder(
       ConsumerGroupHeartbeatRequest request, Client client, RequestOrder.Origin origin) {
     ConsumerGroupHeartbeatResponse response = handleHeartbeat(request, client);
-    if (groups.get(request.groupId()) instanceof ConsumerGroup consumer && response.memberId() != null) {
+    if (groups.get(request.groupId()) instanceof ConsumerGroup consumer
+        && response.memberId() != null) {
       heartbeatOrder.recordHeartbeat(consumer, response.memberId(), origin);
     }
     return response;

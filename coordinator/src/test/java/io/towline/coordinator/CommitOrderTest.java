@@ -92,7 +92,8 @@ class CommitOrderTest {
   /** The abandoned connection's setup was delayed with its commit, so it is accepted last. */
   @ParameterizedTest
   @CsvSource({"false, false, 3", "false, true, 3", "true, false, 9"})
-  void holdsAFirstCommitWithoutApiVersionsAfterARewind(boolean staysOpen, boolean hasMoved, long expectedOffset) {
+  void holdsAFirstCommitWithoutApiVersionsAfterARewind(
+      boolean staysOpen, boolean hasMoved, long expectedOffset) {
     var current = new Committer(SenderConnection.NO_CORRELATION_ID);
     assertThat(current.commitOffset(0, 9)).isCompleted();
     assertThat(current.commitOffset(0, 3)).isCompleted();

@@ -1,35 +1,22 @@
 package io.towline.coordinator;
 
-import io.towline.coordinator.record.RecordType;
-import io.towline.coordinator.record.OffsetKey;
-import io.towline.coordinator.record.OffsetValue;
-import io.towline.protocol.metadata.RemoveTopicRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.towline.config.Config;
-import io.towline.config.resource.MemoryPool;
-import io.towline.coordinator.shard.Coordinator;
+import io.towline.coordinator.record.OffsetKey;
+import io.towline.coordinator.record.OffsetValue;
+import io.towline.coordinator.record.RecordType;
 import io.towline.coordinator.shard.RequestOrder;
 import io.towline.coordinator.shard.SenderConnection;
-import io.towline.coordinator.transaction.ClusterAccess;
-import io.towline.coordinator.transaction.ProducerIdentity;
-import io.towline.coordinator.transaction.TransactionCoordinator;
 import io.towline.protocol.ApiKey;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.group.OffsetCommitRequest;
-import io.towline.protocol.message.transaction.WriteTxnMarkersRequest;
-import io.towline.protocol.message.transaction.WriteTxnMarkersResponse;
-import io.towline.protocol.metadata.FeatureLevelRecord;
+import io.towline.protocol.metadata.RemoveTopicRecord;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
-import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** Open bugs. The final assertion of each test is the correct behavior, and is expected to fail. */

@@ -225,10 +225,12 @@ class TransactionCoordinatorTest implements ClusterAccess {
 
   @ParameterizedTest
   @CsvSource({"true, NONE", "false, PRODUCER_FENCED"})
-  void repeatsTheReplacementOfAProducerIdAfterAFailover(boolean isSameProducer, ErrorCode expectedError) {
+  void repeatsTheReplacementOfAProducerIdAfterAFailover(
+      boolean isSameProducer, ErrorCode expectedError) {
     exhaustEpochs();
     ProducerIdentity last = initProducer(null).resultNow();
-    assertThat(initProducer(isSameProducer ? last : null)).isCompletedWithValue(createIdentity(101, 0));
+    assertThat(initProducer(isSameProducer ? last : null))
+        .isCompletedWithValue(createIdentity(101, 0));
 
     failOver();
 

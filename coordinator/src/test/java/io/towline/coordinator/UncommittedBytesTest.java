@@ -1,12 +1,12 @@
 package io.towline.coordinator;
 
-import io.towline.protocol.ErrorCode;
-import io.towline.protocol.message.group.OffsetCommitRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.message.group.OffsetCommitRequest;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class UncommittedBytesTest {
@@ -38,9 +38,13 @@ class UncommittedBytesTest {
         new OffsetCommitRequest.Topic(
             CoordinatorHarness.TOPIC,
             CoordinatorHarness.TOPIC_ID,
-            IntStream.range(0, OFFSET_COUNT).mapToObj(index -> new OffsetCommitRequest.Partition(index, 1, -1, metadata)).toList());
+            IntStream.range(0, OFFSET_COUNT)
+                .mapToObj(index -> new OffsetCommitRequest.Partition(index, 1, -1, metadata))
+                .toList());
     var request = new OffsetCommitRequest("group", -1, "", null, -1, List.of(topic));
-    var response = harness.coordinator.runOnPartition(shardIndex, shard -> shard.commitOffsets(request, (short) 9));
+    var response =
+        harness.coordinator.runOnPartition(
+            shardIndex, shard -> shard.commitOffsets(request, (short) 9));
     harness.advance(0);
     return response;
   }

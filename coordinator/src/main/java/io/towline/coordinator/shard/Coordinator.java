@@ -1,6 +1,5 @@
 package io.towline.coordinator.shard;
 
-import java.util.function.ToLongFunction;
 import io.towline.config.Config;
 import io.towline.config.Setting;
 import io.towline.config.resource.MemoryPool;
@@ -18,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -80,7 +80,13 @@ public class Coordinator<S extends Shard> {
     this.shardFactory = shardFactory;
     this.config = config;
     this.environment = environment;
-    memory = new StateMemory(config, memoryLimit, pool, environment::getNowMs, () -> sumRuntimes(ShardRuntime::estimateBytes));
+    memory =
+        new StateMemory(
+            config,
+            memoryLimit,
+            pool,
+            environment::getNowMs,
+            () -> sumRuntimes(ShardRuntime::estimateBytes));
   }
 
   /** Returns the partition of {@code key}, as stock brokers and clients compute it. */
@@ -317,7 +323,8 @@ public class Coordinator<S extends Shard> {
 
   private long sumRuntimes(ToLongFunction<ShardRuntime<S>> measure) {
     return partitions.values().stream()
-        .mapToLong(partition -> partition.runtime == null ? 0 : measure.applyAsLong(partition.runtime))
+        .mapToLong(
+            partition -> partition.runtime == null ? 0 : measure.applyAsLong(partition.runtime))
         .sum();
   }
 
@@ -341,7 +348,7 @@ public class Coordinator<S extends Shard> {
                 partition.log,
                 contents,
                 partition.order,
- () -> sumRuntimes(ShardRuntime::getUncommittedBytes),
+                () -> sumRuntimes(ShardRuntime::getUncommittedBytes),
                 reason -> reloadPartition(partitionIndex, partition, reason));
       } catch (MalformedInputException e) {
         // Serving without a record could return an older offset, or revive a fenced producer.

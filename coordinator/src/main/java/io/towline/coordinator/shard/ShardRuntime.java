@@ -1,6 +1,5 @@
 package io.towline.coordinator.shard;
 
-import java.util.function.LongSupplier;
 import io.towline.config.Config;
 import io.towline.coordinator.record.LatestRecords;
 import io.towline.protocol.ApiException;
@@ -20,6 +19,7 @@ import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +39,6 @@ final class ShardRuntime<S extends Shard> implements ShardHost {
 
   /** What a partition may always have uncommitted, so that a stalled one blocks no other. */
   private static final int RESERVED_UNCOMMITTED_BYTES = 1 << 20;
-
 
   private static final long READ_ONLY_POLL_MS = 500;
 
@@ -116,7 +115,8 @@ final class ShardRuntime<S extends Shard> implements ShardHost {
               "The coordinator's partition has had fewer in-sync replicas than min.insync.replicas"));
       return;
     }
-    if (uncommittedBytes > RESERVED_UNCOMMITTED_BYTES && totalUncommittedBytes.getAsLong() > MAX_UNCOMMITTED_BYTES) {
+    if (uncommittedBytes > RESERVED_UNCOMMITTED_BYTES
+        && totalUncommittedBytes.getAsLong() > MAX_UNCOMMITTED_BYTES) {
       response.completeExceptionally(
           new ApiException(
               ErrorCode.COORDINATOR_NOT_AVAILABLE,

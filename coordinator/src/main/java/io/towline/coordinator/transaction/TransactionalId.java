@@ -99,7 +99,8 @@ final class TransactionalId {
       retryIdentity = new ProducerIdentity(producer.id(), (short) (producer.epoch() - 1));
     } else if (previousProducerId <= REPLACED_IDENTITY_BASE) {
       long code = REPLACED_IDENTITY_BASE - previousProducerId;
-      retryIdentity = new ProducerIdentity(code >> EPOCH_BIT_COUNT, (short) (code & Short.MAX_VALUE));
+      retryIdentity =
+          new ProducerIdentity(code >> EPOCH_BIT_COUNT, (short) (code & Short.MAX_VALUE));
       previousProducerId = retryIdentity.id();
     } else if (state == TransactionState.COMPLETE_ABORT
         && value.clientTransactionVersion() >= EPOCH_BUMP_VERSION

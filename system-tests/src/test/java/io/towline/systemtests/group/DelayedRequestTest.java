@@ -1,6 +1,5 @@
 package io.towline.systemtests.group;
 
-import java.util.concurrent.Callable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -41,6 +40,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.function.Function;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -237,11 +237,14 @@ class DelayedRequestTest {
   @Test
   void delayedLeaveDoesNotRemoveAMemberThatHasJoinedAgain() {
     int ownerEpoch =
-        sendWithRetries(createHeartbeat("owner", 0, List.of()), ConsumerGroupHeartbeatResponse::errorCode).memberEpoch();
+        sendWithRetries(
+                createHeartbeat("owner", 0, List.of()), ConsumerGroupHeartbeatResponse::errorCode)
+            .memberEpoch();
 
     assertHeartbeatIsRefused(createHeartbeat("owner", -1, null));
 
-    sendWithRetries(createHeartbeat("owner", ownerEpoch, null), ConsumerGroupHeartbeatResponse::errorCode);
+    sendWithRetries(
+        createHeartbeat("owner", ownerEpoch, null), ConsumerGroupHeartbeatResponse::errorCode);
   }
 
   @Test
@@ -395,7 +398,14 @@ class DelayedRequestTest {
   }
 
   private void assertCommitIsRefused(long offset) {
-    assertConnectionIsClosed(() -> abandoned.send(createPlainCommit(offset), VERSION).topics().getFirst().partitions().getFirst().errorCode());
+    assertConnectionIsClosed(() ->
+        abandoned
+            .send(createPlainCommit(offset), VERSION)
+            .topics()
+            .getFirst()
+            .partitions()
+            .getFirst()
+            .errorCode());
   }
 
   private void assertHeartbeatIsRefused(ConsumerGroupHeartbeatRequest request) {

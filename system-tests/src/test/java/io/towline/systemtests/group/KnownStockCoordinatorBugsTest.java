@@ -1,18 +1,18 @@
 package io.towline.systemtests.group;
 
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
-import io.towline.testkit.Cluster;
-import io.towline.testkit.ClusterBuilder;
-import io.towline.testkit.Distribution;
-import io.towline.coordinator.transaction.TransactionCoordinator;
-import io.towline.coordinator.GroupCoordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.towline.coordinator.GroupCoordinator;
+import io.towline.coordinator.transaction.TransactionCoordinator;
+import io.towline.testkit.Cluster;
+import io.towline.testkit.ClusterBuilder;
+import io.towline.testkit.Distribution;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -28,7 +28,7 @@ class KnownStockCoordinatorBugsTest {
 
   @TempDir Path directory;
 
-  // journal/bug-T-35-stock-skips-marker.md
+  // journal/bug-T-36-stock-skips-marker.md
   @Test
   void keepsARecordThatCommittedWhileItsPartitionHadNoLeader() throws Exception {
     try (Cluster cluster =
@@ -45,17 +45,29 @@ class KnownStockCoordinatorBugsTest {
           List.of(
               new NewTopic(TransactionCoordinator.TOPIC, Map.of(0, List.of(STOCK_BROKER_ID))),
               new NewTopic(GroupCoordinator.TOPIC, Map.of(0, List.of(STOCK_BROKER_ID))),
-              new NewTopic(NAME, IntStream.range(0, GroupFixture.PARTITION_COUNT).boxed().collect(Collectors.toMap(index -> index, _ -> List.of(LEADER_ID)))));
+              new NewTopic(
+                  NAME,
+                  IntStream.range(0, GroupFixture.PARTITION_COUNT)
+                      .boxed()
+                      .collect(Collectors.toMap(index -> index, _ -> List.of(LEADER_ID)))));
       cluster.getAdmin().createTopics(topics).all().get();
       try (var producer = group.createTransactionalProducer("transaction.timeout.ms=600000")) {
         producer.beginTransaction();
         producer.send(new ProducerRecord<>(NAME, 0, null, "committed")).get();
         cluster.getNode(LEADER_ID).terminate();
-        cluster.waitUntil("no leader", () -> group.describePartitions(NAME).getFirst().leader() == null);
+        cluster.waitUntil(
+            "no leader", () -> group.describePartitions(NAME).getFirst().leader() == null);
         producer.commitTransaction();
         cluster.waitUntil(
             "the skipped marker",
-            () -> cluster.getAdmin().describeTransactions(List.of(NAME)).description(NAME).get().state() == TransactionState.COMPLETE_COMMIT);
+            () ->
+                cluster
+                        .getAdmin()
+                        .describeTransactions(List.of(NAME))
+                        .description(NAME)
+                        .get()
+                        .state()
+                    == TransactionState.COMPLETE_COMMIT);
         cluster.getNode(LEADER_ID).start();
         cluster.waitUntilServing();
         producer.beginTransaction();
@@ -63,9 +75,11 @@ class KnownStockCoordinatorBugsTest {
         producer.abortTransaction();
       }
 
-      List<String> values = group.readCommittedRecords().stream().map(ConsumerRecord::value).toList();
+      List<String> values =
+          group.readCommittedRecords().stream().map(ConsumerRecord::value).toList();
 
-      assertThatThrownBy(() -> assertThat(values).containsExactly("committed")).isInstanceOf(AssertionError.class);
+      assertThatThrownBy(() -> assertThat(values).containsExactly("committed"))
+          .isInstanceOf(AssertionError.class);
     }
   }
 }

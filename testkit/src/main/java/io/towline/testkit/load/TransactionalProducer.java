@@ -1,6 +1,5 @@
 package io.towline.testkit.load;
 
-import java.util.function.BooleanSupplier;
 import io.towline.testkit.Waits;
 import io.towline.testkit.history.Event.Transaction;
 import io.towline.testkit.history.Event.TransactionOutcome;
@@ -16,6 +15,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -186,8 +186,14 @@ final class TransactionalProducer implements Client {
       }
       boolean isExpected =
           switch (cause) {
-            case RetriableException _, TimeoutException _, TransactionAbortableException _, TransactionAbortedException _ -> true;
-            case ProducerFencedException _, InvalidProducerEpochException _, InvalidTxnStateException _ ->
+            case RetriableException _,
+                TimeoutException _,
+                TransactionAbortableException _,
+                TransactionAbortedException _ ->
+                true;
+            case ProducerFencedException _,
+                InvalidProducerEpochException _,
+                InvalidTxnStateException _ ->
                 mayBeFenced.getAsBoolean() || !target.stockBrokerIds().isEmpty();
             default -> false;
           };
@@ -213,12 +219,15 @@ final class TransactionalProducer implements Client {
 
     Attempt(KafkaProducer<String, String> owner, Duration transactionTimeout) {
       this.owner = owner;
-      expiryMicros = history.getTimeMicros() + TimeUnit.MICROSECONDS.convert(transactionTimeout.minus(CLOCK_TOLERANCE));
+      expiryMicros =
+          history.getTimeMicros()
+              + TimeUnit.MICROSECONDS.convert(transactionTimeout.minus(CLOCK_TOLERANCE));
     }
 
     private boolean runCall(Call call) throws InterruptedException {
       return TransactionalProducer.this.runCall(
-          call, () -> hasSuccessor || hasUnansweredStart || history.getTimeMicros() >= expiryMicros);
+          call,
+          () -> hasSuccessor || hasUnansweredStart || history.getTimeMicros() >= expiryMicros);
     }
 
     boolean sendRecords() throws InterruptedException {

@@ -1,4 +1,4 @@
-# T-35: a stock 4.3 or 4.4.0 coordinator skips a marker (open)
+# T-36: a stock 4.3 or 4.4.0 coordinator skips a marker (open)
 
 - **Found by:** fault runs of mixed clusters. It is stock's KAFKA-20734, which 4.4.1's source fixes.
 - **Symptom:** a transaction ends while one of its partitions has no leader. Its records there stay open, and the producer's next transaction
