@@ -10,8 +10,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 
 /**
- * Removes the unused bootstrap records of a controller that was formatted for a later {@code
- * metadata.version} than its cluster has. Stock 3.9 and 4.0 would replay them as state, and halt.
+ * Removes the unused bootstrap records of a controller that was formatted with a higher level of a
+ * feature than its cluster has. Stock 3.9 and 4.0 would replay them as state.
  */
 public final class BootstrapCleaner implements MetadataListener {
   private final RaftNode raft;
@@ -27,13 +27,13 @@ public final class BootstrapCleaner implements MetadataListener {
       return;
     }
     isChecked = true;
-    boolean hasLaterVersion =
+    boolean hasHigherLevel =
         RecordFraming.readBatches(raft.getBootstrapBatches()).stream()
             .anyMatch(record ->
                 record instanceof FeatureLevelRecord feature
-                    && feature.name().equals(Feature.METADATA.featureName())
-                    && feature.featureLevel() > update.image().metadataVersion().level());
-    if (hasLaterVersion) {
+                    && !feature.name().equals(Feature.KRAFT.featureName())
+                    && feature.featureLevel() > update.image().features().getLevel(feature.name()));
+    if (hasHigherLevel) {
       try {
         raft.removeBootstrapBatches();
       } catch (IOException e) {

@@ -1,5 +1,6 @@
 package io.towline.network.transport;
 
+import org.jspecify.annotations.Nullable;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.ChannelFuture;
@@ -33,7 +34,7 @@ record Dialer(Executor blockingExecutor, Resolver resolver) {
   /**
    * Connects to the first address of {@code host} that accepts, counting cyclically from {@code
    * firstAddressIndex}. The future completes on {@code eventLoop}, and fails with a {@link
-   * ConnectionException}.
+   * ConnectionException}. That is a refusal only if every address has refused.
    */
   CompletableFuture<EpollSocketChannel> connect(
       EventLoop eventLoop, String host, int firstAddressIndex, int port, long timeoutMs) {
@@ -46,11 +47,10 @@ record Dialer(Executor blockingExecutor, Resolver resolver) {
             .option(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT)
             .option(ChannelOption.AUTO_READ, false)
             .option(
-                ChannelOption.CONNECT_TIMEOUT_MILLIS, Math.clamp(timeoutMs, 1, Integer.MAX_VALUE))
-            .handler(new ChannelInboundHandlerAdapter());
+                ChannelOption.CONNECT_TIMEOUT_MILLIS, Math.clamp(timeoutMs, 1, Integer.MAX_VALUE));
     InetAddress literal = NetUtil.createInetAddressFromIpAddressString(host);
     if (literal != null) {
-      connect(bootstrap, List.of(literal), port, result);
+      connect(bootstrap, List.of(literal), port, null, result);
     } else {
       blockingExecutor.execute(
           () -> eventLoop.execute(resolveHost(bootstrap, host, firstAddressIndex, port, result)));
@@ -68,7 +68,7 @@ record Dialer(Executor blockingExecutor, Resolver resolver) {
     try {
       List<InetAddress> addresses = new ArrayList<>(List.of(resolver.resolveHost(host)));
       Collections.rotate(addresses, -firstAddressIndex);
-      return () -> connect(bootstrap, addresses, port, result);
+      return () -> connect(bootstrap, addresses, port, null, result);
     } catch (UnknownHostException e) {
       return () ->
           result.completeExceptionally(
@@ -80,15 +80,24 @@ record Dialer(Executor blockingExecutor, Resolver resolver) {
       Bootstrap bootstrap,
       List<InetAddress> addresses,
       int port,
+      @Nullable ConnectionException previousFailure,
       CompletableFuture<EpollSocketChannel> result) {
-    ChannelFuture attempt = bootstrap.connect(addresses.getFirst(), port);
+    // A handler belongs to one channel.
+    ChannelFuture attempt =
+        bootstrap.handler(new ChannelInboundHandlerAdapter()).connect(addresses.getFirst(), port);
     attempt.addListener(_ -> {
       if (attempt.isSuccess()) {
         result.complete((EpollSocketChannel) attempt.channel());
-      } else if (addresses.size() > 1) {
-        connect(bootstrap, addresses.subList(1, addresses.size()), port, result);
+        return;
+      }
+      ConnectionException failure =
+          previousFailure == null || previousFailure.getReason() == Reason.REFUSED
+              ? classifyFailure(attempt.cause())
+              : previousFailure;
+      if (addresses.size() > 1) {
+        connect(bootstrap, addresses.subList(1, addresses.size()), port, failure, result);
       } else {
-        result.completeExceptionally(classifyFailure(attempt.cause()));
+        result.completeExceptionally(failure);
       }
     });
   }

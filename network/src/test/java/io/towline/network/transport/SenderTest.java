@@ -159,6 +159,40 @@ final class SenderTest {
     }
   }
 
+  @Test
+  void triesEveryAddressInOneAttempt() {
+    InetAddress[] addresses = {
+      InetAddress.ofLiteral("127.0.0.2"), InetAddress.ofLiteral(TestNode.HOST)
+    };
+    try (var node = new TestNode(Map.of())) {
+      assertThat(TestNode.getFailure(createSender(node, _ -> addresses, _ -> {})).getReason())
+          .isEqualTo(Reason.REFUSED);
+
+      RequestSender sender = createSender(node.start(), _ -> addresses, _ -> {});
+      assertThat(TestNode.getPrincipal(sender)).isEqualTo("User:ANONYMOUS");
+    }
+  }
+
+  @Test
+  void reportsNoRefusalWhileAnAddressDropsConnections() throws Exception {
+    InetAddress[] addresses = {
+      InetAddress.ofLiteral("127.0.0.2"), InetAddress.ofLiteral(TestNode.HOST)
+    };
+    // Two connections fill a backlog of 1, and the kernel then drops every SYN.
+    try (var node = new TestNode(Map.of());
+        var _ = new ServerSocket(node.port, 1, addresses[0]);
+        var _ = new Socket(addresses[0], node.port);
+        var _ = new Socket(addresses[0], node.port)) {
+      var client = (NettyClient) node.network.createClient(Role.CONTROLLER, "test");
+      var dialer = new Dialer(client.dialer().blockingExecutor(), _ -> addresses);
+
+      for (int index = 0; index < addresses.length; index++) {
+        var attempt = dialer.connect(client.eventLoops().next(), "peer", index, node.port, 200);
+        assertThat(TestNode.getFailure(attempt).getReason()).isEqualTo(Reason.TIMED_OUT);
+      }
+    }
+  }
+
   private static RequestSender createSender(
       TestNode node, Dialer.Resolver resolver, Consumer<ConnectionException> disconnectListener) {
     var base = (NettyClient) node.network.createClient(Role.CONTROLLER, "test");

@@ -124,6 +124,7 @@ public final class RaftCore extends AbstractReplica {
         fetcher.poll();
       }
       campaign.poll();
+      fetchServer.recordVerifiedFetches();
       leadership.updateHighWatermark();
       confirmation.poll(this::dispatchRequest);
       voterChanges.poll();

@@ -73,6 +73,7 @@ final class StockElections {
             : RequestChecks.checkSender(state.getEpoch(), vote.replicaEpoch(), vote.replicaId());
     if (error == ErrorCode.NONE) {
       state.adoptLeaderHint(LeaderHint.createLeaderless(vote.replicaEpoch()));
+      error = RequestChecks.checkVoterKey(state.config, request.voterId(), vote.voterDirectoryId());
     }
     // Real stock halts another stock node's resumed candidacy here, which Towline cannot prevent.
     boolean isResumed = !vote.preVote() && vote.lastOffsetEpoch() == vote.replicaEpoch();
@@ -89,6 +90,9 @@ final class StockElections {
   BeginQuorumEpochResponse handleBegin(BeginQuorumEpochRequest request) {
     BeginQuorumEpochRequest.Partition begin = request.topics().getFirst().partitions().getFirst();
     ErrorCode error = adoptSender(begin.leaderEpoch(), begin.leaderId(), request.leaderEndpoints());
+    if (error == ErrorCode.NONE) {
+      error = RequestChecks.checkVoterKey(state.config, request.voterId(), begin.voterDirectoryId());
+    }
     return EpochResponses.buildBegin(state.getView(), error, state.config.listenerName());
   }
 

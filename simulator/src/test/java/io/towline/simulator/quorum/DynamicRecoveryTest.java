@@ -184,6 +184,37 @@ class DynamicRecoveryTest {
     quorum.waitForConvergence();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void additionDoesNotCommitOnHalfOfThePreviousVotersAfterItsLeaderLosesPower(
+      boolean isAdditionSynced) {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(4).withDynamicVoters(1, false));
+    quorum.waitForConvergence();
+    quorum.runFor(100);
+    QuorumNode leader = quorum.getLeader();
+    QuorumNode follower = quorum.getFollowers().getFirst();
+    long commitOffset = quorum.getCommitOffset();
+    quorum.getFollowers().subList(1, 3).forEach(QuorumNode::kill);
+
+    leader.getMachine().setDiskLatencyUs(isAdditionSynced ? 100 : 1_000_000);
+    quorum.cluster.sendRequest(
+        leader, AdminRequests.buildAddition(quorum.cluster.getNode(5)), _ -> {});
+    quorum.runFor(100);
+    leader.getMachine().setDiskLatencyUs(1_000_000);
+    quorum.appendRecord(leader);
+    quorum.runFor(100);
+    assertThat(leader.getView().voterSet().size()).isEqualTo(5);
+    leader.losePower();
+    leader.getMachine().setDiskLatencyUs(100);
+    leader.start();
+    quorum.runFor(ABSTENTION_MS);
+
+    assertThat(quorum.getCommitOffset()).isEqualTo(commitOffset);
+    assertThat(follower.getView().voterSet().size()).isEqualTo(isAdditionSynced ? 5 : 4);
+    quorum.cluster.startAll();
+    quorum.waitForConvergence();
+  }
+
   @Test
   void addedVoterCompletesAMajorityThatHasNotLearnedOfTheCommit() {
     ScriptedQuorum quorum = startQuorum(2, 1);

@@ -326,6 +326,21 @@ class RebootTest {
     quorum.waitForConvergence();
   }
 
+  @Test
+  void twoVotersResumeAfterPowerLossWithOneControllerAbsent() {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(2).withDynamicVoters(1, false), 0, true);
+    quorum.waitForConvergence();
+    long commitOffset = quorum.commitRecord();
+    quorum.runFor(100);
+    quorum.cluster.getNodes().forEach(QuorumNode::losePower);
+
+    quorum.cluster.getNodes().subList(0, 2).forEach(QuorumNode::start);
+
+    assertThat(quorum.commitRecord()).isGreaterThan(commitOffset);
+    quorum.cluster.startAll();
+    quorum.waitForConvergence();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void volumeRestoredToSoleVoterDoesNotLeadAlone(boolean isIsolated) {

@@ -1,5 +1,9 @@
 package io.towline.simulator.quorum;
 
+import io.towline.protocol.Uuid;
+import io.towline.raft.core.model.ReplicaKey;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.protocol.ErrorCode;
@@ -38,6 +42,60 @@ class VoterAddressTest {
     assertThat(quorum.cluster.findLeader()).isNull();
     assertThat(replaced.getView().recoveryStatus())
         .contains("epochs of voters [%d]".formatted(holder.getId()));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"STOCK_4_4", "STOCK_3_9"})
+  void stockVoterAtTwoAddressesCountsOnce(Implementation implementation) {
+    var quorum =
+        new ScriptedQuorum(
+            ClusterSpec.create(
+                List.of(Implementation.TOWLINE, Implementation.TOWLINE, implementation)));
+    QuorumNode absent = quorum.cluster.getNode(1);
+    QuorumNode replaced = quorum.cluster.getNode(2);
+    quorum.waitForConvergence();
+    absent.kill();
+    replaced.reformat(true);
+
+    String hostName = absent.getEndpoint().host();
+    quorum.network.assignHostName(hostName, quorum.cluster.getNode(3).getMachine());
+    replaced.start();
+    quorum.runFor(20_000);
+
+    assertThat(replaced.getView().recoveryPhase()).isEqualTo(RecoveryPhase.SURVEYING);
+    assertThat(replaced.getView().recoveryStatus()).contains("epochs of voters [1]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stockBrokerWithIdOfStaticVoterCompletesNoMajority(boolean isVoterRunning) {
+    var quorum = new ScriptedQuorum(ClusterSpec.create(3));
+    quorum.waitForConvergence();
+    QuorumNode leader = quorum.getLeader();
+    QuorumNode voter = quorum.getFollowers().getFirst();
+    quorum.getFollowers().getLast().kill();
+    if (isVoterRunning) {
+      quorum.network.block(message ->
+          message.destinationId() == voter.getId() && message.body() instanceof FetchResponse);
+    } else {
+      voter.kill();
+    }
+    long commitOffset = quorum.getCommitOffset();
+    quorum.appendRecord(leader);
+    quorum.runFor(10);
+
+    // A stock broker fetches under its node id and its own directory id.
+    var brokerKey = new ReplicaKey(voter.getId(), new Uuid(7, 7));
+    FetchRequest fetch =
+        new QuorumRequests(quorum.cluster.createRaftConfig(voter))
+            .buildFetch(brokerKey, quorum.getEpoch(), leader.getView().log().end(), -1);
+    quorum.cluster.sendRequest(leader, fetch, _ -> {});
+    quorum.runFor(300);
+
+    assertThat(quorum.getCommitOffset()).isEqualTo(commitOffset);
+    quorum.network.heal();
+    voter.start();
+    quorum.commitRecord();
   }
 
   @ParameterizedTest

@@ -1,5 +1,6 @@
 package io.towline.raft.core.fetch;
 
+import io.towline.protocol.Records;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.fetch.FetchRequest;
@@ -29,6 +30,11 @@ public final class FetchServer {
   private static final int MAX_TRACKED_SENDER_COUNT = 10_000;
   private static final int IDLE_RESPONSE_INTERVAL_MS = 1000;
 
+  /**
+   * A Fetch that waits for its response.
+   *
+   * @param voter null for an observer, and for a sender that {@link VoterKeyCheck} has not verified
+   */
   private record ParkedFetch(
       InboundRequest inbound, FetchCall call, long deadlineMs, @Nullable VoterProgress voter) {}
 
@@ -39,6 +45,7 @@ public final class FetchServer {
   private final FetchPolicy fetchPolicy;
   private final ResponseReader reader;
   private final ObserverEpochMonitor epochMonitor;
+  private final VoterKeyCheck keyCheck;
   private final List<ParkedFetch> parked = new ArrayList<>();
 
   /** By node id, for senders whose Fetch version does not carry their high watermark. */
@@ -55,6 +62,7 @@ public final class FetchServer {
     this.reportListener = reportListener;
     fetchPolicy = new FetchPolicy(context.config());
     reader = new ResponseReader(context);
+    keyCheck = new VoterKeyCheck(context, replica);
     epochMonitor = new ObserverEpochMonitor(context, replica);
   }
 
@@ -74,7 +82,7 @@ public final class FetchServer {
       waitMs = Math.min(waitMs, getVoterWaitMs(voter, call, view, decision));
     } else if (voter != null) {
       voter.recordInvalidFetch();
-    } else if (decision.isValid()) {
+    } else if (decision.isValid() && !FetchPolicy.isVoter(view, call.replicaKey())) {
       long readLimit = fetchPolicy.getReadLimit(view, call.replicaKey());
       observers.recordFetch(
           view.epoch(), call.replicaKey(), call.fetchOffset(), readLimit, wallClockMs);
@@ -94,6 +102,20 @@ public final class FetchServer {
     if (reader.serveSnapshot(replica.getView(), inbound, request)) {
       Uuid directoryId = SnapshotPolicy.getPartition(request).replicaDirectoryId();
       recordVoterContact(new ReplicaKey(request.replicaId(), directoryId));
+    }
+  }
+
+  /** Records each parked Fetch whose sender has been verified since it arrived. */
+  public void recordVerifiedFetches() {
+    for (int index = parked.size() - 1; index >= 0; index--) {
+      ParkedFetch fetch = parked.get(index);
+      if (fetch.voter == null
+          && fetch.call.epoch() == replica.getEpoch()
+          && findVerifiedVoter(fetch.call.replicaKey()) != null
+          && fetch.inbound.request() instanceof FetchRequest request) {
+        parked.remove(index);
+        handleFetch(fetch.inbound, request);
+      }
     }
   }
 
@@ -126,6 +148,10 @@ public final class FetchServer {
         !tryUseForConfirmation(fetch) && !context.clock().hasExpired(fetch.deadlineMs);
     long sentHighWatermark = sentHighWatermarks.getOrDefault(senderId, -1L);
     FetchDecision decision = fetchPolicy.decideResponse(view, call, sentHighWatermark, canWait);
+    if (decision instanceof FetchDecision.Serve(long toOffset)
+        && context.log().findUncountedVoterId() >= 0) {
+      decision = limitToDurableRecords(view, call, toOffset, canWait);
+    }
     switch (decision) {
       case FetchDecision.Park _ -> {
         return false;
@@ -152,12 +178,27 @@ public final class FetchServer {
     return true;
   }
 
+  /**
+   * Applies while this node's addition of a voter is uncommitted. After a power loss it would
+   * otherwise vote for a follower's longer log, and that leader would count the added voter.
+   */
+  private FetchDecision limitToDurableRecords(
+      QuorumView view, FetchCall call, long toOffset, boolean canWait) {
+    long durableOffset = context.log().getDurableOffset();
+    if (call.fetchOffset() < durableOffset) {
+      return new FetchDecision.Serve(Math.min(toOffset, durableOffset));
+    }
+    return canWait
+        ? new FetchDecision.Park(true)
+        : new FetchDecision.Reply(fetchPolicy.buildResponse(view, call, Records.EMPTY), true);
+  }
+
   /** Returns whether {@code fetch} must be answered now, to confirm the leadership. */
   private boolean tryUseForConfirmation(ParkedFetch fetch) {
     if (!(replica.getRole() instanceof Leader leader)) {
       return false;
     }
-    VoterProgress voter = leader.findVoter(fetch.call.replicaKey());
+    VoterProgress voter = findVerifiedVoter(fetch.call.replicaKey());
     long round = leader.getConfirmationRound();
     if (voter == null || voter.getFetchSequence().getConfirmedRound() == round) {
       return false;
@@ -193,11 +234,14 @@ public final class FetchServer {
     return decision.isValid();
   }
 
+  private @Nullable VoterProgress findVerifiedVoter(ReplicaKey sender) {
+    VoterProgress voter =
+        replica.getRole() instanceof Leader leader ? leader.findVoter(sender) : null;
+    return voter != null && keyCheck.verifySender(voter.getKey(), sender) ? voter : null;
+  }
+
   private @Nullable VoterProgress recordVoterContact(ReplicaKey key) {
-    if (!(replica.getRole() instanceof Leader leader)) {
-      return null;
-    }
-    VoterProgress voter = leader.findVoter(key);
+    VoterProgress voter = findVerifiedVoter(key);
     if (voter != null) {
       long nowMs = context.clock().getNowMs();
       voter.recordContact(key, nowMs, nowMs + context.config().timeouts().fetchMs() / 2);

@@ -1,5 +1,11 @@
 package io.towline.raft.core.recovery;
 
+import io.towline.protocol.Uuid;
+import io.towline.protocol.ErrorCode;
+import io.towline.raft.core.wire.MetadataPartition;
+import io.towline.raft.core.model.ReplicaKey;
+import java.util.HashMap;
+import io.towline.protocol.message.quorum.VoteResponse;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.raft.core.io.OutboundRequest;
 import io.towline.raft.core.model.Endpoint;
@@ -23,6 +29,10 @@ final class Prober {
   private final Replica replica;
   private final SurveyScope scope;
   private final RequestTracker requests;
+
+  /** By voter, the last unnamed answer that its address has confirmed as its own. */
+  private final Map<ReplicaKey, ProbeAnswer> confirmedAnswers = new HashMap<>();
+
   private int lastLeaderId;
 
   Prober(ReplicaContext context, Replica replica, SurveyScope scope) {
@@ -56,7 +66,7 @@ final class Prober {
       }
     }
     targets.forEach((targetId, endpoint) ->
-        probeNode(targetId, endpoint, answer -> attributeAnswer(targetId, answer, onAnswer)));
+        probeNode(targetId, endpoint, answer -> attributeAnswer(targetId, endpoint, answer, onAnswer)));
   }
 
   /** Sends a probe unless one is in flight or was answered within {@link #RETRY_INTERVAL_MS}. */
@@ -79,17 +89,76 @@ final class Prober {
   }
 
   private void attributeAnswer(
-      int targetId, ProbeAnswer answer, BiConsumer<Integer, ProbeAnswer> onAnswer) {
+      int targetId,
+      Endpoint endpoint,
+      ProbeAnswer answer,
+      BiConsumer<Integer, ProbeAnswer> onAnswer) {
     int senderId = answer.senderId() < 0 ? targetId : answer.senderId();
     if (senderId < 0 || senderId == context.config().localId()) {
       return;
     }
-    if (answer.senderId() < 0 || scope.getAllVoters().contains(answer.getSenderKey())) {
+    if (answer.senderId() < 0) {
+      Voter voter = scope.getAllVoters().find(targetId);
+      if (voter != null) {
+        attributeUnnamedAnswer(voter.key(), endpoint, answer, onAnswer);
+      }
+    } else if (scope.getAllVoters().contains(answer.getSenderKey())) {
       onAnswer.accept(senderId, answer);
     } else if (senderId == targetId) {
       // Another directory has replaced the voter's at its address, and knows none of its promises.
       onAnswer.accept(senderId, answer.withoutHistory());
     }
+  }
+
+  /** Stock and releases up to 0.2.0 do not name themselves, but they check the key in a Vote. */
+  private void attributeUnnamedAnswer(
+      ReplicaKey voter,
+      Endpoint endpoint,
+      ProbeAnswer answer,
+      BiConsumer<Integer, ProbeAnswer> onAnswer) {
+    if (answer.equals(confirmedAnswers.get(voter))) {
+      onAnswer.accept(voter.nodeId(), answer);
+      return;
+    }
+    sendKeyCheck(
+        voter,
+        endpoint,
+        answer.hint().epoch(),
+        /* isPreVote= */ true,
+        error -> {
+          if (error == ErrorCode.NONE) {
+            confirmedAnswers.put(voter, answer);
+            onAnswer.accept(voter.nodeId(), answer);
+          } else if (error == ErrorCode.INVALID_VOTER_KEY && voter.isComplete()) {
+            var anyDirectory = new ReplicaKey(voter.nodeId(), Uuid.ZERO);
+            attributeUnnamedAnswer(anyDirectory, endpoint, answer.withoutHistory(), onAnswer);
+          }
+        });
+  }
+
+  private void sendKeyCheck(
+      ReplicaKey voter,
+      Endpoint endpoint,
+      int epoch,
+      boolean isPreVote,
+      Consumer<ErrorCode> onResult) {
+    requests.send(
+        voter.nodeId(),
+        endpoint,
+        context.requests().buildKeyCheck(voter, epoch, isPreVote),
+        VoteResponse.class,
+        response -> {
+          VoteResponse.Partition result =
+              MetadataPartition.findOnly(response.topics(), VoteResponse.Topic::partitions);
+          if (result != null) {
+            onResult.accept(ErrorCode.forCode(result.errorCode()));
+          }
+        },
+        failure -> {
+          if (isPreVote && failure == OutboundRequest.Failure.UNSUPPORTED_VERSION) {
+            sendKeyCheck(voter, endpoint, epoch, /* isPreVote= */ false, onResult);
+          }
+        });
   }
 
   private void handleResponse(int nodeId, FetchResponse response, Consumer<ProbeAnswer> onAnswer) {

@@ -43,6 +43,9 @@ public final class QuorumRequests {
   private static final Pattern SENDER_ADDRESS = Pattern.compile("([\\w.:%-]{1,255}):(\\d{1,5})");
   private static final int MAX_PORT = 65_535;
 
+  /** No voter has this id, so the receiver takes the request for no voter's report of its log. */
+  private static final int KEY_CHECK_SENDER_ID = Integer.MAX_VALUE;
+
   private final RaftConfig config;
 
   public QuorumRequests(RaftConfig config) {
@@ -50,17 +53,17 @@ public final class QuorumRequests {
   }
 
   public VoteRequest buildVote(ReplicaKey voter, int epoch, LogPosition logEnd, boolean isPreVote) {
-    return buildVote(config.localKey().directoryId(), voter, epoch, logEnd, isPreVote);
+    return buildVote(config.localKey(), voter, epoch, logEnd, isPreVote);
   }
 
   private VoteRequest buildVote(
-      Uuid senderDirectoryId, ReplicaKey voter, int epoch, LogPosition logEnd, boolean isPreVote) {
+      ReplicaKey sender, ReplicaKey voter, int epoch, LogPosition logEnd, boolean isPreVote) {
     var partition =
         new VoteRequest.Partition(
             MetadataPartition.INDEX,
             epoch,
-            config.localId(),
-            senderDirectoryId,
+            sender.nodeId(),
+            sender.directoryId(),
             voter.directoryId(),
             logEnd.epoch(),
             logEnd.endOffset(),
@@ -73,7 +76,18 @@ public final class QuorumRequests {
 
   /** Returns the pre-vote of a log that ends with the record of a forced recovery. */
   public VoteRequest buildForcedPreVote(ReplicaKey voter, int epoch, LogPosition logEnd) {
-    return buildVote(FORCED_LOG_DIRECTORY_ID, voter, epoch, logEnd, true);
+    var sender = new ReplicaKey(config.localId(), FORCED_LOG_DIRECTORY_ID);
+    return buildVote(sender, voter, epoch, logEnd, true);
+  }
+
+  /**
+   * Returns a Vote for an empty log, to which any node but {@code voter} answers INVALID_VOTER_KEY.
+   *
+   * @param epoch the receiver's own epoch, so that the request does not change it
+   */
+  public VoteRequest buildKeyCheck(ReplicaKey voter, int epoch, boolean isPreVote) {
+    var sender = new ReplicaKey(KEY_CHECK_SENDER_ID, Uuid.ZERO);
+    return buildVote(sender, voter, epoch, LogPosition.ORIGIN, isPreVote);
   }
 
   public BeginQuorumEpochRequest buildBeginEpoch(ReplicaKey voter, int epoch) {
