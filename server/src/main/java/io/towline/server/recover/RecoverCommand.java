@@ -1,5 +1,6 @@
 package io.towline.server.recover;
 
+import io.towline.metadata.MetadataImage;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.config.Config;
@@ -77,12 +78,6 @@ public final class RecoverCommand implements Callable<Integer> {
       description = "Execute even if this log is empty or a compared directory has a later one.")
   private boolean isLossAccepted;
 
-  @Option(
-      names = "--keep-leaders",
-      description =
-          "Leave partition leaders, epochs and producer ids unchanged. Only for a log that has every committed record.")
-  private boolean keepsLeaders;
-
   @Override
   public Integer call() throws IOException {
     Config config = ConfigFile.load(configFile);
@@ -112,10 +107,8 @@ public final class RecoverCommand implements Callable<Integer> {
         config.localId(),
         plan.chooseEpoch(),
         formatVoters(dynamicVoters == null ? config.staticVoters() : dynamicVoters, config));
-    if (!keepsLeaders) {
-      System.out.println(
-          "Leader epochs and producer ids are raised. A replicated partition has no leader until the controller has compared the logs of all its replicas.");
-    }
+    System.out.println(
+        "Leader epochs and producer ids are raised. A replicated partition has no leader until the controller has compared the logs of all its replicas.");
     if (!isExecuted) {
       System.out.println("Nothing was changed. Add --execute to apply the plan.");
       return;
@@ -132,25 +125,24 @@ public final class RecoverCommand implements Callable<Integer> {
           "Nothing was changed: node %d has no records, so keeping its log would erase all metadata. Recover from the controller with the latest log, or add --accept-loss."
               .formatted(config.localId()));
     }
-    List<ByteBuffer> dataBatches =
-        keepsLeaders
-            ? List.of()
-            : new RecoveryRecords(
-                    new StoredMetadata(directoryConfig.metadataDirectory())
-                        .replayPrefix(copies.getFirst().summary().log()),
-                    topicConfigs,
-                    Instant.now())
-                .buildBatches();
+    var records = new RecoveryRecords(replayCopy(copies.getFirst()), topicConfigs, Instant.now());
+    for (RecoveryPlan.Copy other : copies.subList(1, copies.size())) {
+      records.raiseCountersAbove(replayCopy(other));
+    }
     ForcedRecovery.apply(
         LocalDisk.INSTANCE,
         directoryConfig,
         config,
         plan.chooseEpoch(),
         dynamicVoters,
-        dataBatches,
+        records.buildBatches(),
         System.currentTimeMillis());
     System.out.println(
         "Done. Start this controller with towline server, even if it ran stock. Then start the other voters.");
+  }
+
+  private static MetadataImage replayCopy(RecoveryPlan.Copy copy) throws IOException {
+    return new StoredMetadata(copy.directory()).replayPrefix(copy.summary().log());
   }
 
   private static RecoveryPlan.Copy readCopy(

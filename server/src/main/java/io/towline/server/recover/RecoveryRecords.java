@@ -29,13 +29,29 @@ final class RecoveryRecords {
   private final MetadataImage image;
   private final EffectiveConfigs configs;
   private final Instant now;
-  private final int minEpoch;
+  private int minEpoch;
+  private long minProducerId;
 
   RecoveryRecords(MetadataImage image, EffectiveConfigs configs, Instant now) {
     this.image = image;
     this.configs = configs;
     this.now = now;
     minEpoch = ClockEpochs.computeEpoch(now);
+    minProducerId = Math.max(minEpoch * PRODUCER_IDS_PER_EPOCH, raiseProducerId(image));
+  }
+
+  /**
+   * Makes the new counters exceed those of a compared directory. It may have seen an earlier
+   * recovery, whose clock was ahead of the current one.
+   */
+  void raiseCountersAbove(MetadataImage other) {
+    minProducerId = Math.max(minProducerId, raiseProducerId(other));
+    for (Topic topic : other.getTopics()) {
+      for (int index = 0; index < topic.partitionCount(); index++) {
+        Partition partition = topic.requirePartition(index);
+        minEpoch = raiseEpoch(Math.max(partition.leaderEpoch(), partition.partitionEpoch()));
+      }
+    }
   }
 
   List<ByteBuffer> buildBatches() {
@@ -51,13 +67,7 @@ final class RecoveryRecords {
     if (!image.features().isBootstrapped()) {
       return records;
     }
-    records.add(
-        new ProducerIdsRecord(
-            -1,
-            -1,
-            Math.max(
-                image.nextProducerId() + MIN_EPOCH_INCREMENT * PRODUCER_IDS_PER_EPOCH,
-                minEpoch * PRODUCER_IDS_PER_EPOCH)));
+    records.add(new ProducerIdsRecord(-1, -1, minProducerId));
     for (Topic topic : image.getTopics()) {
       // Without a leader, such a topic would elect its first replica before any comparison.
       boolean electsUncleanly =
@@ -85,6 +95,10 @@ final class RecoveryRecords {
         partition.leaderRecoveryState(),
         raiseEpoch(partition.leaderEpoch()),
         raiseEpoch(partition.partitionEpoch()));
+  }
+
+  private static long raiseProducerId(MetadataImage source) {
+    return source.nextProducerId() + MIN_EPOCH_INCREMENT * PRODUCER_IDS_PER_EPOCH;
   }
 
   private int raiseEpoch(int epoch) {

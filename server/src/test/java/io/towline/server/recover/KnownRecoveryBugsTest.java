@@ -65,11 +65,6 @@ class KnownRecoveryBugsTest {
     MetadataImageBuilder builder = MetadataImage.EMPTY.toBuilder();
     builder.replay(new FeatureLevelRecord("metadata.version", MetadataVersion.LATEST.level()));
     MetadataImage backup = builder.build().withEndOffset(0);
-    var configs = new EffectiveConfigs(new Config("test", Map.of("node.id", "1")));
-    MetadataImageBuilder recovered = backup.toBuilder();
-    for (ByteBuffer batch : new RecoveryRecords(backup, configs, now).buildBatches()) {
-      BatchReplay.replayLogBatch(recovered, RecordBatch.wrap(batch));
-    }
-    return recovered.build().nextProducerId();
+    return RecoveryRecordsTest.recoverImage(backup, now, MetadataImage.EMPTY).nextProducerId();
   }
 }

@@ -1,0 +1,74 @@
+package io.towline.server.recover;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.towline.config.Config;
+import io.towline.metadata.MetadataImage;
+import io.towline.metadata.MetadataImageBuilder;
+import io.towline.metadata.config.EffectiveConfigs;
+import io.towline.metadata.feature.MetadataVersion;
+import io.towline.metadata.log.BatchReplay;
+import io.towline.protocol.Uuid;
+import io.towline.protocol.metadata.FeatureLevelRecord;
+import io.towline.protocol.record.RecordBatch;
+import io.towline.raft.LogPosition;
+import io.towline.raft.core.model.LogTail;
+import io.towline.raft.core.model.LogView;
+import io.towline.raft.core.model.VoterHistory;
+import io.towline.raft.core.model.VoterSet;
+import io.towline.raft.disk.DirectorySummary;
+import io.towline.storage.EpochCache;
+import io.towline.storage.MetaProperties;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import io.towline.protocol.metadata.PartitionRecordBuilder;
+import io.towline.protocol.metadata.TopicRecord;
+import io.towline.metadata.Partition;
+
+class RecoveryRecordsTest {
+  private static final Uuid TOPIC_ID = new Uuid(7, 7);
+  private static final Instant FIRST_TIME = Instant.parse("2027-01-01T00:00:00Z");
+
+  @Test
+  void secondRestoreWithAWrongClockExceedsTheCountersOfAComparedDirectory() {
+    MetadataImageBuilder builder = MetadataImage.EMPTY.toBuilder();
+    builder.replay(new FeatureLevelRecord("metadata.version", MetadataVersion.LATEST.level()));
+    builder.replay(new TopicRecord("orders", TOPIC_ID));
+    builder.replay(
+        new PartitionRecordBuilder()
+            .setTopicId(TOPIC_ID)
+            .setPartitionId(0)
+            .setReplicas(new int[] {1})
+            .setIsr(new int[] {1})
+            .setLeader(1)
+            .setDirectories(List.of(Uuid.ZERO))
+            .build());
+    MetadataImage backup = builder.build().withEndOffset(0);
+    MetadataImage first = recoverImage(backup, FIRST_TIME, MetadataImage.EMPTY);
+
+    MetadataImage second = recoverImage(backup, FIRST_TIME.minus(Duration.ofDays(1)), first);
+
+    Partition before = first.getTopic(TOPIC_ID).requirePartition(0);
+    Partition after = second.getTopic(TOPIC_ID).requirePartition(0);
+    assertThat(after.leaderEpoch()).isGreaterThan(before.leaderEpoch());
+    assertThat(after.partitionEpoch()).isGreaterThan(before.partitionEpoch());
+    assertThat(second.nextProducerId()).isGreaterThan(first.nextProducerId());
+  }
+
+  /** Returns {@code backup} after a recovery at {@code now} that has compared {@code other}. */
+  static MetadataImage recoverImage(MetadataImage backup, Instant now, MetadataImage other) {
+    var configs = new EffectiveConfigs(new Config("test", Map.of("node.id", "1")));
+    var records = new RecoveryRecords(backup, configs, now);
+    records.raiseCountersAbove(other);
+    MetadataImageBuilder recovered = backup.toBuilder();
+    for (ByteBuffer batch : records.buildBatches()) {
+      BatchReplay.replayLogBatch(recovered, RecordBatch.wrap(batch));
+    }
+    return recovered.build().withEndOffset(0);
+  }
+}
