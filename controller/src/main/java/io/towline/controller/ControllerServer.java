@@ -1,5 +1,6 @@
 package io.towline.controller;
 
+import io.towline.node.EpochFence;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.netty.channel.EventLoop;
 import io.towline.config.Config;
@@ -248,7 +249,11 @@ public final class ControllerServer implements AutoCloseable {
   private <Q extends Request<R>, R extends Response> void sendResponse(
       RequestHandler<Q, R> handler, Exchange<Q, R> exchange, R response, ErrorCode error) {
     if (error == ErrorCode.NOT_CONTROLLER) {
-      exchange.sendNotController(response);
+      if (EpochFence.parseEpoch(exchange.peerClientId()) == EpochFence.ANY_EPOCH) {
+        exchange.sendNotController(response);
+      } else {
+        exchange.sendFinalRefusal(response);
+      }
       return;
     }
     int throttleTimeMs = handler.getThrottleTimeMs(response);

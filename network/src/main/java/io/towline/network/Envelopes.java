@@ -1,5 +1,8 @@
 package io.towline.network;
 
+import io.towline.protocol.Response;
+import java.util.Arrays;
+import io.towline.protocol.message.common.EnvelopeResponse;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ApiKey;
 import io.towline.protocol.ErrorCode;
@@ -99,6 +102,21 @@ public final class Envelopes {
     return responseId == requestId
         ? OptionalLong.empty()
         : OptionalLong.of(nearbyOffset + distance);
+  }
+
+  /**
+   * Returns a NOT_CONTROLLER which states that no record of the request commits. Stock also refuses
+   * a request whose records it has appended, and sends null data. Only for a Towline broker.
+   */
+  public static EnvelopeResponse createFinalRefusal() {
+    return new EnvelopeResponse(new byte[] {1}, ErrorCode.NOT_CONTROLLER.code());
+  }
+
+  /** Returns whether {@code response} is from {@link #createFinalRefusal}. */
+  public static boolean isFinalRefusal(Response response) {
+    return response instanceof EnvelopeResponse envelope
+        && envelope.isNotController()
+        && Arrays.equals(envelope.responseData(), createFinalRefusal().responseData());
   }
 
   private static Principal readPrincipal(byte @Nullable [] bytes) {

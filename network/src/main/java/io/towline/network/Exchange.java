@@ -92,6 +92,14 @@ public interface Exchange<Q extends Request<R>, R extends Response> {
   void sendNotController(R response);
 
   /**
+   * Like {@link #sendNotController}, but an Envelope also states that the request takes no effect:
+   * see {@link Envelopes#createFinalRefusal}.
+   */
+  default void sendFinalRefusal(R response) {
+    sendNotController(response);
+  }
+
+  /**
    * Sets a callback for when the kernel has taken the whole response or the connection has closed.
    * It runs once, on the event loop. Call this before a {@code send} method.
    */

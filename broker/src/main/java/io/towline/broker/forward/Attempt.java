@@ -1,5 +1,6 @@
 package io.towline.broker.forward;
 
+import io.towline.network.Envelopes;
 import io.towline.network.ConnectionException;
 import io.towline.network.Futures;
 import io.towline.node.QuorumLink;
@@ -84,7 +85,7 @@ final class Attempt<R extends Response> {
     if (answer != null && change.isNotController().test(answer)) {
       outcomeWithoutEffect = Outcome.NOT_APPLIED;
       check.handleAnswer();
-      if (check.isFenced() && check.pollVerdict() == OutcomeCheck.Verdict.NOT_APPLIED) {
+      if (Envelopes.isFinalRefusal(answer)) {
         outcome.complete(Outcome.NOT_APPLIED);
       }
     } else if (!(failure instanceof ConnectionException e)

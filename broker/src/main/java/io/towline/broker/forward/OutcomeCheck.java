@@ -66,11 +66,13 @@ final class OutcomeCheck {
   }
 
   /**
-   * Returns whether the target executes the copy only in its epoch, and answers NOT_CONTROLLER only
-   * if none of its records commits. Voter changes bypass the controller's engine, which does both.
+   * Returns whether the target executes the copy only in its epoch. Voter changes bypass the
+   * controller's engine, which enforces that. A refusal that is not final may come from a stock
+   * process that has not registered yet.
    */
   boolean isFenced() {
-    return !(change instanceof AddRaftVoterRequest || change instanceof RemoveRaftVoterRequest)
+    return !isRefused
+        && !(change instanceof AddRaftVoterRequest || change instanceof RemoveRaftVoterRequest)
         && enforcesFence(reader.getStartImage())
         && enforcesFence(commits.getImage());
   }
@@ -83,11 +85,6 @@ final class OutcomeCheck {
 
   /** Reads the new commits. An undecided check must be polled again. */
   Verdict pollVerdict() {
-    // A registration from before the target's epoch may be that of a process that stock replaced.
-    boolean hasReplayedEpoch = commits.getLastEpoch() >= target.epoch();
-    if (isRefused && isFenced()) {
-      return hasReplayedEpoch ? Verdict.NOT_APPLIED : Verdict.UNDECIDED;
-    }
     Optional<List<RecordBatch>> batches = reader.readBatches();
     if (writeSet == null) {
       writeSet = new WriteSet(change, reader.getStartImage());

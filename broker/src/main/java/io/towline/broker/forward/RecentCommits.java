@@ -34,9 +34,6 @@ final class RecentCommits implements MetadataListener {
   @GuardedBy("this")
   private long retainedBytes;
 
-  @GuardedBy("this")
-  private int lastEpoch = -1;
-
   @Override
   public void handleUpdate(MetadataUpdate update) {
     // handleReplay has already delivered this image or a later one.
@@ -45,7 +42,6 @@ final class RecentCommits implements MetadataListener {
   @Override
   public synchronized void handleReplay(List<RecordBatch> batches, MetadataImage latestImage) {
     image = latestImage;
-    lastEpoch = batches.isEmpty() ? lastEpoch : batches.getLast().leaderEpoch();
     if (!readers.isEmpty()) {
       for (RecordBatch batch : batches) {
         batchesByOffset.put(batch.baseOffset(), batch);
@@ -57,11 +53,6 @@ final class RecentCommits implements MetadataListener {
 
   synchronized MetadataImage getImage() {
     return image;
-  }
-
-  /** Returns the leader epoch of the last replayed batch, or -1. */
-  synchronized int getLastEpoch() {
-    return lastEpoch;
   }
 
   /** Returns a reader of the batches that follow the current image. */

@@ -220,29 +220,8 @@ final class ForwarderTest {
         .response()
         .completeExceptionally(
             new ConnectionException(ConnectionException.Reason.REFUSED, "refused").toUnsent());
-    takeRequest().response().complete(NOT_CONTROLLER);
+    takeRequest().response().complete(Envelopes.createFinalRefusal());
     assertThat(takeRequest().request()).isInstanceOf(EnvelopeRequest.class);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void trustsARefusalOnlyOnceItHasReplayedTheEpochOfItsSender(boolean isSwappedBack) {
-    link.electLeader(2, 2);
-    var response = forwardRequest(DELETION);
-    takeRequest().response().complete(NOT_CONTROLLER);
-    assertThat(takeEnvelopes()).isEmpty();
-
-    if (isSwappedBack) {
-      MetadataImageBuilder builder = image.toBuilder();
-      builder.replay(new RegisterControllerRecord(2, new Uuid(5, 5), false, List.of(), List.of()));
-      image = builder.build().withEndOffset(image.endOffset());
-      commitRecord(2, new RemoveTopicRecord(TOPIC_ID));
-      assertThat(takeEnvelopes()).isEmpty();
-      assertTimedOut(response);
-    } else {
-      commitRecord(2, new NoOpRecord());
-      assertThat(takeEnvelopes()).hasSize(1);
-    }
   }
 
   @Test
@@ -285,9 +264,11 @@ final class ForwarderTest {
     assertTimedOut(response);
   }
 
-  @Test
-  void doesNotTrustNotControllerFromAStockController() {
-    electLeader(STOCK_ID, 2);
+  /** As node 2, stock leads before its registration has replaced that of a Towline process. */
+  @ParameterizedTest
+  @ValueSource(ints = {STOCK_ID, 2})
+  void doesNotTrustNotControllerFromAStockController(int nodeId) {
+    electLeader(nodeId, 2);
     var response = forwardRequest(DELETION);
     takeRequest().response().complete(NOT_CONTROLLER);
     link.answerRequest(
@@ -315,7 +296,7 @@ final class ForwarderTest {
     var response = forwarder.relayRequest(DELETION, (short) 6, encodeFrame(DELETION), CALLER);
     Sent first = takeRequest();
     response.cancel(false);
-    first.response().complete(NOT_CONTROLLER);
+    first.response().complete(Envelopes.createFinalRefusal());
     assertThat(link.takeRequests(STEP_MS)).isEmpty();
   }
 

@@ -186,6 +186,11 @@ final class ForwardedExchange<Q extends Request<R>, R extends Response>
   }
 
   @Override
+  public void sendFinalRefusal(R response) {
+    envelope.sendResponse(Envelopes.createFinalRefusal());
+  }
+
+  @Override
   public void sendEncodedResponse(ByteBuf body) {
     var writer = new WireWriter();
     writeResponse(writer, null);

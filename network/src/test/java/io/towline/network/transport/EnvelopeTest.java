@@ -70,6 +70,11 @@ final class EnvelopeTest {
       requests.take().sendNotController(new CreateTopicsResponse(0, List.of()));
       assertThat(response.join().errorCode()).isEqualTo(ErrorCode.NOT_CONTROLLER.code());
       assertThat(response.join().responseData()).isNull();
+      assertThat(Envelopes.isFinalRefusal(response.join())).isFalse();
+
+      response = sender.send(wrapFrame(CREATE_TOPICS), TestNode.TIMEOUT_MS);
+      requests.take().sendFinalRefusal(new CreateTopicsResponse(0, List.of()));
+      assertThat(Envelopes.isFinalRefusal(response.join())).isTrue();
     }
   }
 

@@ -1,5 +1,6 @@
 package io.towline.simulator.cluster;
 
+import io.towline.node.EpochFence;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.controller.ControllerCore;
@@ -191,9 +192,13 @@ final class SimulatedController implements MetadataListener, BrokerChannel {
           if (commitOffset.get() >= 0) {
             Envelopes.writeCommitOffset(frame, commitOffset.get());
           }
+          EnvelopeResponse refusal =
+              enforcesFence && EpochFence.parseEpoch(call.getClientId()) != EpochFence.ANY_EPOCH
+                  ? Envelopes.createFinalRefusal()
+                  : new EnvelopeResponse(null, ErrorCode.NOT_CONTROLLER.code());
           call.sendResponse(
               error == ErrorCode.NOT_CONTROLLER
-                  ? new EnvelopeResponse(null, error.code())
+                  ? refusal
                   : new EnvelopeResponse(frame, ErrorCode.NONE.code()));
         };
     submitRequest(core.getHandler(request), request, call, responder)
