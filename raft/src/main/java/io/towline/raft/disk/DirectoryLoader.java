@@ -111,6 +111,7 @@ final class DirectoryLoader {
             logControlBatches,
             LogMarkFiles.readOffset(disk, partitionDirectory, LogMark.COMMIT_POINT, log),
             LogMarkFiles.readOffset(disk, partitionDirectory, LogMark.OWN_ADDITION, log),
+            GenerationFile.read(disk, partitionDirectory),
             witness);
     advanceWitness(witness, stored.log().end());
     return new MetadataDirectory(disk, config, log, snapshots, witnesses, stored);

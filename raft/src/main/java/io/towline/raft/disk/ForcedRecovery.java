@@ -1,5 +1,6 @@
 package io.towline.raft.disk;
 
+import java.util.TreeMap;
 import io.towline.protocol.control.ControlRecord;
 import io.towline.protocol.control.ControlRecords;
 import io.towline.protocol.control.LeaderChangeMessage;
@@ -83,6 +84,10 @@ public final class ForcedRecovery {
         endOffset = batch.endOffset();
         tasks.add(new DiskTask.Append(batch.toBuffer(), new LogPosition(endOffset, epoch)));
       }
+      // The other voters may know a later generation than a backup has.
+      var generations = new TreeMap<>(stored.generations());
+      generations.merge(config.localId(), wallClockMs, Math::max);
+      tasks.add(new DiskTask.WriteGenerations(generations));
       tasks.add(new DiskTask.SetWitnessStatus(Witness.Status.CURRENT));
       new DiskWorker(directory, stored, /* canVote= */ true).execute(tasks);
     }

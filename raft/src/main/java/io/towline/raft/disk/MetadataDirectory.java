@@ -1,5 +1,6 @@
 package io.towline.raft.disk;
 
+import java.util.Map;
 import io.towline.raft.LogPosition;
 import io.towline.raft.core.io.RaftStore;
 import io.towline.raft.core.io.StoredState;
@@ -210,6 +211,11 @@ public final class MetadataDirectory implements RaftStore, Closeable {
   @Override
   public void writeMark(LogMark mark, LogPosition position) throws IOException {
     LogMarkFiles.write(disk, config.getPartitionDirectory(), mark, position);
+  }
+
+  @Override
+  public void writeGenerations(Map<Integer, Long> generations) throws IOException {
+    GenerationFile.write(disk, config.getPartitionDirectory(), generations);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.towline.raft.fanout;
 
+import io.towline.raft.core.wire.GenerationReport;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.towline.config.Config;
@@ -174,7 +175,7 @@ public final class FanOut {
     QuorumView current = view;
     if (FetchPolicy.isVoter(current, call.replicaKey())
         || fetchPolicy.isObserverInLaterEpoch(current, call)
-        || (call.isProbe() && !exchange.request().rackId().isEmpty())) {
+        || (call.isProbe() && GenerationReport.read(exchange.request()) != null)) {
       handOverToVoterPath(exchange);
       return;
     }

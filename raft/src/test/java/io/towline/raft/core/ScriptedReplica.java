@@ -1,5 +1,7 @@
 package io.towline.raft.core;
 
+import io.towline.raft.core.wire.GenerationReport;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.protocol.Api;
@@ -93,6 +95,7 @@ public final class ScriptedReplica implements RaftEffects, RaftListener {
             controlBatches,
             /* committedOffset= */ 0,
             /* ownAdditionOffset= */ 0,
+            /* generations= */ Map.of(),
             new Witness(0, -1, LogPosition.ORIGIN, Witness.Status.CURRENT));
     core = new RaftCore(config, stored, this, this, new ObserverRegistry(), 0, 0, 0);
     // The snapshots are descriptions without content, so they must not be loaded.
@@ -102,6 +105,7 @@ public final class ScriptedReplica implements RaftEffects, RaftListener {
     for (OutboundRequest request : takeRequests(DescribeQuorumRequest.class)) {
       core.handleFailure(request, OutboundRequest.Failure.REFUSED);
     }
+    answerGenerationCheck();
   }
 
   public RaftCore getCore() {
@@ -262,6 +266,22 @@ public final class ScriptedReplica implements RaftEffects, RaftListener {
 
   @Override
   public void handleLeaderChange(int leaderId, int epoch) {}
+
+  /** Answers as stock voters without a leader do. */
+  private void answerGenerationCheck() {
+    FetchResponse.Partition partition =
+        new FetchResponseBuilder.Partition()
+            .setHighWatermark(-1)
+            .setCurrentLeader(new FetchResponse.CurrentLeader(-1, 0))
+            .build();
+    var topic = new FetchResponse.Topic("", Uuid.METADATA_TOPIC_ID, List.of(partition));
+    for (OutboundRequest sent : List.copyOf(sentRequests)) {
+      if (sent.request() instanceof FetchRequest fetch && GenerationReport.read(fetch) != null) {
+        sentRequests.remove(sent);
+        core.handleResponse(sent, new FetchResponse(0, (short) 0, 0, List.of(topic), List.of()));
+      }
+    }
+  }
 
   private boolean completeDiskTasks() {
     boolean hasCompleted = false;

@@ -1,5 +1,6 @@
 package io.towline.simulator.check;
 
+import java.util.Map;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.raft.LogPosition;
 import io.towline.raft.core.io.RaftStore;
@@ -94,6 +95,11 @@ public final class AuditedStore implements RaftStore {
   @Override
   public void writeMark(LogMark mark, LogPosition position) throws IOException {
     store.writeMark(mark, position);
+  }
+
+  @Override
+  public void writeGenerations(Map<Integer, Long> generations) throws IOException {
+    store.writeGenerations(generations);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.towline.simulator.search;
 
+import java.util.Map;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.raft.LogPosition;
 import io.towline.raft.core.io.StoredState;
@@ -13,12 +14,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What outlives a voter's process: its directory, and its witness in memory. */
-record DiskImage(ElectionState election, List<ByteBuffer> batches, @Nullable Witness witness) {
+record DiskImage(ElectionState election, List<ByteBuffer> batches, Map<Integer, Long> generations, @Nullable Witness witness) {
   static final DiskImage EMPTY =
-      new DiskImage(new ElectionState(0, ElectionState.NO_LEADER, null), List.of(), null);
+      new DiskImage(new ElectionState(0, ElectionState.NO_LEADER, null), List.of(), Map.of(), null);
 
   DiskImage withWitness(@Nullable Witness replacement) {
-    return new DiskImage(election, batches, replacement);
+    return new DiskImage(election, batches, generations, replacement);
   }
 
   /** Returns the image after a reboot, which leaves only the marker of an incomplete log. */
@@ -42,6 +43,7 @@ record DiskImage(ElectionState election, List<ByteBuffer> batches, @Nullable Wit
         batches.stream().filter(batch -> RecordBatch.wrap(batch).isControl()).toList(),
         /* committedOffset= */ 0,
         /* ownAdditionOffset= */ 0,
+        generations,
         witness);
   }
 }

@@ -1,5 +1,6 @@
 package io.towline.simulator.search;
 
+import java.util.Map;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.raft.LogPosition;
 import io.towline.raft.core.io.RaftStore;
@@ -28,7 +29,7 @@ final class ImageStore implements RaftStore {
 
   @Override
   public void writeElection(ElectionState election, short kraftVersion, VoterSet voterSet) {
-    image = new DiskImage(election, image.batches(), image.witness());
+    image = new DiskImage(election, image.batches(), image.generations(), image.witness());
   }
 
   @Override
@@ -91,11 +92,16 @@ final class ImageStore implements RaftStore {
   }
 
   @Override
+  public void writeGenerations(Map<Integer, Long> generations) {
+    image = new DiskImage(image.election(), image.batches(), generations, image.witness());
+  }
+
+  @Override
   public void writeWitness(Witness witness) {
     image = image.withWitness(witness);
   }
 
   private void setBatches(List<ByteBuffer> batches) {
-    image = new DiskImage(image.election(), batches, image.witness());
+    image = new DiskImage(image.election(), batches, image.generations(), image.witness());
   }
 }

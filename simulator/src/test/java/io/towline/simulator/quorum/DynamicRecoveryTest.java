@@ -79,6 +79,27 @@ class DynamicRecoveryTest {
   }
 
   @Test
+  void remainingVoterResumesWhileItsRemovedLeaderHasTheLongerLog() {
+    ScriptedQuorum quorum = startQuorum(2, 0);
+    QuorumNode leader = quorum.getLeader();
+    QuorumNode remaining = quorum.getFollowers().getFirst();
+    quorum.network.block(message ->
+        message.sourceId() == remaining.getId() && remaining.getView().voterSet().size() == 1);
+    quorum.cluster.sendRequest(leader, AdminRequests.buildRemoval(leader.getKey()), _ -> {});
+    quorum.runFor(100);
+    quorum.appendRecord(leader);
+    quorum.runFor(100);
+    remaining.losePower();
+    assertThat(leader.getView().voterSet().listIds()).containsExactly(remaining.getId());
+    quorum.runFor(5000);
+
+    quorum.network.heal();
+    remaining.start();
+
+    quorum.waitForConvergence();
+  }
+
+  @Test
   void strictRepliesDoNotBlockRecovery() {
     var spec =
         new ClusterSpec(

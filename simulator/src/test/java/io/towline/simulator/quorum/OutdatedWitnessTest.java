@@ -1,5 +1,8 @@
 package io.towline.simulator.quorum;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import io.towline.raft.core.model.RecoveryPhase;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.protocol.record.RecordBatch;
@@ -119,6 +122,51 @@ class OutdatedWitnessTest {
       assertThat(moved.getView().recoveryPhase().isRecovering()).isTrue();
       moved.kill();
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "3, false, false",
+    "3, true, false",
+    "3, false, true",
+    "5, false, false",
+    "5, true, false"
+  })
+  void supersededDirectoryDoesNotVoteWithItsWitness(
+      int voterCount, boolean isDynamic, boolean isSuccessorEmpty) {
+    ClusterSpec spec = ClusterSpec.create(voterCount);
+    var quorum = new ScriptedQuorum(isDynamic ? spec.withDynamicVoters(0, false) : spec);
+    quorum.waitForConvergence();
+    QuorumNode leader = quorum.getLeader();
+    List<QuorumNode> followers = quorum.getFollowers();
+    QuorumNode moved = followers.getLast();
+    List<QuorumNode> lagging = followers.subList(0, voterCount / 2);
+    moved.kill();
+    MemoryDisk.Backup original = moved.createBackup(QuorumNode.METADATA_DIRECTORY);
+    MemoryDisk.Backup originalWitness = moved.createBackup(QuorumNode.WITNESS_DIRECTORY);
+
+    // The successor runs on another host, which has no witness.
+    moved.deleteWitness();
+    if (isSuccessorEmpty) {
+      moved.reformat(false);
+    }
+    moved.start();
+    quorum.waitForConvergence();
+    lagging.forEach(QuorumNode::kill);
+    quorum.commitRecord();
+    quorum.cluster.getNodes().forEach(QuorumNode::kill);
+    moved.restore(original);
+    moved.restore(originalWitness);
+    moved.start();
+    quorum.runFor(10_000);
+    lagging.forEach(QuorumNode::start);
+    quorum.runFor(20_000);
+
+    assertThat(quorum.cluster.findLeader()).isNull();
+    assertThat(moved.getView().recoveryPhase()).isEqualTo(RecoveryPhase.SURVEYING);
+    leader.start();
+    quorum.cluster.startAll();
+    quorum.waitForConvergence();
   }
 
   private static void commitAndLoseRecord(ScriptedQuorum quorum, QuorumNode node, Loss loss) {

@@ -166,15 +166,16 @@ class VoterChangeTest {
   void removedVoterCampaignsWhileOnlyItHoldsTheRemoval() {
     var quorum = new ScriptedQuorum(ClusterSpec.create(2).withDynamicVoters(0, false));
     QuorumNode leader = quorum.getLeader();
-    quorum.cluster.getNode(2).kill();
-    removeVoter(quorum, 1);
+    QuorumNode follower = quorum.getFollowers().getFirst();
+    follower.kill();
+    removeVoter(quorum, leader.getId());
 
     leader.kill();
     quorum.cluster.startAll();
-    quorum.waitUntil(() -> quorum.cluster.getNode(2).getView().role() == RoleName.LEADER);
+    quorum.waitUntil(() -> follower.getView().role() == RoleName.LEADER);
     quorum.waitForConvergence();
 
-    assertThat(getVoterIds(quorum)).containsExactly(2);
+    assertThat(getVoterIds(quorum)).containsExactly(follower.getId());
   }
 
   @Test

@@ -88,6 +88,7 @@ public final class Campaign {
   private void pollRound(VoteTally tally, boolean isPreVote) {
     if (tally.isWon()
         && replica.canCampaign()
+        && replica.isGenerationConfirmed()
         && !(isPreVote && isAwaitingCompetingCandidate(tally))) {
       if (isPreVote) {
         replica.becomeCandidate("pre-votes from " + tally.getGrantingIds());

@@ -1,5 +1,8 @@
 package io.towline.raft.core.fetch;
 
+import io.towline.raft.core.wire.GenerationReport;
+import io.towline.raft.core.wire.ProbeAnswer;
+import io.towline.raft.core.state.Generations;
 import io.towline.protocol.Records;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
@@ -69,6 +72,15 @@ public final class FetchServer {
   /** Records the sender's progress. {@link #poll} answers, after the high watermark has moved. */
   public void handleFetch(InboundRequest inbound, FetchRequest request) {
     FetchCall call = FetchCall.parse(request, inbound.version(), inbound.listenerName());
+    GenerationReport report =
+        call.isProbe() && fetchPolicy.isAddressed(call) ? GenerationReport.read(request) : null;
+    if (report != null) {
+      context
+          .generations()
+          .recordGeneration(
+              report.nodeId(), report.generation(), () -> answerReport(inbound, call, report));
+      return;
+    }
     QuorumView view = replica.getView();
     FetchDecision decision = fetchPolicy.decideResponse(view, call, Long.MAX_VALUE, true);
     int waitMs = call.maxWaitMs();
@@ -125,6 +137,20 @@ public final class FetchServer {
       QuorumView view = replica.getView();
       parked.removeIf(fetch -> tryAnswer(view, fetch));
     }
+  }
+
+  private void answerReport(InboundRequest inbound, FetchCall call, GenerationReport report) {
+    // Epoch 0 has no leader, so every probe gets a reply without records.
+    var reply = (FetchDecision.Reply) fetchPolicy.decideResponse(replica.getView(), call, -1, false);
+    Generations generations = context.generations();
+    context
+        .outbox()
+        .respond(
+            inbound,
+            ProbeAnswer.addGenerations(
+                reply.response(),
+                generations.getLocalGeneration(),
+                generations.getGeneration(report.nodeId())));
   }
 
   private void recordSender(QuorumView view, FetchCall call, FetchRequest request) {

@@ -1,5 +1,6 @@
 package io.towline.raft.core.io;
 
+import java.util.Map;
 import io.towline.raft.LogPosition;
 import io.towline.raft.core.model.ElectionState;
 import io.towline.raft.core.model.LogMark;
@@ -23,6 +24,9 @@ public sealed interface DiskTask {
 
   /** Syncs the log, and stores {@code position} as {@code mark}. */
   record WriteMark(LogMark mark, LogPosition position) implements DiskTask {}
+
+  /** Replaces the generations, by node id. */
+  record WriteGenerations(Map<Integer, Long> generations) implements DiskTask {}
 
   record SetWitnessStatus(Witness.Status status) implements DiskTask {}
 

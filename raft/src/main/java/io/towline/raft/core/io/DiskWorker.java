@@ -1,5 +1,6 @@
 package io.towline.raft.core.io;
 
+import java.util.Map;
 import io.towline.raft.LogPosition;
 import io.towline.raft.core.model.ElectionState;
 import io.towline.raft.core.model.LogMark;
@@ -83,6 +84,8 @@ public final class DiskWorker {
           store.syncLog();
           store.writeMark(mark, position);
         }
+        case DiskTask.WriteGenerations(Map<Integer, Long> generations) ->
+            store.writeGenerations(generations);
         case DiskTask.SetWitnessStatus(Witness.Status status) -> {
           syncLog();
           setStatus(status);

@@ -1,5 +1,6 @@
 package io.towline.raft.core.io;
 
+import java.util.Map;
 import io.towline.raft.LogPosition;
 import io.towline.raft.core.model.ElectionState;
 import io.towline.raft.core.model.LogMark;
@@ -50,6 +51,9 @@ public interface RaftStore {
 
   /** Durably replaces the position of {@code mark}. */
   void writeMark(LogMark mark, LogPosition position) throws IOException;
+
+  /** Durably replaces the generations, by node id. */
+  void writeGenerations(Map<Integer, Long> generations) throws IOException;
 
   /** Replaces the witness, as durably as its location allows. */
   void writeWitness(Witness witness) throws IOException;

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the epoch floor from the epochs that the voters report after the recovery has begun. */
 final class EpochSurvey {
-  private record Answer(Evidence evidence, int epoch, @Nullable ReplicaKey sender) {
-    static final Answer NONE = new Answer(Evidence.NO_ANSWER, 0, null);
+  private record Answer(Evidence evidence, int epoch, @Nullable ReplicaKey sender, long generation) {
+    static final Answer NONE = new Answer(Evidence.NO_ANSWER, 0, null, -1);
   }
 
   private final ReplicaContext context;
@@ -117,6 +117,14 @@ final class EpochSurvey {
   }
 
   private void recordAnswer(int voterId, ProbeAnswer answer) {
+    long generation = context.generations().getLocalGeneration();
+    if (answer.receiverGeneration() > generation) {
+      context.generations().raiseLocalGeneration(answer.receiverGeneration());
+    }
+    // The sender must have stored the local generation, unless it is stock or an earlier release.
+    if (answer.receiverGeneration() >= 0 && answer.receiverGeneration() != generation) {
+      return;
+    }
     Evidence evidence = Evidence.CURRENT;
     if (answer.isRecovering()) {
       evidence = answer.logEnd() == null ? Evidence.NO_HISTORY : Evidence.INTACT;
@@ -128,12 +136,16 @@ final class EpochSurvey {
           new Answer(
               evidence,
               answer.hint().epoch(),
-              answer.senderId() < 0 ? null : answer.getSenderKey()));
+              answer.senderId() < 0 ? null : answer.getSenderKey(),
+              generation));
     }
   }
 
   private Evidence getEvidence(int voterId) {
     Answer answer = answers.getOrDefault(voterId, Answer.NONE);
+    if (answer.generation != context.generations().getLocalGeneration()) {
+      return Evidence.NO_ANSWER;
+    }
     // A later log may have shown that another directory has replaced the sender.
     return answer.sender == null || scope.getAllVoters().contains(answer.sender)
         ? answer.evidence

@@ -75,9 +75,9 @@ final class Prober {
       requests.send(
           nodeId,
           endpoint,
-          scope.isDynamic()
-              ? context.requests().buildProbeWithAddress()
-              : context.requests().buildProbe(),
+          context
+              .requests()
+              .buildRecoveryProbe(context.generations().getLocalGeneration(), scope.isDynamic()),
           FetchResponse.class,
           response -> handleResponse(nodeId, response, onAnswer),
           _ -> {});
@@ -168,6 +168,8 @@ final class Prober {
       return;
     }
     requests.delayNextRequest(nodeId, RETRY_INTERVAL_MS);
+    // This node may have lost the generations that it had stored.
+    context.generations().recordGeneration(answer.senderId(), answer.senderGeneration(), () -> {});
     scope.recordAnswer(answer);
     onAnswer.accept(answer);
     replica.observeLeader(answer.hint());

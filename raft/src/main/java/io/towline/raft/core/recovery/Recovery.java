@@ -31,6 +31,7 @@ public final class Recovery {
   private final Replica replica;
 
   private RecoveryState state = new Current();
+  private @Nullable GenerationCheck generationCheck;
   private long nextLogMs = LOG_INTERVAL_MS;
 
   public Recovery(ReplicaContext context, Replica replica, StoredState stored) {
@@ -52,11 +53,16 @@ public final class Recovery {
       context.disk().submit(new DiskTask.SetWitnessStatus(Witness.Status.CURRENT));
       replica.setRecoveryPhase(RecoveryPhase.VERIFYING, null);
       state = new Verifying(new StartupCheck(context, replica));
+      generationCheck = new GenerationCheck(context, replica);
     }
   }
 
   /** Records the evidence in {@code vote}, and returns whether the disk lets this node grant it. */
   public boolean evaluateVoteRequest(VoteRequest.Partition vote) {
+    if (generationCheck != null) {
+      generationCheck.handleVoteRequest();
+      return false;
+    }
     SurveyScope scope = findScope();
     if (scope != null) {
       scope.recordCandidate(vote.replicaId(), LogSurvey.getLogEnd(vote));
@@ -76,7 +82,7 @@ public final class Recovery {
     };
   }
 
-  /** Records the address in a request from {@link QuorumRequests#buildProbeWithAddress}. */
+  /** Records the address in a request from {@link QuorumRequests#buildRecoveryProbe}. */
   public void recordSenderAddress(FetchRequest request) {
     SurveyScope scope = findScope();
     Endpoint endpoint = scope == null ? null : context.requests().readSenderAddress(request);
@@ -86,6 +92,9 @@ public final class Recovery {
   }
 
   public void poll() {
+    if (generationCheck != null && generationCheck.poll()) {
+      generationCheck = null;
+    }
     for (RecoveryState next = findNextState(); next != null; next = findNextState()) {
       state = next;
     }

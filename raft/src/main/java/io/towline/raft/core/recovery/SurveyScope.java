@@ -92,14 +92,23 @@ final class SurveyScope {
 
   /**
    * Returns the nodes outside a dynamic quorum's known voters that campaign with a log after {@code
-   * logEnd}.
+   * logEnd}, unless they have reported that log's voters as known ones. A leader that has removed
+   * itself campaigns until it learns of the commit.
    */
   List<Integer> listUnknownCandidateIds(LogPosition logEnd) {
     return candidateEnds.entrySet().stream()
         .filter(entry ->
             entry.getValue().compareTo(logEnd) > 0 && getAllVoters().find(entry.getKey()) == null)
+        .filter(entry -> !hasReportedKnownVoters(entry.getKey(), entry.getValue()))
         .map(Map.Entry::getKey)
         .toList();
+  }
+
+  private boolean hasReportedKnownVoters(int nodeId, LogPosition logEnd) {
+    Report report = reports.get(nodeId);
+    return report != null
+        && report.logEnd.compareTo(logEnd) >= 0
+        && report.voterSet.listKeys().equals(listVoterSets().getLast().listKeys());
   }
 
   void recordCandidate(int nodeId, LogPosition logEnd) {

@@ -43,6 +43,7 @@ public final class Replica {
   private @Nullable QuorumView view;
   private boolean isShuttingDown;
   private boolean isAnonymous;
+  private boolean isGenerationConfirmed = true;
   private Witness.Status recoveryCause = Witness.Status.CURRENT;
   private boolean hasRecoveryBegunEmpty;
 
@@ -132,6 +133,15 @@ public final class Replica {
     recoveryStatus = status;
   }
 
+  /** Returns false while another directory may have superseded this one. */
+  public boolean isGenerationConfirmed() {
+    return isGenerationConfirmed;
+  }
+
+  public void setGenerationConfirmed(boolean isGenerationConfirmed) {
+    this.isGenerationConfirmed = isGenerationConfirmed;
+  }
+
   /** Sets whether a leader could take this broker for a voter. */
   public void setAnonymous(boolean isAnonymous) {
     this.isAnonymous = isAnonymous;
@@ -179,6 +189,7 @@ public final class Replica {
     recoveryCause = cause;
     context.outbox().persist(new DiskTask.SetWitnessStatus(cause));
     if (!recoveryPhase.isRecovering()) {
+      context.generations().raiseLocalGeneration(context.generations().getLocalGeneration());
       hasRecoveryBegunEmpty = log.getEnd().endOffset() == 0;
       setRecoveryPhase(RecoveryPhase.SURVEYING, "waiting for the epochs of the other voters");
     }

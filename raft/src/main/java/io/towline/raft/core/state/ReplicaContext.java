@@ -27,19 +27,22 @@ public record ReplicaContext(
     DiskQueue disk,
     Outbox outbox,
     QuorumRequests requests,
-    ReplicaLog log) {
+    ReplicaLog log,
+    Generations generations) {
 
   public static ReplicaContext create(
       RaftConfig config, StoredState stored, RaftEffects effects, long seed, ReplicaClock clock) {
     var disk = new DiskQueue(effects, clock);
+    var outbox = new Outbox(effects, disk, config.timeouts().requestMs());
     return new ReplicaContext(
         config,
         clock,
         new SplittableRandom(seed),
         disk,
-        new Outbox(effects, disk, config.timeouts().requestMs()),
+        outbox,
         new QuorumRequests(config),
-        new ReplicaLog(config, disk, clock, stored));
+        new ReplicaLog(config, disk, clock, stored),
+        new Generations(config.localId(), stored.generations(), clock, disk, outbox));
   }
 
   public RequestTracker createTracker(OutboundRequest.Lane lane) {

@@ -1,5 +1,6 @@
 package io.towline.raft.core.wire;
 
+import io.towline.protocol.message.fetch.FetchResponseBuilder;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.fetch.FetchResponse;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * @param logEnd null if the sender's log is not intact, or if the sender does not describe it
  * @param voterSetHash the hash of the voter ids at {@code logEnd}, or -1
  * @param dynamicVoters the voters at {@code logEnd}; empty if they are static or not described
+ * @param senderGeneration the sender's generation; -1 unless it has answered a {@link
+ *     GenerationReport}
+ * @param receiverGeneration the latest generation of the probing node that the sender knows, or -1
  */
 public record ProbeAnswer(
     int senderId,
@@ -32,7 +36,9 @@ public record ProbeAnswer(
     boolean isEpochDurable,
     @Nullable LogPosition logEnd,
     long voterSetHash,
-    VoterSet dynamicVoters) {
+    VoterSet dynamicVoters,
+    long senderGeneration,
+    long receiverGeneration) {
   private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   /** Distinguishes the voters in {@code nodeEndpoints} from the entry of the leader. */
@@ -66,7 +72,9 @@ public record ProbeAnswer(
         partition.highWatermark() == hint.epoch(),
         end.epoch() < 0 ? null : new LogPosition(end.endOffset(), end.epoch()),
         partition.lastStableOffset(),
-        new VoterSet(voters));
+        new VoterSet(voters),
+        partition.snapshotId().epoch() < 0 ? -1 : partition.logStartOffset(),
+        partition.snapshotId().epoch() < 0 ? -1 : partition.snapshotId().endOffset());
   }
 
   /** Returns {@link #senderId}, which is -1 in the response to any other Fetch. */
@@ -117,13 +125,31 @@ public record ProbeAnswer(
         nodes);
   }
 
+  /** Returns {@code response} with both generations, unless it refuses the whole request. */
+  public static FetchResponse addGenerations(
+      FetchResponse response, long senderGeneration, long receiverGeneration) {
+    if (response.responses().isEmpty()) {
+      return response;
+    }
+    FetchResponse.Topic topic = response.responses().getFirst();
+    FetchResponse.Partition partition =
+        new FetchResponseBuilder.Partition(topic.partitions().getFirst())
+            .setLogStartOffset(senderGeneration)
+            .setSnapshotId(new FetchResponse.SnapshotId(receiverGeneration, 0))
+            .build();
+    return new FetchResponseBuilder(response)
+        .setResponses(
+            List.of(new FetchResponse.Topic(topic.topic(), topic.topicId(), List.of(partition))))
+        .build();
+  }
+
   public ReplicaKey getSenderKey() {
     return new ReplicaKey(senderId, senderDirectoryId);
   }
 
   /** Returns this answer as that of an unnamed node which has lost its log. */
   public ProbeAnswer withoutHistory() {
-    return new ProbeAnswer(-1, Uuid.ZERO, hint, true, isEpochDurable, null, -1, VoterSet.EMPTY);
+    return new ProbeAnswer(-1, Uuid.ZERO, hint, true, isEpochDurable, null, -1, VoterSet.EMPTY, -1, receiverGeneration);
   }
 
   /** Returns whether the sender's log names the same node ids as {@code voterSet}. */

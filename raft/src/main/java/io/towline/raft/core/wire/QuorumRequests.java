@@ -122,25 +122,27 @@ public final class QuorumRequests {
   public FetchRequest buildFetch(
       ReplicaKey sender, int epoch, LogPosition logEnd, long highWatermark) {
     int maxWaitMs = sender.equals(ANONYMOUS) ? ANONYMOUS_MAX_WAIT_MS : FETCH_MAX_WAIT_MS;
-    return buildFetch(sender, epoch, logEnd, highWatermark, maxWaitMs, HealthReport.NONE, "");
+    return buildFetch(sender, epoch, logEnd, highWatermark, maxWaitMs, HealthReport.NONE);
   }
 
   /** Returns a Fetch that every role answers at once with its epoch and leader. */
   public FetchRequest buildProbe() {
-    return buildFetch(ANONYMOUS, 0, LogPosition.ORIGIN, -1, 0, HealthReport.NONE, "");
+    return buildFetch(ANONYMOUS, 0, LogPosition.ORIGIN, -1, 0, HealthReport.NONE);
   }
 
   /**
-   * Returns a probe whose rack id is this node's address, which the receiver's voter set may lack.
+   * Returns a probe with a {@link GenerationReport}.
+   *
+   * @param hasAddress whether its rack id is this node's address, which the receiver may lack
    */
-  public FetchRequest buildProbeWithAddress() {
+  public FetchRequest buildRecoveryProbe(long generation, boolean hasAddress) {
     Endpoint local = Endpoint.find(config.localEndpoints(), config.listenerName());
-    String address = local == null ? "" : local.host() + ":" + local.port();
-    return buildFetch(ANONYMOUS, 0, LogPosition.ORIGIN, -1, 0, HealthReport.NONE, address);
+    String address = local == null || !hasAddress ? "" : local.host() + ":" + local.port();
+    return buildFetch(ANONYMOUS, 0, LogPosition.ORIGIN, -1, 0, generation, config.localId(), address);
   }
 
   /**
-   * Returns the address in a request from {@link #buildProbeWithAddress} of this cluster, or null.
+   * Returns the address in a request from {@link #buildRecoveryProbe} of this cluster, or null.
    */
   public @Nullable Endpoint readSenderAddress(FetchRequest request) {
     Matcher address = SENDER_ADDRESS.matcher(request.rackId());
@@ -155,7 +157,7 @@ public final class QuorumRequests {
 
   /** Returns a probe that names its sender. Epoch 0 has no leader, so it acknowledges nothing. */
   public FetchRequest buildHealthProbe(HealthReport report) {
-    return buildFetch(config.localKey(), 0, LogPosition.ORIGIN, -1, 0, report, "");
+    return buildFetch(config.localKey(), 0, LogPosition.ORIGIN, -1, 0, report);
   }
 
   public FetchSnapshotRequest buildFetchSnapshot(
@@ -180,7 +182,19 @@ public final class QuorumRequests {
       LogPosition logEnd,
       long highWatermark,
       int maxWaitMs,
-      HealthReport report,
+      HealthReport report) {
+    return buildFetch(
+        sender, epoch, logEnd, highWatermark, maxWaitMs, report.delayMs(), report.observerCount(), "");
+  }
+
+  private FetchRequest buildFetch(
+      ReplicaKey sender,
+      int epoch,
+      LogPosition logEnd,
+      long highWatermark,
+      int maxWaitMs,
+      long logStartOffset,
+      int partitionMaxBytes,
       String rackId) {
     var partition =
         new FetchRequest.Partition(
@@ -188,8 +202,8 @@ public final class QuorumRequests {
             epoch,
             logEnd.endOffset(),
             logEnd.epoch(),
-            /* logStartOffset= */ report.delayMs(),
-            /* partitionMaxBytes= */ report.observerCount(),
+            logStartOffset,
+            partitionMaxBytes,
             sender.directoryId(),
             highWatermark);
     // Both id fields are set, and the negotiated version encodes one of them.

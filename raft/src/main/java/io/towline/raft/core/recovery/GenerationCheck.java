@@ -1,0 +1,96 @@
+package io.towline.raft.core.recovery;
+
+import io.towline.protocol.message.fetch.FetchResponse;
+import io.towline.raft.core.model.Witness;
+import io.towline.raft.core.wire.ProbeAnswer;
+import io.towline.raft.core.model.Endpoint;
+import io.towline.raft.core.model.Voter;
+import io.towline.raft.core.model.VoterSet;
+import io.towline.raft.core.io.OutboundRequest;
+import io.towline.raft.core.runtime.RequestTracker;
+import io.towline.raft.core.state.Replica;
+import io.towline.raft.core.state.ReplicaContext;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * Keeps a voter that matches its witness out of elections until a majority, itself included, knows
+ * no later generation of it. A recovery on another directory has reached a voter of every majority.
+ */
+final class GenerationCheck {
+  private static final int DYNAMIC_TIMEOUT_MS = 4000;
+
+  private final ReplicaContext context;
+  private final Replica replica;
+  private final Set<Integer> confirmingIds = new HashSet<>();
+
+  /** On the lane of {@link StartupCheck}, so that each voter answers this check first. */
+  private final RequestTracker requests;
+
+  private long deadlineMs = Long.MAX_VALUE;
+
+  GenerationCheck(ReplicaContext context, Replica replica) {
+    this.context = context;
+    this.replica = replica;
+    requests = context.createTracker(OutboundRequest.Lane.FETCH);
+    confirmingIds.add(context.config().localId());
+    replica.setGenerationConfirmed(false);
+  }
+
+  /** Returns whether the check has ended. A later answer can still begin a recovery. */
+  boolean poll() {
+    VoterSet voterSet = context.getVoterSet();
+    if (replica.getRecoveryPhase().isRecovering()
+        || context.clock().hasExpired(deadlineMs)
+        || voterSet.listIds().stream().filter(confirmingIds::contains).count()
+            >= voterSet.getMajoritySize()) {
+      replica.setGenerationConfirmed(true);
+      return true;
+    }
+    for (Voter voter : voterSet.voters()) {
+      int voterId = voter.nodeId();
+      Endpoint endpoint = context.findPeerEndpoint(voter);
+      if (endpoint != null && !confirmingIds.contains(voterId) && requests.isReady(voterId)) {
+        long generation = context.generations().getLocalGeneration();
+        requests.send(
+            voterId,
+            endpoint,
+            context.requests().buildRecoveryProbe(generation, /* hasAddress= */ false),
+            FetchResponse.class,
+            response -> handleResponse(voterId, response),
+            _ -> {});
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Notes that a candidate needs this node's vote. An old dynamic log may lack the address of every
+   * running voter, and only a leader can replace it, so the check then has a timeout.
+   */
+  void handleVoteRequest() {
+    requests.clearDelays();
+    if (context.log().getVoterHistory().kraftVersion() > 0 || !context.isVoter()) {
+      deadlineMs = Math.min(deadlineMs, context.clock().getNowMs() + DYNAMIC_TIMEOUT_MS);
+    }
+  }
+
+  private void handleResponse(int targetId, FetchResponse response) {
+    ProbeAnswer answer = ProbeAnswer.read(response, context.config().listenerName());
+    if (answer == null) {
+      requests.backOff(targetId);
+      return;
+    }
+    requests.delayNextRequest(targetId, Prober.RETRY_INTERVAL_MS);
+    int senderId = answer.senderId() < 0 ? targetId : answer.senderId();
+    long localGeneration = context.generations().getLocalGeneration();
+    if (answer.receiverGeneration() <= localGeneration) {
+      confirmingIds.add(senderId);
+    } else if (!replica.getRecoveryPhase().isRecovering()) {
+      replica.beginRecovery(
+          "node %d knows generation %d of this node, which has run on another directory since this one's generation %d"
+              .formatted(senderId, answer.receiverGeneration(), localGeneration),
+          Witness.Status.UNVERIFIED);
+    }
+  }
+}

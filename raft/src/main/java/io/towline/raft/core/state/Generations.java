@@ -1,0 +1,74 @@
+package io.towline.raft.core.state;
+
+import io.towline.raft.core.io.DiskTask;
+import io.towline.raft.core.runtime.Outbox;
+import io.towline.raft.core.runtime.DiskQueue;
+import io.towline.raft.core.runtime.ReplicaClock;
+import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The latest known generation of each controller. A controller raises its own whenever it recovers,
+ * and the voters that answer its survey store that. A directory with a lower generation has been
+ * superseded by a copy or a replacement, although it still matches its witness.
+ */
+public final class Generations {
+  private static final int MAX_NODE_COUNT = 256;
+
+  private final int localId;
+  private final ReplicaClock clock;
+  private final DiskQueue disk;
+  private final Outbox outbox;
+  private final Map<Integer, Long> latest;
+  private Map<Integer, Long> durable;
+
+  Generations(
+      int localId, Map<Integer, Long> stored, ReplicaClock clock, DiskQueue disk, Outbox outbox) {
+    this.localId = localId;
+    this.clock = clock;
+    this.disk = disk;
+    this.outbox = outbox;
+    latest = new TreeMap<>(stored);
+    durable = new TreeMap<>(stored);
+  }
+
+  /** Returns 0 for a node without a known recovery. */
+  public long getGeneration(int nodeId) {
+    return latest.getOrDefault(nodeId, 0L);
+  }
+
+  public long getLocalGeneration() {
+    return getGeneration(localId);
+  }
+
+  /**
+   * Makes the local generation exceed {@code generation}. The wall clock separates the values that
+   * two copies of one directory choose.
+   */
+  public void raiseLocalGeneration(long generation) {
+    latest.put(localId, Math.max(generation + 1, clock.getWallClockMs()));
+    outbox.persist(new DiskTask.WriteGenerations(new TreeMap<>(latest)));
+  }
+
+  /** Raises another node's generation, and runs {@code onDurable} once it is stored. */
+  public void recordGeneration(int nodeId, long generation, Runnable onDurable) {
+    if (nodeId == localId || generation <= durable.getOrDefault(nodeId, 0L)) {
+      onDurable.run();
+      return;
+    }
+    latest.merge(nodeId, generation, Math::max);
+    if (latest.size() > MAX_NODE_COUNT) {
+      var others = new TreeMap<>(latest);
+      others.remove(localId);
+      latest.remove(Collections.min(others.entrySet(), Map.Entry.comparingByValue()).getKey());
+    }
+    var written = new TreeMap<>(latest);
+    disk.write(
+        new DiskTask.WriteGenerations(written),
+        () -> {
+          durable = written;
+          onDurable.run();
+        });
+  }
+}
